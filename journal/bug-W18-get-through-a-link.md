@@ -10,3 +10,6 @@
 **Tests.** `test_a_get_that_fails_leaves_the_file_as_it_was` and `test_a_get_writes_through_links_and_keeps_the_permissions`.
 
 **The cost.** The user must be allowed to write in the folder that the link leads to. No other attempt was made.
+
+**What a second tester found.** By reading, following links by hand would get around `fs.protected_symlinks`. The kernel is now
+asked to follow them first. No test shows that, since it needs a setting of the whole machine.

@@ -9,7 +9,7 @@ part twice. Found by the outside review of `0f9f5e8`.
 which index. Any other code now means that nothing of the file was stored. Taking the blocks back by a truncation was not tried, because
 that needs the cluster which has just failed.
 
-**Tests.** `test_a_put_that_exits_as_unavailable_can_be_tried_again`. Three tests in `tests/cli` expected the code *full* after a part was
+**Tests.** `test_a_put_that_exits_as_unavailable_can_be_tried_again`. Six tests in `tests/cli` expected the code *full* after a part was
 stored, which is this bug. They now expect *in doubt* with *full* as the cause, and one also checks *full* for a `put` that stores nothing.
 
 **The cost.** A script that waits for exit code 9 from a `put` that fills the cluster now gets 7.

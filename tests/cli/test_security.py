@@ -12,7 +12,15 @@ from pathlib import Path
 import pytest
 
 DATA = random.Random(1).randbytes(3 << 20)
-DENIED, FULL, NOT_FOUND = 10, 9, 3
+DENIED, FULL, IN_DOUBT, NOT_FOUND = 10, 9, 7, 3
+
+
+def put_beyond_the_quota(shell, name, *flags, stdin, bytes_before=0):
+    """It is *full* if it has stored nothing, and otherwise in doubt with that as the cause."""
+    put = shell.start("put", name, "-", *flags, stdin=subprocess.PIPE)
+    complaint = put.communicate(stdin, timeout=200)[1].decode()
+    assert "quota" in complaint and "full" in complaint
+    assert put.returncode == (IN_DOUBT if len(shell.run("get", name)) > bytes_before else FULL)
 
 
 @pytest.fixture
@@ -147,7 +155,7 @@ def test_a_node_speaks_no_tls_older_than_1_3(secure):
 def test_a_tenant_at_its_quota_is_told_full_while_others_go_on(secure):
     become(secure, "--tenant", "alice", "--quota", "16MiB")
     secure.run("put", "first", "-", stdin=DATA)
-    assert "quota" in secure.run("put", "second", "-", stdin=DATA * 3, code=FULL)
+    put_beyond_the_quota(secure, "second", stdin=DATA * 3)
     assert secure.run("get", "first") == DATA
     become(secure, "--tenant", "bob")
     secure.run("put", "s", "-", stdin=DATA)
@@ -174,7 +182,7 @@ def test_a_tenant_at_its_quota_evicts_its_own_sessions_and_nobody_elses(secure):
             become(secure, *alice)
     secure.run("get", "s0", code=NOT_FOUND)
     assert secure.run("get", "kept") == b"alice's"
-    assert "quota" in secure.run("put", "kept", "-", stdin=DATA * 4, code=FULL)
+    put_beyond_the_quota(secure, "kept", stdin=DATA * 4, bytes_before=len(b"alice's"))
     become(secure, "--admin")
     assert secure.run("get", "bob/oldest") == b"bob's"
     assert b"of them idle for 1 s or more" in secure.run("status")
@@ -200,8 +208,7 @@ def test_empty_sessions_end_at_the_quota_and_those_that_exist_go_on(secure):
 def test_a_quota_bounds_the_whole_cluster_and_a_session_goes_on_from_share_to_share(secure):
     quota = 32 << 20
     become(secure, "--tenant", "alice", "--quota", quota)
-    words = ("put", "s", "-", "--critical", "--block-size", "128KiB")
-    assert "quota" in secure.run(*words, stdin=DATA * 11, code=FULL)
+    put_beyond_the_quota(secure, "s", "--critical", "--block-size", "128KiB", stdin=DATA * 11)
     kept = len(secure.run("get", "s"))
     become(secure, "--admin")
     used = sum(int(node["memory"]["fragment_bytes"]) for node in secure.status()["nodes"])

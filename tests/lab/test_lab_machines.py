@@ -110,6 +110,13 @@ def test_machines_with_several_nodes_inject_their_own_faults(tmp_path):
     assert report["violations"] == 0 and report["sessions_whole"] == 1
     assert report["nodes"] == 2 * MACHINES and report["resume_ms"]["n"] == 2
     assert report["repair"]["bytes_rebuilt"] > 0, "the rack should have come back empty"
+    # A machine that comes after its lead has begun rightly leaves out the trial of bare TCP.
+    came_s = [
+        json.loads((out / "run.jsonl").read_text().splitlines()[0])["t"] / 1e9 for out in outs
+    ]
+    assert start - 600 < min(came_s)
+    if max(came_s) < start - LEAD_S - 1:
+        assert report["resume_wire_ms"]["p50"] > 0 and report["bare_tcp_MBps"]["min"] > 0
     assert ips[0].replace(".", "_")[:-2] not in run_tool("nft", "list", "tables")
 
 

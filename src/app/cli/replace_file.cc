@@ -39,6 +39,8 @@ void take_permissions(int draft, const fs::path& path) {
 }  // namespace
 
 std::optional<fs::path> replaceable_file(fs::path path) {
+  // The kernel may refuse to follow a link, such as another user's in /tmp. That must still hold.
+  if (struct stat about{}; stat(path.c_str(), &about) != 0 && errno != ENOENT) return std::nullopt;
   std::error_code error;
   for (int links = 0; links < kMostLinks && fs::is_symlink(path, error); ++links) {
     // A link in /proc stands for an open descriptor, whose owner would not see a new file.

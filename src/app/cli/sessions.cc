@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstdio>
 #include <deque>
 #include <future>
@@ -180,10 +181,14 @@ void run_put(const ClientOptions& cluster, const std::string& name, const PutOpt
   const auto bytes = upload(input.get(), about.st_size, session, options);
   const uint32_t added = session.size() - first;
   if (!bytes) throw FatalError(failed_put(bytes.error(), name, first, added));
-  fmt::print("{}: appended {} in {} {} block{}, from index {}\n", name, format_bytes(*bytes), added,
-             options.critical ? "critical" : "bulk", added == 1 ? "" : "s", first);
-  // The file is stored even if that line is lost, and a failure would have it stored again.
-  if (fflush(stdout) != 0) clearerr(stdout);
+  const std::string summary =
+      fmt::format("{}: appended {} in {} {} block{}, from index {}\n", name, format_bytes(*bytes),
+                  added, options.critical ? "critical" : "bulk", added == 1 ? "" : "s", first);
+  // The file is stored even if this line is lost, and a failure would have it stored again.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::fputs(summary.c_str(), stdout);
+  std::fflush(stdout);
+  std::clearerr(stdout);
 }
 
 void run_get(const ClientOptions& cluster, const std::string& name, const GetOptions& options) {

@@ -247,6 +247,7 @@ def test_one_connection_cannot_make_a_node_take_gigabytes_of_heap():
                 )  # Empty fields that it does not know.
                 sent += 1
         time.sleep(2)
+        assert sent > 0, "the node hung up before the attack began"
         assert peak() - before < 512, f"MiB, after {sent} large requests"
 
 
