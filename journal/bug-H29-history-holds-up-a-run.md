@@ -3,10 +3,16 @@
 **How it showed.** While three racks were frozen and `get_state_history` went through lost checkpoints, a turn on the same saver
 took 2.2 to 3.6 s in place of 0.03 s. Found by an independent tester of the clients, on `0f9f5e8`.
 
-**The cause.** Reads and writes of a thread shared one handle and its lock, and a read of a lost block waits for its verdict.
+**The cause.** Reads and writes of a thread shared one lock, and a read of a lost block waits for its verdict.
 
-**The fix.** Listings, and reads of named checkpoints outside a run, have a read-only handle of their own.
+**The fix.** A listing, or a read of a named checkpoint outside a run, has the lock only while it looks up where the checkpoint
+is. Stored bytes change only by pruning, which the read notices, and then it begins again.
 
-**Tests.** `test_a_reader_of_history_does_not_hold_up_a_run`, which stalls the read in the decoder, so that it measures no time.
+The first attempt gave such reads a handle of their own. A second tester showed that opening it needed etcd, and that a run's
+DeltaChannel used it too, so it was taken out.
 
-**The cost.** A saver may keep two handles for a thread. No other attempt was made.
+**Tests.** `test_a_reader_of_history_does_not_hold_up_a_run` and
+`test_a_reader_of_history_does_not_hold_up_the_rebuilding_of_a_channel`, which stall the read in the decoder, so that they measure
+no time.
+
+**The cost.** There is none.

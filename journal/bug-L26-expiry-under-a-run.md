@@ -10,3 +10,6 @@ deleted with its history. Found by an independent tester of the clients, on `0f9
 **Tests.** `test_a_thread_does_not_expire_under_a_run_that_is_shorter_than_its_ttl`.
 
 **The cost.** Each run of such a saver opens the session once more. No other attempt was made.
+
+**What a second tester found.** The first fix opened the session at every run's start, so an open thread stopped while etcd was
+away. An owner now makes an empty truncation in its place. Test: `test_an_open_thread_takes_another_turn_while_etcd_is_frozen`.

@@ -7,9 +7,12 @@ there afterwards. Found by the outside review of `0f9f5e8`.
 the work that follows a stored checkpoint, and an update is several writes.
 
 **The fix.** After a try in doubt, every failure but a refusal is *in doubt*. So is a failure after the checkpoint is stored, and
-one after an update's first write. An update that is overtaken between its writes is *fenced*, and what it had stored stays, as
-for a run.
+one after an update's first write.
 
 **Tests.** `test_an_update_that_fails_as_unavailable_did_not_happen`.
 
 **The cost.** More failures are *in doubt*. No other attempt was made.
+
+**What a second tester found.** An update that was fenced halfway could have taken effect, so a second try applied it twice. It is
+now *in doubt* if it had stored a checkpoint, or writes for a task that was waiting to run. Test:
+`test_an_update_that_is_fenced_has_not_happened`.

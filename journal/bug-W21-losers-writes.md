@@ -13,3 +13,7 @@ on one saver are told apart.
 `test_an_overtaken_run_adds_nothing_whichever_worker_takes_a_later_turn`.
 
 **The cost.** It is that of the rule. No other attempt was made.
+
+**What a second tester found.** The first fix missed a result of over 2 MiB that was half stored when the other run read the
+thread. A record now counts from its last block. Test:
+`test_a_run_that_reads_while_a_large_result_is_half_stored_is_fenced_by_it`.

@@ -14,3 +14,7 @@ caller's. If the checkpoint that is wanted may have been pruned, the run raises 
 `test_a_retry_does_not_make_a_subgraph_forget_whatever_the_clocks_say`.
 
 **The cost.** After a pruning, such a thread can be retried only without naming a checkpoint.
+
+**What a second tester found.** With `durability="exit"` the named checkpoint can be the run's own, which is not stored yet, and
+the clocks decided again. Such a checkpoint now follows all others. Test:
+`test_a_turn_at_the_latest_checkpoint_does_not_make_a_subgraph_forget`.

@@ -11,3 +11,6 @@ and can be deleted.
 **Tests.** `test_a_copy_that_was_cut_short_does_not_pass_for_a_thread`.
 
 **The cost.** A copy writes one block twice. No other attempt was made.
+
+**What a second tester found.** The first fix let one unfinished copy fail `delete_for_runs` and `list(None)` for all threads.
+They now leave it out. Test: `test_an_unfinished_copy_does_not_stop_calls_on_other_threads`.

@@ -92,10 +92,19 @@ def _view_of(value: Buffer) -> memoryview:
     except (TypeError, ValueError, BufferError):  # The buffer protocol has no bfloat16, for one.
         if not hasattr(value, "__dlpack__"):
             raise
+    if _is_a_slice_of_no_memory(value):
+        raise ValueError("the tensor has no memory of its own: for a DTensor, give its to_local()")
     try:
         return tensor_bytes(value.__dlpack__(max_version=(1, 0), copy=False))
     except TypeError:  # It predates these arguments.
         return tensor_bytes(value.__dlpack__())
+
+
+def _is_a_slice_of_no_memory(tensor: Any) -> bool:
+    """PyTorch exports its offset as its address, which the binding cannot tell from a real one."""
+    if not hasattr(tensor, "storage_offset") or tensor.numel() == 0:
+        return False
+    return bool(0 < tensor.storage_offset() * tensor.element_size() >= tensor.data_ptr())
 
 
 def readable(value: Buffer) -> memoryview:

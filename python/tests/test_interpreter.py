@@ -88,6 +88,21 @@ def test_no_python_code_runs_while_an_error_is_being_converted(session):
     assert called == ["the handler"]
 
 
+def test_not_even_the_constructor_of_lost_runs_in_the_conversion(own_cluster, wipe):
+    client = own_cluster.connect()
+    client.create("s").append(b"x")
+    wipe()
+    called = []
+    sys.setprofile(lambda frame, event, _: event == "call" and called.append(frame.f_code))
+    try:
+        with pytest.raises(shardkeep.Lost) as lost:
+            client.resume("s")
+    finally:
+        sys.setprofile(None)
+    assert shardkeep.Lost.__init__.__code__ not in called
+    assert (lost.value.blocks, lost.value.may_return) == ([], False)
+
+
 def test_a_handle_closes_while_another_thread_finishes_making_an_iterator(session):
     iterators = [session.blocks() for _ in range(12)]
     latecomers = iterators[6:]

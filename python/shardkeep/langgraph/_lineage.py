@@ -99,7 +99,11 @@ class Lineage:
 
     def allows_task_writes(self, thread: Thread | None) -> bool:
         """Late ones must be kept out too, because a DeltaChannel is rebuilt from old writes."""
-        if self._is_too_late(thread):
+        return not self._is_too_late(thread) and self.is_at_its_step(thread)
+
+    def is_at_its_step(self, thread: Thread | None) -> bool:
+        """Whether no other saver has taken the thread past the checkpoint of these writes."""
+        if self._builds_on_what_is_gone(thread):
             return False
         if thread is None or self._is_replayed_subgraph:
             return True

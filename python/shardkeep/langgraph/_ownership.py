@@ -20,6 +20,7 @@ from ._records import Records
 from ._thread import Thread
 
 T = TypeVar("T")
+U = TypeVar("U")
 
 # One try finds that the handle is out of date, the next usually succeeds, and the last allows for
 # a rival.
@@ -56,6 +57,27 @@ class Hold:
                 except (Fenced, NotFound):
                     self._drop()
         raise Unavailable(f"'{self._name}' kept being pruned or deleted while it was read")
+
+    def read_unlocked(self, find: Callable[[Thread], U | None], load: Callable[[U], T]) -> T | None:
+        """As `read`, but lets other calls go on during `load`, which may wait for a lost block."""
+        for _ in range(_TRIES):
+            thread, found = self.read(lambda thread: (thread, thread and find(thread)))
+            try:
+                return load(found) if found else None
+            except (Fenced, NotFound):
+                with self._lock:
+                    if self._thread is thread:
+                        self._drop()
+        raise Unavailable(f"'{self._name}' kept being pruned or deleted while it was read")
+
+    def touch(self) -> None:
+        """Counts as a use of the thread. An owner needs no etcd for that."""
+        with self._lock:
+            if self._thread and self._is_owner:
+                with suppress(Fenced, InDoubt), self._dropping_on_error():
+                    return self._thread.records.session.truncate(self._thread.records.blocks())
+            with suppress(NotFound):
+                self._client.open(self._name, touch=True).close()
 
     def write(
         self, change: Callable[[Thread], None], is_allowed: Callable[[Thread | None], bool]

@@ -20,6 +20,10 @@ _ERASED = "erased"
 _COPYING = "copying"
 
 
+class UnfinishedCopy(Unavailable):
+    """A call that goes through all threads leaves such a one out."""
+
+
 def digest(*parts: object) -> str:
     return hashlib.blake2b(repr(parts).encode(), digest_size=16).hexdigest()
 
@@ -35,7 +39,7 @@ class Records:
             self.session.find("no such name")
         blocks = self.session.list()
         if blocks and blocks[0].name == _COPYING:
-            raise Unavailable(
+            raise UnfinishedCopy(
                 f"'{self.session.name}' is a copy that is not complete: wait for copy_thread, or "
                 "delete the thread if the worker that was copying it has died"
             )

@@ -49,14 +49,17 @@ class Run:
         self.runtime = runtime
         self.thread_id = thread_id
         self.has_written = False
+        self.left_behind: set[str | None] = set()  # The parents of its checkpoints.
+        self.may_show = False  # A later run may have acted on what this one has written.
         self._blocks_seen = thread.records.blocks() if thread else 0
 
     @property
     def is_an_update(self) -> bool:
         return self.runtime is None
 
-    def note_write(self, thread: Thread) -> None:
+    def note_write(self, thread: Thread, *, may_show: bool = True) -> None:
         self.has_written, self._blocks_seen = True, thread.records.blocks()
+        self.may_show |= may_show
 
     def is_overtaken(self, thread: Thread | None) -> bool:
         if self._blocks_seen > (thread.records.blocks() if thread else 0):

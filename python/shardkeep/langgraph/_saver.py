@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import functools
 import secrets
+import uuid
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import islice
@@ -27,9 +28,9 @@ from .. import Client, Error, Exists, Fenced, InDoubt, Invalid, Lost, NotFound, 
 from .._arguments import Seconds
 from ._lineage import HEAD_WHEN_READ, Lineage, Writer
 from ._ownership import Hold, Holds
-from ._records import digest
+from ._records import UnfinishedCopy, digest
 from ._runs import CALLING_UPDATE, IN_A_RUN, Run, Runs, calling_update
-from ._thread import Author, Thread, from_ancestors
+from ._thread import Author, Stored, Thread, from_ancestors, only_asks
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -48,8 +49,18 @@ def _namespace(config: RunnableConfig) -> str:
 
 def _doubt_a_partial_update(run: Run | None, error: Error) -> None:
     """`update_state` stores its values as a node's writes, and only then its checkpoint."""
-    if run and run.is_an_update and run.has_written:
+    if not (run and run.is_an_update):
+        return
+    if run.may_show if isinstance(error, Fenced) else run.has_written:
         raise InDoubt(f"only a part of the update has been stored: {error}") from error
+
+
+def _stands_for_a_task(checkpoint_id: str, task_id: str) -> bool:
+    """An update has this id if the node that it names is not waiting to run. Nobody applies those."""
+    try:
+        return task_id != str(uuid.uuid5(uuid.UUID(checkpoint_id), "__interrupt__"))
+    except ValueError:
+        return True
 
 
 def _in_a_thread(
@@ -99,34 +110,39 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         self._skip_lost_history = skip_lost_history
         self._ttl = ttl
         self._holds = Holds(client, ttl, open_threads)
-        # A read of lost history waits for seconds, so it must not have the handle that runs use.
-        self._holds_for_history = Holds(client, None, open_threads)
         self._writer = Writer()
         self._runs = Runs()
 
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         thread_id, space = config["configurable"]["thread_id"], digest(_namespace(config))
+        named, hold = get_checkpoint_id(config), self._hold(thread_id)
+        is_in_a_run = IN_A_RUN in config["configurable"]
 
-        def look(thread: Thread | None) -> CheckpointTuple | None:
+        def find(thread: Thread | None) -> tuple[str, str | None, Stored] | None:
             head = thread.head(space) if thread else None
-            wanted = get_checkpoint_id(config) or head
+            wanted = named or head
             if not (thread and wanted and thread.has(space, wanted)):
-                self._runs.note_read(config, thread)
                 return None
-            found = self._load(thread_id, thread, space, wanted)
-            self._runs.note_read(config, thread)
+            return wanted, head, thread.stored(space, wanted)
+
+        def load(found: tuple[str, str | None, Stored]) -> CheckpointTuple:
+            wanted, head, stored = found
+            loaded = self._load(thread_id, wanted, stored)
             self._writer.meet(thread_id, space, wanted)
             if wanted != head:
-                found.config["configurable"][HEAD_WHEN_READ] = head
-            return found
+                loaded.config["configurable"][HEAD_WHEN_READ] = head
+            return loaded
 
-        is_in_a_run = IN_A_RUN in config["configurable"]
+        def look(thread: Thread | None) -> CheckpointTuple | None:
+            loaded = load(found) if (found := find(thread)) else None
+            self._runs.note_read(config, thread)
+            return loaded
+
+        if named and not is_in_a_run and not calling_update():
+            return hold.read_unlocked(find, load)  # It may be history that is lost.
         if is_in_a_run and self._ttl and not _namespace(config) and not self._runs.of(config):
-            # The run may store nothing until its end, so its start counts as a use.
-            with suppress(NotFound):
-                self._client.open(f"{self._prefix}{thread_id}", touch=True).close()
-        is_history = get_checkpoint_id(config) and not is_in_a_run
-        return (self._hold_for_history if is_history else self._hold)(thread_id).read(look)
+            hold.touch()  # The run may store nothing until its end.
+        return hold.read(look)
 
     def get_delta_channel_history(
         self, *, config: RunnableConfig, channels: Sequence[str]
@@ -213,6 +229,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
                 thread.put(self.serde, namespace, parent, checkpoint, stored, new_versions, author)
                 if run:
                     run.note_write(thread)
+                    run.left_behind.add(parent)
             self._writer.meet(thread_id, space, checkpoint["id"])
             try:
                 thread.set_classes(space)
@@ -221,10 +238,9 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
 
         try:
             self._hold(thread_id).write(store, is_allowed)
-        except Fenced:
-            self._writer.meet(thread_id, space, checkpoint["id"])
-            raise
         except Error as error:
+            if isinstance(error, Fenced):
+                self._writer.meet(thread_id, space, checkpoint["id"])
             _doubt_a_partial_update(run, error)
             raise
         return _config(thread_id, namespace, checkpoint["id"])
@@ -240,16 +256,23 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         run = self._runs.of(config)
         author = self._author(config, run)
 
+        lineage = Lineage(config, self._writer, run)
+
         def store(thread: Thread) -> None:
             thread.put_writes(self.serde, space, base, (task_path, task_id), writes, author)
             if run:
-                run.note_write(thread)
+                run.note_write(thread, may_show=_stands_for_a_task(base, task_id))
 
+        hold = self._hold(config["configurable"]["thread_id"])
         try:
-            self._hold(config["configurable"]["thread_id"]).write(
-                store, Lineage(config, self._writer, run).allows_task_writes
-            )
-        except Fenced:
+            hold.write(store, lineage.allows_task_writes)
+        except Fenced as error:
+            if run and base in run.left_behind:
+                return  # The run's next checkpoint has these writes in it.
+            # The run that answers this interrupt has begun already, and does not need the write.
+            if run and only_asks(writes) and hold.read(lineage.is_at_its_step):
+                return
+            _doubt_a_partial_update(run, error)
             raise
         except Error as error:
             _doubt_a_partial_update(run, error)
@@ -266,12 +289,13 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             return [
                 (id_, space)
                 for id_, space in thread.checkpoints()
-                if str(thread.metadata(self.serde, space, id_).get("run_id")) in runs
+                if str(thread.stored(space, id_).metadata(self.serde).get("run_id")) in runs
             ]
 
         for thread_id in self._thread_ids() if runs else ():
-            if self._hold(thread_id).read(lambda thread: thread and of_runs(thread)):
-                self._hold(thread_id).edit(lambda thread: thread.remove(of_runs(thread)))
+            with suppress(UnfinishedCopy):
+                if self._hold(thread_id).read(lambda thread: thread and of_runs(thread)):
+                    self._hold(thread_id).edit(lambda thread: thread.remove(of_runs(thread)))
 
     def copy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
         """Copies the thread as it is at the call. The target must be new."""
@@ -353,9 +377,6 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
     def _hold(self, thread_id: Any) -> Hold:
         return self._holds[f"{self._prefix}{thread_id}"]
 
-    def _hold_for_history(self, thread_id: Any) -> Hold:
-        return self._holds_for_history[f"{self._prefix}{thread_id}"]
-
     def _thread_ids(self) -> Sequence[str]:
         return [name.removeprefix(self._prefix) for name in self._client.sessions(self._prefix)]
 
@@ -372,8 +393,8 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             "pruned or deleted: read the thread's latest state again"
         )
 
-    def _load(self, thread_id: Any, thread: Thread, space: str, wanted: str) -> CheckpointTuple:
-        namespace, parent, checkpoint, metadata, writes = thread.load(self.serde, space, wanted)
+    def _load(self, thread_id: Any, wanted: str, stored: Stored) -> CheckpointTuple:
+        namespace, parent, checkpoint, metadata, writes = stored.load(self.serde)
         parent_config = _config(thread_id, namespace, parent) if parent else None
         config = _config(thread_id, namespace, wanted)
         return CheckpointTuple(config, checkpoint, metadata, parent_config, writes)
@@ -383,20 +404,21 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         thread_id, namespace = config["configurable"]["thread_id"], _namespace(config)
 
         def look(thread: Thread | None) -> Sequence[CheckpointTuple]:
-            found = thread.state_before(namespace, bound) if thread else None
-            return (
-                [self._load(thread_id, thread, digest(namespace), found)]
-                if thread and found
-                else []
-            )
+            if not (thread and (found := thread.state_before(namespace, bound))):
+                return []
+            return [self._load(thread_id, found, thread.stored(digest(namespace), found))]
 
         return self._hold(thread_id).read(look)
 
     def _history(
         self, thread_id: Any, keys: dict[str, Any], filter: dict[str, Any], below: str | None
     ) -> Iterator[CheckpointTuple]:
-        hold = self._hold_for_history(thread_id)
-        checkpoints = hold.read(lambda found: found.checkpoints() if found else [])
+        try:
+            checkpoints = self._hold(thread_id).read(lambda it: it.checkpoints() if it else [])
+        except UnfinishedCopy:
+            if "thread_id" in keys:
+                raise
+            return
         namespace, only = keys.get("checkpoint_ns"), keys.get("checkpoint_id")
         for id_, space in checkpoints:
             if namespace is not None and space != digest(namespace):
@@ -413,12 +435,13 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
     def _load_if(
         self, filter: dict[str, Any], thread_id: Any, space: str, wanted: str
     ) -> CheckpointTuple | None:
-        def look(thread: Thread | None) -> CheckpointTuple | None:
-            if not (thread and thread.has(space, wanted)):
-                return None
-            metadata = thread.metadata(self.serde, space, wanted) if filter else {}
+        def find(thread: Thread) -> Stored | None:
+            return thread.stored(space, wanted) if thread.has(space, wanted) else None
+
+        def load(stored: Stored) -> CheckpointTuple | None:
+            metadata = stored.metadata(self.serde) if filter else {}
             if any(metadata.get(key) != value for key, value in filter.items()):
                 return None
-            return self._load(thread_id, thread, space, wanted)
+            return self._load(thread_id, wanted, stored)
 
-        return self._hold_for_history(thread_id).read(look)
+        return self._hold(thread_id).read_unlocked(find, load)

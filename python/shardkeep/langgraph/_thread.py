@@ -42,10 +42,61 @@ class Loaded(NamedTuple):
     writes: list[tuple[str, str, Any]]
 
 
+class Stored(NamedTuple):
+    """Where a checkpoint is. It may be read while another call changes the thread."""
+
+    records: Records
+    checkpoint: range
+    writes: list[range]
+
+    def metadata(self, serde: SerializerProtocol) -> Any:
+        header, blobs = self.records.read(self.checkpoint)
+        return serde.loads_typed((header["types"][0], blobs[0]))
+
+    def load(self, serde: SerializerProtocol) -> Loaded:
+        header, blobs = self.records.read(self.checkpoint)
+        metadata, checkpoint, *small = map(serde.loads_typed, zip(header["types"], blobs))
+        checkpoint["channel_values"] = dict(zip(header["inline"], small))
+        for channel, place in header["apart"].items():
+            checkpoint["channel_values"][channel] = serde.loads_typed(
+                _value_at(self.records, range(*place))
+            )
+        writes = self._load_writes(serde)
+        return Loaded(header["namespace"], header["parent"], checkpoint, metadata, writes)
+
+    def _load_writes(self, serde: SerializerProtocol) -> list[tuple[str, str, Any]]:
+        """Of a task's repeated writes the first counts; of its errors and interrupts, the last."""
+        found = {}
+        for record in self.writes:
+            header, blobs = self.records.read(record)
+            path, task = header["task"]
+            for position, ((channel, kind), blob) in enumerate(zip(header["writes"], blobs)):
+                number = WRITES_IDX_MAP.get(channel, position)
+                if number < 0 or (task, number) not in found:
+                    found[task, number] = (path, task, number, channel, (kind, blob))
+        return [
+            (task, channel, serde.loads_typed(typed))
+            for _, task, _, channel, typed in sorted(found.values())
+        ]
+
+
+def _value_at(records: Records, record: range) -> _Typed:
+    kind, (blob,) = records.read(record)
+    return kind, blob
+
+
 def from_ancestors(checkpoint: Checkpoint, metadata: CheckpointMetadata) -> list[str]:
     """The DeltaChannels that have no value in the checkpoint itself."""
     deltas = metadata.get("counters_since_delta_snapshot") or ()
     return [channel for channel in deltas if channel not in checkpoint["channel_values"]]
+
+
+def only_asks(writes: Sequence[tuple[str, Any]]) -> bool:
+    """LangGraph streams an interrupt before it stores it, so the answer's run may miss this write.
+
+    That does no harm, because the task raises its interrupt again.
+    """
+    return all(channel == "__interrupt__" for channel, _ in writes)
 
 
 class Thread:
@@ -99,11 +150,11 @@ class Thread:
     def last_run_since(self, blocks: int) -> str | None:
         """The run that last changed the state, if any has since the session was that long."""
         for record, key in reversed(self.records.key_of.items()):
-            if record.start < blocks:
+            if record.stop <= blocks:  # A record exists only from its last block on.
                 break
             if not key.startswith("v "):
                 header = self.records.read(record)[0]
-                if not header.get("late"):
+                if not header.get("inert"):
                     return str(header.get("run", ""))
         return None
 
@@ -146,7 +197,8 @@ class Thread:
         top = digest("")
         by_id = checkpoint_id < bound
         if not self.has(top, bound):
-            return by_id
+            # One that was never stored is the asking run's own, which follows all others.
+            return by_id or not self.was_pruned(top, bound)
         by_place = self._checkpoint(space, checkpoint_id).start < self._checkpoint(top, bound).start
         if by_id == by_place:
             return by_id
@@ -185,7 +237,7 @@ class Thread:
                 if self.records.critical.issuperset(known):
                     apart[channel] = known
                     continue
-                known = self._value_at(known) if author.is_in_a_run else None
+                known = _value_at(self.records, known) if author.is_in_a_run else None
             kind, blob = known or serde.dumps_typed(value)
             if len(blob) <= _INLINE_BYTES or version is None:
                 inline[channel] = (kind, blob)
@@ -222,10 +274,6 @@ class Thread:
         stored |= {channel: range(*place) for channel, place in header["apart"].items()}
         return {(channel, versions.get(channel)): value for channel, value in stored.items()}
 
-    def _value_at(self, record: range) -> _Typed:
-        kind, (blob,) = self.records.read(record)
-        return kind, blob
-
     def put_writes(
         self,
         serde: SerializerProtocol,
@@ -241,7 +289,7 @@ class Thread:
             "task": task,
             "writes": [(channel, kind) for channel, kind, _ in typed],
             "run": author.run,
-            "late": self._has_gone_past(author.run, space, checkpoint_id),
+            "inert": only_asks(writes) or self._has_gone_past(author.run, space, checkpoint_id),
         }
         self._add(f"w {space} {checkpoint_id}", header, [blob for _, _, blob in typed])
 
@@ -270,35 +318,9 @@ class Thread:
         header, blobs = self.records.read(self._checkpoint(space, checkpoint_id))
         return serde.loads_typed((header["types"][1], blobs[1]))["channel_versions"]
 
-    def metadata(self, serde: SerializerProtocol, space: str, checkpoint_id: str) -> Any:
-        header, blobs = self.records.read(self._checkpoint(space, checkpoint_id))
-        return serde.loads_typed((header["types"][0], blobs[0]))
-
-    def load(self, serde: SerializerProtocol, space: str, checkpoint_id: str) -> Loaded:
-        header, blobs = self.records.read(self._checkpoint(space, checkpoint_id))
-        metadata, checkpoint, *small = map(serde.loads_typed, zip(header["types"], blobs))
-        checkpoint["channel_values"] = dict(zip(header["inline"], small))
-        for channel, place in header["apart"].items():
-            checkpoint["channel_values"][channel] = serde.loads_typed(self._value_at(range(*place)))
-        writes = self._load_writes(serde, space, checkpoint_id)
-        return Loaded(header["namespace"], header["parent"], checkpoint, metadata, writes)
-
-    def _load_writes(
-        self, serde: SerializerProtocol, space: str, checkpoint_id: str
-    ) -> list[tuple[str, str, Any]]:
-        """Of a task's repeated writes the first counts; of its errors and interrupts, the last."""
-        found = {}
-        for record in self._writes(space, checkpoint_id):
-            header, blobs = self.records.read(record)
-            path, task = header["task"]
-            for position, ((channel, kind), blob) in enumerate(zip(header["writes"], blobs)):
-                number = WRITES_IDX_MAP.get(channel, position)
-                if number < 0 or (task, number) not in found:
-                    found[task, number] = (path, task, number, channel, (kind, blob))
-        return [
-            (task, channel, serde.loads_typed(typed))
-            for _, task, _, channel, typed in sorted(found.values())
-        ]
+    def stored(self, space: str, checkpoint_id: str) -> Stored:
+        writes = list(self._writes(space, checkpoint_id))
+        return Stored(self.records, self._checkpoint(space, checkpoint_id), writes)
 
     def keep_latest(self) -> None:
         """Erases all that the next step of no namespace needs."""

@@ -217,3 +217,47 @@ def test_an_overtaken_run_adds_nothing_whichever_worker_takes_a_later_turn(worke
     with pytest.raises(shardkeep.Fenced):
         stalled.invoke({"log": []}, thread, durability="sync")
     assert stalled.get_state(thread).values["log"] == ["overtakes", "later"]
+
+
+def test_a_run_that_reads_while_a_large_result_is_half_stored_is_fenced_by_it(cluster, thread):
+    half_stored, has_read, is_stored = (threading.Event() for _ in range(3))
+    client = cluster.connect()
+
+    def create(*arguments, **options):
+        def extend_and_stall(*arguments, **options):
+            del session.extend
+            session.extend(*arguments, **options)
+            half_stored.set()
+            has_read.wait(60)
+
+        session = shardkeep.Client.create(client, *arguments, **options)
+        session.extend = extend_and_stall
+        return session
+
+    class First(ShardkeepSaver):
+        def put_writes(self, *arguments):
+            super().put_writes(*arguments)
+            if half_stored.is_set():
+                is_stored.set()
+
+    def graph(saver, fetch, think):
+        builder = StateGraph(Deltas).add_node("fetch", fetch).add_node("think", think)
+        return builder.add_edge(START, "fetch").add_edge(START, "think").compile(saver)
+
+    def late(_):
+        has_read.set()
+        is_stored.wait(60)
+        return {"log": ["second"]}
+
+    client.create, ended = create, threading.Event()
+    first = graph(
+        First(client), lambda _: {"log": ["x" * 3_000_000]}, lambda _: ended.wait(60) and None
+    )
+    with ThreadPoolExecutor() as elsewhere:
+        elsewhere.submit(first.invoke, {"log": []}, thread, durability="sync")
+        assert half_stored.wait(60)
+        try:
+            with pytest.raises(shardkeep.Fenced):
+                graph(ShardkeepSaver(cluster.connect()), late, late).invoke(None, thread)
+        finally:
+            ended.set()

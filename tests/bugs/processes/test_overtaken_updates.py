@@ -63,7 +63,7 @@ def test_an_update_of_two_steps_does_not_undo_a_turn_between_them(cluster, bulk)
     )
     other.invoke({"log": ["first"]}, config)
     saver.after = lambda: other.invoke({"log": ["second"]}, config, durability="sync")
-    with suppress(shardkeep.Fenced):
+    with suppress(shardkeep.Fenced, shardkeep.InDoubt):
         for some in [steps] if bulk else [[step] for step in steps]:
             graph(saver).bulk_update_state(config, some)  # No checkpoint is named.
     assert "second" in other.get_state(config).values["log"]

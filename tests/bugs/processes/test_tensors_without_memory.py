@@ -48,3 +48,32 @@ with contextlib.suppress(shardkeep.Invalid):
     shardkeep.connect({cluster.seeds!r}).create({kind!r}).append(tensor)
 """
     assert subprocess.run([sys.executable, "-c", script]).returncode == 0
+
+
+DTENSOR = """
+import torch.distributed.tensor as distributed
+torch.distributed.init_process_group("gloo", store=torch.distributed.HashStore(), rank=0, world_size=1)
+mesh = distributed.init_device_mesh("cpu", (1,))
+whole = distributed.distribute_tensor(torch.ones(4, 1000), mesh, [distributed.Replicate()])
+"""
+# As FSDP and offloading code free a parameter.
+FREED = "whole = torch.ones(4, 1000)\nrows = whole.unbind()\nwhole.untyped_storage().resize_(0)\n"
+TENSORS = {
+    "control DTensor row 0": DTENSOR + "tensor = whole[0]",
+    "DTensor row 1": DTENSOR + "tensor = whole[1]",
+    "control freed row 0": FREED + "tensor = rows[0]",
+    "freed row 1": FREED + "tensor = rows[1]",
+}
+
+
+@pytest.mark.torch
+@pytest.mark.parametrize("kind", TENSORS)
+def test_a_slice_of_a_tensor_without_memory_does_not_crash_the_process(cluster, kind):
+    script = f"""import contextlib, shardkeep, torch
+{TENSORS[kind]}
+print("made", flush=True)
+with contextlib.suppress(shardkeep.Invalid):
+    shardkeep.connect({cluster.seeds!r}).create({kind!r}).append(tensor)
+"""
+    ended = subprocess.run([sys.executable, "-c", script], stdout=subprocess.PIPE)
+    assert (ended.stdout, ended.returncode) == (b"made\n", 0)

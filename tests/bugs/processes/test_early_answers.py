@@ -1,0 +1,86 @@
+"""A lone worker answers an interrupt as soon as its stream shows it."""
+
+import asyncio
+import operator
+import threading
+import uuid
+from typing import Annotated, TypedDict
+
+import pytest
+import shardkeep
+from langgraph.graph import START, StateGraph
+from langgraph.types import Command, interrupt
+from shardkeep.langgraph import ShardkeepSaver
+
+
+class State(TypedDict):
+    log: Annotated[list, operator.add]
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with shardkeep.LocalCluster(racks=9, memory="32MiB") as cluster:
+        yield cluster
+
+
+def answer_when_asked(cluster, case, how, durability):
+    saver = ShardkeepSaver(cluster.connect())
+    steps = [("a", lambda _: {"log": ["a"]}), ("ask", lambda _: {"log": [interrupt("?")]})]
+    graph = StateGraph(State).add_sequence(steps).add_edge(START, "a").compile(checkpointer=saver)
+    config, answer = {"configurable": {"thread_id": uuid.uuid4().hex}}, Command(resume="yes")
+
+    async def chat():
+        async for event in graph.astream({"log": []}, config, durability=durability):
+            if "__interrupt__" in event and case != "control drained":
+                break
+        await graph.ainvoke(answer, config, durability=durability)
+
+    if how == "astream":
+        asyncio.run(chat())
+    else:
+        events = graph.stream({"log": []}, config, durability=durability)
+        for event in list(events) if case == "control drained" else events:
+            if "__interrupt__" in event:
+                graph.invoke(answer, config, durability=durability)
+    assert graph.get_state(config).values == {"log": ["a", "yes"]}
+
+
+@pytest.mark.parametrize("case", ["at once", "control drained"])
+@pytest.mark.parametrize("how", ["stream", "astream"])
+def test_a_lone_worker_may_answer_an_interrupt_when_it_sees_it(cluster, case, how):
+    answer_when_asked(cluster, case, how, "sync")
+
+
+@pytest.mark.known_bug("H32", r"Command\(resume.* -> Fenced")
+def test_an_interrupt_may_be_answered_before_its_checkpoint_is_stored(cluster):
+    """This happens by itself nearly every time. The subclass makes it certain."""
+    has_begun, has_read, is_stored = (threading.Event() for _ in range(3))
+    asked = False
+
+    class Slow(ShardkeepSaver):
+        def put(self, config, checkpoint, metadata, versions):
+            if is_late := metadata["step"] == 1 and not has_begun.is_set():
+                has_begun.set()
+                has_read.wait(10)  # A cure would have the read wait for this.
+            stored = super().put(config, checkpoint, metadata, versions)
+            if is_late:
+                is_stored.set()
+            return stored
+
+        def get_tuple(self, config):
+            found = super().get_tuple(config)
+            if asked:
+                has_read.set()
+                is_stored.wait(60)
+            return found
+
+    steps = [("a", lambda _: {"log": ["a"]}), ("ask", lambda _: {"log": [interrupt("?")]})]
+    graph = (
+        StateGraph(State).add_sequence(steps).add_edge(START, "a").compile(Slow(cluster.connect()))
+    )
+    config = {"configurable": {"thread_id": uuid.uuid4().hex}}
+    for event in graph.stream({"log": []}, config):
+        if "__interrupt__" in event:
+            asked = has_begun.wait(60)
+            graph.invoke(Command(resume="yes"), config)
+    assert graph.get_state(config).values == {"log": ["a", "yes"]}
