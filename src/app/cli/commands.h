@@ -105,5 +105,7 @@ void add_secret_commands(CLI::App& app);
 // Treats each key of a TOML file as the flag of that name, unless that flag was given. So a setting
 // is declared, checked and explained in one place.
 void apply_config_file(const std::string& path, CLI::App& command);
+// Reads only the setting `etcd` from such a file.
+std::vector<std::string> etcd_in(const std::string& path);
 
 }  // namespace shardkeep::cli

@@ -37,9 +37,8 @@ void apply_setting(std::string key, const toml::node& value, CLI::App& command) 
   option->run_callback();
 }
 
-}  // namespace
-
-void apply_config_file(const std::string& path, CLI::App& command) {
+// Applies the key `only`, or all keys if that is empty.
+void apply_keys(const std::string& path, std::string_view only, CLI::App& command) {
   const auto bad = [&](const toml::source_region& where, std::string_view why) {
     return FatalError(ErrorCode::kInvalid, fmt::format("{}:{}: {}", path, where.begin.line, why));
   };
@@ -50,12 +49,28 @@ void apply_config_file(const std::string& path, CLI::App& command) {
     throw bad(error.source(), error.description());
   }
   for (const auto& [key, value] : settings) {
+    if (!only.empty() && key.str() != only) continue;
     try {
       apply_setting(std::string(key.str()), value, command);
     } catch (const CLI::Error& error) {
       throw bad(key.source(), error.what());
     }
   }
+}
+
+}  // namespace
+
+void apply_config_file(const std::string& path, CLI::App& command) {
+  apply_keys(path, "", command);
+}
+
+std::vector<std::string> etcd_in(const std::string& path) {
+  // A file that is empty for a moment, while it is being written, must not mean the default.
+  std::vector<std::string> endpoints;
+  CLI::App command;
+  command.add_option("--etcd", endpoints)->delimiter(',');
+  apply_keys(path, "etcd", command);
+  return endpoints;
 }
 
 }  // namespace shardkeep::cli

@@ -50,7 +50,6 @@ struct Invocation {
   std::vector<std::string> victims;
   bool wipe = false;
   NodeConfig node;
-  std::string config_file;
   StatusOptions status;
   std::string session;
   PutOptions put;
@@ -141,7 +140,7 @@ void add_kill_and_restart(CLI::App& app, Invocation& in) {
 void add_node(CLI::App& app, Invocation& in) {
   CLI::App& node = *app.add_subcommand("node", "Run one node, until SIGTERM or Ctrl-C");
   NodeConfig& config = in.node;
-  node.add_option("--config", in.config_file,
+  node.add_option("--config", config.file,
                   "A TOML file whose keys are the flags below. A flag overrides it");
   node.add_option("--rack", config.rack, "Required: the machines that may fail together");
   node.add_option("--dir", config.dir, "Required: a folder on disk, for the node's identity");
@@ -187,7 +186,10 @@ void add_node(CLI::App& app, Invocation& in) {
       ->group(founding);
 
   node.callback([&in, &node] {
-    if (!in.config_file.empty()) apply_config_file(in.config_file, node);
+    if (const std::string& file = in.node.file; !file.empty()) {
+      if (node.count("--etcd") == 0) in.node.read_etcd_again = [file] { return etcd_in(file); };
+      apply_config_file(file, node);
+    }
     run_node(in.node);
   });
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,10 @@ struct NodeConfig {
   bool allow_insecure = false;
   std::string dscp;  // For parse_dscp.
   std::string log_level = "info";
+
+  std::string file;  // Of settings, if there is one.
+  // Gives `etcd` as that file has it now, or throws. It is empty if a flag overrides the file.
+  std::function<std::vector<std::string>()> read_etcd_again;
 
   ServerSettings server_settings() const;
 };

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "app/daemon/arena_file.h"
+#include "app/daemon/etcd_members.h"
 #include "app/daemon/fatal_error.h"
 #include "app/daemon/identity_file.h"
 #include "app/daemon/witness_segment.h"
@@ -14,7 +15,6 @@
 #include "core/store/storage.h"
 #include "io/access/guard.h"
 #include "io/crypto/tls.h"
-#include "io/etcd/etcd.h"
 #include "io/monitor/endpoints.h"
 #include "io/monitor/log.h"
 #include "io/net/address.h"
@@ -36,11 +36,12 @@ class Node {
         loop_({.tls = tls_}, {.connections = net::limits_of_node(),
                               .threads = {.most_threads = net::usable_cores()},
                               .dscp = *parse_dscp(config_.dscp)}),
-        etcd_(open_etcd()),
+        etcd_(loop_, config_, tls_.get()),
         identity_file_(config_.dir, loop_.runtime().random),
         arena_(open_arena()),
         segment_(WitnessSegment::open(config_.arena, arena_.descriptor())),
-        server_(open_server()) {
+        server_(open_server()),
+        following_etcd_(etcd_.follow(*server_)) {
     listen();
     open_monitor();
   }
@@ -62,14 +63,6 @@ class Node {
   static T or_throw_about(const std::string& what, Result<T> result) {
     if (!result) throw FatalError(result.error().code, what + ": " + result.error().message);
     return *std::move(result);
-  }
-
-  std::vector<std::unique_ptr<Kv>> open_etcd() {
-    std::vector<std::unique_ptr<Kv>> members;
-    for (const std::string& endpoint : config_.etcd) {
-      members.push_back(or_throw_about("--etcd", etcd_member(loop_.io(), endpoint, tls_.get())));
-    }
-    return members;
   }
 
   ArenaFile open_arena() {
@@ -120,7 +113,7 @@ class Node {
   std::unique_ptr<Server> open_server() {
     const Incarnation last = witness().incarnation();
     auto server = or_throw_about(
-        config_.arena, Server::open(loop_.runtime(), loop_.transport(), pointers_to(etcd_),
+        config_.arena, Server::open(loop_.runtime(), loop_.transport(), etcd_.for_the_server(),
                                     config_.server_settings(), identity(), identity_file_,
                                     arena_.memory(), witness()));
     if (witness().incarnation() != last && !server->store().sessions().empty()) {
@@ -161,7 +154,7 @@ class Node {
   void announce_when_ready(int checks) {
     if (server_->ready()) return spdlog::info("ready");
     if (checks % kChecksPerComplaint == 0) {
-      spdlog::warn("still waiting for etcd at {}", fmt::join(config_.etcd, ","));
+      spdlog::warn("still waiting for etcd at {}", fmt::join(etcd_.listed(), ","));
     }
     start_check_ = loop_.runtime().clock.after(kStartCheckPeriod,
                                                [this, checks] { announce_when_ready(checks + 1); });
@@ -180,12 +173,13 @@ class Node {
   std::shared_ptr<Tls> tls_;  // Null in a cluster without security, like the guard.
   EventLoop loop_;
   boost::asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT};
-  std::vector<std::unique_ptr<Kv>> etcd_;
+  EtcdMembers etcd_;
   IdentityFile identity_file_;
   ArenaFile arena_;
   Result<WitnessSegment> segment_;
   Witness witness_of_this_run_;  // Used only if there is no segment.
   std::unique_ptr<Server> server_;
+  Pending following_etcd_;
   std::unique_ptr<Guard> guard_;
   Pending listening_;
   std::optional<AlarmLogger> alarm_logger_;

@@ -82,6 +82,8 @@ class Catalog {
   [[nodiscard]] Pending open(const wire::ClusterSettings& founding, std::function<void()> done,
                              const wire::Member& self = {});
 
+  void add_etcd_member(Kv& member) { client_.add_member(member); }
+
   // The more nodes share etcd, the less background work each sends to it.
   void set_fleet_size(uint64_t nodes) { client_.set_fleet_size(nodes); }
   uint64_t fleet_size() const { return client_.fleet_size(); }

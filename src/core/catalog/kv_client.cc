@@ -93,8 +93,7 @@ class KvClient::LeaderCall : public Operation {
       : client_(client),
         txn_(std::move(txn)),
         ticket_(urgency, client.tickets_++),
-        done_(std::move(done)),
-        calls_(client.members_.size()) {
+        done_(std::move(done)) {
     set_deadline();
     client_.waiting_.emplace(ticket_, this);
     client_.admit_waiting();
@@ -180,7 +179,7 @@ class KvClient::LeaderCall : public Operation {
     if (client_.term_ > sent_in_term_) {
       client_.runtime_.counters.add("catalog.resent_to_new_leader");
       send(quickest);
-    } else if (!calls_[quickest] && moves_ < kMaxMovesPerResend) {
+    } else if (!calls_.contains(quickest) && moves_ < kMaxMovesPerResend) {
       client_.runtime_.counters.add("catalog.left_silent_member");
       ++moves_;
       send(quickest);
@@ -247,7 +246,7 @@ class KvClient::LeaderCall : public Operation {
   int moves_ = 0;
   int errors_ = 0;
   std::string last_error_;
-  std::vector<Pending> calls_;  // By member.
+  std::map<size_t, Pending> calls_;  // By member.
   Pending probe_;
   Pending retry_;
   Pending deadline_;

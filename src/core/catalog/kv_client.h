@@ -21,6 +21,8 @@ class KvClient {
  public:
   KvClient(Runtime runtime, std::vector<Kv*> members);
 
+  void add_member(Kv& member) { members_.push_back(&member); }
+
   // Errors are as in Kv. kFull ends the call at once, because all members would say the same, and
   // writes that kept trying would keep reads waiting.
   [[nodiscard]] Pending txn(KvTxn txn, Urgency urgency, Callback<KvReply> done);

@@ -71,6 +71,11 @@ class Server : public Service {
   // Adds an alarm to the reports, about something that only the process can see. Empty ends it.
   void set_host_alarm(std::string alarm) { host_alarm_ = std::move(alarm); }
 
+  // etcd's own cluster id, or 0 if this node has never heard from it.
+  uint64_t etcd_id() const { return catalog_.stamp().etcd; }
+  // The member must outlive the server.
+  void add_etcd_member(Kv& member) { catalog_.add_etcd_member(member); }
+
   wire::NodeReport report() const;
   const Storage& store() const { return *store_; }
 
