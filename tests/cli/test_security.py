@@ -238,3 +238,15 @@ def test_a_flood_of_connections_passes_and_the_node_serves_again(shell):
     shell.until(lambda: "net_accept_pauses_total" in shell.fetch(node["http"], "/metrics")[1])
     shell.run("put", "s", "-", "--critical", "--seeds", node["address"], stdin=DATA)
     assert shell.run("get", "s") == DATA
+
+
+def test_a_renewal_keeps_etcds_hosts_unless_it_is_given_others(shell):
+    def hosts(*flags):
+        return shell.run("certs", "tls", *flags).decode().splitlines()[-1]
+
+    assert hosts() == "etcd.pem is valid for localhost, 127.0.0.1."
+    given = hosts("--etcd-hosts=etcd.example,10.0.0.1,fd00::1")
+    assert given == hosts() == "etcd.pem is valid for etcd.example, 10.0.0.1, fd00::1."
+    (shell.home / "tls/etcd.pem").write_text("damaged")
+    assert "--etcd-hosts" in shell.run("certs", "tls", code=2)
+    assert hosts("--etcd-hosts=other") == "etcd.pem is valid for other."

@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 
@@ -33,8 +33,9 @@ void run_certs(const SecretOptions& options) {
       "  for clients     ca.pem\n"
       "  for nodes       ca.pem node.pem node.key token.keys\n"
       "  for etcd        ca.pem etcd.pem etcd.key\n"
-      "  for you alone   ca.key\n",
-      options.folder);
+      "  for you alone   ca.key\n"
+      "etcd.pem is valid for {}.\n",
+      options.folder, fmt::join(or_throw(etcd_hosts_in(options.folder)), ", "));
 }
 
 void run_keys(const SecretOptions& options) {
@@ -67,9 +68,11 @@ void add_secret_commands(CLI::App& app) {
   };
 
   auto* certs = add("certs", "Make a cluster's certificates and keys, or renew them", run_certs);
-  certs->add_option("--etcd-hosts", options->certificates.etcd_hosts, "As the nodes will dial them")
-      ->delimiter(',')
-      ->capture_default_str();
+  certs
+      ->add_option("--etcd-hosts", options->certificates.etcd_hosts,
+                   "As the nodes will dial them (default: those of DIR/etcd.pem, or else "
+                   "localhost,127.0.0.1)")
+      ->delimiter(',');
   certs->add_option("--days", options->certificates.days)
       ->check(CLI::Range(1, 3650))
       ->capture_default_str();

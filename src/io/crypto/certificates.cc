@@ -6,6 +6,8 @@
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
+#include <array>
+
 #include "io/crypto/tls.h"
 
 namespace shardkeep {
@@ -122,9 +124,51 @@ Extensions leaf_for(const std::vector<std::string>& hosts) {
           {NID_subject_alt_name, fmt::format("{}", fmt::join(names, ","))}};
 }
 
+// Empty if it is neither a host's name nor an address.
+std::string host_of(const GENERAL_NAME& name) {
+  int type = 0;
+  const auto* value = static_cast<const ASN1_STRING*>(GENERAL_NAME_get0_value(&name, &type));
+  if (type != GEN_DNS && type != GEN_IPADD) return "";
+  const auto* bytes = reinterpret_cast<const char*>(ASN1_STRING_get0_data(value));
+  const auto size = static_cast<size_t>(ASN1_STRING_length(value));
+  if (type == GEN_DNS) return {bytes, size};
+  if (size != sizeof(in_addr) && size != sizeof(in6_addr)) return "";
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  inet_ntop(size == sizeof(in_addr) ? AF_INET : AF_INET6, bytes, text.data(), text.size());
+  return text.data();
+}
+
+// A renewal keeps the hosts, because nodes would refuse an etcd whose certificate lacks them.
+Result<std::vector<std::string>> choose_etcd_hosts(const std::filesystem::path& folder,
+                                                   const CertificateOptions& options) {
+  if (!options.etcd_hosts.empty()) return options.etcd_hosts;
+  if (std::error_code ignored; exists(folder / "etcd.pem", ignored)) return etcd_hosts_in(folder);
+  return std::vector<std::string>{"localhost", "127.0.0.1"};
+}
+
 }  // namespace
 
+Result<std::vector<std::string>> etcd_hosts_in(const std::filesystem::path& folder) {
+  const std::string path = folder / "etcd.pem";
+  const Bio file(BIO_new_file(path.c_str(), "r"));
+  const Owned<X509, X509_free> certificate(file ? PEM_read_bio_X509(file.get(), {}, {}, {})
+                                                : nullptr);
+  const Owned<GENERAL_NAMES, GENERAL_NAMES_free> names(static_cast<GENERAL_NAMES*>(
+      certificate ? X509_get_ext_d2i(certificate.get(), NID_subject_alt_name, {}, {}) : nullptr));
+  std::vector<std::string> hosts;
+  for (int i = 0; i < sk_GENERAL_NAME_num(names.get()); ++i) {
+    std::string host = host_of(*sk_GENERAL_NAME_value(names.get(), i));
+    if (!host.empty()) hosts.push_back(std::move(host));
+  }
+  if (!hosts.empty()) return hosts;
+  take_openssl_error();
+  return Error{ErrorCode::kInvalid,
+               fmt::format("cannot read etcd's hosts from {}: give --etcd-hosts", path)};
+}
+
 Status make_certificates(const std::filesystem::path& folder, const CertificateOptions& options) {
+  const auto etcd_hosts = choose_etcd_hosts(folder, options);
+  if (!etcd_hosts) return etcd_hosts.error();
   std::error_code ignored;  // If this fails, writing a file there reports the error.
   create_directories(folder, ignored);
   const auto authority = find_or_make_authority(folder);
@@ -133,7 +177,7 @@ Status make_certificates(const std::filesystem::path& folder, const CertificateO
     const auto leaf = issue(title, options.days, leaf_for(hosts), &*authority);
     return leaf ? save(*leaf, folder / title) : leaf.error();
   };
-  const Status made = make("etcd", options.etcd_hosts);
+  const Status made = make("etcd", *etcd_hosts);
   return made ? make("node", {kNodeName}) : made;
 }
 
