@@ -1,5 +1,6 @@
 #include "io/etcd/grpc_client.h"
 
+#include <algorithm>
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
@@ -8,6 +9,7 @@
 
 #include "io/crypto/tls.h"
 #include "io/etcd/grpc_streams.h"
+#include "io/net/name_lookup.h"
 
 namespace shardkeep {
 namespace {
@@ -29,14 +31,35 @@ std::string authority_of(const GrpcClient::Server& server) {
 
 }  // namespace
 
+// The addresses of the server's name that have been dialled, the latest last. A connection is
+// replaced when its address has gone silent, so the next one begins with another.
+class GrpcClient::Dialled {
+ public:
+  std::vector<tcp::endpoint> in_order_to_try(std::vector<tcp::endpoint> found) {
+    std::erase_if(order_, [&](const auto& old) { return std::ranges::count(found, old) == 0; });
+    std::erase_if(found, [&](const auto& one) { return std::ranges::count(order_, one) > 0; });
+    found.insert(found.end(), order_.begin(), order_.end());
+    return found;
+  }
+
+  void add(const tcp::endpoint& endpoint) {
+    std::erase(order_, endpoint);
+    order_.push_back(endpoint);
+  }
+
+ private:
+  std::vector<tcp::endpoint> order_;
+};
+
 // Handlers and calls share ownership of the connection, so it lives until the last of them has
 // ended.
 class GrpcClient::Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(asio::io_context& io, const Server& server)
-      : server_(server),
+  Connection(asio::io_context& io, const Server& server, std::shared_ptr<Dialled> addresses)
+      : io_(io),
+        server_(server),
+        addresses_(std::move(addresses)),
         streams_(authority_of(server), server.tls != nullptr),
-        resolver_(io),
         socket_(io),
         drain_(io) {}
 
@@ -68,17 +91,26 @@ class GrpcClient::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void resolve() {
+    const HostPort address{server_.host, static_cast<uint16_t>(std::stoi(server_.port))};
     // Numeric addresses skip the resolver, because it starts a thread.
     error_code not_numeric;
-    const auto found =
-        resolver_.resolve(server_.host, server_.port, tcp::resolver::numeric_host, not_numeric);
-    if (!not_numeric) return connect(found);
-    resolver_.async_resolve(server_.host, server_.port,
-                            then([this](const auto& endpoints) { connect(endpoints); }));
+    const auto number = asio::ip::make_address(address.host, not_numeric);
+    if (!not_numeric) return connect({{number, address.port}});
+    lookup_ = net::look_up(io_, address, [this](const Result<std::vector<tcp::endpoint>>& found) {
+      const auto keep = shared_from_this();
+      lookup_ = nullptr;
+      if (!found) return fail(found.error().message);
+      connect(addresses_->in_order_to_try(*found));
+      if (draining_) limit_silence();
+    });
   }
 
-  void connect(const tcp::resolver::results_type& endpoints) {
-    asio::async_connect(socket_, endpoints, then([this](const auto& /*endpoint*/) {
+  void connect(const std::vector<tcp::endpoint>& endpoints) {
+    const auto note = [addresses = addresses_](const error_code&, const tcp::endpoint& next) {
+      addresses->add(next);
+      return true;
+    };
+    asio::async_connect(socket_, endpoints, note, then([this](const auto& /*endpoint*/) {
                           error_code ignored;
                           socket_.set_option(tcp::no_delay(true), ignored);
                           server_.tls == nullptr ? on_connected() : handshake();
@@ -136,7 +168,11 @@ class GrpcClient::Connection : public std::enable_shared_from_this<Connection> {
   void abandon(GrpcStreams::Id id) {
     if (waiting_.erase(id) == 0) return;
     if (retired_) return retire();
-    if (std::exchange(draining_, true)) return;
+    // A look-up takes seconds for each name server that is dead, which is not the server's silence.
+    if (!std::exchange(draining_, true) && !lookup_) limit_silence();
+  }
+
+  void limit_silence() {
     drain_.expires_after(kDrainTime);
     drain_.async_wait([self = shared_from_this()](error_code cancelled) {
       if (!cancelled && self->draining_) self->retire();
@@ -152,14 +188,16 @@ class GrpcClient::Connection : public std::enable_shared_from_this<Connection> {
     retired_ = closed_ = true;
     error_code ignored;
     socket_.close(ignored);
-    resolver_.cancel();
+    lookup_ = nullptr;
     drain_.cancel();
   }
 
+  asio::io_context& io_;
   const Server server_;
+  const std::shared_ptr<Dialled> addresses_;
   GrpcStreams streams_;
   std::map<GrpcStreams::Id, Callback<std::string>> waiting_;  // Bounded by the callers.
-  tcp::resolver resolver_;
+  Pending lookup_;
   tcp::socket socket_;
   std::optional<asio::ssl::stream<tcp::socket&>> secured_;
   asio::steady_timer drain_;
@@ -172,6 +210,9 @@ class GrpcClient::Connection : public std::enable_shared_from_this<Connection> {
   bool closed_ = false;
 };
 
+GrpcClient::GrpcClient(asio::io_context& io, Server server)
+    : io_(io), server_(std::move(server)), addresses_(std::make_shared<Dialled>()) {}
+
 GrpcClient::~GrpcClient() {
   if (connection_) connection_->retire();
 }
@@ -180,7 +221,7 @@ Pending GrpcClient::call(std::string_view method, std::string_view request,
                          Callback<std::string> done) {
   if (!connection_ || !connection_->takes_calls()) {
     if (connection_) connection_->retire();
-    connection_ = std::make_shared<Connection>(io_, server_);
+    connection_ = std::make_shared<Connection>(io_, server_, addresses_);
   }
   return connection_->call(method, request, std::move(done));
 }

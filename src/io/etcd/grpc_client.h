@@ -24,7 +24,7 @@ class GrpcClient {
     Tls* tls = nullptr;
   };
 
-  GrpcClient(boost::asio::io_context& io, Server server) : io_(io), server_(std::move(server)) {}
+  GrpcClient(boost::asio::io_context& io, Server server);
   ~GrpcClient();
 
   // A call has no deadline, and its request is never sent twice. Every error is kUnavailable. The
@@ -34,9 +34,11 @@ class GrpcClient {
 
  private:
   class Connection;
+  class Dialled;
 
   boost::asio::io_context& io_;
   const Server server_;
+  const std::shared_ptr<Dialled> addresses_;
   std::shared_ptr<Connection> connection_;
 };
 
