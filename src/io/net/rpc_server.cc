@@ -292,7 +292,8 @@ Result<std::unique_ptr<Listening>> listen(boost::asio::io_context& io, Runtime& 
   boost::system::error_code error;
   const auto found = Resolver(io).resolve(parsed->host, std::to_string(parsed->port),
                                           Resolver::numeric_service, error);
-  if (error || found.empty()) return cannot(ErrorCode::kInvalid, error.message());
+  // The name server may be down, or may not have the name yet, so a later start can succeed.
+  if (error || found.empty()) return cannot(ErrorCode::kUnavailable, error.message());
 
   auto socket = start_listening(io, *found.begin(), first_mark(options));
   if (!socket) return cannot(socket.error().code, socket.error().message);
