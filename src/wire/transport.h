@@ -55,6 +55,10 @@ class Transport {
                                           ReplyHandler on_reply) {
     return call(to, addressed(request, node, cluster), std::move(buffers), std::move(on_reply));
   }
+
+  // Has later calls to this address use a new connection, which a load balancer or a name with
+  // several addresses may give to another node. Calls that are open go on.
+  virtual void reconnect(const Address& /*to*/) {}
 };
 
 // Sends the reply. Call it once, now or later; it does nothing if the caller has gone.

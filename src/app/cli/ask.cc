@@ -1,31 +1,81 @@
 #include "app/cli/ask.h"
 
 #include <algorithm>
+#include <list>
 
 #include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
 #include "core/session/context/seed_poll.h"
+#include "core/session/tuning.h"
+#include "wire/reply.h"
 
 namespace shardkeep::cli {
 namespace {
 
 constexpr Duration kLongestSeedPoll = 3s;
+// Seeds that all refuse fail a command within about a second.
+constexpr size_t kTriesAtASeed = 8;
+constexpr Duration kPauseAfterAFailure = 100ms;
 
 bool is_ok(const wire::Reply& reply) { return reply.status() == wire::Reply::OK; }
 
-std::vector<wire::Reply> ask(EventLoop& loop, const std::vector<Address>& nodes,
-                             const wire::Request& request, Duration timeout, bool one_will_do) {
-  std::vector<wire::Reply> replies(nodes.size());
-  if (nodes.empty()) return replies;
-  std::vector<Pending> calls;
-  size_t open = nodes.size();
-  for (size_t i = 0; i < nodes.size(); ++i) {
-    replies[i].set_status(wire::Reply::UNREACHABLE);
-    replies[i].set_detail(nodes[i] + ": no answer");
-    calls.push_back(loop.transport().call(nodes[i], request, {}, [&, i](wire::Reply& reply) {
-      replies[i] = std::move(reply);
-      if (--open == 0 || (one_will_do && is_ok(replies[i]))) loop.stop();
+wire::Reply no_answer_from(const Address& node) {
+  return reply_of(wire::Reply::UNREACHABLE, node + ": no answer");
+}
+
+// Asks one seed, and asks again on a new connection after a failure or a silence, because a load
+// balancer may give that one to another node. Earlier calls stay out. It tells of every reply.
+class SeedQuestion {
+ public:
+  SeedQuestion(EventLoop& loop, const Address& seed, const wire::Request& request,
+               ReplyHandler on_reply)
+      : loop_(loop), seed_(seed), request_(request), on_reply_(std::move(on_reply)) {
+    ask();
+  }
+
+  bool has_failed() const { return is_denied_ || replies_ == kTriesAtASeed; }
+
+ private:
+  void ask() {
+    if (!calls_.empty()) loop_.transport().reconnect(seed_);
+    calls_.push_back(loop_.transport().call(seed_, request_, {}, [this](wire::Reply& reply) {
+      ++replies_;
+      is_denied_ |= reply.status() == wire::Reply::DENIED;
+      ask_again_after(kPauseAfterAFailure);
+      on_reply_(reply);
     }));
+    ask_again_after(kReconnectToSeedAfter);
+  }
+
+  void ask_again_after(Duration pause) {
+    const bool is_over = is_denied_ || calls_.size() == kTriesAtASeed;
+    timer_ = is_over ? nullptr : loop_.runtime().clock.after(pause, [this] { ask(); });
+  }
+
+  EventLoop& loop_;
+  const Address& seed_;
+  const wire::Request& request_;
+  ReplyHandler on_reply_;
+  std::vector<Pending> calls_;
+  size_t replies_ = 0;
+  bool is_denied_ = false;
+  Pending timer_;
+};
+
+// The latest reply of each seed, once one is OK or all have failed.
+std::vector<wire::Reply> ask_seeds(EventLoop& loop, const std::vector<Address>& seeds,
+                                   const wire::Request& request, Duration timeout) {
+  std::vector<wire::Reply> replies(seeds.size());
+  if (seeds.empty()) return replies;
+  std::list<SeedQuestion> questions;
+  for (size_t i = 0; i < seeds.size(); ++i) {
+    replies[i] = no_answer_from(seeds[i]);
+    questions.emplace_back(loop, seeds[i], request, [&, i](wire::Reply& reply) {
+      if (!is_ok(replies[i])) replies[i] = std::move(reply);
+      if (is_ok(replies[i]) || std::ranges::all_of(questions, &SeedQuestion::has_failed)) {
+        loop.stop();
+      }
+    });
   }
   const Pending deadline = loop.runtime().clock.after(timeout, [&] { loop.stop(); });
   loop.run();
@@ -36,12 +86,25 @@ std::vector<wire::Reply> ask(EventLoop& loop, const std::vector<Address>& nodes,
 
 std::vector<wire::Reply> ask_all(EventLoop& loop, const std::vector<Address>& nodes,
                                  const wire::Request& request, Duration timeout) {
-  return ask(loop, nodes, request, timeout, /*one_will_do=*/false);
+  std::vector<wire::Reply> replies(nodes.size());
+  if (nodes.empty()) return replies;
+  std::vector<Pending> calls;
+  size_t open = nodes.size();
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    replies[i] = no_answer_from(nodes[i]);
+    calls.push_back(loop.transport().call(nodes[i], request, {}, [&, i](wire::Reply& reply) {
+      replies[i] = std::move(reply);
+      if (--open == 0) loop.stop();
+    }));
+  }
+  const Pending deadline = loop.runtime().clock.after(timeout, [&] { loop.stop(); });
+  loop.run();
+  return replies;
 }
 
 wire::Reply ask_any(EventLoop& loop, const std::vector<Address>& nodes,
                     const wire::Request& request, Duration timeout) {
-  auto replies = ask(loop, nodes, request, timeout, /*one_will_do=*/true);
+  auto replies = ask_seeds(loop, nodes, request, timeout);
   const auto good = std::ranges::find_if(replies, is_ok);
   if (good != replies.end()) return std::move(*good);
   for (const wire::Reply& reply : replies) {

@@ -145,6 +145,7 @@ class Peers {
 
   Runtime& runtime() { return runtime_; }
   Batcher& batcher() { return batcher_; }
+  void reconnect(const Address& seed) { transport_.reconnect(seed); }
 
   // The time after a probe from which a peer may be overdue.
   Duration probe_timeout() const {

@@ -37,6 +37,9 @@ inline constexpr Duration kGatewaySlowToChangeAfter = 15s;
 // A request fails as denied only after this many denials, because a single gateway may have old
 // keys or a clock that is ahead.
 inline constexpr int kDenialsBeforeFailure = 3;
+// A seed that may be a load balancer gets a new connection once it has given no definite answer for
+// this long, since the node behind the old one may be frozen or not ready.
+inline constexpr Duration kReconnectToSeedAfter = 1s;
 // When to check whether a request needs another gateway. A resume gets past a dead seed sooner,
 // by the rule above.
 inline constexpr Backoff kGatewayHedgeBackoff{

@@ -14,8 +14,8 @@ namespace {
 class Dial final : public Operation {
  public:
   Dial(boost::asio::io_context& io, Runtime& runtime, const Address& to, SocketOptions options,
-       Callback<std::unique_ptr<ByteStream>> done)
-      : io_(io), runtime_(runtime), options_(options), done_(std::move(done)) {
+       Callback<std::unique_ptr<ByteStream>> done, size_t skip)
+      : io_(io), runtime_(runtime), options_(options), skip_(skip), done_(std::move(done)) {
     const auto address = parse_address(to);
     if (!address) {
       fail_soon(address.error().message);
@@ -45,7 +45,8 @@ class Dial final : public Operation {
     redial_ = attempts_ + 1 == endpoints_.size()
                   ? nullptr
                   : runtime_.clock.after(kNextAddressDelay, [this] { attempt(); });
-    auto started = start_connecting(io_, endpoints_[attempts_++], options_);
+    auto started =
+        start_connecting(io_, endpoints_[(skip_ + attempts_++) % endpoints_.size()], options_);
     if (!started) return on_failure(started.error().message);
     Socket& socket = sockets_.emplace_back(std::move(*started));
     socket.async_wait(Socket::wait_write, [this, &socket, alive = std::weak_ptr(alive_)](auto) {
@@ -77,6 +78,7 @@ class Dial final : public Operation {
   boost::asio::io_context& io_;
   Runtime& runtime_;
   SocketOptions options_;
+  size_t skip_;
   Callback<std::unique_ptr<ByteStream>> done_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // Asio calls back even when cancelled.
   Pending lookup_;
@@ -91,9 +93,9 @@ class Dial final : public Operation {
 }  // namespace
 
 Pending dial(boost::asio::io_context& io, Runtime& runtime, const Address& to,
-             SocketOptions options, Callback<std::unique_ptr<ByteStream>> done) {
+             SocketOptions options, Callback<std::unique_ptr<ByteStream>> done, size_t skip) {
   runtime.counters.add("net.dials");
-  return std::make_unique<Dial>(io, runtime, to, options, std::move(done));
+  return std::make_unique<Dial>(io, runtime, to, options, std::move(done), skip);
 }
 
 }  // namespace shardkeep::net

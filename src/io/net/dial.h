@@ -8,8 +8,10 @@
 namespace shardkeep::net {
 
 // Connects with one socket for each of the host's addresses, and leaves lost packets to the kernel.
-// It fails within kConnectionTimeout, besides the time to look up a name.
+// It fails within kConnectionTimeout, besides the time to look up a name. The first `skip`
+// addresses are tried last.
 [[nodiscard]] Pending dial(boost::asio::io_context& io, Runtime& runtime, const Address& to,
-                           SocketOptions options, Callback<std::unique_ptr<ByteStream>> done);
+                           SocketOptions options, Callback<std::unique_ptr<ByteStream>> done,
+                           size_t skip = 0);
 
 }  // namespace shardkeep::net

@@ -85,6 +85,12 @@ class RpcClient::ClientConnection final : public Connection {
     return call;
   }
 
+  // It closes once its open calls have ended. This may destroy the connection.
+  void retire() {
+    stop_taking_calls();
+    rest_if_idle();
+  }
+
   Run& run_of(TrafficClass traffic) { return runs_[static_cast<size_t>(traffic)]; }
   bool idle_since_last_asked() { return !std::exchange(used_, false); }
 
@@ -107,7 +113,7 @@ class RpcClient::ClientConnection final : public Connection {
     const auto role = route_.second == TrafficClass::kBackground ? SocketRole::kBackground
                                                                  : SocketRole::kForeground;
     const SocketOptions options{role, mark_of(outbound_class(route_.second), client_.dscp_)};
-    dial_ = dial(client_.io_, runtime(), route_.first, options, [this](auto stream) {
+    const auto on_dialled = [this](auto stream) {
       dial_.reset();
       if (!stream) {
         client_.refusing_since_.emplace(route_.first, runtime().clock.now());
@@ -116,7 +122,10 @@ class RpcClient::ClientConnection final : public Connection {
       client_.refusing_since_.erase(route_.first);
       attach(secured(std::move(*stream)));
       if (!is_established()) limit_handshake();
-    });
+    };
+    const auto turn = client_.reconnects_.find(route_.first);
+    dial_ = dial(client_.io_, runtime(), route_.first, options, on_dialled,
+                 turn == client_.reconnects_.end() ? 0 : turn->second);
   }
 
   // Calls send nothing while they wait for the handshake. So if the peer has rebooted, nothing
@@ -175,9 +184,7 @@ class RpcClient::ClientConnection final : public Connection {
     // A payload's first bytes get ahead of a queue that its last bytes wait in.
     reply_.set_arrived_ns(stamp_of(arrival()));
     if (arriving_ != nullptr) return complete(*arriving_, reply_);
-    if (prefix.call_id != kGoAwayId) return;
-    stop_taking_calls();
-    rest_if_idle();
+    if (prefix.call_id == kGoAwayId) retire();
   }
 
   void on_broken(const std::string& why) override {
@@ -263,6 +270,11 @@ Pending RpcClient::call_node(const Address& to, NodeId node, ClusterId cluster,
     open(own);
   }
   return call;
+}
+
+void RpcClient::reconnect(const Address& to) {
+  ++reconnects_[to];
+  while (ClientConnection* connection = connection_to_share({to, {}})) connection->retire();
 }
 
 RpcClient::ClientConnection& RpcClient::connection_for(const Route& route) {

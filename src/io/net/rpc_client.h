@@ -27,6 +27,7 @@ class RpcClient final : public Transport {
                ReplyHandler on_reply) override;
   Pending call_node(const Address& to, NodeId node, ClusterId cluster, const wire::Request& request,
                     CallBuffers buffers, ReplyHandler on_reply) override;
+  void reconnect(const Address& to) override;
 
  private:
   class ClientConnection;
@@ -45,6 +46,7 @@ class RpcClient final : public Transport {
   const size_t max_connections_;
   const DscpMarks dscp_;
   std::map<Address, Time> refusing_since_;
+  std::map<Address, size_t> reconnects_;  // Only seeds have any.
   Connections busy_;
   Connections idle_;                           // The one that has been idle longest comes first.
   std::map<Route, ClientConnection*> routes_;  // Without those whose server has sent kGoAwayId.

@@ -72,8 +72,8 @@ class CatalogClient::HedgedRequest : public Operation {
     return writes ? kGatewaySlowToChangeAfter : kGatewaySlowAfter;
   }
   Peer& peer(size_t gateway) {
-    const auto& [address, node] = catalog_client_.gateways_[gateway];
-    return catalog_client_.peers_.at(address, node);
+    const Gateway& known = catalog_client_.gateways_[gateway];
+    return catalog_client_.peers_.at(known.address, known.node);
   }
 
   // Skips the silent ones. If all are silent, it takes them in turn.
@@ -114,6 +114,7 @@ class CatalogClient::HedgedRequest : public Operation {
 
   void ask(size_t gateway, Time now) {
     ++asked_;
+    catalog_client_.reconnect_if_stuck(catalog_client_.gateways_[gateway], now);
     if (attempts_.size() == kMaxGatewayAttempts) attempts_.pop_front();
     const auto attempt = attempts_.insert(attempts_.end(), {gateway, &peer(gateway), now, nullptr});
     peer(gateway).ping();  // Distinguishes a dead gateway from one that waits for etcd.
@@ -157,6 +158,7 @@ class CatalogClient::HedgedRequest : public Operation {
     if (catalog_client_.last_failure_.kind == request_.body_case())
       catalog_client_.last_failure_ = {};
     catalog_client_.preferred_ = attempt->gateway;
+    for (Gateway& gateway : catalog_client_.gateways_) gateway.unanswered_since.reset();
     catalog_client_.learn_gateways(reply.view());
     attempts_.clear();
     scouts_.clear();
@@ -293,6 +295,7 @@ void CatalogClient::learn_gateways(const wire::SessionView& view) {
     const auto known = std::ranges::find(gateways_, contact.address(), &Gateway::address);
     if (known != gateways_.end()) {
       if (known->node != NodeId{}) known->node = node;
+      known->is_one_node = true;
       continue;
     }
     size_t place = seeds_ + learned_++ % kMaxLearnedGateways;
@@ -300,6 +303,14 @@ void CatalogClient::learn_gateways(const wire::SessionView& view) {
     if (place == gateways_.size()) gateways_.emplace_back();
     gateways_[place] = {contact.address(), node};
   }
+}
+
+void CatalogClient::reconnect_if_stuck(Gateway& gateway, Time now) {
+  if (gateway.is_one_node) return;
+  if (!gateway.unanswered_since) gateway.unanswered_since = now;
+  if (now - *gateway.unanswered_since < kReconnectToSeedAfter) return;
+  gateway.unanswered_since = now;
+  peers_.reconnect(gateway.address);
 }
 
 std::string CatalogClient::with_last_failure(const std::string& message, Duration span) const {

@@ -86,6 +86,9 @@ class CatalogClient {
   struct Gateway {
     Address address;
     NodeId node{};  // Zero for a seed.
+    // Until a seed has been seen as a node's own address, it may stand for several nodes.
+    bool is_one_node = node != NodeId{};
+    std::optional<Time> unanswered_since = {};  // On its present connection.
   };
   struct Failure {
     std::string why;
@@ -96,6 +99,7 @@ class CatalogClient {
   Pending ask_for_view(wire::Request request, uint64_t session_id,
                        Callback<wire::SessionView> done);
   void learn_gateways(const wire::SessionView& view);
+  void reconnect_if_stuck(Gateway& gateway, Time now);
 
   Peers& peers_;
   std::vector<Gateway> gateways_;  // The seeds, then the latest nodes met, in case all seeds die.
