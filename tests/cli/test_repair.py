@@ -101,3 +101,19 @@ def test_a_drain_empties_a_rack_without_decoding(shell):
     assert shell.run("get", "s") == data
     shell.run("undrain", rack)
     shell.until(lambda: shell.status()["repair"]["drained"] == {})
+
+
+def test_undrain_says_what_is_still_drained(shell):
+    shell.up("--racks", 3, "--nodes-per-rack", 2, "--tolerance", 1)
+    node, rack = (shell.status()["nodes"][0][key] for key in ("name", "rack"))
+    shell.run("drain", rack)
+    assert rack in shell.run("undrain", node, code=2)
+    shell.run("drain", node)
+    assert node.encode() in shell.run("undrain", rack)
+    assert shell.run("undrain", node) == b""
+
+
+def test_drain_says_so_if_it_leaves_too_few_racks_to_end(shell):
+    nodes = shell.up("--racks", 4, "--tolerance", 1)["nodes"]
+    assert b"says when it is empty" in shell.run("drain", nodes[0]["name"])
+    assert b"cannot end before you start new nodes" in shell.run("drain", nodes[1]["name"])

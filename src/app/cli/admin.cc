@@ -1,14 +1,22 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
 
 #include "app/cli/ask.h"
 #include "app/cli/commands.h"
 #include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
+#include "core/placement/code.h"
 #include "core/repair/steward/safety.h"
 #include "core/session/context/catalog_client.h"
 
 namespace shardkeep::cli {
 namespace {
+
+// It leaves time for a call to etcd to fail.
+constexpr Duration kLongestWaitForANode = 4s;
 
 bool is_called(const wire::Member& member, const std::string& name) {
   return member.name() == name || member.rack() == name;
@@ -18,34 +26,119 @@ FatalError no_such_name() {
   return {ErrorCode::kNotFound, "no node or rack has that name; `shardkeep status` lists them"};
 }
 
-void send(EventLoop& loop, const ClientOptions& cluster, const wire::Members& members,
-          const wire::Steer& steer) {
-  // Ask one node at a time, because a late copy of this request could undo the operator's next one.
-  wire::Request request;
-  *request.mutable_steer() = steer;
-  Error error{ErrorCode::kUnavailable, "no node is up"};
-  int tries = 3;
+FatalError still_up(const std::string& name) {
+  return {
+      ErrorCode::kInvalid,
+      name + " still counts as up: drain it, stop it, and give the others a few seconds to notice"};
+}
+
+// The nodes that are up, in a random order that takes one of each rack before a second of any.
+std::vector<wire::Member> whom_to_ask(const wire::Members& members, Random& random) {
+  std::vector<std::pair<int, wire::Member>> ranked;
   for (const auto& entry : members.entries()) {
-    if (!entry.up() || tries-- <= 0) continue;
-    request = addressed(request, NodeId{entry.member().node()}, ClusterId{members.cluster()});
-    const auto reply = ask_all(loop, {entry.member().address()}, request, cluster.timeout / 3)[0];
-    if (reply.status() == wire::Reply::INVALID) throw FatalError(error_of(reply));
-    if (reply.status() == wire::Reply::OK) {
-      if (steer.has_drain()) fmt::print("draining; `shardkeep status` says when it is empty\n");
-      return;
-    }
-    error = {ErrorCode::kInDoubt,
-             "the change needs etcd, and may or may not have been made; try again"};
+    if (entry.up()) ranked.emplace_back(0, entry.member());
   }
-  throw FatalError(error);
+  std::ranges::shuffle(ranked, random.engine());
+  std::map<std::string, int> taken;
+  for (auto& [rank, member] : ranked) rank = taken[member.rack()]++;
+  std::ranges::stable_sort(ranked, {}, [](const auto& each) { return each.first; });
+  std::vector<wire::Member> nodes;
+  nodes.reserve(ranked.size());
+  for (auto& [rank, member] : ranked) nodes.push_back(std::move(member));
+  return nodes;
+}
+
+// The revision of what the command would change. Nothing if its member is off the list already.
+std::optional<int64_t> revision_for(const wire::Steer& steer, const wire::Members& members) {
+  if (!steer.has_forget()) return members.settings_revision();
+  for (const auto& entry : members.entries()) {
+    if (entry.member().name() != steer.forget()) continue;
+    if (entry.up()) throw still_up(steer.forget());
+    return entry.registered_at();
+  }
+  return std::nullopt;
+}
+
+// Asks one node after another, and returns the members as they are after the change. Each copy
+// names the revision that it follows, so one that a frozen node carries out later changes nothing.
+wire::Members send(EventLoop& loop, const ClientOptions& cluster, wire::Members members,
+                   const wire::Steer& steer) {
+  const Clock& clock = loop.runtime().clock;
+  const Time deadline = clock.now() + cluster.timeout;
+  const std::vector<wire::Member> nodes = whom_to_ask(members, loop.runtime().random);
+  if (nodes.empty()) throw FatalError(ErrorCode::kUnavailable, "no node is up");
+  const Duration patience = std::min<Duration>(kLongestWaitForANode, cluster.timeout / 3);
+  for (auto node = nodes.begin(); node != nodes.end() && clock.now() < deadline;) {
+    const std::optional<int64_t> revision = revision_for(steer, members);
+    if (!revision) return members;
+    wire::Request request = addressed({}, NodeId{node->node()}, ClusterId{members.cluster()});
+    *request.mutable_steer() = steer;
+    request.mutable_steer()->set_unless_changed_after(*revision);
+    const auto reply =
+        ask_all(loop, {node->address()}, request, std::min(patience, deadline - clock.now()))[0];
+    if (reply.status() == wire::Reply::INVALID) throw FatalError(error_of(reply));
+    if (reply.status() == wire::Reply::OK) return reply.members();
+    if (reply.status() == wire::Reply::CONFLICT) members = reply.members();
+    if (revision_for(steer, members) == revision) ++node;
+  }
+  throw FatalError(ErrorCode::kInDoubt,
+                   "the change needs etcd, and may or may not have been made; try again");
+}
+
+bool is_drained(const std::string& name, const wire::Members& members) {
+  return std::ranges::count(members.settings().repair().drained(), name) > 0;
+}
+
+// With too few racks for a new extent, no session can leave a drained node.
+void say_when_a_drain_ends(const wire::Members& members) {
+  std::set<std::string> racks;
+  for (const auto& entry : members.entries()) {
+    const wire::Member& member = entry.member();
+    if (!is_drained(member.name(), members) && !is_drained(member.rack(), members)) {
+      racks.insert(member.rack());
+    }
+  }
+  const int needed = fewest_racks(members.settings());
+  if (std::ssize(racks) >= needed) {
+    return fmt::print("draining; `shardkeep status` says when it is empty\n");
+  }
+  fmt::print(
+      "draining, but it cannot end before you start new nodes: a session needs {} racks, and {} "
+      "are left. `shardkeep undrain` cancels it\n",
+      needed, racks.size());
+}
+
+// A node is drained by its own name or by its rack's, and `undrain` removes only one name. It must
+// not remove the other, which may be there for another reason.
+void check_undrained(const std::string& name, const wire::Members& before,
+                     const wire::Members& after) {
+  std::set<std::string> obstacles;
+  bool any_takes_data = false;
+  for (const auto& entry : after.entries()) {
+    const wire::Member& member = entry.member();
+    if (!is_called(member, name)) continue;
+    const std::string& other = member.name() == name ? member.rack() : member.name();
+    if (is_drained(other, after)) {
+      obstacles.insert(other);
+    } else {
+      any_takes_data = true;
+    }
+  }
+  if (obstacles.empty()) return;
+  const std::string advice = fmt::format("still drained, until `shardkeep undrain` names it: {}",
+                                         fmt::join(obstacles, ", "));
+  if (any_takes_data && is_drained(name, before)) return fmt::print("{}\n", advice);
+  throw FatalError(ErrorCode::kInvalid, fmt::format("no further node takes data; {}", advice));
 }
 
 }  // namespace
 
 void run_admin(const ClientOptions& cluster, const wire::Steer& steer) {
   EventLoop loop(or_throw(find_credentials(cluster)));
-  const wire::Members members = list_members(loop, cluster);
-  send(loop, cluster, members, steer);
+  const wire::Members before = list_members(loop, cluster);
+  const wire::Members after = send(loop, cluster, before, steer);
+  if (steer.has_drain()) say_when_a_drain_ends(after);
+  if (steer.has_undrain()) check_undrained(steer.undrain(), before, after);
 }
 
 void run_forget(const ClientOptions& cluster, const std::string& name) {
@@ -55,12 +148,7 @@ void run_forget(const ClientOptions& cluster, const std::string& name) {
   for (const auto& entry : members.entries()) {
     const wire::Member& member = entry.member();
     if (!is_called(member, name)) continue;
-    if (entry.up()) {
-      throw FatalError(ErrorCode::kInvalid,
-                       member.name() +
-                           " still counts as up: drain it, stop it, and give the "
-                           "others a few seconds to notice");
-    }
+    if (entry.up()) throw still_up(member.name());
     changes.emplace_back().set_forget(member.name());
   }
   if (changes.empty()) throw no_such_name();

@@ -7,6 +7,15 @@
 #include "wire/reply.h"
 
 namespace shardkeep {
+namespace {
+
+bool is_newer(const Catalog::Item& item, std::optional<Revision> than) {
+  return than && item.changed_at > *than;
+}
+
+Error overtaken() { return {ErrorCode::kFenced, "a later change has overtaken this one"}; }
+
+}  // namespace
 
 Membership::Membership(Peers& peers, Catalog& catalog)
     : runtime_(peers.runtime()),
@@ -187,11 +196,13 @@ wire::Members Membership::list() const {
   wire::Members members;
   members.set_cluster(raw(cluster()));
   *members.mutable_settings() = settings();
+  members.set_settings_revision(settings_revision_);
   for (const auto& [name, peer] : member_list().by_name()) {
     if (peer.replaced) continue;
     wire::Members::Entry& entry = *members.add_entries();
     *entry.mutable_member() = peer.member();
     entry.set_up(peer.up);
+    entry.set_registered_at(peer.rumour.registered_at());
   }
   return members;
 }
@@ -233,35 +244,40 @@ bool Membership::is_drained(NodeId node) const {
 }
 
 Pending Membership::change_settings(std::function<void(wire::ClusterSettings&)> edit,
-                                    Callback<Ok> done) {
-  auto edit_item = [edit](const Catalog::Item& item) -> std::optional<Catalog::Change> {
+                                    Callback<Ok> done,
+                                    std::optional<Revision> unless_changed_after) {
+  auto edit_item = [=](const Catalog::Item& item) -> std::optional<Catalog::Change> {
+    if (is_newer(item, unless_changed_after)) return std::nullopt;
     wire::ClusterSettings settings;
     if (!item.value || !settings.ParseFromString(*item.value)) return std::nullopt;
     edit(settings);
     return Catalog::Change{settings.SerializeAsString()};
   };
-  auto on_outcome = [this, done](const Result<Catalog::Outcome>& outcome) {
+  auto on_outcome = [=, this](const Result<Catalog::Outcome>& outcome) {
     if (!outcome) return done(outcome.error());
     wire::ClusterSettings settings;
-    if (!outcome->applied || !settings.ParseFromString(outcome->item.value.value_or(""))) {
+    if (!(outcome->applied || is_newer(outcome->item, unless_changed_after)) ||
+        !settings.ParseFromString(outcome->item.value.value_or(""))) {
       return done(Error{ErrorCode::kUnavailable, "the cluster's settings are damaged in etcd"});
     }
     hear(settings, outcome->item.changed_at);
-    done(Ok{});
+    done(outcome->applied ? Status(Ok{}) : overtaken());
   };
   return catalog_.update(std::string(kSettingsKey), edit_item, Urgency::kForeground, on_outcome);
 }
 
-Pending Membership::forget(const wire::Member& member, Callback<Ok> done) {
+Pending Membership::forget(const wire::Member& member, Callback<Ok> done,
+                           std::optional<Revision> unless_changed_after) {
   return forget_if(
-      member, [](const wire::Member&) { return true; }, std::move(done));
+      member, [](const wire::Member&) { return true; }, std::move(done), unless_changed_after);
 }
 
 Pending Membership::forget_if(const wire::Member& member,
                               std::function<bool(const wire::Member&)> still_applies,
-                              Callback<Ok> done) {
-  auto mark = [node = member.node(), still_applies = std::move(still_applies)](
-                  const Catalog::Item& item) -> std::optional<Catalog::Change> {
+                              Callback<Ok> done, std::optional<Revision> unless_changed_after) {
+  auto mark = [node = member.node(), still_applies = std::move(still_applies),
+               unless_changed_after](const Catalog::Item& item) -> std::optional<Catalog::Change> {
+    if (is_newer(item, unless_changed_after)) return std::nullopt;
     wire::Member registered;
     if (!item.value || !registered.ParseFromString(*item.value) || registered.node() != node) {
       return std::nullopt;  // A new node has taken the name, which has the same effect.
@@ -270,14 +286,15 @@ Pending Membership::forget_if(const wire::Member& member,
     registered.set_forgotten(true);
     return Catalog::Change{registered.SerializeAsString()};
   };
-  auto on_outcome = [this, done](const Result<Catalog::Outcome>& outcome) {
+  auto on_outcome = [=, this](const Result<Catalog::Outcome>& outcome) {
     if (!outcome) return done(outcome.error());
     wire::Rumour rumour;
     rumour.set_registered_at(outcome->item.changed_at);
     if (rumour.mutable_member()->ParseFromString(outcome->item.value.value_or(""))) {
       hear(rumour);
     }
-    done(Ok{});
+    const bool is_late = !outcome->applied && is_newer(outcome->item, unless_changed_after);
+    done(is_late ? Status(overtaken()) : Ok{});
   };
   return catalog_.update(member_key(member.name()), mark, Urgency::kForeground, on_outcome);
 }

@@ -52,12 +52,17 @@ class Membership : LocalMember {
     return settings_subscribers_.add(std::move(changed));
   }
   // The edit may run more than once. Other nodes have the result within about a second.
+  //
+  // This and `forget` change nothing, and fail with kFenced, if the key has changed after the given
+  // revision. This node has then learned its new value.
   [[nodiscard]] Pending change_settings(std::function<void(wire::ClusterSettings&)> edit,
-                                        Callback<Ok> done);
+                                        Callback<Ok> done,
+                                        std::optional<Revision> unless_changed_after = {});
 
   // Takes a member off every list. Its record stays in etcd, marked as forgotten, so that old
   // gossip cannot bring it back. If it is alive after all, it refutes that and is a member again.
-  [[nodiscard]] Pending forget(const wire::Member& member, Callback<Ok> done);
+  [[nodiscard]] Pending forget(const wire::Member& member, Callback<Ok> done,
+                               std::optional<Revision> unless_changed_after = {});
 
   // Tells the others how badly this node is kept from a steward's work.
   void set_handicap(uint32_t handicap);
@@ -80,7 +85,8 @@ class Membership : LocalMember {
   void forget_a_predecessor();
   void on_change(const KnownMember& peer);
   Pending forget_if(const wire::Member& member,
-                    std::function<bool(const wire::Member&)> still_applies, Callback<Ok> done);
+                    std::function<bool(const wire::Member&)> still_applies, Callback<Ok> done,
+                    std::optional<Revision> unless_changed_after = {});
   bool has_updates_for(const Waiting& waiting) const;
   void send_updates();
   void answer(uint64_t number);

@@ -27,18 +27,23 @@ void apply(const wire::Steer& steer, wire::RepairSettings& settings) {
 void AdminService::handle(const wire::Steer& steer, Responder respond) {
   if (const auto refusal = refusal_of(steer)) return respond(*refusal, {});
   const uint64_t number = ++changes_begun_;
-  const auto done = [this, number, respond = std::move(respond)](const Status& status) {
+  std::optional<Revision> fence;
+  if (steer.unless_changed_after() != 0) fence = steer.unless_changed_after();
+  const auto done = [this, number, fence, respond = std::move(respond)](const Status& status) {
     const auto finished = changes_.extract(number);
-    respond(status ? wire::Reply() : reply_of(wire::Reply::UNAVAILABLE, status.error().message),
-            {});
+    if (!status && !status.is(ErrorCode::kFenced)) {
+      return respond(reply_of(wire::Reply::UNAVAILABLE, status.error().message), {});
+    }
+    wire::Reply reply = reply_of(status ? wire::Reply::OK : wire::Reply::CONFLICT);
+    if (fence) *reply.mutable_members() = membership_.list();
+    respond(reply, {});
   };
   const auto edit = [steer](wire::ClusterSettings& settings) {
     apply(steer, *settings.mutable_repair());
   };
-  changes_[number] =
-      steer.has_forget()
-          ? membership_.forget(membership_.member_list().find_name(steer.forget())->member(), done)
-          : membership_.change_settings(edit, done);
+  const KnownMember* gone = membership_.member_list().find_name(steer.forget());
+  changes_[number] = steer.has_forget() ? membership_.forget(gone->member(), done, fence)
+                                        : membership_.change_settings(edit, done, fence);
 }
 
 std::optional<wire::Reply> AdminService::refusal_of(const wire::Steer& steer) const {
