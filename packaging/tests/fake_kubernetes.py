@@ -47,6 +47,7 @@ def list_of(version, kind, items):
 class Pod:
     name: str
     revision: int
+    spec: dict
     process: object  # It has is_ready(), fetch(port, path) and stop().
     deleted: bool = False
     stopped: bool = False
@@ -76,7 +77,7 @@ class Kubernetes:
                     spec = self.revisions[-1]["spec"]["template"]["spec"]
                     process = self.start_pod(machine, spec)
                     name = f"pod-{next(self.serials)}"
-                    self.pods[machine] = Pod(name, len(self.revisions), process)
+                    self.pods[machine] = Pod(name, len(self.revisions), spec, process)
                 elif pod.stopped:
                     del self.pods[machine]
                 elif pod.deleted:  # Its status is stale for a while, and still says ready.
@@ -166,7 +167,7 @@ def describe(machine, pod):
     deletion = {"deletionTimestamp": "2000-01-01T00:00:00Z"} if pod.deleted else {}
     return {
         "metadata": metadata_of(pod.name, pod.revision) | deletion,
-        "spec": {"nodeName": machine},
+        "spec": pod.spec | {"nodeName": machine},
         "status": {"conditions": [{"type": "Ready", "status": str(pod.ready)}]},
     }
 
