@@ -182,13 +182,31 @@ class Gather : public Fetch, Flow::Consumer {
 
   Duration stalled(Time now) const { return now - sources_.searching_since().value_or(now); }
 
+  // Whether the holders that accept the token and may have a fragment are too few.
+  bool is_denied(Time now) {
+    if (std::ranges::none_of(sources_.holders(), &Holder::denies)) return false;
+    SlotMask willing;
+    for (const Holder& holder : sources_.holders()) {
+      const bool is_silent = holder.peer->health(now) == PeerHealth::kSilent;
+      if (!holder.denies && holder.has != Sources::Has::kNo && !is_silent) willing.set(holder.slot);
+    }
+    return willing.count() < k_;
+  }
+
+  bool should_report(Time now) {
+    if (is_denied(now)) return !reported_at_ || now - *reported_at_ >= kRecheckDenialAfter;
+    return !reported_at_ && stalled(now) > kRetryHolderAfter &&
+           flow_.peers().may_react(static_cast<int>(k_), stalled(now));
+  }
+
   void on_timer() {
     const Time now = runtime_.clock.now();
     set_timer(now);
     is_short(now) ? sources_.search(now) : sources_.stop_searching();
-    if (stalled(now) > kRetryHolderAfter && plan_.on_short &&
-        flow_.peers().may_react(static_cast<int>(k_), stalled(now))) {
-      finish(plan_.on_short);
+    if (plan_.on_short && should_report(now)) {
+      reported_at_ = now;
+      const auto on_short = plan_.on_short;
+      on_short();
     }
     on_news();
   }
@@ -229,6 +247,7 @@ class Gather : public Fetch, Flow::Consumer {
   size_t next_offset_ = 0;
   uint64_t checksum_ = 0;  // Of the rows that are whole.
   int mismatches_ = 0;
+  std::optional<Time> reported_at_;  // When `on_short` last ran.
   Pending timer_;
 };
 

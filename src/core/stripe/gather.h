@@ -29,7 +29,8 @@ struct GatherPlan {
   // A source in this very process. It is always asked, and its pieces take no room in the window.
   std::optional<int> own_slot;
   // Optional. Runs once if holders are lacking for more than a moment, which may mean that the list
-  // of them is out of date. It must not destroy the gather.
+  // of them is out of date. It runs again and again while they deny the token. It must not destroy
+  // the gather.
   std::function<void()> on_short;
 };
 

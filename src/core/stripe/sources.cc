@@ -43,6 +43,7 @@ Pending Sources::get(Holder& holder, size_t offset, CallBuffers buffers, ReplyHa
 }
 
 void Sources::note(Holder& holder, const wire::Reply& reply) {
+  holder.denies = reply.status() == wire::Reply::DENIED;
   switch (reply.status()) {
     case wire::Reply::OK:
       holder.has = Has::kYes;

@@ -32,6 +32,7 @@ class Sources {
     int slot = 0;
     Peer* peer = nullptr;
     Has has = Has::kProbably;
+    bool denies = false;  // Its last answer was DENIED.
     Time not_before = Time::min();
     Time next_probe = Time::min();
     Pending probe;
