@@ -141,3 +141,13 @@ def test_a_put_that_has_stored_its_file_succeeds_although_its_output_is_lost(she
     with open("/dev/full", "wb") as full_disk:
         assert shell.start("put", "s", "data", stdout=full_disk).wait() == 0
     assert shell.run("get", "s") == b"once"
+
+
+def test_a_name_cannot_add_lines_to_a_listing_or_steer_a_terminal(shell):
+    shell.up_small()
+    name = "\u00e9/x\nother/s\x1b[2J\u0085\u2028"
+    listed = "\u00e9/x\\x0aother/s\\x1b[2J\\xc2\\x85\\xe2\\x80\\xa8\n"
+    shell.run("put", name, "-", "--name", name, stdin=b"a")
+    assert shell.run("ls").decode() == listed
+    assert shell.run("ls", "--long").decode().endswith(listed)
+    assert shell.run("ls", name).decode().endswith(listed)

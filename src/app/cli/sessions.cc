@@ -109,6 +109,29 @@ std::string format_age(std::optional<std::chrono::sys_seconds> created_at) {
   return fmt::format("{}d", seconds / 86'400);
 }
 
+// The length of the control character or line separator at the start of `text`, or 0.
+size_t control_bytes_at(std::string_view text) {
+  const auto byte = [&](size_t i) { return i < text.size() ? static_cast<uint8_t>(text[i]) : 0; };
+  if (byte(0) < 0x20 || byte(0) == 0x7f) return 1;
+  if (byte(0) == 0xc2 && byte(1) >= 0x80 && byte(1) < 0xa0) return 2;
+  return text.starts_with("\xe2\x80\xa8") || text.starts_with("\xe2\x80\xa9") ? 3 : 0;
+}
+
+// Tenants choose names, and must not be able to add lines to an administrator's listing or to steer
+// a terminal. Other names stay as they are, so that scripts can pass them on.
+std::string escaped(std::string_view name) {
+  std::string text;
+  while (!name.empty()) {
+    const size_t control = control_bytes_at(name);
+    if (control == 0) text += name.front();
+    for (const char byte : name.substr(0, control)) {
+      text += fmt::format("\\x{:02x}", static_cast<uint8_t>(byte));
+    }
+    name.remove_prefix(std::max<size_t>(control, 1));
+  }
+  return text;
+}
+
 void print_session(const std::string& name, const Result<Session>& session) {
   if (session.is(ErrorCode::kNotFound)) return;  // It was deleted meanwhile.
   const auto blocks = session ? session->list() : session.error();
@@ -130,7 +153,7 @@ void print_sessions(Client& client, const std::vector<std::string>& names) {
                         [opened](auto session) { opened->set_value(std::move(session)); });
       opening.push_back(opened->get_future());
     }
-    print_session(names[printed], opening.front().get());
+    print_session(escaped(names[printed]), opening.front().get());
     opening.pop_front();
   }
 }
@@ -205,7 +228,7 @@ void run_ls(const ClientOptions& cluster, const std::string& name, const ListOpt
   if (name.empty()) {
     const auto names = or_throw(client.sessions(options.prefix));
     if (options.is_long || isatty(STDOUT_FILENO) == 1) return print_sessions(client, names);
-    for (const std::string& each : names) fmt::print("{}\n", each);
+    for (const std::string& each : names) fmt::print("{}\n", escaped(each));
     return;
   }
   const auto session = or_throw(client.open(name));
@@ -213,7 +236,7 @@ void run_ls(const ClientOptions& cluster, const std::string& name, const ListOpt
   fmt::print("{:>7} {:>9}  {:<8}  {}\n", "BLOCK", "BYTES", "CLASS", "NAME");
   for (const BlockInfo& block : blocks) {
     fmt::print("{:>7} {:>9}  {:<8}  {}\n", block.index, block.size,
-               block.critical ? "critical" : "bulk", block.name);
+               block.critical ? "critical" : "bulk", escaped(block.name));
   }
 }
 
