@@ -32,8 +32,7 @@ void GossipPoller::tick() {
   ticks_since_heard_ = std::min(ticks_since_heard_ + 1, kTicksCutOff);
   if (is_cut_off()) peers_.take_blame();
   // A new source sends its whole list, so a large cluster changes sources less often.
-  if (sources_stale_ &&
-      ticks_ % std::min<size_t>(1 + member_list_.by_name().size() / 256, 4) == 0) {
+  if (sources_stale_ && ticks_ % std::min<size_t>(1 + member_list_.size() / 256, 4) == 0) {
     choose_sources();
   }
   for (auto& [id, source] : sources_) watch(source);
@@ -85,12 +84,14 @@ void GossipPoller::watch(Source& source) {
 // once a period. A node that seems cut off tries any member, since all its sources may have died.
 void GossipPoller::probe_down_member() {
   down_probe_ = {};
-  const uint64_t drawn = runtime_.random.below(std::max<size_t>(member_list_.by_name().size(), 1));
+  const uint64_t drawn = runtime_.random.below(std::max<size_t>(member_list_.size(), 1));
   if (drawn < down_.size()) {
     down_probe_.node = down_[drawn];
   } else if (is_cut_off()) {
-    down_probe_.node =
-        std::next(member_list_.by_name().begin(), static_cast<long>(drawn))->second.id();
+    uint64_t index = 0;
+    for (const auto& [name, peer] : member_list_.by_name()) {
+      if (!peer.replaced && index++ == drawn) down_probe_.node = peer.id();
+    }
   }
   ask(down_probe_);
 }

@@ -50,7 +50,7 @@ bool MemberList::merge(const wire::Rumour& rumour) {
     return false;
 
   if (!is_well_formed(rumour.member()) || rumour.registered_at() <= 0) return false;
-  if (peers_.size() >= kMaxMembers && !peers_.contains(rumour.member().name())) return false;
+  if (size() >= kMaxMembers && !peers_.contains(rumour.member().name())) return false;
   KnownMember& peer = peers_[rumour.member().name()];
   if (!supersedes(rumour, peer.rumour)) return false;
 

@@ -42,6 +42,8 @@ class MemberList {
   const KnownMember* find_name(const std::string& name) const;
   // Includes replaced members.
   const std::map<std::string, KnownMember>& by_name() const { return peers_; }
+  // How many members there are, up or down, without those that are replaced.
+  size_t size() const { return by_id_.size(); }
 
   // Whether a member's silence may well mean overload: this node blames itself, or a suspicion has
   // lately proved wrong. Accusations and suspicions then take longer.

@@ -119,7 +119,7 @@ void Registrar::count(Consistency consistency) {
 }
 
 void Registrar::read_settings(Consistency consistency) {
-  catalog_.set_fleet_size(members());
+  catalog_.set_fleet_size(records());
   reading_ = catalog_.get({std::string(kSettingsKey)}, consistency, [=, this](const auto& items) {
     if (!items) return read_again_after(back_off());
     const Catalog::Item& item = items->front();
@@ -131,15 +131,19 @@ void Registrar::read_settings(Consistency consistency) {
   });
 }
 
-// A page is the share of the hashes that holds about kMembersPerPage members.
+// A page is the share of the hashes that holds about kMembersPerPage records. A node that is
+// catching up counts only present members, or a small cluster with a long past would take minutes
+// to start.
 void Registrar::read_page(Consistency consistency) {
-  const uint64_t pages = 1 + members() / kMembersPerPage;
+  const uint64_t pages = 1 + std::max((caught_up() ? records() : members()) / kMembersPerPage,
+                                      records() / kRecordsPerLargePage);
   const uint64_t page = next_page_++ % pages;
   const uint64_t span = std::numeric_limits<uint64_t>::max() / pages;
-  const Catalog::Scan scan{.prefix = kPrefix,
-                           .after = key_at(page * span),
-                           .limit = 4 * kMembersPerPage,
-                           .before = page + 1 < pages ? key_at((page + 1) * span) : ""};
+  const Catalog::Scan scan{
+      .prefix = kPrefix,
+      .after = key_at(page * span),
+      .limit = 4 * std::max(kMembersPerPage, static_cast<uint32_t>(records() / pages)),
+      .before = page + 1 < pages ? key_at((page + 1) * span) : ""};
   reading_ = catalog_.scan(scan, consistency, [this](const auto& read) {
     if (!read) return read_again_after(back_off());
     for (const Catalog::Item& item : read->items) {
@@ -160,8 +164,14 @@ void Registrar::read_again_after(Duration mean) {
   });
 }
 
-uint64_t Registrar::members() const {
+uint64_t Registrar::records() const {
   return std::max<uint64_t>(member_list_.by_name().size(), expected_.value_or(0));
+}
+
+// An estimate without the former members. The records that are known are a fair sample of all.
+uint64_t Registrar::members() const {
+  const uint64_t known = member_list_.by_name().size();
+  return known == 0 ? records() : records() * member_list_.size() / known;
 }
 
 Duration Registrar::back_off() { return kRegistrarBackoff.delay(retries_++); }

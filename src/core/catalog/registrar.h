@@ -46,6 +46,7 @@ class Registrar {
   void read_settings(Consistency consistency);
   void read_page(Consistency consistency);
   void read_again_after(Duration mean);
+  uint64_t records() const;
   uint64_t members() const;
   Duration back_off();
 

@@ -62,6 +62,9 @@ inline constexpr Duration kWriteProbePausePerMember = 25ms;
 // A node probes this many times as often under an alarm, which ends only once every node has
 // probed.
 inline constexpr int kWriteProbeSpeedupUnderAlarm = 4;
+// etcd counts as out of reach after this many probes in a row got no answer. One may have met an
+// election.
+inline constexpr int kProbesBeforeOutOfReach = 2;
 // How often a node saves etcd's revision in its arena, so that it notices a rollback of etcd even
 // after a restart.
 inline constexpr Duration kAnchorPeriod = 1s;
@@ -110,11 +113,14 @@ inline constexpr Duration kLongestDoubt = 15s;
 // How long a node keeps its alarm after another process has claimed its id. While both run, they
 // contradict each other much more often than this.
 inline constexpr Duration kTwinAlarmDuration = 10s;
-// The member list takes no more names than this, which bounds what bad gossip can cost.
+// The member list takes no more members than this. Former ones do not count, because etcd keeps
+// their records for ever, and a node is ready only once it has them all.
 inline constexpr size_t kMaxMembers = 65536;
 // Nodes also read the member records from etcd, about this many at a time, to find members that
 // gossip has missed.
 inline constexpr uint32_t kMembersPerPage = 32;
+// A node that is catching up reads former members on top of those, up to about this many records.
+inline constexpr uint32_t kRecordsPerLargePage = 1024;
 // The pause after a failure to register or to read those records. All nodes fail together when etcd
 // does, so it starts long.
 inline constexpr Backoff kRegistrarBackoff{.first = 1s, .longest = 8s};
