@@ -40,6 +40,15 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Only {{ $value | humanizePercentage }} of the memory is free."}
 
+      # However much is free in all, new data needs room in enough racks.
+      - alert: ShardkeepTooFewRacksWithRoom
+        expr: >
+          quantile(0.5, shardkeep_racks{state="up"}) - count(max by (rack) (shardkeep_takes_data) == 0)
+          < max(shardkeep_racks_needed)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Only {{ $value }} racks have room, which is too few for new data."}
+
       - alert: ShardkeepFillingUp
         expr: sum(shardkeep_memory_free_bytes) / sum(shardkeep_memory_capacity_bytes) < 0.2
         for: 15m
@@ -92,6 +101,13 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "etcd is full or fails its writes: `shardkeep status` says what to do."}
+
+      # etcd's own metrics show nothing if the cause is a firewall or a certificate.
+      - alert: ShardkeepEtcdOutOfReach
+        expr: avg(shardkeep_etcd_out_of_reach) >= 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value | humanizePercentage }} of the nodes cannot reach etcd."}
 
       # From etcd's own metrics, scraped as the job "etcd".
       - alert: ShardkeepEtcdHasNoLeader

@@ -44,6 +44,37 @@ tests:
           - exp_labels: {severity: ticket, rack: rc}
             exp_annotations: {summary: rc keeps coming and going.}
 
+  - name: a rack has room while one of its nodes has, and too few such racks wake somebody
+    interval: 1m
+    input_series:
+      - {series: 'shardkeep_racks{instance="a",state="up"}', values: 3x20}
+      - {series: 'shardkeep_racks_needed{instance="a"}', values: 3x20}
+      - {series: 'shardkeep_takes_data{instance="a",rack="ra"}', values: 0x20}
+      - {series: 'shardkeep_takes_data{instance="b",rack="ra"}', values: 1x5 0x5 1x8}
+      - {series: 'shardkeep_takes_data{instance="c",rack="rc"}', values: 1x20}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: ShardkeepTooFewRacksWithRoom}
+      - eval_time: 9m
+        alertname: ShardkeepTooFewRacksWithRoom
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Only 2 racks have room, which is too few for new data."}
+      - {eval_time: 15m, alertname: ShardkeepTooFewRacksWithRoom}
+
+  - name: one node that cannot reach etcd wakes nobody, and most do
+    interval: 1m
+    input_series:
+      - {series: 'shardkeep_etcd_out_of_reach{instance="a"}', values: 1x10}
+      - {series: 'shardkeep_etcd_out_of_reach{instance="b"}', values: 0x5 1x4}
+      - {series: 'shardkeep_etcd_out_of_reach{instance="c"}', values: 0x5 1x4}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: ShardkeepEtcdOutOfReach}
+      - eval_time: 9m
+        alertname: ShardkeepEtcdOutOfReach
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: 100% of the nodes cannot reach etcd.}
+
   - name: silence is not taken for health
     interval: 1m
     alert_rule_test:

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "core/catalog/tuning.h"
 
 namespace shardkeep {
@@ -16,10 +18,12 @@ WriteProbe::WriteProbe(Runtime runtime, Catalog& catalog) : runtime_(runtime), c
   probe_later();
 }
 
+bool WriteProbe::is_out_of_reach() const { return unanswered_probes_ == kProbesBeforeOutOfReach; }
+
 void WriteProbe::probe_later() {
   Duration pause =
       kWriteProbePause + kWriteProbePausePerMember * static_cast<int64_t>(catalog_.fleet_size());
-  if (!alarm_.empty()) pause /= kWriteProbeSpeedupUnderAlarm;
+  if (!alarm_.empty() || unanswered_probes_ > 0) pause /= kWriteProbeSpeedupUnderAlarm;
   step_ = runtime_.clock.after(runtime_.random.around(pause), [this] { probe(false); });
 }
 
@@ -27,6 +31,7 @@ void WriteProbe::probe(bool has_just_read) {
   step_ = catalog_.try_a_write([this, has_just_read](const Status& status) {
     if (!status) return on_failure(status.error(), has_just_read);
     alarm_.clear();
+    unanswered_probes_ = 0;
     probe_later();
   });
 }
@@ -45,10 +50,13 @@ void WriteProbe::on_failure(const Error& error, bool has_just_read) {
         "`etcdctl alarm list`",
         error.message, kConsequence);
   } else {
-    step_ = catalog_.get({}, Consistency::kLinearizable,
-                         [this](const auto& read) { read ? probe(true) : probe_later(); });
+    step_ = catalog_.get({}, Consistency::kLinearizable, [this](const auto& read) {
+      unanswered_probes_ = read ? 0 : std::min(unanswered_probes_ + 1, kProbesBeforeOutOfReach);
+      read ? probe(true) : probe_later();
+    });
     return;
   }
+  unanswered_probes_ = 0;
   probe_later();
 }
 

@@ -1,5 +1,5 @@
-// Detects an etcd that answers reads but refuses writes, as a full one does, and detects when it
-// has recovered. It tries a write of its own now and then, because an idle cluster makes no others.
+// Detects an etcd that is out of reach, or that refuses writes as a full one does, and detects when
+// it has recovered. It tries a write now and then, because an idle cluster makes no others.
 #pragma once
 
 #include <string>
@@ -14,6 +14,8 @@ class WriteProbe {
 
   // Empty, or what is wrong and what to do. It stays as it is while etcd does not answer at all.
   const std::string& alarm() const { return alarm_; }
+  // Whether neither writes nor reads through the leader have been answered for a while.
+  bool is_out_of_reach() const;
 
  private:
   void probe_later();
@@ -23,6 +25,7 @@ class WriteProbe {
   Runtime runtime_;
   Catalog& catalog_;
   std::string alarm_;
+  int unanswered_probes_ = 0;
   Pending step_;
 };
 

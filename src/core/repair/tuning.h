@@ -259,6 +259,9 @@ inline constexpr int kSurveyRounds = 5;
 inline constexpr Duration kSurveyRoundPause = 100ms;
 // A yes takes two passes that agree. If no two of so many do, the answer is no.
 inline constexpr int kSurveyPasses = 4;
+// A secure node's wall clock is wrong if it is this far from the median. That is far more than an
+// answer takes, and little beside the life of a token.
+inline constexpr Duration kMaxClockSkew = 1min;
 // A steward that has handed over a session which may be short checks this often whether the next
 // one has taken it on. Until then it goes on objecting.
 inline constexpr Duration kHandoverCheckPeriod = 1s;

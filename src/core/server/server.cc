@@ -220,9 +220,7 @@ Pending Server::stop(std::function<void()> done) {
 
 bool Server::ready() const { return serving() && roles_->membership.ready(); }
 
-size_t Server::fleet_size() const {
-  return ready() ? roles_->membership.member_list().by_name().size() : 0;
-}
+size_t Server::fleet_size() const { return ready() ? roles_->membership.member_list().size() : 0; }
 
 const wire::Manifest* Server::cached_manifest(const std::string& session) const {
   const ManifestRead* read = serving() ? roles_->cache.find(session) : nullptr;
@@ -284,6 +282,7 @@ wire::NodeReport Server::report() const {
       report.add_alarms(std::move(alarm));
     if (std::string alarm = roles_->restore_check.alarm(); !alarm.empty())
       report.add_alarms(std::move(alarm));
+    report.set_etcd_out_of_reach(roles_->write_probe.is_out_of_reach());
     report.set_etcd_refuses_writes(!roles_->write_probe.alarm().empty());
     if (report.etcd_refuses_writes()) report.add_alarms(roles_->write_probe.alarm());
   }

@@ -24,6 +24,15 @@ bool has_expired(const Claims& claims) {
   return claims.expiry_unix_s != 0 && claims.expiry_unix_s <= static_cast<uint64_t>(time(nullptr));
 }
 
+// Nodes know each other by certificate, so none would notice that another's clock makes it refuse
+// every token. A survey therefore compares their clocks (core/repair/steward/safety.cc).
+Responder telling_the_time(Responder respond) {
+  return [respond = std::move(respond)](Reply reply, Bytes payload) {
+    if (reply.has_safety()) reply.mutable_safety()->set_unix_s(time(nullptr));
+    respond(reply, std::move(payload));
+  };
+}
+
 }  // namespace
 
 class Guard::GuardedService final : public ConnectionService {
@@ -61,6 +70,7 @@ class Guard::GuardedService final : public ConnectionService {
       return serve_batch(*this, guard_.runtime_.buffers, request, payload, respond);
     }
     if (!claims_ || claims_->tenant.empty()) {
+      if (request.has_node_status()) respond = telling_the_time(std::move(respond));
       if (request.has_slot_limit()) return place(request, std::move(respond));
       return guard_.node_.handle(request, std::move(payload), std::move(respond));
     }

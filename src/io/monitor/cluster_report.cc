@@ -90,6 +90,9 @@ void sum_up(ClusterReport& cluster) {
     cluster.alarms.push_back(
         fmt::format("new data needs {} racks, and {} are up", needed, cluster.racks_up));
   }
+  for (const std::string& name : cluster.safety.nodes_with_wrong_clocks()) {
+    cluster.alarms.push_back(fmt::format("{}: {}", name, repair::kWrongClock));
+  }
   if (!cluster.catalog_answers) {
     cluster.alarms.emplace_back("etcd has no quorum: sessions cannot be created or deleted");
   }

@@ -60,6 +60,8 @@ void AlarmLogger::poll() {
   note("blocks_degraded", repair.degraded_blocks() > 0,
        fmt::format("{} blocks of the sessions that this node looks after are short of fragments",
                    repair.degraded_blocks()));
+  note("etcd_out_of_reach", report.etcd_out_of_reach(),
+       "etcd does not answer this node: check its members, the network and the certificates");
   note("full", is_growing(report, "holder.full"), "this node refuses data for lack of memory");
   note("corrupt_fragments", is_growing(report, "store.corrupt_fragments"),
        "fragments have failed their checksums and were dropped; check this machine's memory");

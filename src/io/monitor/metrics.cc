@@ -9,6 +9,7 @@
 #include <map>
 
 #include "core/placement/code.h"
+#include "core/placement/room.h"
 
 namespace shardkeep {
 namespace {
@@ -57,6 +58,19 @@ void add_memory(MetricsBuilder& metrics, const wire::MemoryUse& memory) {
   metrics.gauge("fragments", "Fragments held.", memory.fragments());
   metrics.gauge("slots", "Slots of extents held. None are left once a drain is done.",
                 memory.holdings());
+}
+
+// New data needs room in many racks at once, so the sum of free memory does not show a full
+// cluster.
+void add_room(MetricsBuilder& metrics, const wire::NodeReport& report,
+              const wire::RepairSettings& settings) {
+  const wire::Member& self = report.member();
+  const bool is_drained = std::ranges::any_of(settings.drained(), [&](const std::string& name) {
+    return name == self.name() || name == self.rack();
+  });
+  const bool is_full = !has_room(report.memory().free_bytes(), report.memory().capacity_bytes());
+  metrics.gauge("takes_data", "1 unless this node is full or drained.",
+                is_drained || is_full ? 0 : 1, {{"rack", self.rack()}});
 }
 
 // Each session has one steward, so these add up over the nodes.
@@ -121,6 +135,8 @@ std::string metrics_text(const wire::NodeReport& report, const wire::Members& me
   metrics.gauge("alarms", "Alarms, which `shardkeep status` spells out.", report.alarms_size());
   metrics.gauge("etcd_refuses_writes", "1 if etcd is full, or fails writes for another reason.",
                 report.etcd_refuses_writes() ? 1 : 0);
+  metrics.gauge("etcd_out_of_reach", "1 if this node gets no answer from etcd's leader.",
+                report.etcd_out_of_reach() ? 1 : 0);
   metrics
       .family("longest_turn_seconds",
               "The most processor time that one event has taken in the last minute or two.")
@@ -128,7 +144,10 @@ std::string metrics_text(const wire::NodeReport& report, const wire::Members& me
       .Set(std::chrono::duration<double>(longest_turn).count());
   add_memory(metrics, report.memory());
   add_repair(metrics, report.repair());
-  if (report.ready()) add_members(metrics, members);
+  if (report.ready()) {
+    add_members(metrics, members);
+    add_room(metrics, report, members.settings().repair());
+  }
   for (const std::string_view name : kCountersWithAlerts) metrics.counter(name, 0);
   for (const auto& counter : report.counters()) metrics.counter(counter.name(), counter.value());
   return metrics.text();

@@ -29,6 +29,9 @@ std::string counted(uint64_t number, const char* one, const char* many) {
 
 std::string why_not_known(const wire::Safety& safety) {
   if (!safety.silent_nodes().empty()) return printable(safety.silent_nodes(0)) + " does not answer";
+  if (!safety.nodes_with_wrong_clocks().empty()) {
+    return printable(safety.nodes_with_wrong_clocks(0)) + " has a wrong clock";
+  }
   if (safety.unseen_racks() == 0) return "the nodes are still checking their sessions";
   return fmt::format("nodes in {} are down", counted(safety.unseen_racks(), "rack", "racks"));
 }

@@ -49,6 +49,18 @@ TEST(Survey, SaysYesOnlyAfterTwoPassesBetweenWhichNoObjectionHasLeftAMember) {
               testing::HasSubstr("not known to be whole"));
 }
 
+TEST(Survey, SaysNoWhileAClockIsFarFromTheOthers) {
+  const auto if_one_is_ahead_by = [](int seconds) {
+    return survey(3, 1ms, [=](int i, wire::Safety& part) {
+      part.set_unix_s(1'800'000'000 + (i % 3 == 0 ? seconds : 0));
+    });
+  };
+  EXPECT_TRUE(repair::is_safe(if_one_is_ahead_by(30)));
+  EXPECT_FALSE(repair::is_safe(if_one_is_ahead_by(-7200)));
+  EXPECT_FALSE(repair::is_safe(if_one_is_ahead_by(7200)));
+  EXPECT_EQ(if_one_is_ahead_by(7200).nodes_with_wrong_clocks_size(), 1);
+}
+
 TEST(Survey, CountsASessionOnceHoweverManyMembersObjectToIt) {
   const auto object = [](int, wire::Safety& part) { repair::add_unchecked("s", part); };
   EXPECT_THAT(repair::why_not_safe(survey(3, 1ms, object), true),

@@ -88,6 +88,7 @@ class Survey : public Operation {
  private:
   void begin_pass() {
     answers_.assign(members_.size(), std::nullopt);
+    clock_offsets_.clear();
     rounds_left_ = kSurveyRounds;
     for (size_t i = 0; i < members_.size(); ++i) to_ask_.push_back(i);
     ask_next_batch();
@@ -109,6 +110,9 @@ class Survey : public Operation {
 
   void on_reply(size_t i, const wire::Reply& reply) {
     if (reply.has_safety()) answers_[i] = reply.safety();
+    if (const int64_t unix_s = reply.safety().unix_s(); unix_s > 0) {
+      clock_offsets_[i] = unix_s - runtime_.clock.now().time_since_epoch() / 1s;
+    }
     if (reply.has_report()) answers_[i] = from_older_version(reply.report(), view_);
     const auto call = calls_.extract(i);
     if (calls_.empty() && to_ask_.empty()) end_round();
@@ -176,7 +180,25 @@ class Survey : public Operation {
       if (part.has_margin()) lower_margin(static_cast<int>(part.margin()), sum);
       for (const auto& session : part.sessions()) name_session(session.name(), session.why(), sum);
     }
+    name_wrong_clocks(sum);
     return sum;
+  }
+
+  // A node whose clock is ahead refuses tokens that are valid, so clients cannot count on it.
+  // Nobody knows the true time, so a node that is behind the others is named too.
+  void name_wrong_clocks(wire::Safety& sum) const {
+    std::vector<int64_t> sorted;
+    sorted.reserve(clock_offsets_.size());
+    for (const auto& [i, offset] : clock_offsets_) sorted.push_back(offset);
+    std::ranges::sort(sorted);
+    const std::string& stopping = request_.node_status().stopping();
+    for (const auto& [i, offset] : clock_offsets_) {
+      if (std::abs(offset - sorted[(sorted.size() - 1) / 2]) <= kMaxClockSkew / 1s) continue;
+      const bool is_stopping = members_[i].name() == stopping || members_[i].rack() == stopping;
+      if (is_stopping && !stopping.empty()) continue;
+      if (sum.nodes_with_wrong_clocks_size() == kMaxNamedInRefusal) return;
+      sum.add_nodes_with_wrong_clocks(members_[i].name());
+    }
   }
 
   Runtime runtime_;
@@ -190,7 +212,8 @@ class Survey : public Operation {
   int passes_left_ = kSurveyPasses;
   int rounds_left_ = 0;
   std::optional<uint64_t> last_epoch_;  // Of the previous pass.
-  // These three go by a member's index.
+  // These four go by a member's index.
+  std::map<size_t, int64_t> clock_offsets_;  // In seconds, from this process's own steady clock.
   std::vector<std::optional<wire::Safety>> answers_;
   std::vector<size_t> to_ask_;
   std::map<size_t, Pending> calls_;
@@ -206,7 +229,8 @@ Pending survey_safety(Runtime runtime, Transport& transport, const wire::Members
 
 bool is_certain(const wire::Safety& safety) {
   return safety.silent_nodes().empty() && safety.lagging_nodes().empty() &&
-         safety.unchecked_sessions() == 0 && safety.unseen_racks() == 0;
+         safety.unchecked_sessions() == 0 && safety.unseen_racks() == 0 &&
+         safety.nodes_with_wrong_clocks().empty();
 }
 
 bool is_safe(const wire::Safety& safety) {
@@ -237,6 +261,7 @@ std::string why_not_safe(const wire::Safety& safety, bool with_names) {
         "has checked: if this lasts, mend the network, start them, or `shardkeep forget` them",
         safety.unseen_racks()));
   }
+  add_nodes(safety.nodes_with_wrong_clocks(), kWrongClock);
   // Several members may have yet to check the same session, so only its name can count it.
   if (safety.short_sessions() + safety.unchecked_sessions() > 0) {
     const uint64_t named = safety.sessions_size();
