@@ -175,7 +175,6 @@ bool is_ready_after_a_restart(int former_members) {
 
 // MemberList::merge takes 65,536 names, and Registrar::caught_up waits for as many as etcd has.
 TEST(FormerMembers, DoNotKeepANodeFromBecomingReady) {
-  KNOWN_BUG("H27", "is_ready_after_a_restart.*Actual: false");
   EXPECT_TRUE(is_ready_after_a_restart(65'540));
 }
 TEST(FormerMembers, ControlWithTenFewer) { EXPECT_TRUE(is_ready_after_a_restart(65'530)); }

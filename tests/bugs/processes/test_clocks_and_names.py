@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 import shardkeep
 from isolation import require_namespaces
-from rig import PROGRAM, Rig
+from rig import PROGRAM, Rig, until
 
 
 def sh(*command, **how):
@@ -141,7 +141,6 @@ def dead_name_server(case):
 
 @pytest.mark.parametrize("case", ["first_of_two_is_dead", "control"])
 @pytest.mark.takes(80)
-@pytest.mark.known_bug("H4", "AssertionError: .*although etcd holds")
 def test_nodes_reach_etcd_again_while_a_name_server_is_dead(case):
     """A connection to etcd is retired 5 s after its first call, and its look-up is thrown away with
     it."""
@@ -167,7 +166,6 @@ def dead_address(case):
 
 @pytest.mark.parametrize("case", ["the_first_is_dead", "control_with_the_second"])
 @pytest.mark.takes(70)
-@pytest.mark.known_bug("H4", "AssertionError: .*although etcd holds")
 def test_nodes_reach_etcd_by_a_name_one_of_whose_addresses_is_dead(case):
     """The addresses are tried one after another, and every new connection begins with the first."""
     dead_address(case)
@@ -220,11 +218,24 @@ def clock_ahead(case):
 
 @pytest.mark.parametrize("case", ["two_hours", "control"])
 @pytest.mark.takes(45)
-@pytest.mark.known_bug("T4", "AssertionError: .*Before one node of three was stopped")
 def test_status_does_not_count_on_a_node_whose_clock_makes_it_refuse_every_token(case):
     """Nodes trust each other by certificate, so repair, `status` and `ok-to-stop` see a healthy
     node."""
     clock_ahead(case)
+
+
+def test_only_the_node_with_the_wrong_clock_may_be_stopped_until_that_is_set():
+    with Secure(7000, racks=3) as site:
+
+        def ok_to_stop(name):
+            return subprocess.run([PROGRAM, "ok-to-stop", name, "--seeds", site.seeds]).returncode
+
+        (site.dir / "offset").write_text("+2h")
+        until(lambda: "ALARM   node-0: the clock" in site.status())
+        assert ok_to_stop("node-1") != 0
+        until(lambda: ok_to_stop("node-0") == 0)
+        (site.dir / "offset").write_text("+0")
+        until(lambda: ok_to_stop("node-1") == 0 and "ALARM" not in site.status())
 
 
 # rpc_server.cc, listen, calls every failed look-up invalid. That is exit status 2, after which
@@ -233,7 +244,6 @@ def test_status_does_not_count_on_a_node_whose_clock_makes_it_refuse_every_token
 
 @pytest.mark.parametrize("setting", ["listen", "control_http"])
 @pytest.mark.takes(30)
-@pytest.mark.known_bug("H24", "assert node.returncode != 2")
 def test_a_node_that_starts_before_the_name_server_answers_is_started_again(setting, tmp_path):
     require_namespaces()
     flags = {

@@ -85,7 +85,6 @@ class Bare(Site):
 
 @pytest.mark.parametrize("case", ["new_addresses", "control_with_the_same_addresses"])
 @pytest.mark.takes(90)
-@pytest.mark.known_bug("H2", "resume.* -> Unavailable")
 def test_the_cluster_serves_after_etcds_members_were_replaced_one_at_a_time(case):
     with Bare(racks=3) as site:
         members = [2, 3, 4]
@@ -118,6 +117,29 @@ def test_the_cluster_serves_after_etcds_members_were_replaced_one_at_a_time(case
             time.sleep(15)  # Time for the nodes to notice.
 
         assert site.connect(20).resume("s").read(0) == b"a"
+
+
+def test_a_running_node_follows_its_file_but_not_to_another_etcd_or_into_a_mistake():
+    with Bare(racks=3) as site:
+        members = [2, 3, 4]
+        ours = [site.start_member(n, members) for n in members]
+        foreign = site.start_member(9, [9])
+        site.configure(ours[:1])
+        site.start(*site.racks)
+        site.connect().create("s").append(b"a", critical=True)
+
+        for etcd, logged in (
+            ([foreign], "another etcd"),
+            (["no port"], "keeping the old members"),
+            (ours, f"member at {ours[1]}"),
+            (ours, f"member at {ours[2]}"),
+        ):
+            site.configure(etcd)
+            until(lambda: all(logged in site.log(i) for i in site.racks))
+            site.connect(30).resume("s").close()
+        site.kill("e2")
+        site.connect(30).create("new").close()
+        assert [i for i in site.racks if '"event":"alarm"' in site.log(i)] == []
 
 
 # security.md, "Replacing keys": "Run `shardkeep certs DIR` again, and copy `node.pem` and
@@ -165,7 +187,6 @@ def distribute(site, machines, *files):
 
 @pytest.mark.parametrize("case", ["as_documented", "control_with_the_hosts_given_again"])
 @pytest.mark.takes(25)
-@pytest.mark.known_bug("H3", "resume.* -> Unavailable")
 def test_the_cluster_serves_after_its_certificates_were_renewed(case):
     with Bare(racks=3) as site:
         tls, connect = secure(site)
@@ -189,7 +210,6 @@ def test_the_cluster_serves_after_its_certificates_were_renewed(case):
 
 @pytest.mark.parametrize("case", ["while_the_file_is_being_copied", "control_after_it"])
 @pytest.mark.takes(25)
-@pytest.mark.known_bug("H19", r"AssertionError: .*Unavailable\(")
 def test_a_read_is_denied_soon_after_its_token_is_revoked(case):
     with Bare() as site, ThreadPoolExecutor(8) as pool:
         tls, connect = secure(site)

@@ -136,7 +136,6 @@ def test_a_clean_restart_with_other_addresses_calls_no_session_lost_for_good(ste
 
 @pytest.mark.parametrize("case", ["new_names", "control_with_the_old_names"])
 @pytest.mark.takes(40)
-@pytest.mark.known_bug("H17", "assert used_mib >")
 def test_a_tenant_can_use_its_quota_after_the_machines_have_been_replaced(
     case, tmp_path, monkeypatch
 ):
@@ -273,7 +272,6 @@ def add_forgotten_members(site, count):
 
 @pytest.mark.parametrize("names", ["5000", "control_100"])
 @pytest.mark.takes(110)
-@pytest.mark.known_bug("H27", "outcomes.*AssertionError: .*'Unavailable'")
 def test_a_cluster_serves_soon_after_all_its_processes_crashed_however_many_members_it_has_had(
     names,
 ):

@@ -97,7 +97,6 @@ def service(first, later):
 
 @pytest.mark.parametrize("case", ["is_frozen", "cannot_reach_etcd", "control_that_is_stopped"])
 @pytest.mark.takes(40)
-@pytest.mark.known_bug("H22", "client.resume.* -> Unavailable")
 def test_a_new_client_resumes_through_the_service_while_one_pod(case):
     with Site() as site:
         fill(site, 1)
@@ -112,6 +111,14 @@ def test_a_new_client_resumes_through_the_service_while_one_pod(case):
             assert client.resume("s0").read(0) == b"s0"
 
 
+@pytest.mark.parametrize("how", [signal.SIGSTOP, signal.SIGKILL], ids=["is_frozen", "is_stopped"])
+def test_a_command_works_through_the_service_while_one_pod(how):
+    with Site(4) as site:
+        site.processes[3].send_signal(how)
+        with service(first=site.port + 13, later=site.port + 10) as site.seeds:
+            site.run("repair", "--pause")
+
+
 # drain, undrain, forget, repair and eviction go to the first three nodes by name, whatever the
 # seeds (app/cli/admin.cc, send). Those are usually in one rack. If it cannot reach etcd, none of
 # these commands works, not even to drain that rack.
@@ -119,7 +126,6 @@ def test_a_new_client_resumes_through_the_service_while_one_pod(case):
 
 @pytest.mark.parametrize("rack", [0, 1], ids=["the_first_rack", "control_with_the_second"])
 @pytest.mark.takes(35)
-@pytest.mark.known_bug("H25", '"--resume".* -> AssertionError')
 def test_repair_can_be_resumed_while_one_rack_cannot_reach_etcd(rack):
     site = Site(27, memory="8MiB")
     for i in site.racks:
@@ -142,7 +148,6 @@ def test_repair_can_be_resumed_while_one_rack_cannot_reach_etcd(rack):
 
 @pytest.mark.parametrize("frozen", [0, 2], ids=["the_first_node", "control_with_another"])
 @pytest.mark.takes(25)
-@pytest.mark.known_bug("H25", 'assert "PAUSED" not in')
 def test_a_frozen_node_that_wakes_up_does_not_undo_a_later_command(frozen):
     with Site(4) as site:
         site.processes[frozen].send_signal(signal.SIGSTOP)
@@ -162,7 +167,6 @@ def test_a_frozen_node_that_wakes_up_does_not_undo_a_later_command(frozen):
     [("rack-3", "node-3"), ("node-3", "rack-3"), ("node-3", "node-3")],
     ids=["node_of_a_drained_rack", "rack_of_a_drained_node", "control_with_the_same_name"],
 )
-@pytest.mark.known_bug("H28", "fragments.*assert 0 > 0")
 def test_an_undrain_that_succeeds_lets_the_node_take_data(drained, undrained):
     with Site(4) as site:
         site.run("drain", drained)
@@ -228,7 +232,6 @@ def pages(site):
     ["two_racks_are_larger", "one_rack_is_drained", "control_where_every_rack_has_every_block"],
 )
 @pytest.mark.takes(45)
-@pytest.mark.known_bug("T8", r"assert pages\(site\) -> AssertionError")
 def test_somebody_is_paged_when_writes_fail_as_full(case):
     """`Full` waits for the sum of all free memory to fall below 3%, while `status` says "room for
     about 0 B". With two larger racks a third stays free, which is too much even for `FillingUp`. On
@@ -248,7 +251,6 @@ def test_somebody_is_paged_when_writes_fail_as_full(case):
 
 @pytest.mark.parametrize("case", ["etcd_is_healthy", "control_where_it_is_down"])
 @pytest.mark.takes(50)
-@pytest.mark.known_bug("T8", r"assert pages\(site\) -> AssertionError")
 def test_somebody_is_paged_when_no_node_can_reach_etcd(case):
     """As after a change of a firewall, or when a certificate has expired. No session can be
     resumed, but the nodes stay ready, raise no alarm and log nothing (core/catalog/write_probe.cc,
@@ -303,7 +305,6 @@ def test_the_loss_of_one_of_eight_zones_loses_nothing_once_repair_is_idle(case):
     "new_port", [7801, 7701], ids=["another_http_port", "control_with_the_same"]
 )
 @pytest.mark.takes(30)
-@pytest.mark.known_bug("H28", "update_racks.* -> AssertionError")
 def test_update_racks_rolls_out_a_change_of_the_values(new_port, tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(PACKAGING / "tests")
     import fake_kubernetes
