@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/store/storage.h"
 #include "sim/campaign/limits.h"
 #include "sim/campaign/redundancy.h"
 #include "sim/campaign/rest_check.h"
@@ -81,7 +82,8 @@ void ConvergenceCheck::check_session(Session& session) {
   for (const TrackedHandlePtr& tracked : session.handles) {
     if (tracked->owns && !tracked->handle.expired()) try_owner(session, tracked);
   }
-  if (has_lost_blocks(session, *observer)) remove(session, false);
+  // A session lives on with its lost blocks, and meets the next round's faults.
+  if (has_lost_blocks(session, *observer)) cluster_.world().counters().add("audit.lives_on");
 }
 
 bool ConvergenceCheck::refresh(Session& session, const TrackedHandlePtr& observer) {
@@ -139,13 +141,13 @@ std::string ConvergenceCheck::overfull_extent(Session& session, const TrackedHan
 }
 
 bool ConvergenceCheck::has_lost_blocks(Session& session, const TrackedHandlePtr& handle) {
-  const auto read_all = [&](bool skip_lost) {
-    return retry("a stream", [&](Oracle::Then then) {
-      session.oracle.stream(handle, Blocks::kAll, skip_lost, kCallTimeout, std::move(then));
-    });
-  };
-  if (!read_all(false).is(ErrorCode::kLost)) return false;
-  (void)read_all(true);  // For the oracle to see the rest.
+  const Status read = retry("a stream", [&](Oracle::Then then) {
+    session.oracle.stream(handle, Blocks::kAll, false, kCallTimeout, std::move(then));
+  });
+  if (!read.is(ErrorCode::kLost)) return false;
+  (void)retry("a stream", [&](Oracle::Then then) {
+    session.oracle.find_lost_blocks(handle, kCallTimeout, std::move(then));
+  });
   return true;
 }
 
@@ -323,10 +325,14 @@ void ConvergenceCheck::await(Duration limit, const std::function<std::string()>&
   ctx_.verdict.violation("long after the faults, " + what);
 }
 
+// With k = 1 a fragment is as large as its block, and it needs contiguous memory.
 bool ConvergenceCheck::is_short_of_memory() {
+  const size_t arena_bytes = config_.shape.arena_bytes;
   return std::ranges::any_of(cluster_.nodes(), [&](Node& node) {
-    return node.is_up() &&
-           node.server().report().memory().free_bytes() < config_.shape.arena_bytes / 2;
+    if (!node.is_up()) return false;
+    const Storage& store = node.server().store();
+    const bool fits_any_block = store.largest_free_bytes() > config_.max_block_bytes + kKiB;
+    return store.free_bytes() < arena_bytes / (fits_any_block ? 4 : 2);
   });
 }
 

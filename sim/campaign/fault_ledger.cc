@@ -104,13 +104,25 @@ void FaultLedger::note_destroyed(Node& node) {
   }
 }
 
-int FaultLedger::lost_again(ExtentId extent, RecordId record) const {
-  int again = 0;
+int FaultLedger::fragments_out(ExtentId extent, RecordId record, const Host& client,
+                               Duration since) const {
+  std::map<std::string, RackLoss> out;
   for (const auto& [rack, losses] : losses_) {
     const auto found = losses.find({extent, record});
-    if (found != losses.end()) again += found->second.times - 1;
+    if (found != losses.end()) out[rack] = found->second;
   }
-  return again;
+  Racks silent;
+  for (Node& node : cluster_.nodes()) {
+    if (retired_.contains(node.host().index) || !was_silent(node, client, since)) continue;
+    for (const FragmentLocation& fragment : fragments_of(node)) {
+      if (fragment.extent == extent && fragment.record == record &&
+          !out[node.rack()].slots.contains(fragment.slot))
+        silent.insert(node.rack());
+    }
+  }
+  int count = static_cast<int>(silent.size());
+  for (const auto& [rack, loss] : out) count += loss.times;
+  return count;
 }
 
 void FaultLedger::reset_after_repair() {

@@ -55,9 +55,9 @@ class FaultLedger {
   Racks without_votes(const std::string& session, const Host& client, Duration since) const;
   // The racks of which some node was available to `client` throughout.
   Racks within_reach(const Host& client, Duration since) const;
-  // A rack that is destroyed, is given another slot and is destroyed again takes two of a record's
-  // fragments. These are the ones beyond each rack's first.
-  int lost_again(ExtentId extent, RecordId record) const;
+  // The racks that had a fragment of the record when they were destroyed, or have one on a node
+  // that may have been silent. One that is given another slot and is destroyed again counts twice.
+  int fragments_out(ExtentId extent, RecordId record, const Host& client, Duration since) const;
   bool was_disrupted(Duration since) const { return lasted_until(disruptions_, since); }
   bool was_etcd_full(Duration since) const { return lasted_until(full_etcd_, since); }
   // Whether some node has refused a request for lack of memory.

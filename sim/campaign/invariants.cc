@@ -196,13 +196,26 @@ void Oracle::check_lost_block(const Call& call, uint32_t index) {
   const bool critical = !model_.could_see(call.number, [&](const State& state) {
     return index < state.blocks.size() && !state.blocks[index].critical;
   });
-  const Racks racks = ctx_.ledger.without_fragments(call.client.host(), call.since);
+  const auto was_lost_before = [&](const State& state) {
+    return index < state.blocks.size() && lost_writes_.contains(state.blocks[index].bytes);
+  };
+  if (model_.could_see(call.number, was_lost_before)) return;
+  const FaultLedger& ledger = ctx_.ledger;
   const auto handle = call.tracked ? call.tracked->handle.lock() : nullptr;
   const Version* version = handle ? handle->log().certain_version(index) : nullptr;
-  const int again = version ? ctx_.ledger.lost_again(version->extent, version->record()) : 0;
-  require(std::ssize(racks) + again > ctx_.tolerance(critical), call,
-          fmt::format("{} block {} is lost, with only {} racks out", critical ? "critical" : "bulk",
-                      index, racks.size()));
+  // Behind a gap, what is lost is some header, and nobody knows which racks had that.
+  const int out =
+      version
+          ? ledger.fragments_out(version->extent, version->record(), call.client.host(), call.since)
+          : static_cast<int>(ledger.without_fragments(call.client.host(), call.since).size());
+  require(out > ctx_.tolerance(critical), call,
+          fmt::format("{} block {} is lost, with only {} of its racks out",
+                      critical ? "critical" : "bulk", index, out));
+  if (!keeps_losses_) return;
+  model_.could_see(call.number, [&](const State& state) {
+    if (index < state.blocks.size()) lost_writes_.insert(state.blocks[index].bytes);
+    return false;
+  });
 }
 
 void Oracle::check_fenced(const Call& call) {

@@ -220,6 +220,15 @@ void Oracle::stream(const TrackedHandlePtr& tracked, Blocks which, bool skip_los
   pull(call, std::make_shared<Streaming>(Streaming{id, which, timeout, std::move(then), owed}));
 }
 
+void Oracle::find_lost_blocks(const TrackedHandlePtr& tracked, Duration timeout, Then then) {
+  keeps_losses_ = true;
+  stream(tracked, Blocks::kAll, true, timeout,
+         [this, then = std::move(then)](const Status& status) {
+           keeps_losses_ = false;
+           then(status);
+         });
+}
+
 void Oracle::pull(const CallPtr& call, const std::shared_ptr<Streaming>& streaming) {
   const auto on_next = [=, this](const Result<std::optional<Block>>& next) {
     if (next && *next) {

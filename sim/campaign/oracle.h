@@ -71,6 +71,9 @@ class Oracle {
   // Goes on to the end, or to an error.
   void stream(const TrackedHandlePtr& tracked, Blocks which, bool skip_lost, Duration timeout,
               Then then);
+  // A stream that skips lost blocks, on a healed cluster. Those that the faults explain now stay
+  // excused after the faults have been forgiven, and no others.
+  void find_lost_blocks(const TrackedHandlePtr& tracked, Duration timeout, Then then);
 
   // Whether some write, acknowledged or not, had these bytes.
   bool was_ever_written(ByteView bytes) const;
@@ -114,6 +117,8 @@ class Oracle {
   Model model_;
   size_t calls_in_progress_ = 0;
   CallNumber latest_call_ = 0;
+  bool keeps_losses_ = false;         // During `find_lost_blocks`.
+  std::set<CallNumber> lost_writes_;  // Those whose bytes it has found lost.
   std::multimap<size_t, CallNumber> writes_by_size_;
   // For each resume and removal, the latest call when it was answered. One that failed may still
   // fence any handle.
