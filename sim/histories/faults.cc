@@ -27,6 +27,22 @@ std::vector<Node*> History::victims(int most) {
   return racks;
 }
 
+// In a session's oldest extent: some of its usual holders to die, or all its replacements to crash.
+std::vector<Node*> History::victims_in_an_aftermath(bool to_die) {
+  const Session& session = one_of(random_, sessions_);
+  if (!session.manifest) return {};
+  const wire::Extent& extent = session.manifest->extents(0);
+  const int parity = static_cast<int>(extent.code().bulk_parity());
+  std::vector<Node*> nodes;
+  for (int slot = 0; slot < static_cast<int>(extent.code().k()) + parity + 1; ++slot) {
+    const wire::Slot& named = extent.slots(slot);
+    Node* node = cluster_.find_node(NodeId{named.holder().node()});
+    if (node && !health_[&node->host()].is_dead && named.has_incoming() != to_die)
+      nodes.push_back(node);
+  }
+  return to_die ? some_of(random_, nodes, between(random_, 1, parity + 1)) : nodes;
+}
+
 void History::inject() {
   const int kind = one_of(random_, faults_), tolerance = cluster_.settings().tolerance();
   const Duration length = chance(random_, lasting_share_) && kind != kEtcd && kind != kFilter &&
@@ -34,15 +50,34 @@ void History::inject() {
                               ? 10h
                               : spread(random_, longest_fault_ / 512, longest_fault_);
   const bool destroys = kind >= kReboot && kind <= kCorrupt;
+  const bool is_aimed = theme_ == Theme::kAftermath && kind != kDrain && chance(random_, 0.6);
   const std::vector<Node*> nodes =
-      victims(destroys ? tolerance + beyond_tolerance_
-                       : one_of(random_, {1, tolerance + 2, tolerance + 2, 24}));
+      is_aimed ? victims_in_an_aftermath(destroys)
+               : victims(destroys ? tolerance + beyond_tolerance_
+                                  : one_of(random_, {1, tolerance + 2, tolerance + 2, 24}));
   std::string victim_names;
   for (Node* node : nodes) victim_names += " " + node->name().substr(5);
   say("FAULT {} for {} ms:{}",
-      std::array{"crash", "stop", "pause", "isolate", "cut", "etcd", "late commits", "drain",
-                 "pause repair", "grow", "flap", "filter", "reboot", "death", "no witness",
-                 "old memory", "corrupt", "forget"}[kind],
+      std::array{"crash",
+                 "stop",
+                 "pause",
+                 "isolate",
+                 "cut",
+                 "etcd",
+                 "late commits",
+                 "drain",
+                 "pause repair",
+                 "grow",
+                 "flap",
+                 "filter",
+                 "reboot",
+                 "death",
+                 "no witness",
+                 "old memory",
+                 "corrupt",
+                 "forget",
+                 "",
+                 "exchange addresses"}[kind],
       length / 1ms, victim_names);
   last_change_ = now();
   if (nodes.empty()) return;
@@ -159,6 +194,9 @@ void History::disturb_nodes(int kind, const std::vector<Node*>& nodes, Duration 
           steer([&](auto& to) { to.set_forget(node.name()); });
       }
       break;
+    case kExchange:
+      exchange_addresses(nodes, length);
+      break;
     case kCorrupt:
       last_corruption_ = now();
       for (Node* node : nodes) corrupt(*node);
@@ -193,6 +231,22 @@ void History::take_down(Node& node, int kind, Duration length) {
       node.settings().trust_catalog = false;
     });
   }
+}
+
+// The news of it is late, so that requests go to the old addresses for a while.
+void History::exchange_addresses(std::vector<Node*> nodes, Duration length) {
+  std::erase_if(nodes, [&](Node* node) { return !is_calm(node->host(), now()) || !node->is_up(); });
+  const std::vector<Host*> hosts = hosts_of(nodes);
+  for (Host* host : hosts) health_[host].old_memory.clear();
+  for (Node* node : nodes) node->crash();
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    nodes[i]->change_host(hosts[(i + 1) % hosts.size()]->name, nodes[i]->rack());
+    nodes[i]->start();
+  }
+  ++partial_cuts_;
+  const std::shared_ptr<Gate> news = cluster_.network().hold(
+      requests(Request::kGossip) | (requests(Request::kLookup) & to(hosts)));
+  disturb(hosts, std::min<Duration>(length, 3s), [this, news] { --partial_cuts_; });
 }
 
 void History::corrupt(Node& node) {

@@ -5,7 +5,10 @@
 namespace shardkeep::sim::histories {
 
 History::History(uint64_t seed, Options options)
-    : options_(std::move(options)), random_(~seed), cluster_(draw_shape(), seed) {}
+    : options_(std::move(options)),
+      theme_(theme_of(seed)),
+      random_(~seed),
+      cluster_(draw_shape(), seed) {}
 
 std::string History::run() {
   begin();
@@ -32,6 +35,11 @@ std::string History::run() {
   return violation_;
 }
 
+History::Theme History::theme_of(uint64_t seed) {
+  if (seed % 4 == 0) return Theme::kAftermath;
+  return seed % 8 == 1 ? Theme::kNewAddresses : Theme::kNone;
+}
+
 Shape History::draw_shape() {
   Shape shape;
   const int tolerance = one_of(random_, {1, 1, 2, 2, 2, 3, 3});
@@ -39,6 +47,7 @@ Shape History::draw_shape() {
   shape.server.founding.set_tolerance(tolerance);
   shape.server.founding.set_max_k(chance(random_, 0.85) ? k : 8);
   shape.racks = k + 2 * tolerance + one_of(random_, {0, 1, 2, 3, 5, 8});
+  if (theme_ == Theme::kAftermath) shape.racks = 2 * (k + 2 * tolerance);
   shape.nodes_per_rack = std::min(one_of(random_, {1, 1, 2, 4}), std::max(1, 24 / shape.racks));
   shape.zones = chance(random_, 0.2) ? between(random_, 2, shape.racks) : 0;
   shape.server.repair_batch_records = one_of(random_, {1, 10, 16'384, 16'384});
@@ -62,6 +71,16 @@ void History::begin() {
   for (int kind = 0; kind < kFaults; ++kind) {
     if (kind == kCrash || chance(random_, kind == kCorrupt ? 0.1 : 0.4))
       faults_.insert(faults_.end(), between(random_, 1, 3), kind);
+  }
+  if (theme_ == Theme::kNewAddresses)
+    faults_.insert(faults_.end(), 1 + faults_.size() / 3, kExchange);
+  if (theme_ == Theme::kAftermath) {
+    faults_ = {kDeath, kDeath, kCrash, kCrash, kCrash, kDrain};
+    longest_fault_ = 2 * longest_gap_;
+    beyond_tolerance_ = 1;
+    critical_share_ = 0.4;
+    overwrites_ = false;
+    empty_blocks_ = true;  // They stay readable, and so keep repair looking for slots.
   }
   cluster_.tap_manifests([this](const wire::Manifest& manifest) { on_manifest(manifest); });
   cluster_.etcd().tap([this](const KvTxn& txn) {

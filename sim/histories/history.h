@@ -55,6 +55,14 @@ class History {
     Memory old_memory;
   };
 
+  // Some bugs need a rare mix of faults, so some seeds are given over to one.
+  enum class Theme : uint8_t {
+    kNone,
+    kAftermath,     // Machines die until blocks are lost, and the others keep crashing.
+    kNewAddresses,  // Nodes restart at each other's addresses, as containers do.
+  };
+
+  static Theme theme_of(uint64_t seed);
   Shape draw_shape();
   void begin();
 
@@ -128,15 +136,18 @@ class History {
     kOldMemory,
     kCorrupt,
     kForget,
-    kFaults
+    kFaults,  // Any history may have those above.
+    kExchange,
   };
 
   // Mostly nodes of one extent, often more than it tolerates, and at times their whole racks.
   std::vector<Node*> victims(int most);
+  std::vector<Node*> victims_in_an_aftermath(bool to_die);
   void inject();
   void disturb_messages(int kind, const std::vector<Node*>& nodes, Duration length);
   void disturb_nodes(int kind, const std::vector<Node*>& nodes, Duration length);
   void take_down(Node& node, int kind, Duration length);
+  void exchange_addresses(std::vector<Node*> nodes, Duration length);
   void corrupt(Node& node);
   void add_node(const std::string& rack, const std::string& zone);
   void cut(const std::vector<Host*>& hosts, GatePtr gate, Duration length);
@@ -178,21 +189,22 @@ class History {
   bool is_ignored(const std::string& kind) const { return options_.ignored.contains(kind); }
 
   const Options options_;
+  const Theme theme_;
   Random random_;
   bool fills_up_ = false;
   int largest_block_ = 0;
   Cluster cluster_;
   const Duration longest_gap_ =
       one_of<Duration>(random_, {5s, 5s, 10s, 10s, 30s, 30s, 1min, 1min, 1min, 5min});
-  const Duration longest_fault_ = longest_gap_ * one_of(random_, {1, 4, 4, 30});
+  Duration longest_fault_ = longest_gap_ * one_of(random_, {1, 4, 4, 30});
   const double lasting_share_ =
       one_of(random_, {0.0, 0.0, 0.1});  // Of faults that last until the end.
   const uint32_t most_blocks_ = one_of(random_, {3, 16, 16, 16, 200});
-  const int beyond_tolerance_ = one_of(random_, {0, 0, 1, 2, 4});
-  const double critical_share_ = one_of(random_, {0.0, 0.4, 1.0});
+  int beyond_tolerance_ = one_of(random_, {0, 0, 1, 2, 4});
+  double critical_share_ = one_of(random_, {0.0, 0.4, 1.0});
   const double strikes_at_changes_ = one_of(random_, {0.0, 0.05, 0.3});
-  const bool overwrites_ = chance(random_, 0.6), empty_blocks_ = chance(random_, 0.2),
-             recovers_ = chance(random_, 0.7);
+  bool overwrites_ = chance(random_, 0.6), empty_blocks_ = chance(random_, 0.2),
+       recovers_ = chance(random_, 0.7);
   const bool deletes_ = chance(random_, 0.2), restores_ = chance(random_, 0.25);
   const bool forces_ = chance(random_, 0.5), forgets_the_living_ = chance(random_, 0.3),
              has_readers_ = chance(random_, 0.5);

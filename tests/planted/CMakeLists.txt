@@ -16,7 +16,7 @@ target_link_libraries(planted_scenarios INTERFACE sim_campaign GTest::gmock_main
 add_library(planted_campaign OBJECT EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/sim/main.cc)
 target_link_libraries(planted_campaign PUBLIC sim_histories CLI11::CLI11)
 
-# `catcher` is "campaign", for its first 2,000 seeds, or the name of a scenario.
+# `catcher` is "campaign", for its first 2,000 seeds, "histories", for the first 400, or the name of a scenario.
 function(plant name catcher file old new)
   set(bug ${CMAKE_CURRENT_BINARY_DIR}/${name})
   file(CONFIGURE OUTPUT ${bug}.old CONTENT "@old@" @ONLY)
@@ -31,11 +31,17 @@ function(plant name catcher file old new)
   add_dependencies(planted-bugs ${program})
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_compile_options(${program} PRIVATE -w -O1 -g0)
+  target_compile_definitions(${program} PRIVATE SHARDKEEP_VERSION="${PROJECT_VERSION}")
   target_link_options(${program} PRIVATE -s)
   if(catcher STREQUAL campaign)
     target_link_libraries(${program} PRIVATE planted_campaign)
     add_test(NAME Planted.${name} COMMAND ${program} --seeds 2000 --max-failures 1)
     set(caught "seed [0-9]+ fails")
+  elseif(catcher STREQUAL histories)
+    target_link_libraries(${program} PRIVATE planted_campaign)
+    add_test(NAME Planted.${name} COMMAND ${program} --histories --seeds 400 --max-failures 1
+      --ignore few-racks,status,stop,verdict)
+    set(caught "seed [0-9]+ fails: (destroyed|lost)")
   else()
     target_link_libraries(${program} PRIVATE planted_scenarios)
     add_test(NAME Planted.${name} COMMAND ${program} --gtest_filter=*.${catcher})

@@ -34,6 +34,8 @@ plant(APipelineGoesOnOnceItsFailureIsTold campaign core/session/write/writer.cc
   [[change.failures_known.value_or(*failures_reported_)]] [[*failures_reported_]])
 
 # R3 and R4
+plant(ANodeAnswersInAnothersPlace histories core/server/server.cc
+  [[differ(request.to_node(), self_.node()) ||]] [[]])
 plant(AnyIncarnationVotes campaign core/holder/holder.cc
   [[  if (holding->state.incarnation() != self_.incarnation() ||]] [[  if (false &&]])
 plant(AWitnessMatchesAnyArena campaign core/store/witness.cc
@@ -252,6 +254,9 @@ plant(TheLastHopeOfABlockIsRetired AHolderWhoseReturnWouldBringABlockBackIsNotRe
   [[!holder.is_silent() || !state.needs_silent_nodes()]] [[true]])
 plant(ASilentNodeThatMakesWayIsDropped AParkedNodeThatReturnsBringsTheLostBlockBack
   core/repair/rebuild/manifest_changes.cc [[if (change.parks)]] [[if (false)]])
+plant(ASilentReplacementIsDropped histories core/repair/plan/slot_assignment.cc
+  [[return needs_place(slot, holder) && park(slot, incoming);]]
+  [[return holder.is_silent() && is_short_of_slots() && end_move(slot, Kind::kCancel);]])
 plant(AHolderIsRetiredThoughATaskFailed ADrainedHolderIsNotRetiredWhileOneOfItsCopiesFails
   core/repair/steward/repair_pass.cc [[!results_.is_complete()]] [[false]])
 plant(APassRunsAllItsTasks AWriteIsLookedAtWithinSecondsWhileALongRepairRuns
