@@ -143,24 +143,45 @@ TEST_F(ShortFragments, DoNotStopTheRepairOfAnotherTenantsSession) {
 TEST_F(ShortFragments, ControlWithoutThem) { expect_repair_between_losses(0); }
 
 // Repair gives every header ten copies, whatever the quota says.
-TEST_F(TwoTenants, RepairDoesNotMultiplyWhatATenantMayStore) {
-  KNOWN_BUG("S7", R"(\(stored\) <=)");
-  const wire::Extent extent = mallory_creates("mallory/s");
-  wire::Mark mark = first_mark();
-  for (int slot = 0; slot < extent.slots_size(); ++slot) {
-    for (wire::Mark longer = mark;; mark = longer) {
-      wire::RecordHeader header = next_block(longer, 0);
-      wire::RecordHeader::GetReflection()->MutableUnknownFields(&header)->AddLengthDelimited(
-          15, std::string(980, 'x'));
-      if (mallory_puts(extent, slot, header) != Reply::OK) break;
+class ThinHeaders : public TwoTenants {
+ protected:
+  void fill_the_quota() {
+    const wire::Extent extent = mallory_creates("mallory/s");
+    wire::Mark mark = first_mark();
+    for (int slot = 0; slot < extent.slots_size(); ++slot) {
+      for (wire::Mark longer = mark;; mark = longer) {
+        wire::RecordHeader header = next_block(longer, 0);
+        wire::RecordHeader::GetReflection()->MutableUnknownFields(&header)->AddLengthDelimited(
+            15, std::string(980, 'x'));
+        if (mallory_puts(extent, slot, header) != Reply::OK) break;
+      }
     }
+    mallory_marks(extent, mark);
+    wait(5min);
   }
-  mallory_marks(extent, mark);
-  wait(5min);
-  uint64_t stored = 0;
-  for (Node& node : cluster_.nodes()) stored += node.server().store().memory_use().header_bytes();
-  // The documents allow 256 KiB more on each node, and half as much again through repair.
-  EXPECT_LE(stored, (kMallorysQuota + kRacks * 256 * kKiB) * 3 / 2) << "quota " << kMallorysQuota;
+
+  void expect_within_the_quota() {
+    uint64_t stored = 0;
+    for (Node& node : cluster_.nodes()) stored += node.server().store().memory_use().header_bytes();
+    // The documents allow 256 KiB more on each node, and half as much again through repair.
+    EXPECT_LE(stored, (kMallorysQuota + kRacks * 256 * kKiB) * 3 / 2) << "quota " << kMallorysQuota;
+  }
+};
+
+TEST_F(ThinHeaders, RepairDoesNotMultiplyWhatATenantMayStore) {
+  fill_the_quota();
+  expect_within_the_quota();
+}
+
+// A node that has lost its memory may have had any of those headers, so it gets them all.
+TEST_F(ThinHeaders, NorAfterItsHoldersHaveRebooted) {
+  KNOWN_BUG("S7", R"(\(stored\) <=)");
+  fill_the_quota();
+  for (Node* node : holders_of(cluster_, "mallory/s")) {
+    power_cycle({node});
+    wait(1min);
+  }
+  expect_within_the_quota();
 }
 
 // All nodes show the same certificate, and an Adopt, a Restore and a List do not say for whom they

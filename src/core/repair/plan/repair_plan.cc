@@ -77,7 +77,7 @@ class RestorePlanner : Planning {
     for (const auto& [index, record] : logged_) {
       if (target.has_header(record)) continue;
       const SlotMask copies = (record.headers() | coming) & ~assignment_.given_up;
-      if (is_new(target) || copies.count() < state.headers_wanted()) {
+      if (is_new(target) || (copies.count() < state.headers_wanted() && state.was_spread(record))) {
         task.records.push_back(index);
       }
     }

@@ -21,6 +21,8 @@ ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
                    !extent.slots(slot).parked().empty();
     vacant[slot] = is_vacant(extent.slots(slot));
     has_empty_holder |= !vacant[slot] && !holder.is_silent() && !holder.is_listed();
+    disturbed[slot] = silent[slot] || incoming || !holder.is_listed() ||
+                      raw(holder.incarnation) != extent.slots(slot).holder().incarnation();
     staying[slot] = !incoming && holder.is_listed() && !is_leaving(health, holder.node);
   }
   if (is_open) margin = width() - static_cast<int>(silent.count()) - majority_of(extent);
@@ -31,6 +33,8 @@ void ExtentState::add(const ListedRecord& record) {
   ++logged;
   margin = std::min(margin, static_cast<int>(record.headers().count()) - 1);
   if (record.headers().count() <= headers_wanted()) indispensable |= record.headers();
+  if (record.headers().count() < headers_wanted() && was_spread(record))
+    could_add |= ~record.headers();
   holders_lack.header |= ~record.holders.header;
   incoming_lack.header |= ~record.incoming.header;
 
@@ -61,6 +65,10 @@ size_t ExtentState::headers_wanted() const {
   return std::max(k() + extent.code().bulk_parity(), extent.code().tolerance() + 1);
 }
 
+bool ExtentState::was_spread(const ListedRecord& record) const {
+  return static_cast<int>((record.headers() | disturbed).count()) >= k();
+}
+
 bool ExtentState::needs_silent_nodes() const {
   return contents.from + logged < length_of(mark) || silent_may_have_a_lost_block;
 }
@@ -76,7 +84,7 @@ std::optional<LiveRecord> ExtentState::if_live(const ListedRecord& record) const
   live.held = record.fragments();
   live.margin = static_cast<int>(live.held.count()) - k();
   // An empty block has no fragments, so its header is enough.
-  if (block.size() == 0) live.margin = std::max(live.margin, 0);
+  if (block.size() == 0 && was_spread(record)) live.margin = std::max(live.margin, 0);
   return live;
 }
 

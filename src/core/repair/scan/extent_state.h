@@ -33,6 +33,8 @@ struct ExtentState {
   SlotMask silent;   // A node of the slot did not answer, or is parked and was not asked.
   SlotMask staying;  // The holder has answered, and is neither drained nor flapping.
   SlotMask vacant;
+  // Silent, moving, or on a node that has lost its memory or its votes since it was named.
+  SlotMask disturbed;
   bool has_empty_holder = false;  // It has answered that it does not have its slot.
   // How many more slots may fail before a block, a header or the vote is lost.
   int margin = kMaxSlots;
@@ -48,7 +50,7 @@ struct ExtentState {
   ListedRecord::Slots incoming_lack;
   // The incoming holder lacks its fragment of a readable block that has fewer than n.
   SlotMask incoming_could_add;
-  SlotMask could_add;  // The same, for all the slot's nodes that have answered.
+  SlotMask could_add;  // The same for all the slot's nodes that answer, and for headers too.
   // Without any one of these slots, some record would lack a fragment or a copy of its header.
   SlotMask indispensable;
 
@@ -57,6 +59,9 @@ struct ExtentState {
   int k() const { return static_cast<int>(extent.code().k()); }
   size_t headers_wanted() const;
   bool is_whole_inventory() const { return contents.from == 0; }
+  // Whether the record can have been on k slots, as R2 demands. A tenant that puts each header on
+  // one slot only would otherwise have repair store many times its quota.
+  bool was_spread(const ListedRecord& record) const;
   // Whether something is lost of which silent nodes may still have enough to bring it back.
   bool needs_silent_nodes() const;
   // Empty unless the record, which is in the log, is the latest for its block.
