@@ -65,6 +65,10 @@ int fragments_wanted(const wire::Extent& extent, bool critical) {
 }  // namespace
 
 std::string find_shortfall(Cluster& cluster, const wire::Manifest& manifest, const Log& log) {
+  // The session may go on in one at any moment, and would then lack the votes that it has lost.
+  for (const wire::Extent& successor : manifest.successors()) {
+    if (!find_missing_voter(cluster, successor).empty()) return "a reserved extent lacks a vote";
+  }
   if (std::string missing = find_missing_voter(cluster, open_extent(manifest)); !missing.empty()) {
     return missing;
   }
