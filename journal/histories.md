@@ -7,3 +7,40 @@ outside review wrote a second generator without those excuses, which is now `sim
 It is kept beside the campaign, and not merged into it. The campaign checks concurrent calls against a model, and so
 must know which faults excuse what. The histories make one call at a time for each session, and so can afford to read
 the arenas after every fault.
+
+## What the campaign no longer excuses
+
+- A session with a lost block lives on into the next round's faults. Only the blocks that were lost stay excused.
+- *Lost* must be explained by that block's own racks. Behind a missing header, any racks still count.
+- Repair must finish unless a node is three quarters full, or is half full and has no room for the largest block. A plain
+  limit of three quarters failed seed 450, whose fragments can be a third of an arena.
+
+Seed 7209908 lost a session in a reboot, through a fault of the checker. It had called the session whole while a reserved
+extent lacked a vote, and the operator takes its first step without asking. The checker now waits for that too.
+
+## What they find
+
+Plain histories met L3 once in 2,000 seeds, which is too rare for a test. So every fourth seed now aims deaths at an
+extent's first holders, and crashes at their replacements. Every eighth exchanges the nodes' addresses.
+
+| Fix taken out | Planted bug | Of the first 400 histories |
+|---|---|--:|
+| [L3](bug-L3-parked-nodes.md) | `ASilentReplacementIsDropped` | 6 fail |
+| L5 | `ANodeAnswersInAnothersPlace` | 11 fail |
+
+## Runs for the fixes of repair's plans
+
+All are simulated. The fixes are those of L2, L3, L13, L16, L17, L18, H13, H15, T6, T7 and S3.
+
+| Code | Fresh seeds of the campaign | Histories 1 to 2,000 |
+|---|---|---|
+| `0f9f5e8` | not run again | 25 fail: 15 by T1, 6 calls without a verdict, and one each of *destroyed*, *unrepaired*, *stop* and *lost* |
+| With those fixes | 20,000 from 7100001: none fails | 25 fail: 18 by T1, 4 recoveries without a verdict, and one each of *stop*, *lost* and *snapshot* |
+| Also with S7's, and the stricter campaign | 20,000 from 7200001: only 7209908 fails | |
+| Also with the stewards' fixes, and the themes | | 7 fail: 5 recoveries without a verdict, one *returned* and one *status* |
+
+The *lost* was the same seed before and after. In the *stop* after the fixes, the holders of a lost block had restarted a
+millisecond before the answer. In the last row's *status*, the claimed margin was above the tolerance, and ignored the
+fewer copies of a later record's header. That is not fixed.
+
+Those recoveries and the *returned* pass since the fixes for restores of etcd.

@@ -52,7 +52,7 @@ void History::use_deposed(Session& session) {
     say("{} through a deposed handle: {}", session.name, outcome(result));
     if (result && !session.was_forced)
       fail("wrong", "a deposed owner of {} is served", session.name);
-    cluster_.world().scheduler().post(0s, [this, &session] {
+    cluster_.world().scheduler().post(0s, [&session] {
       if (!session.deposed.expired()) session.client->close(session.deposed.lock());
     });
     work(session);
