@@ -190,7 +190,7 @@ plant(AHoldersSilencesAddUp AHolderThatAnswersNowAndThenIsNotGivenUpThoughTheOth
   core/flow/peers.cc [[ignored_ = ignored_while_others_answered_ = {};
   waiting_since_ =]] [[waiting_since_ =]])
 plant(FailedRoundsMeanALostEnd AResumerThatIsPausedAgainAndAgainDoesNotCallTheSessionLost
-  core/session/log/log_end.cc [[ && most_have_failed())]] [[)]])
+  core/session/log/log_end.cc [[if (most_have_failed())]] [[if (true)]])
 plant(FalseAlarmsTeachNothing NoSilentHolderIsGivenUpWhileSuspicionsOfOthersKeepProvingWrong
   core/catalog/member_list.cc [[last_false_alarm_ = clock_.now();]] [[{}]])
 plant(AFreedVersionReadsLost campaign core/session/read/reader.cc
