@@ -47,7 +47,7 @@ PYTHON ?= /usr/bin/python3
 # `make check` lints the C++ that differs from this commit.
 SINCE ?= HEAD
 # The commit of the last release, from which `make test-upgrade` upgrades.
-LAST_RELEASE = 3dc57351515e8e8227cd43ec630426de0f8f91bf
+LAST_RELEASE = c119f7c952d49e6e53022c28919915481a0624db
 RELEASE = build/release-$(LAST_RELEASE)
 # Debian 12 has no ruff. The version is fixed, because its default rules change.
 RUFF_VERSION = 0.17.8
