@@ -20,3 +20,7 @@ twins.
 **Cost (reasoned).** A member's record in gossip has one more field. Each change of a handicap makes the stewards scan the
 sessions that name the node. Repair begins 8 to 40 s late. Both ends of a broken link get new data only if no other node can
 take it. If a holder is up but answers no other holder, its sessions are not known to be whole until that ends.
+
+**Runs (simulated),** at `a9e6f39`, which also has the fixes of L7, L9, L10, L14, L15, T1 to T3, H9 and H18. Of 20,000 fresh
+seeds one failed, 7002330: an idle client tried replaced nodes for 6 s each, and timed out. Of 2,000 random histories four
+failed. Two involve a restore of etcd, and in two `recover` timed out, as it did before. None was about repair or `status`.
