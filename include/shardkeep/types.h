@@ -49,8 +49,9 @@ struct OpenOptions {
 };
 
 struct RemoveOptions {
-  // Deletes the session without fencing its owner first. Use it when the session's nodes are gone,
-  // because fencing needs a majority of them.
+  // Deletes the session even if its end is lost. The owner is fenced unless more than half of the
+  // session's nodes are silent. So stop it first in that case: if they return, it can go on until
+  // they have heard of the deletion.
   bool force = false;
   Timeout timeout;
 };

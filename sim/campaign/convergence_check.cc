@@ -1,6 +1,7 @@
 #include "sim/campaign/convergence_check.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/store/storage.h"
 #include "sim/campaign/limits.h"
@@ -228,14 +229,14 @@ void ConvergenceCheck::recover(Session& session, uint32_t salvaged_blocks) {
 }
 
 void ConvergenceCheck::remove(Session& session, bool force) {
-  // A forced removal fences no handle, so its user must have closed them.
-  for (const TrackedHandlePtr& tracked : session.handles) {
-    if (force && !tracked->handle.expired()) tracked->client->close(tracked->handle.lock());
-  }
   const Status removed = retry("a removal", [&](Oracle::Then then) {
     session.oracle.remove(cluster_.client("auditor"), force, kCallTimeout, std::move(then));
   });
-  if (removed.is(ErrorCode::kLost) && !force) remove(session, true);
+  if (removed.is(ErrorCode::kLost) && !force) return remove(session, true);
+  // The oracle objects if one of them still works.
+  for (const TrackedHandlePtr& tracked : session.handles | std::views::reverse) {
+    if (removed && !tracked->handle.expired()) refresh(session, tracked);
+  }
 }
 
 void ConvergenceCheck::at_end(Mortals& mortals) {
@@ -248,6 +249,7 @@ void ConvergenceCheck::at_end(Mortals& mortals) {
     if (owner.is(ErrorCode::kLost)) owner = await_report(session, true, owner.error());
     if (owner.is(ErrorCode::kLost)) salvage(session);
     if (!owner) continue;
+    session.handles.push_back(*owner);
     try_owner(session, *owner);
     await(kTimeToRoll, [&] { return overfull_extent(session, *owner); });
     has_lost_blocks(session, *owner);
@@ -256,7 +258,8 @@ void ConvergenceCheck::at_end(Mortals& mortals) {
     if (std::string overdue = mortals.overdue(); !overdue.empty()) return overdue;
     // A creation that was in doubt may still take effect.
     for (Session& session : workload_.sessions()) {
-      if (cluster_.manifest(session.oracle.name())) remove(session, false);
+      if (!cluster_.manifest(session.oracle.name())) continue;
+      remove(session, /*force=*/cluster_.world().random().below(2) == 0);
     }
     return remains();
   });

@@ -75,6 +75,9 @@ plant(AResumerTakesAClosedExtentForOpen AResumerWithAStaleManifestFollowsTheOwne
   [[mark.clear_sequel(), apply_action(mark, tally);]])
 
 # R6
+plant(AForcedDeletionFencesNobody campaign core/session/sessions.cc
+  [[      if (force_) erase_if_stuck();]]
+  [[      if (force_) step_ = context_.catalog_client.erase(view_.manifest(), {}, [this](const auto& left) { conclude(left.error()); });]])
 plant(TheOwnerFollowsAMarkThatIsNotChosen campaign core/session/write/owner.cc
   [[if (seen.closed()) return find_final_mark();]]
   [[if (seen.has_successor()) return follow(rolled(log_.view(), seen));

@@ -235,7 +235,8 @@ void add_ls_and_rm(CLI::App& app, Invocation& in) {
 
   CLI::App& rm = add_client_command(app, in, "rm", "Fence a session's owner, and delete it");
   rm.add_option("SESSION", in.session)->required();
-  rm.add_flag("--force", in.remove.force, "Without fencing, for a session whose nodes are gone");
+  rm.add_flag("--force", in.remove.force,
+              "Even if most of its nodes are gone; stop its owner first");
   rm.callback([&in] { run_rm(in.client, in.session, in.remove); });
 }
 

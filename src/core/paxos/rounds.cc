@@ -16,7 +16,7 @@ wire::SlotRef& slot_field(wire::Request& request) {
   return *request.mutable_peek()->mutable_slot();
 }
 
-enum class Strategy : uint8_t { kAskAll, kHearAll, kHearEnoughToWrite, kMajorityFirst };
+enum class Strategy : uint8_t { kAskAll, kHearAll, kEndVoting, kHearEnoughToWrite, kMajorityFirst };
 
 int quorum_for(const wire::Extent& extent, Strategy strategy) {
   const auto to_write = static_cast<int>(extent.code().k() + extent.code().tolerance());
@@ -28,7 +28,8 @@ class Round : public Operation {
   Round(Slots& slots, wire::Request request, Strategy strategy, TallyHandler done)
       : slots_(slots),
         request_(std::move(request)),
-        hear_all_(strategy == Strategy::kHearAll),
+        ends_voting_(strategy == Strategy::kEndVoting),
+        hear_all_(strategy == Strategy::kHearAll || ends_voting_),
         needed_(quorum_for(slots.extent(), strategy)),
         began_(slots.peers().runtime().clock.now()),
         done_(std::move(done)) {
@@ -113,6 +114,7 @@ class Round : public Operation {
       tally_.withheld[slot] = reply.status() == wire::Reply::UNAVAILABLE && reply.has_vote();
       ask_the_rest();
     }
+    if (ends_voting_ && blocks_majority(granted_ + gone_)) return end(Outcome::kImpossible);
     const bool all_in = static_cast<int>(answered_.count()) == slots_.size();
     if (all_in || (!hear_all_ && blocks_majority(gone_))) end(failure());
   }
@@ -146,6 +148,7 @@ class Round : public Operation {
 
   Slots& slots_;
   wire::Request request_;
+  const bool ends_voting_;
   const bool hear_all_;
   const int needed_;
   const Time began_;
@@ -203,6 +206,11 @@ Pending touch_round(Slots& slots, TallyHandler done) {
 
 Pending fitness_round(Slots& slots, TallyHandler done) {
   return std::make_unique<Round>(slots, peek_request(), Strategy::kHearEnoughToWrite,
+                                 std::move(done));
+}
+
+Pending deletion_notice_round(Slots& slots, TallyHandler done) {
+  return std::make_unique<Round>(slots, accept_request(deletion_notice()), Strategy::kEndVoting,
                                  std::move(done));
 }
 

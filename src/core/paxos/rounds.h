@@ -52,4 +52,8 @@ using TallyHandler = std::function<void(const Tally&)>;
 // `remembered` is as high as it can be.
 [[nodiscard]] Pending salvage_round(Slots& slots, TallyHandler done);
 
+// Sends the deletion notice to every slot. It ends with kImpossible as soon as the remaining slots
+// are no majority, and otherwise once each of them has answered or failed.
+[[nodiscard]] Pending deletion_notice_round(Slots& slots, TallyHandler done);
+
 }  // namespace shardkeep

@@ -28,7 +28,11 @@ class MultiStepCall : public Operation {
     return false;
   }
 
+  // For a call that has work beside `step_`.
+  virtual void stop_other_work() {}
+
   void end(Result<T> result) {
+    stop_other_work();
     step_ = nullptr;
     deadline_ = nullptr;
     finish(done_, std::move(result));

@@ -2,6 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <list>
+
+#include "core/paxos/roll.h"
+#include "core/paxos/rounds.h"
 #include "core/session/multi_step_call.h"
 #include "core/session/tuning.h"
 
@@ -116,26 +120,86 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
   std::unique_ptr<Handle> handle_;
 };
 
-// The closed mark decides the deletion and fences the owner, and etcd is told afterwards (R6).
+// The closed mark decides the deletion and fences the owner, and etcd is told afterwards (R6). If
+// no mark can be chosen, a forced deletion lets etcd decide, and then fences as far as it can.
 class Delete : public MultiStepCall<Ok> {
  public:
   Delete(Context& context, const std::string& name, bool force, Duration timeout, Callback<Ok> done)
-      : MultiStepCall(context, timeout, std::move(done)) {
+      : MultiStepCall(context, timeout, std::move(done)), force_(force) {
     if (!accepts_name(name)) return;
-    step_ = context.catalog_client.lookup(name, Freshness::kWritable, [this, force](auto view) {
+    step_ = context.catalog_client.lookup(name, Freshness::kWritable, [this](auto view) {
       if (!view) return end(view.error());
+      view_ = *std::move(view);
       on_timeout_ = in_doubt();
-      const auto on_outcome = [this](const auto& left) {
-        conclude(left ? Error{ErrorCode::kUnavailable, "the node gave an unexpected answer"}
-                      : left.error());
-      };
-      step_ = force ? context_.catalog_client.erase(view->manifest(), ExtentId{}, on_outcome)
-                    : find_log_end(context_, *view, log_end::Delete{}, on_outcome);
+      step_ = find_log_end(context_, view_, log_end::Delete{}, [this](const auto& left) {
+        const bool has_no_majority = left.is(ErrorCode::kLost) || left.is(ErrorCode::kInDoubt);
+        force_&& has_no_majority ? erase() : conclude(left ? unexpected() : left.error());
+      });
+      if (force_) erase_if_stuck();
     });
   }
 
  private:
-  // Both ways of deleting report success as kNotFound.
+  // The slots of one extent, and a round on them.
+  struct Voters {
+    Slots slots;
+    Pending round = nullptr;
+  };
+
+  static Error unexpected() {
+    return {ErrorCode::kUnavailable, "the node gave an unexpected answer"};
+  }
+
+  void stop_other_work() override {
+    timer_ = nullptr;
+    voters_.clear();
+  }
+
+  // Silent slots are no reason to go on, because they may be serving the owner. Only the verdict
+  // that they are lost is (R8).
+  void erase_if_stuck() {
+    timer_ = context_.runtime.clock.after(kOrderlyDeletionTimeout, [this] {
+      voters_.clear();
+      Voters& open = voters_.emplace_back(Voters{Slots(context_.peers, view_)});
+      open.round = peek_round(open.slots, [this](const Tally& tally) {
+        tally.outcome == Tally::Outcome::kMajority ? erase() : erase_if_stuck();
+      });
+    });
+  }
+
+  // The manifest is read again, because the owner may be in a successor that was reserved since.
+  void erase() {
+    stop_other_work();
+    context_.runtime.counters.add("delete.forced");
+    CatalogClient& catalog = context_.catalog_client;
+    step_ = catalog.reload(view_.manifest(), Freshness::kLinearizable, [this, &catalog](auto view) {
+      if (!view) return on_erased(view.error());
+      view_ = *std::move(view);
+      step_ = catalog.erase(view_.manifest(), ExtentId{}, [this](const auto& left) {
+        on_erased(left ? unexpected() : left.error());
+      });
+    });
+  }
+
+  void on_erased(const Error& outcome) {
+    if (outcome.code != ErrorCode::kNotFound) return end(outcome);
+    notify_slots(view_);
+    for (int index = 0; index < view_.manifest().successors_size(); ++index) {
+      wire::Mark closed;
+      *closed.mutable_successor() = successor_in(view_, index);
+      notify_slots(rolled(view_, closed));
+    }
+  }
+
+  void notify_slots(const wire::SessionView& view) {
+    const auto voters = voters_.insert(voters_.end(), Voters{Slots(context_.peers, view)});
+    voters->round = deletion_notice_round(voters->slots, [this, voters](const Tally&) {
+      voters_.erase(voters);
+      if (voters_.empty()) end(Ok{});
+    });
+  }
+
+  // A deletion reports success as kNotFound.
   void conclude(const Error& error) {
     if (error.code == ErrorCode::kNotFound) return end(Ok{});
     if (error.code != ErrorCode::kLost) return end(error);
@@ -147,6 +211,11 @@ class Delete : public MultiStepCall<Ok> {
     }
     end(Error{ErrorCode::kLost, "the session's nodes are gone: delete it with `force`"});
   }
+
+  const bool force_;
+  wire::SessionView view_;
+  Pending timer_;
+  std::list<Voters> voters_;
 };
 
 class List : public MultiStepCall<std::vector<std::string>> {

@@ -57,6 +57,12 @@ inline constexpr Duration kCreateRetryDelay = 20ms;
 // lost racks, needs this long to count them again.
 inline constexpr Duration kTooFewRacksTimeout = 3s;
 
+// Deleting a session (sessions.cc).
+
+// A forced deletion gives the usual way this long, if the slots answer. It takes two round trips
+// unless the session's tenant has forged a mark that cannot be outbid.
+inline constexpr Duration kOrderlyDeletionTimeout = 6s;
+
 // Finding the end of the log, and reading its headers (log_end.cc, catch_up.cc, header_lister.cc).
 
 // The pause between rounds. It is jittered, so that competing proposers stop preempting each other.

@@ -180,6 +180,7 @@ class FindLogEnd : public Operation {
     if (is<Retake>() && deposes(tally.highest, as<Retake>()->handle, own_)) {
       return end(fenced_error());
     }
+    if (is_deletion_notice(tally.highest)) return on_chosen(tally.highest);
     if (is<Observe, Touch, Salvage>()) return outlast(tally.promised);
     promised_ = std::max(promised_, tally.promised);
     if (refusals_++ % 2 == 0) return take_ballot();

@@ -1,0 +1,82 @@
+// Forced deletions of sessions whose owner is alive (R6).
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+// The holders do not get to read the manifest, so only the deletion itself can fence.
+class Deletion : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(owner.append("old").ok()); }
+
+  Future<Ok> remove_by_force() {
+    return ScriptedSession::remove(s.client("operator"), kName, {.force = true});
+  }
+
+  void expect_fenced() {
+    s.stop_etcd();
+    EXPECT_NE(owner.read(0).outcome(), "ok");
+    EXPECT_NE(owner.append("in no session").outcome(), "ok");
+  }
+
+  Scenario s{{.racks = 30}};
+  ScriptedSession owner = s.create("owner");
+  const std::vector<Node*> holders = s.holders();
+  GatePtr no_hints = s.hold(requests(Request::kManifestChanged));
+};
+
+TEST_F(Deletion, ByForceFencesTheOwnerIfHalfOfItsNodesWereSilentAndReturn) {
+  for (int slot = 0; slot < 7; ++slot) holders[slot]->crash();
+  ASSERT_EQ(ScriptedSession::remove(s.client("operator"), kName).outcome(), "lost");
+  ASSERT_TRUE(remove_by_force().ok());
+  s.stop_etcd();
+  for (int slot = 0; slot < 7; ++slot) holders[slot]->start();
+  EXPECT_EQ(owner.append("in no session").outcome(), "fenced");
+}
+
+TEST_F(Deletion, ByForceWaitsWhileOnlyItsCallerCannotReachTheNodes) {
+  GatePtr apart = s.network().cut({&s.client("operator").host()}, hosts_of(holders));
+  EXPECT_EQ(remove_by_force().outcome(), "in_doubt");
+  EXPECT_TRUE(s.manifest(kName));
+  apart->drop();
+  apart.reset();
+  s.client("operator").restart();
+  EXPECT_TRUE(owner.append("new").ok());
+  ASSERT_TRUE(remove_by_force().ok());
+  expect_fenced();
+}
+
+TEST_F(Deletion, ByForceSucceedsIfAllOfItsNodesAreDead) {
+  for (Node* node : holders) node->power_off();
+  EXPECT_TRUE(remove_by_force().ok());
+  EXPECT_FALSE(s.manifest(kName));
+}
+
+TEST_F(Deletion, ByForceFencesAnOwnerInASuccessorThatEtcdHasOnlyReserved) {
+  const GatePtr no_rolls = s.hold(closed_marks() & from(hosts_of(holders)));
+  const GatePtr no_seal = s.hold(requests(Request::kSeal));
+  ASSERT_TRUE(ask(s.client("operator"), *holders[13], prepare_successor(s, holders)).has_view());
+  for (int slot = 0; slot < 4; ++slot) holders[slot]->crash();
+  ASSERT_TRUE(owner.append("in the successor", kCritical).ok());
+  for (Node* node : holders) node->power_off();
+  ASSERT_EQ(s.position(), 0);
+  const Future<Ok> removed = remove_by_force();
+  ASSERT_TRUE(s.world().run_until([&] { return !s.manifest(kName); }));
+  s.wait(10ms);
+  s.stop_etcd();
+  ASSERT_TRUE(removed.ok());
+  EXPECT_EQ(owner.append("in no session").outcome(), "fenced");
+}
+
+TEST_F(Deletion, ByForceThatCouldChooseNoMarkLetsNoResumeOpenTheOldSession) {
+  const std::vector<Pending> lagging_members = s.freeze_copies_of_the_manifest();
+  const GatePtr no_promises =
+      s.hold(requests(Request::kPromise) & from(s.client("operator").host()));
+  ASSERT_TRUE(remove_by_force().ok());
+  EXPECT_EQ(s.resume("next").outcome(), "not_found");
+  EXPECT_EQ(s.open("reader").outcome(), "not_found");
+  expect_fenced();
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
