@@ -350,15 +350,15 @@ std::optional<std::chrono::sys_seconds> Session::created_at() const {
 }
 
 uint32_t Session::size() const {
-  return impl_->client->call([this] { return impl_->handle->log().table().size(); });
+  return impl_->client->call([this] { return impl_->handle->log().table().shown_size(); });
 }
 
 Result<BlockInfo> Session::info(uint32_t index) const {
   if (const Status listed = await_listing(); !listed) return listed.error();
   return impl_->client->call([&]() -> Result<BlockInfo> {
     const Table& table = impl_->handle->log().table();
-    if (index >= table.size()) return no_such_block(index, table.size());
-    return table.info(index);
+    if (index >= table.shown_size()) return no_such_block(index, table.shown_size());
+    return table.shown_info(index);
   });
 }
 
@@ -367,8 +367,10 @@ Result<std::vector<BlockInfo>> Session::list() const {
   return impl_->client->call([this] {
     const Table& table = impl_->handle->log().table();
     std::vector<BlockInfo> blocks;
-    blocks.reserve(table.size());
-    for (uint32_t index = 0; index < table.size(); ++index) blocks.push_back(table.info(index));
+    blocks.reserve(table.shown_size());
+    for (uint32_t index = 0; index < table.shown_size(); ++index) {
+      blocks.push_back(table.shown_info(index));
+    }
     return blocks;
   });
 }
@@ -377,9 +379,11 @@ Result<uint32_t> Session::find(const std::string& block_name) const {
   if (const Status listed = await_listing(); !listed) return listed.error();
   return impl_->client->call([&]() -> Result<uint32_t> {
     const Log& log = impl_->handle->log();
-    if (const auto index = log.table().find(block_name)) return *index;
-    if (log.hides_a_block()) {
-      return Error{ErrorCode::kLost, "a part of the session is lost, and the name may be in it"};
+    if (const auto index = log.table().find_shown(block_name)) return *index;
+    if (log.shown_hides_a_block()) {
+      return Error{.code = ErrorCode::kLost,
+                   .message = "a part of the session is lost, and the name may be in it",
+                   .may_return = true};
     }
     return Error{ErrorCode::kNotFound, fmt::format("no block is named '{}'", block_name)};
   });

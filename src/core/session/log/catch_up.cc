@@ -139,7 +139,7 @@ class CatchUp : public Operation {
         lister_(lister),
         action_(action),
         headers_(headers),
-        tolerated_(log.last_gap()),
+        tolerated_(log.shown_last_gap()),
         done_(std::move(done)) {
     find_end(view);
     if (!log.manifest().extents().empty()) return;
@@ -174,11 +174,15 @@ class CatchUp : public Operation {
           log_.manifest().recoveries() != end->view.manifest().recoveries()) {
         return finish(done_, recovered_error());
       }
+      if (std::holds_alternative<log_end::Observe>(action_)) log_.hold_shown();
       log_.advance(*end);
       lister_.release();
       auto on_filled = [this](Result<GapsFilled> filled) {
         if (!filled) return finish(done_, filled.error());
-        if (!filled->newer_view) return finish(done_, Ok{});
+        if (!filled->newer_view) {
+          log_.show_latest();
+          return finish(done_, Ok{});
+        }
         context_.runtime.counters.add("table.stale_manifests");
         find_end(*std::move(filled->newer_view));
       };

@@ -26,7 +26,8 @@ enum class Headers : uint8_t {
 };
 
 // Finds the end of the log, starting from `view`, and fills the gaps that are new. It succeeds even
-// if some remain. The blocks that those could have replaced then read as lost.
+// if some remain. The blocks that those could have replaced then read as lost. The log shows
+// its caller nothing new until a catching up has succeeded.
 [[nodiscard]] Pending catch_up(Context& context, Log& log, HeaderLister& lister,
                                const wire::SessionView& view, log_end::Action action,
                                Headers headers, Callback<Ok> done);

@@ -44,6 +44,16 @@ std::vector<Version> Log::advance(const wire::Mark& mark) {
   return table_.resize(mark.blocks());
 }
 
+void Log::hold_shown() {
+  if (!shown_) shown_ = Shown{last_gap(), hides_a_block()};
+  table_.hold_shown();
+}
+
+void Log::show_latest() {
+  shown_.reset();
+  table_.show_latest();
+}
+
 Log Log::reopened(const wire::SessionView& view) const {
   Log copy = *this;
   copy.view_ = view;

@@ -41,6 +41,12 @@ class Log {
   std::vector<Version> advance(const LogEnd& end);
   std::vector<Version> advance(const wire::Mark& mark);
 
+  // While a handle catches up, its caller is shown the log as it was before (see Table).
+  void hold_shown();
+  void show_latest();
+  std::optional<LogPlace> shown_last_gap() const { return shown_ ? shown_->last_gap : last_gap(); }
+  bool shown_hides_a_block() const { return shown_ ? shown_->hides_a_block : hides_a_block(); }
+
   // Returns a copy for a new handle. It has that view's holders, whose extents must be the same.
   Log reopened(const wire::SessionView& view) const;
 
@@ -99,6 +105,11 @@ class Log {
     std::map<RecordId, std::pair<wire::RecordHeader, SlotMask>> unplaced;
   };
 
+  struct Shown {
+    std::optional<LogPlace> last_gap;
+    bool hides_a_block = false;
+  };
+
   const wire::Mark& mark_of(const wire::Extent& extent) const;
   std::optional<LogPlace> last_gap_in(const wire::Extent& extent) const;
   std::optional<Version> learn(const wire::Extent& extent, const wire::RecordHeader& header,
@@ -112,6 +123,7 @@ class Log {
   bool is_frozen_ = false;
   wire::Mark mark_;
   Table table_;
+  std::optional<Shown> shown_;
   std::map<ExtentId, Seen> seen_;
 };
 

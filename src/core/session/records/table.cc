@@ -44,6 +44,7 @@ std::optional<Version> Table::learn(const wire::Extent& extent, const wire::Reco
                                     SlotMask held) {
   const LogPlace place{extent.position(), header.number()};
   if (header.has_demotes() && header.demotes() < size()) {
+    keep_shown(header.demotes());
     LogPlace& last = last_demotions_[header.demotes()];
     last = std::max(last, place);
   }
@@ -59,6 +60,7 @@ std::optional<Version> Table::learn(const wire::Extent& extent, const wire::Reco
 
 std::optional<Version> Table::replace(uint32_t index, const Version& version,
                                       const std::string& name) {
+  keep_shown(index);
   if (const auto named = name_by_index_.extract(index)) names_.erase({named.mapped(), index});
   if (!name.empty()) {
     name_by_index_[index] = name;
@@ -102,6 +104,30 @@ std::optional<uint32_t> Table::find(const std::string& name) const {
   const auto found = names_.lower_bound({name, 0});
   if (found == names_.end() || found->first != name) return std::nullopt;
   return found->second;
+}
+
+void Table::hold_shown() {
+  if (!shown_) shown_ = Shown{.size = size_};
+}
+
+void Table::keep_shown(uint32_t index) {
+  if (shown_ && index < shown_->size) shown_->changed.try_emplace(index, info(index));
+}
+
+BlockInfo Table::shown_info(uint32_t index) const {
+  return shown_ && shown_->changed.contains(index) ? shown_->changed.at(index) : info(index);
+}
+
+std::optional<uint32_t> Table::find_shown(const std::string& name) const {
+  if (!shown_ || name.empty()) return find(name);
+  for (const auto& [index, block] : shown_->changed) {
+    if (block.name == name) return index;
+  }
+  // Until all headers are there, a name that has moved is on two blocks. The new one has changed.
+  for (auto at = names_.lower_bound({name, 0}); at != names_.end() && at->first == name; ++at) {
+    if (at->second < shown_->size && !shown_->changed.contains(at->second)) return at->second;
+  }
+  return std::nullopt;
 }
 
 }  // namespace shardkeep

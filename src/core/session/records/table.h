@@ -71,7 +71,22 @@ class Table {
   const std::string& name_of(uint32_t index) const;
   std::optional<uint32_t> find(const std::string& name) const;
 
+  // A read-only handle learns a new length before the headers that go with it. So it freezes what
+  // it shows to its caller meanwhile. The `shown_` functions answer as of `hold_shown`, until
+  // `show_latest`. That costs a copy of the descriptions that change in between.
+  void hold_shown();
+  void show_latest() { shown_.reset(); }
+  uint32_t shown_size() const { return shown_ ? shown_->size : size_; }
+  BlockInfo shown_info(uint32_t index) const;
+  std::optional<uint32_t> find_shown(const std::string& name) const;
+
  private:
+  struct Shown {
+    uint32_t size = 0;
+    std::map<uint32_t, BlockInfo> changed;  // As they were.
+  };
+
+  void keep_shown(uint32_t index);
   std::optional<Version> replace(uint32_t index, const Version& version, const std::string& name);
 
   uint32_t size_ = 0;
@@ -79,6 +94,7 @@ class Table {
   std::map<uint32_t, LogPlace> last_demotions_;
   std::map<uint32_t, std::string> name_by_index_;
   std::set<std::pair<std::string, uint32_t>> names_;
+  std::optional<Shown> shown_;
 };
 
 }  // namespace shardkeep
