@@ -110,9 +110,9 @@ class Session {
   Call read_batch_async(std::vector<BlockToRead> blocks, Timeout timeout,
                         BatchCallback<BlockInfo> done);
 
-  // The reverse of `extend`: reads the blocks that `list` describes into `into`, one straight after
-  // another, as fast as a stream does. Returns the number of bytes. It ends at the first block that
-  // fails, and the buffer then holds the blocks before that one and no other data.
+  // The reverse of `extend`: reads the blocks into `into`, one straight after another, as fast as a
+  // stream does. A read-only handle catches up first. Returns the number of bytes. It ends at the
+  // first block that fails, and the buffer then holds the blocks before that one and no other data.
   Result<size_t> restore(std::span<std::byte> into, RestoreOptions options = {});
   Call restore_async(std::span<std::byte> into, RestoreOptions options, Callback<size_t> done);
 

@@ -19,12 +19,15 @@ void Restore::start(Handle& handle, Duration timeout, Callback<size_t> done) {
   timeout_ = timeout;
   done_ = std::move(done);
   step_.first = handle.next_call();
-  handle.await_listing(timeout, [this, self = shared_from_this()](const Status& listed) {
-    const Status laid_out = listed ? lay_out() : listed;
+  const auto on_current = [this, self = shared_from_this()](const Status& current) {
+    const Status laid_out = current ? lay_out() : current;
     if (!laid_out) return end(laid_out.error());
     open_stream();
     next();
-  });
+  };
+  // The layout decides which blocks are read, so it must have all that has been acknowledged.
+  handle.is_read_only() ? handle.refresh(timeout, on_current)
+                        : handle.await_listing(timeout, on_current);
   step_.end = handle.next_call();
 }
 
@@ -35,15 +38,15 @@ void Restore::cancel() {
 
 Status Restore::lay_out() {
   const Table& table = handle_->log().table();
-  const uint32_t end = options_.end.value_or(table.size());
-  if (end > table.size()) return no_such_block(end - 1, table.size());
+  const uint32_t end = options_.end.value_or(table.shown_size());
+  if (end > table.shown_size()) return no_such_block(end - 1, table.shown_size());
   if (options_.first > end) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("the first block, {}, is beyond the end, {}", options_.first, end)};
   }
   offsets_.push_back(0);
   for (uint32_t index = options_.first; index < end; ++index) {
-    offsets_.push_back(offsets_.back() + table.info(index).size);
+    offsets_.push_back(offsets_.back() + table.shown_info(index).size);
   }
   if (offsets_.back() <= into_.size()) return Ok{};
   return Error{ErrorCode::kInvalid,

@@ -58,6 +58,7 @@ class Handle {
 
   // Ends every call in progress, and runs their callbacks before it returns.
   void close();
+  bool is_read_only() const { return !writer_; }
   bool is_closed() const { return closed_; }
 
  private:
