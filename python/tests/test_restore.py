@@ -83,8 +83,6 @@ def test_blocks_are_never_laid_out_by_sizes_that_have_changed(client, session, c
     session.extend(b"aabbcc", block_bytes=2)
     reader, buffer = client.open(session.name), bytearray(10)
     CHANGES[change](session)
-    with pytest.raises(shardkeep.Unavailable, match="try again"):
-        reader.restore(buffer)
     assert buffer[: reader.restore(buffer)] == b"".join(block for _, block in session.blocks())
 
 

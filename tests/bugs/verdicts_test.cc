@@ -35,7 +35,6 @@ TEST(SlowLink, AHolderThatIsBusySendingIsNotGivenUpForDead) {
 // guarantees.md: "Once a resume or a deletion has returned, the old owner can neither write nor
 // read." Here all nodes answer, so nothing keeps the forced deletion from fencing.
 TEST(ForcedDeletion, FencesTheOwnerIfItsNodesAnswer) {
-  KNOWN_BUG("L11", R"(actual: "ok")");
   Scenario s;
   ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("old").ok());
@@ -49,7 +48,6 @@ TEST(ForcedDeletion, FencesTheOwnerIfItsNodesAnswer) {
 
 // A forced deletion closes nothing on the slots, and a resume takes any etcd member's manifest.
 TEST(ForcedDeletion, DoesNotLetALaterResumeWriteToTheDeletedSession) {
-  KNOWN_BUG("L11", R"(Actual: \{ "old" \}|by the old owner)");
   Scenario s;
   ASSERT_TRUE(s.create("first").append("old").ok());
   std::vector<Pending> lagging_etcd_members = s.freeze_copies_of_the_manifest();

@@ -9,7 +9,7 @@ namespace {
 
 Error changed() {
   return {ErrorCode::kUnavailable,
-          "a block was truncated or changed its size since this handle listed it: try again"};
+          "a block was truncated or changed its size while it was being restored: try again"};
 }
 
 }  // namespace
@@ -72,7 +72,9 @@ void Restore::next() {
     if (block) return on_block(*block);
     // A stream says so if the handle is closed, or if a block has outgrown its place.
     const bool has_grown = block.is(ErrorCode::kInvalid) && !handle_->is_closed();
-    end(has_grown ? changed() : block.error());
+    const bool is_cut = block.is(ErrorCode::kNotFound) &&
+                        handle_->log().table().size() < options_.first + offsets_.size() - 1;
+    end(has_grown || is_cut ? changed() : block.error());
   });
   step_.end = handle_->next_call();
 }

@@ -41,7 +41,6 @@ def while_a_reader_follows_its_writer(client, name, look):
             thread.join()
 
 
-@pytest.mark.known_bug("W3", "reader.find.* -> Lost")
 def test_find_does_not_say_lost_while_another_thread_reads(client):
     def look(reader):
         with pytest.raises(shardkeep.NotFound):
@@ -50,7 +49,6 @@ def test_find_does_not_say_lost_while_another_thread_reads(client):
     while_a_reader_follows_its_writer(client, "find", look)
 
 
-@pytest.mark.known_bug("W3", "last.size.* -> AssertionError")
 def test_list_shows_no_block_that_was_never_written_while_another_thread_reads(client):
     def look(reader):
         last = reader.list()[-1]
@@ -59,7 +57,6 @@ def test_list_shows_no_block_that_was_never_written_while_another_thread_reads(c
     while_a_reader_follows_its_writer(client, "list", look)
 
 
-@pytest.mark.known_bug("W2", "reader.restore.* -> AssertionError")
 def test_restore_on_a_read_only_handle_gives_all_that_was_acknowledged(client):
     owner = client.create("restore")
     owner.extend(b"a" * 2000, block_bytes=1000)
@@ -70,7 +67,6 @@ def test_restore_on_a_read_only_handle_gives_all_that_was_acknowledged(client):
     assert buffer[: reader.restore(buffer)] == b"b" * 5000  # It returns 2000 bytes of "b".
 
 
-@pytest.mark.known_bug("W2", "reader.restore.* -> NotFound")
 def test_restore_on_a_read_only_handle_finds_a_block_that_read_finds(client):
     owner = client.create("range")
     reader = client.open("range")
@@ -79,7 +75,6 @@ def test_restore_on_a_read_only_handle_finds_a_block_that_read_finds(client):
 
 
 # A read-only handle "sees the latest writes", and `blocks` does.
-@pytest.mark.known_bug("W2", "reader.restore.* -> AssertionError")
 def test_restore_on_a_read_only_handle_has_every_acknowledged_block():
     with Site(racks=3) as site, site.connect() as client:
         owner = client.create("s")
@@ -96,7 +91,6 @@ def cluster():
 
 
 @pytest.mark.parametrize("how", ["restore", "blocks"], ids=["restore", "control"])
-@pytest.mark.known_bug("W2", r"assert size == len\(latest\)")
 def test_a_reader_restores_every_block_that_was_acknowledged_before_it_began(cluster, how):
     """`restore` lays the buffer out from the handle's old view, and then reports success."""
     client = cluster.connect()
