@@ -97,8 +97,11 @@ struct [[nodiscard]] Results : std::vector<Result<T>> {
     for (const Result<T>& result : *this) {
       if (!result) return result.error();
     }
-    return Ok{};
+    return if_empty;
   }
+
+  // A batch of no blocks can fail too, as it does behind a failed write of its pipeline.
+  Status if_empty = Ok{};
 };
 
 template <typename T>

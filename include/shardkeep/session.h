@@ -5,7 +5,10 @@
 // Each call has a blocking form, and a form that ends in `_async` and takes a callback. The
 // callback runs exactly once, on the client's own thread. It must return quickly and must not make
 // a blocking call, because that thread serves all of the client's sessions. The `_async` form
-// returns a Call, with which it can be cancelled.
+// returns a Call, with which it can be cancelled. An empty callback discards the outcome.
+//
+// In the child of a fork, inherited clients, handles and streams are of no use. Their calls fail
+// with kInvalid, and run their callbacks before they return.
 //
 // The library uses the caller's buffers in place. A buffer must stay valid and untouched until the
 // call has ended. After a failed read, it holds no data.

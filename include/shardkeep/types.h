@@ -120,7 +120,8 @@ struct Block {
   // one, and otherwise in memory that stays valid for as long as `owner` is kept.
   std::span<std::byte> data;
   std::shared_ptr<void> owner;
-  bool lost = false;  // Set only by a stream with `skip_lost`. `data` is empty then.
+  bool lost = false;        // Set only by a stream with `skip_lost`. `data` is empty then.
+  bool may_return = false;  // With `lost`, as in Error.
 };
 
 // Selects the blocks that a stream yields.
@@ -132,7 +133,9 @@ struct StreamOptions {
   // Returns the buffer for a block. It must have at least `size` bytes, and stay valid until the
   // block has been yielded or the stream is destroyed. The function runs on the client's thread,
   // ahead of `next`, and runs again if the block is overwritten meanwhile. If it is empty, the
-  // library allocates the memory.
+  // library allocates the memory. When the stream fails, which includes a `next` that times out or
+  // is cancelled, it zeroes the buffers of the blocks that it has not yielded. The function may
+  // give up by destroying the stream.
   std::function<std::span<std::byte>(const BlockInfo&)> place;
   // How much the stream may read ahead of `next`.
   size_t read_ahead_bytes = size_t{64} << 20;

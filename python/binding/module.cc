@@ -132,6 +132,7 @@ nb::object to_exception(const Error& error) {
 template <typename T, typename Convert>
 BatchCallback<T> ending_batch(Call& call, Convert convert) {
   return call.ending<Results<T>>([convert](const Results<T>& results) {
+    must(results.if_empty);
     nb::list list;
     for (const Result<T>& one : results)
       list.append(one ? convert(*one) : to_exception(one.error()));

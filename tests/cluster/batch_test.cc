@@ -118,5 +118,16 @@ TEST_F(Batches, ADeadlineOrClosingTheHandleGivesEveryBlockAResult) {
   cluster->revive(all_nodes());
 }
 
+TEST_F(Batches, OfNoBlocksSucceedsOnceTheWritesAheadOfItHaveAndFailsOnAClosedHandle) {
+  Session session = start();
+  append(session, 100);
+  session.truncate_async(0, {}, {});
+  EXPECT_TRUE(session.append_batch({}, {.pipelined = true}).status().ok());
+  EXPECT_EQ(session.size(), 0);
+  session.close();
+  EXPECT_THAT(session.append_batch({}).status(), FailsWith(ErrorCode::kInvalid));
+  EXPECT_THAT(session.read_batch({}).status(), FailsWith(ErrorCode::kInvalid));
+}
+
 }  // namespace
 }  // namespace shardkeep::rig

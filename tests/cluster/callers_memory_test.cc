@@ -32,8 +32,45 @@ TEST_F(CallersMemory, ARestoreFailsIfABlockNoLongerFitsItsPlace) {
     EXPECT_THAT(reader.restore(memory, {.on_block = on_block}), FailsWith(ErrorCode::kUnavailable));
     EXPECT_TRUE(is_blank(ByteView(memory).last(2)));
     memory.resize(data.size() + 1);
-    EXPECT_EQ(must(reader.restore(memory)), 2 * kLast + (owner.size() > kLast ? must(owner.info(kLast)).size : 0));
+    EXPECT_EQ(must(reader.restore(memory)),
+              2 * kLast + (owner.size() > kLast ? must(owner.info(kLast)).size : 0));
   }
+}
+
+class PlacedBlocks : public ClusterTest {
+ protected:
+  ByteSpan place_of(uint32_t index) { return ByteSpan(memory).subspan(index * kMiB, kMiB); }
+
+  Content memory = Content(8 * kMiB);
+  StreamOptions options{.place = [this](const BlockInfo& block) { return place_of(block.index); }};
+};
+
+TEST_F(PlacedBlocks, ThatWereYieldedStayAndNoOthersWhenTheStreamFails) {
+  Session session = start();
+  for (int i = 0; i < 8; ++i) append(session, kMiB, /*critical=*/i != 3);
+  cluster->inflict(Fault::kPowerOff, cluster->first_racks("s", 3));
+  BlockStream blocks = session.blocks(options);
+  std::vector<Block> yielded;
+  Result<std::optional<Block>> next = blocks.next();
+  for (; next && *next; next = blocks.next()) yielded.push_back(**next);
+  ASSERT_THAT(next, FailsWith(ErrorCode::kLost));
+  ASSERT_EQ(yielded.size(), 3);
+  for (const Block& block : yielded) expect_exact(block);
+  EXPECT_TRUE(is_blank(ByteView(memory).subspan(3 * kMiB)));
+}
+
+TEST_F(PlacedBlocks, AreExactOrBlankWhenTheStreamIsDroppedAndANewOneReadsThemAll) {
+  Session session = start();
+  for (int i = 0; i < 8; ++i) append(session, kMiB, /*critical=*/i == 0);
+  const Names racks = cluster->first_racks("s", 3);
+  cluster->inflict(Fault::kFreeze, racks);
+  expect_exact(must(session.blocks(options).next()).value());
+  for (uint32_t index = 1; index < 8; ++index) {
+    if (!is_blank(place_of(index))) expect_exact({.info = {index}, .data = place_of(index)});
+  }
+  cluster->revive(racks);
+  BlockStream blocks = session.blocks(options);
+  for (int i = 0; i < 8; ++i) expect_exact(must(blocks.next()).value());
 }
 
 }  // namespace

@@ -19,6 +19,11 @@ Error in_doubt() {
 template <typename T, typename Start>
 Call launch(const Engine& client, const char* kind, Error if_cancelled, Timeout timeout,
             Callback<T> done, Start start) {
+  done = or_nothing(std::move(done));
+  if (client->is_inherited()) {
+    done(inherited_error());
+    return {};
+  }
   const uint64_t id = client->new_call_id();
   client->post([=, done = std::move(done), start = std::move(start)] {
     const Callback<T> keeping_client = [client, kind, done,
@@ -36,7 +41,7 @@ Call launch(const Engine& client, const char* kind, Error if_cancelled, Timeout 
 }
 
 HandleCallback as_session(const Engine& client, Callback<Session> done) {
-  return [client, done = std::move(done)](Result<std::unique_ptr<Handle>> handle) {
+  return [client, done = or_nothing(std::move(done))](Result<std::unique_ptr<Handle>> handle) {
     if (!handle) return done(handle.error());
     done(Session(std::make_shared<Session::Impl>(client, *std::move(handle))));
   };
@@ -99,7 +104,7 @@ Call Client::recover_async(const std::string& name, RecoverOptions options,
 Call Client::sessions_async(const std::string& prefix, Timeout timeout,
                             Callback<std::vector<std::string>> done) {
   Callback<std::vector<std::string>> shorten = [client = impl_,
-                                                done = std::move(done)](auto names) {
+                                                done = or_nothing(std::move(done))](auto names) {
     if (names) {
       for (std::string& name : *names) name = client->short_name(name);
     }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <tuple>
 
 #include "io/crypto/token.h"
 #include "io/net/dial.h"
@@ -18,6 +19,11 @@ void ignore_signals_on_this_thread() {
   sigset_t all;
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, nullptr);
+}
+
+template <typename T>
+void never_destroy(T value) {
+  std::ignore = std::make_unique<T>(std::move(value)).release();
 }
 
 constexpr Duration kGraceForSeeds = 2s;
@@ -73,6 +79,10 @@ class SeedCheck : public Operation {
 
 }  // namespace
 
+Error inherited_error() {
+  return {ErrorCode::kInvalid, "this belongs to the process before the fork: connect again here"};
+}
+
 Client::Impl::Impl(std::vector<Address> seeds, std::chrono::milliseconds timeout,
                    const Credentials& credentials, LoopOptions options)
     : timeout_(timeout),
@@ -85,6 +95,10 @@ Client::Impl::Impl(std::vector<Address> seeds, std::chrono::milliseconds timeout
       }) {}
 
 Client::Impl::~Impl() {
+  if (is_inherited()) {
+    never_destroy(std::pair(std::move(core_), std::move(thread_)));
+    return;
+  }
   post([loop = &core_->loop] { loop->stop(); });
   is_own_thread() ? thread_.detach() : thread_.join();
 }
@@ -118,6 +132,7 @@ void Client::Impl::close() {
 }
 
 void Client::Impl::release(std::shared_ptr<Handle> handle) {
+  if (is_inherited()) return never_destroy(std::move(handle));
   post([core = core_.get(), handle = std::move(handle)] {
     handle->close();
     core->handles.erase(handle);

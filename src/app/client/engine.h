@@ -1,6 +1,8 @@
 // The thread on which a client's core runs, and how other threads pass work to it and wait for it.
 #pragma once
 
+#include <unistd.h>
+
 #include <atomic>
 #include <future>
 #include <map>
@@ -17,6 +19,15 @@
 #include "shardkeep/session.h"
 
 namespace shardkeep {
+
+Error inherited_error();
+
+// A caller who does not care for the outcome may pass an empty callback.
+template <typename Outcome>
+std::function<void(Outcome)> or_nothing(std::function<void(Outcome)> done) {
+  if (done) return done;
+  return [](const Outcome&) {};
+}
 
 struct Client::Impl {
  public:
@@ -59,13 +70,25 @@ struct Client::Impl {
   uint64_t new_call_id() { return next_call_++; }
   Duration timeout_or_default(Timeout timeout) const;
   bool is_own_thread() const { return std::this_thread::get_id() == thread_.get_id(); }
-  void post(std::function<void()> work) { core_->loop.post(std::move(work)); }
+  // Whether this process is a child of the one that has the client's thread. Nothing runs there,
+  // and any lock may be held for good. So calls fail at once, and the core is never destroyed.
+  bool is_inherited() const { return getpid() != process_; }
+  void post(std::function<void()> work) {
+    if (!is_inherited()) core_->loop.post(std::move(work));
+  }
 
-  // Runs `work` on the client's thread, and waits for it.
-  template <typename Work>
-  auto call(Work work) {
+  // Runs `work` on the client's thread, and waits for it. After a fork the result is empty.
+  template <typename Work, typename Outcome = std::invoke_result_t<Work>>
+  Outcome call(Work work) {
+    if (is_inherited()) {
+      if constexpr (std::is_constructible_v<Outcome, Error>) {
+        return inherited_error();
+      } else {
+        return Outcome();
+      }
+    }
     if (is_own_thread()) return work();
-    auto task = std::make_shared<std::packaged_task<decltype(work())()>>(std::move(work));
+    auto task = std::make_shared<std::packaged_task<Outcome()>>(std::move(work));
     auto result = task->get_future();
     post([task] { (*task)(); });
     return result.get();
@@ -74,6 +97,7 @@ struct Client::Impl {
   // Starts an asynchronous call, and blocks until it has ended.
   template <typename T, typename Start>
   Result<T> wait(Start start) {
+    if (is_inherited()) return inherited_error();
     if (is_own_thread()) {
       return Error{ErrorCode::kInvalid, "a callback must not block: use the call's _async form"};
     }
@@ -107,6 +131,7 @@ struct Client::Impl {
 
   void watch_seeds();
 
+  const pid_t process_ = getpid();
   const std::chrono::milliseconds timeout_;
   const std::string prefix_;
   std::atomic<uint64_t> next_call_ = 0;

@@ -38,10 +38,32 @@ bool has_succeeded(const Results<T>& results) {
   return results.status().ok();
 }
 
+template <typename T>
+Results<T> failed_batch(size_t blocks, const Error& error) {
+  Results<T> results(blocks, error);
+  if (blocks == 0) results.if_empty = error;
+  return results;
+}
+
+template <typename T>
+void fail_after_a_fork(const Callback<T>& done, size_t /*blocks*/) {
+  done(inherited_error());
+}
+
+template <typename T>
+void fail_after_a_fork(const BatchCallback<T>& done, size_t blocks) {
+  done(failed_batch<T>(blocks, inherited_error()));
+}
+
 // Starts `start(handle, timeout, callback)` on the client's thread, and counts its outcome.
 template <typename Outcome, typename Start>
 Call launch(const Shared& session, const char* kind, Timeout timeout,
-            std::function<void(Outcome)> done, Start start) {
+            std::function<void(Outcome)> done, Start start, size_t batch_blocks = 0) {
+  done = or_nothing(std::move(done));
+  if (session->client->is_inherited()) {
+    fail_after_a_fork(done, batch_blocks);
+    return {};
+  }
   return post(session, [=, done = std::move(done), start = std::move(start)](Handle& handle) {
     start(handle, session->client->timeout_or_default(timeout),
           [session, kind, done, began = session->client->now()](Outcome outcome) {
@@ -69,7 +91,7 @@ Call submit(const Shared& session, Change change, const Options& options, Callba
 }
 
 Callback<uint32_t> without_index(Callback<Ok> done) {
-  return [done = std::move(done)](const Result<uint32_t>& index) {
+  return [done = or_nothing(std::move(done))](const Result<uint32_t>& index) {
     index ? done(Ok{}) : done(index.error());
   };
 }
@@ -79,7 +101,6 @@ Callback<uint32_t> without_index(Callback<Ok> done) {
 template <typename ChangeAt>
 void submit_all(Handle& handle, size_t count, ChangeAt change_at, Duration timeout,
                 BatchCallback<uint32_t> done) {
-  if (count == 0) return done({});
   struct Batch {
     size_t left = 0;
     Results<uint32_t> results;
@@ -93,6 +114,15 @@ void submit_all(Handle& handle, size_t count, ChangeAt change_at, Duration timeo
       if (--batch->left == 0) batch->done(std::move(batch->results));
     });
   }
+}
+
+// An empty batch takes its place in the pipeline, so that it reports a failure ahead of it.
+void submit_nothing(Handle& handle, uint64_t failures_known, Duration timeout,
+                    BatchCallback<uint32_t> done) {
+  handle.change({.kind = Kind::kNothing, .failures_known = failures_known}, timeout,
+                [done = std::move(done)](const Result<uint32_t>& outcome) {
+                  done(outcome ? Results<uint32_t>() : failed_batch<uint32_t>(0, outcome.error()));
+                });
 }
 
 void submit_blocks(Handle& handle, ByteView data, const WriteOptions& options, size_t block_bytes,
@@ -122,7 +152,7 @@ void submit_blocks(Handle& handle, ByteView data, const WriteOptions& options, s
 template <typename T, typename Start>
 Results<T> wait_for_batch(const Shared& session, size_t blocks, Start start) {
   Result<Results<T>> results = session->client->wait<Results<T>>(start);
-  return results ? *std::move(results) : Results<T>(blocks, results.error());
+  return results ? *std::move(results) : failed_batch<T>(blocks, results.error());
 }
 
 }  // namespace
@@ -163,6 +193,7 @@ Call BlockStream::next_async(Callback<std::optional<Block>> done) {
 }
 
 Result<std::optional<Block>> BlockStream::next() {
+  if (impl_->session->client->is_inherited()) return inherited_error();
   if (auto block = impl_->session->closed ? std::nullopt : impl_->ready_blocks->take())
     return block;
   return impl_->session->client->wait<std::optional<Block>>([&](auto done) { next_async(done); });
@@ -178,16 +209,19 @@ Call Session::append_async(ByteView data, WriteOptions options, Callback<uint32_
 Call Session::append_batch_async(std::vector<BlockToAppend> blocks, AppendBatchOptions options,
                                  BatchCallback<uint32_t> done) {
   const uint64_t failures_known = failures_known_to(*impl_, options.pipelined);
+  const size_t count = blocks.size();
   return launch(
       impl_, "append_batch", options.timeout, std::move(done),
       [blocks = std::move(blocks), failures_known](Handle& handle, Duration limit, auto end) {
+        if (blocks.empty()) return submit_nothing(handle, failures_known, limit, std::move(end));
         const auto change_at = [&](size_t number) {
           const auto& [data, name, critical] = blocks[number];
           return Change{
               .data = data, .critical = critical, .name = name, .failures_known = failures_known};
         };
         submit_all(handle, blocks.size(), change_at, limit, std::move(end));
-      });
+      },
+      count);
 }
 
 Call Session::extend_async(ByteView data, WriteOptions options, size_t block_bytes,
@@ -230,10 +264,13 @@ Call Session::read_into_async(uint32_t index, ByteSpan into, Timeout timeout,
 
 Call Session::read_batch_async(std::vector<BlockToRead> blocks, Timeout timeout,
                                BatchCallback<BlockInfo> done) {
-  return launch(impl_, "read_batch", timeout, std::move(done),
-                [blocks = std::move(blocks)](Handle& handle, Duration limit, auto end) {
-                  handle.read_batch(blocks, limit, std::move(end));
-                });
+  const size_t count = blocks.size();
+  return launch(
+      impl_, "read_batch", timeout, std::move(done),
+      [blocks = std::move(blocks)](Handle& handle, Duration limit, auto end) {
+        handle.read_batch(blocks, limit, std::move(end));
+      },
+      count);
 }
 
 Call Session::restore_async(ByteSpan into, RestoreOptions options, Callback<size_t> done) {
@@ -255,6 +292,11 @@ Call Session::refresh_async(Timeout timeout, Callback<Ok> done) {
 }
 
 Call Session::await_listing_async(Timeout timeout, Callback<Ok> done) const {
+  done = or_nothing(std::move(done));
+  if (impl_->client->is_inherited()) {
+    done(inherited_error());
+    return {};
+  }
   return post(impl_, [session = impl_, timeout, done = std::move(done)](Handle& handle) {
     handle.await_listing(session->client->timeout_or_default(timeout),
                          [session, done](const Status& outcome) { done(outcome); });
@@ -263,6 +305,7 @@ Call Session::await_listing_async(Timeout timeout, Callback<Ok> done) const {
 
 Status Session::await_listing(Timeout timeout) const {
   Client::Impl& client = *impl_->client;
+  if (client.is_inherited()) return inherited_error();
   if (client.is_own_thread() && impl_->handle->is_listed()) return Ok{};
   if (client.is_own_thread()) {
     return Error{ErrorCode::kInvalid,

@@ -167,12 +167,13 @@ void Handle::next(StreamId stream, Duration timeout, Callback<std::optional<Bloc
     return outbox_.post(std::move(done), Error{ErrorCode::kInvalid,
                                                "wait for one block before asking for the next"});
   }
+  found->second->withdraw_ready_blocks();
   if (writer_ && writer_->owner().fenced()) found->second->fail(*writer_->owner().fenced());
   awaiting_[stream] = next_id_;
   run(timeout, std::move(done), [&](auto end) { return found->second->next(timeout / 4, end); });
 }
 
-std::vector<Block> Handle::ready_blocks(StreamId stream) const {
+std::vector<Block> Handle::ready_blocks(StreamId stream) {
   const auto found = streams_.find(stream);
   return found == streams_.end() ? std::vector<Block>{} : found->second->ready_blocks();
 }
@@ -183,10 +184,16 @@ void Handle::skip_to(StreamId stream, uint32_t index) {
 }
 
 void Handle::close_stream(StreamId stream) {
+  if (const auto found = streams_.find(stream);
+      found != streams_.end() && found->second->is_placing()) {
+    found->second->abandon(closed_error());
+    return outbox_.post<Ok>([this, stream](const Status&) { close_stream(stream); }, Ok{});
+  }
   const auto call = calls_.find(awaiting_[stream]);
   if (call != calls_.end()) finish(call->second.fail, closed_error());
   awaiting_.erase(stream);
-  streams_.erase(stream);
+  // Its `place` may own another stream, which is then closed too.
+  const auto closed = streams_.extract(stream);
 }
 
 void Handle::cancel(CallRange calls) {
@@ -206,7 +213,7 @@ void Handle::close() {
   }
   const Error closed{ErrorCode::kUnavailable, "the handle was closed"};
   while (!calls_.empty()) finish(calls_.begin()->second.fail, closed);
-  streams_.clear();
+  std::exchange(streams_, {}).clear();
   observer_.reset();
   listing_.reset();
   listing_watch_ = nullptr;

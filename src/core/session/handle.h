@@ -37,7 +37,7 @@ class Handle {
 
   StreamId open_stream(Blocks which, StreamOptions options);
   void next(StreamId stream, Duration timeout, Callback<std::optional<Block>> done);
-  std::vector<Block> ready_blocks(StreamId stream) const;  // As in Stream.
+  std::vector<Block> ready_blocks(StreamId stream);  // As in Stream.
   void skip_to(StreamId stream, uint32_t index);
   void close_stream(StreamId stream);
 

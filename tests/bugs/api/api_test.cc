@@ -51,7 +51,6 @@ class PlacedStream : public ClusterTest {
 
 // "After a failed read, it holds no data." Here it holds most of each block, unverified.
 TEST_F(PlacedStream, ThatTimesOutLeavesNoBytesInTheCallersMemory) {
-  KNOWN_BUG_MAY_PASS("W8", "bytes_in_memory");
   cluster->inflict(Fault::kFreeze, racks);
   EXPECT_THAT(stream(1s).next(), FailsWith(ErrorCode::kUnavailable));
   EXPECT_EQ(bytes_in_memory(), 0);
@@ -59,7 +58,6 @@ TEST_F(PlacedStream, ThatTimesOutLeavesNoBytesInTheCallersMemory) {
 
 // "The block is reported lost, and nothing of it is served." Only the first is wiped.
 TEST_F(PlacedStream, ThatEndsWithLostLeavesNoBytesInTheCallersMemory) {
-  KNOWN_BUG_MAY_PASS("W8", "bytes_in_memory");
   cluster->inflict(Fault::kPowerOff, racks);
   EXPECT_THAT(stream().next(), FailsWith(ErrorCode::kLost));
   EXPECT_EQ(bytes_in_memory(), 0);
@@ -67,7 +65,6 @@ TEST_F(PlacedStream, ThatEndsWithLostLeavesNoBytesInTheCallersMemory) {
 
 // "From then on the call starts nothing new and touches no buffer", and "an error ends the stream".
 TEST_F(PlacedStream, WritesNothingAfterItsCallWasCancelled) {
-  KNOWN_BUG_MAY_PASS("W8", "bytes_in_memory");
   cluster->inflict(Fault::kFreeze, racks);
   BlockStream blocks = stream();
   std::promise<bool> is_ok;
@@ -90,7 +87,6 @@ TEST_F(PlacedStream, ControlWithRestore) {
 // `place` cannot return an error, so an application may give up by dropping the stream. Every other
 // callback may do that. This one runs in the middle of the Stream, which is freed under it.
 TEST_F(PlacedStream, MayBeDroppedByItsPlaceFunction) {
-  KNOWN_BUG_MAY_PASS("H12", "status Which is");
   const std::string seeds = cluster->seeds();
   const int status = in_a_child([&] {
     mallopt(M_PERTURB, 0x55);  // Fills freed memory.
@@ -111,7 +107,6 @@ TEST_F(PlacedStream, MayBeDroppedByItsPlaceFunction) {
 // cpp.md's save_turn, for a turn that added nothing: "the result of the last write tells you
 // whether all succeeded".
 TEST_F(Api, AnEmptyBatchFailsWithItsPipeline) {
-  KNOWN_BUG_MAY_PASS("W15", "append_batch.*Actual: true");
   Session session = start();
   append(session, 100);
   Names all;
@@ -123,7 +118,6 @@ TEST_F(Api, AnEmptyBatchFailsWithItsPipeline) {
 }
 
 TEST_F(Api, AHandleThatAChildHasInheritedFailsAndDoesNotHang) {
-  KNOWN_BUG_MAY_PASS("H12", "Alarm clock");
   Session session = start();
   append(session, 100);
   const int status = in_a_child([&] { return session.read(0, 1s).is(ErrorCode::kInvalid); });
@@ -132,7 +126,6 @@ TEST_F(Api, AHandleThatAChildHasInheritedFailsAndDoesNotHang) {
 }
 
 TEST_F(Api, AnEmptyCallbackDoesNotAbortTheProcess) {
-  KNOWN_BUG_MAY_PASS("H12", "Aborted");
   start();
   const std::string seeds = cluster->seeds();
   const int status = in_a_child([&] {

@@ -66,6 +66,7 @@ class BatchRead : public Operation {
 
 Results<BlockInfo> ReadBatch::conclude(const Status& end) {
   Results<BlockInfo> concluded;
+  if (blocks.empty()) concluded.if_empty = end;
   concluded.reserve(blocks.size());
   for (size_t number = 0; number < blocks.size(); ++number) {
     concluded.push_back(results[number] ? *std::move(results[number]) : end.error());

@@ -109,6 +109,7 @@ class Reader::Read : public Fetch, Backlog::Call {
   }
 
   Status place_block() {
+    wipe();  // The next version may be shorter, or be placed elsewhere.
     block_ = {.info = log_.table().info(request_.index)};
     if (!request_.place) {
       Bytes bytes = reader_.context_.runtime.buffers.take(block_.info.size);
@@ -241,9 +242,13 @@ class Reader::Read : public Fetch, Backlog::Call {
     gather_ = nullptr;
     reload_ = nullptr;
     step_ = nullptr;
-    // Whatever arrived is unverified or unconfirmed, and must not be taken for the block.
-    if (!result && request_.place) std::ranges::fill(block_.data, std::byte{0});
+    if (!result) wipe();
     finish(done_, std::move(result));
+  }
+
+  // Whatever arrived is unverified or unconfirmed, and must not be taken for the block.
+  void wipe() {
+    if (request_.place) std::ranges::fill(block_.data, std::byte{0});
   }
 
   Reader& reader_;

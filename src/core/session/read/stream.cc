@@ -17,6 +17,8 @@ Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions opt
   if (table != TableState::kStale) choose();
 }
 
+Stream::~Stream() { stop_reads(); }
+
 // Selects the stream's blocks, or during a listing those up to the first that it has yet to settle.
 // One that a lasting gap may have overwritten may be critical, so it counts as critical.
 void Stream::choose() {
@@ -72,9 +74,13 @@ Pending Stream::next(Duration hurry_after, Callback<std::optional<Block>> done) 
   }
   deliver_soon();
   Pending hurry = context_.runtime.clock.after(hurry_after, [this] {
-    if (!reads_.empty()) reads_.front().work->hurry();
+    if (!error_ && !reads_.empty()) reads_.front().work->hurry();
   });
-  return on_destruction([this, hurry = std::move(hurry)] { waiter_ = nullptr; });
+  return on_destruction([this, hurry = std::move(hurry)] {
+    if (!std::exchange(waiter_, nullptr) || !options_.place || error_) return;
+    fail({ErrorCode::kUnavailable,
+          "the stream has ended, because a call timed out or was cancelled"});
+  });
 }
 
 void Stream::read_ahead() {
@@ -111,20 +117,50 @@ void Stream::start_read(std::list<Read>& reads, const BlockInfo& info) {
   read_bytes_ += info.size;
   Read& read = reads.emplace_back(Read{info.index, info.size});
   const wire::Priority priority = info.critical ? wire::RESUME_CRITICAL : wire::RESUME_BULK;
-  read.work = reader_.read({info.index, priority, options_.place, confirmed_},
-                           [this, &read](Result<Block> block) {
-                             read.result = std::move(block);
-                             deliver_soon();
-                           });
+  ReadRequest request{.index = info.index, .priority = priority, .confirmed = confirmed_};
+  if (options_.place) {
+    request.place = [this, &read](const BlockInfo& block) { return place(read, block); };
+  }
+  read.work = reader_.read(std::move(request), [this, &read](Result<Block> block) {
+    read.result = std::move(block);
+    deliver_soon();
+  });
 }
 
-std::vector<Block> Stream::ready_blocks() const {
+ByteSpan Stream::place(Read& read, const BlockInfo& info) {
+  read.memory = {};
+  if (error_) return {};
+  placing_ = &read;
+  const ByteSpan memory = options_.place(info);
+  placing_ = nullptr;
+  if (!error_ && memory.size() >= info.size) read.memory = memory.first(info.size);
+  return error_ ? ByteSpan{} : memory;
+}
+
+// What an unfinished read has received is unverified, and must not be taken for the block.
+void Stream::stop_reads() {
+  for (std::list<Read>* reads : {&reads_, &out_of_turn_}) {
+    for (Read& read : *reads) {
+      if (&read == placing_ || read.result) continue;
+      read.work = nullptr;
+      std::ranges::fill(std::exchange(read.memory, {}), std::byte{0});
+    }
+  }
+}
+
+void Stream::abandon(Error error) {
+  error_ = std::move(error);
+  stop_reads();
+}
+
+std::vector<Block> Stream::ready_blocks() {
   std::vector<Block> blocks;
   for (const Read& read : reads_) {
-    if (!confirmed_ || !read.result || !*read.result) break;
+    if (error_ || !confirmed_ || !read.result || !*read.result) break;
     blocks.push_back(**read.result);
     if (blocks.size() * kReadsPerReadyBlock >= reads_.size()) break;
   }
+  offered_ = std::max(offered_, blocks.size());
   return blocks;
 }
 
@@ -138,12 +174,16 @@ void Stream::skip_to(uint32_t index) {
 void Stream::drop_first() {
   read_bytes_ -= reads_.front().bytes;
   reads_.pop_front();
+  offered_ -= std::min<size_t>(offered_, 1);
 }
 
 void Stream::fail(Error error) {
-  error_ = std::move(error);
+  if (error_) return deliver_soon();
+  abandon(std::move(error));
+  while (offered_ > 0) drop_first();
+  reads_.splice(reads_.end(), out_of_turn_);
+  for (const Read& read : reads_) std::ranges::fill(read.memory, std::byte{0});
   reads_.clear();
-  out_of_turn_.clear();
   deliver_soon();
 }
 
@@ -162,9 +202,10 @@ void Stream::deliver() {
 
   const bool skipped = options_.skip_lost && result->is(ErrorCode::kLost);
   if (!*result && !skipped) return fail(result->error());
-  Block block = skipped
-                    ? Block{.info = reader_.log().table().info(reads_.front().index), .lost = true}
-                    : **std::move(result);
+  Block block = skipped ? Block{.info = reader_.log().table().info(reads_.front().index),
+                                .lost = true,
+                                .may_return = result->error().may_return}
+                        : **std::move(result);
   drop_first();
   read_ahead();
   finish(waiter_, std::optional(std::move(block)));

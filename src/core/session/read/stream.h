@@ -18,21 +18,30 @@ class Stream {
     kStale,    // A read-only handle's: after the first confirmation.
   };
   Stream(Context& context, Reader& reader, Blocks which, StreamOptions options, TableState table);
+  ~Stream();
 
   // With TableState::kListing, these report the listing's progress.
   void on_headers();
   void on_listing_ended(const Status& outcome);
 
   // Only one call may be in progress at a time. After `hurry_after`, its block goes ahead of what
-  // the process's other streams are reading in advance.
+  // the process's other streams are reading in advance. Cancelling it fails a stream that reads
+  // into its caller's memory.
   [[nodiscard]] Pending next(Duration hurry_after, Callback<std::optional<Block>> done);
   bool is_awaited() const { return static_cast<bool>(waiter_); }
-  // Some of the blocks that `next` would return at once, in order. `skip_to` marks the blocks below
-  // an index as consumed.
-  std::vector<Block> ready_blocks() const;
+  // Some of the blocks that `next` would return at once, in order. The caller may be using them
+  // until `withdraw_ready_blocks`. `skip_to` marks the blocks below an index as consumed.
+  std::vector<Block> ready_blocks();
+  void withdraw_ready_blocks() { offered_ = 0; }
   void skip_to(uint32_t index);
-  // Stops all reads. Every later `next` returns this error.
+  // Stops all reads, and wipes what they have put into the caller's memory. Every later `next`
+  // returns this error.
   void fail(Error error);
+
+  // The stream must not be destroyed from within its `place`. It can be abandoned there, after
+  // which it touches the caller's memory no more.
+  bool is_placing() const { return placing_ != nullptr; }
+  void abandon(Error error);
 
  private:
   struct Read {
@@ -40,12 +49,15 @@ class Stream {
     size_t bytes = 0;
     std::unique_ptr<Fetch> work;
     std::optional<Result<Block>> result;
+    ByteSpan memory;  // The caller's, once the block has been placed.
   };
 
   void choose();
   void read_ahead();
   void read_out_of_turn();
   void start_read(std::list<Read>& reads, const BlockInfo& info);
+  ByteSpan place(Read& read, const BlockInfo& info);
+  void stop_reads();
   void drop_first();
   void deliver_soon();
   void deliver();
@@ -63,6 +75,8 @@ class Stream {
   std::list<Read> reads_;
   std::list<Read> out_of_turn_;
   size_t read_bytes_ = 0;
+  size_t offered_ = 0;  // The first of `reads_`, by `ready_blocks`.
+  const Read* placing_ = nullptr;
   Callback<std::optional<Block>> waiter_;
   Pending confirm_;
   Pending delivery_;

@@ -25,6 +25,7 @@ struct Change {
     kOverwrite,
     kTruncate,  // To `index` blocks.
     kDemote,
+    kNothing,  // An empty batch. It succeeds once the writes ahead of it have.
     // The rest are the owner's own housekeeping, and do nothing unless the block is still the
     // version at `place`.
     kMove,     // Writes the block again as it is.

@@ -110,6 +110,8 @@ Result<std::optional<Plan>> WritePlanner::plan(const Change& change) const {
     case Kind::kDemote:
       if (index >= size()) return no_such_block(index, size());
       return {plan_demotion(index)};
+    case Kind::kNothing:
+      return nothing;
     case Kind::kMove:
       return is_still(change) ? plan_block(change, index, class_of(index)) : nothing;
     case Kind::kPromote:

@@ -154,7 +154,7 @@ bool Writer::waits_for_roll() const {
 bool Writer::has_room_for(const Write& write) const {
   const Limits& limits = context_.limits;
   const size_t bytes = write.change.data.size();
-  if (is_trying_for_room_) return records_.empty();
+  if (is_trying_for_room_ || write.change.kind == Change::Kind::kNothing) return records_.empty();
   return records_.empty() || (records_.size() < limits.pipeline_records &&
                               record_bytes_ + bytes <= limits.pipeline_bytes &&
                               context_.pipeline_bytes + bytes <= limits.client_pipeline_bytes);
