@@ -10,6 +10,8 @@ import importlib
 import itertools
 import secrets
 import signal
+import subprocess
+import sys
 import tempfile
 import time
 from collections import Counter
@@ -20,10 +22,11 @@ from .record import load
 
 SCENES = ["storm", "beyond", "full", "catalog", "partition", "secure", "restored"]
 SCENES += ["interrupted", "outage", "stranded", "overtaken", "quota", "turns", "buffers"]
-SCENES += ["eviction", "reboots", "bystanders"]
+SCENES += ["eviction", "reboots", "bystanders", "flood"]
 MODULES = ["storm", "limits", "network", "restore", "outage", "tenants", "turns", "eviction"]
-MODULES += ["reboots", "bystanders"]
+MODULES += ["reboots", "bystanders", "flood"]
 UNDER_TLS = {"secure", "quota", "reboots"}
+IN_OWN_NETWORK = {"flood"}
 VIOLATIONS_SHOWN = 4
 
 
@@ -33,8 +36,24 @@ def play(scene: str, folder: Path, seed: str) -> None:
 
     modules = (importlib.import_module(f".{name}", __package__) for name in MODULES)
     module = next(each for each in modules if hasattr(each, scene))
+    if scene in IN_OWN_NETWORK:
+        module.prepare_network()
     with Cluster(folder, seed, module.FLAGS, is_secure=scene in UNDER_TLS) as cluster:
         asyncio.run(getattr(module, scene)(cluster))
+
+
+def play_in_own_network(scene: str, folder: Path, seed: str) -> None:
+    code = f"from audit.cli import *; play({scene!r}, Path({str(folder)!r}), {seed!r})"
+    command = ["unshare", "--map-root-user", "--net", sys.executable, "-c", code]
+    with subprocess.Popen(command, cwd=Path(__file__).parents[1]) as child:
+        try:
+            child.wait()
+        except KeyboardInterrupt:
+            child.send_signal(signal.SIGINT)  # So that it ends its cluster.
+            child.wait()
+            raise
+    if child.returncode != 0:
+        raise subprocess.CalledProcessError(child.returncode, command)
 
 
 def play_rounds(scenes: list[str], out: Path, seed: int, minutes: float) -> None:
@@ -42,7 +61,8 @@ def play_rounds(scenes: list[str], out: Path, seed: int, minutes: float) -> None
     for number in itertools.count(1):
         for scene in scenes:
             print(f"round {number}: {scene}", flush=True)
-            play(scene, out / f"{number}-{scene}", f"{seed}/{number}/{scene}")
+            run = play_in_own_network if scene in IN_OWN_NETWORK else play
+            run(scene, out / f"{number}-{scene}", f"{seed}/{number}/{scene}")
         if time.monotonic() >= deadline:
             return
 
@@ -73,7 +93,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="tools/audit", description=__doc__)
     parser.add_argument("--seed", type=int, default=secrets.randbits(31), help="default: a new one")
     parser.add_argument(
-        "--minutes", type=float, default=0, help="start new rounds, of about 12 each, for so long"
+        "--minutes", type=float, default=0, help="start new rounds, of about 15 each, for so long"
     )
     parser.add_argument("--scene", choices=SCENES, action="append", help="default: all")
     parser.add_argument("--out", type=Path, help="a new folder for the record")

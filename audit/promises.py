@@ -19,6 +19,7 @@ PROMISES = {
     "lost": "Beyond the tolerance it says lost, serves nothing, and recovers if holders return",
     "no-wait-for-repair": "With 3 racks gone and repair paused, sessions resume and read",
     "slow-link": "With a node that crawls, sessions resume and read",
+    "flooded-link": "With 2 racks dead and the link of a third flooded, no block is called lost",
     "partition": "With 2 racks cut off and a third crawling, sessions resume and read",
     "access": "Under TLS, a session opens to no forged or other tenant's token",
     "quota": "A tenant is stopped at about its quota, keeps its data, and stops nobody else",

@@ -168,6 +168,7 @@ void Call::turn_round(const wire::Reply& answer) {
 }
 
 void Call::hand_over() {
+  if (reply_.status() != wire::Reply::UNREACHABLE) caller_.last_replies_[from] = caller_.now();
   if (!is_awaited()) return;
   if (reply_.status() == wire::Reply::OK) {
     if (in_flight_.size() == buffers_.receive_buffer.size()) {

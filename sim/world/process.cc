@@ -89,4 +89,9 @@ Pending Process::call_node(const Address& to, NodeId node, ClusterId cluster,
   return Call::start(*this, to, addressed(request, node, cluster), buffers, std::move(on_reply));
 }
 
+Time Process::last_arrival(const Address& from) const {
+  const auto found = last_replies_.find(world_.network().find(from));
+  return found == last_replies_.end() ? Time::min() : found->second;
+}
+
 }  // namespace shardkeep::sim

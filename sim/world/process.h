@@ -54,6 +54,7 @@ class Process final : public Clock, public Transport, public Executor {
                ReplyHandler on_reply) override;
   Pending call_node(const Address& to, NodeId node, ClusterId cluster, const wire::Request& request,
                     CallBuffers buffers, ReplyHandler on_reply) override;
+  Time last_arrival(const Address& from) const override;
 
  private:
   friend Call;
@@ -72,6 +73,7 @@ class Process final : public Clock, public Transport, public Executor {
   // Calls that have reached this process, and whose reply has not left it.
   std::map<uint64_t, std::shared_ptr<Call>> serving_;
   uint64_t calls_served_ = 0;
+  std::map<const Host*, Time> last_replies_;
 };
 
 }  // namespace shardkeep::sim

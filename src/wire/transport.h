@@ -59,6 +59,10 @@ class Transport {
   // Has later calls to this address use a new connection, which a load balancer or a name with
   // several addresses may give to another node. Calls that are open go on.
   virtual void reconnect(const Address& /*to*/) {}
+
+  // When any part of any reply last came from there, even one to a call that was cancelled. It is
+  // Time::min() if that is not known.
+  virtual Time last_arrival(const Address& /*from*/) const { return Time::min(); }
 };
 
 // Sends the reply. Call it once, now or later; it does nothing if the caller has gone.

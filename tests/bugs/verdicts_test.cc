@@ -12,7 +12,6 @@ using testing::AnyOf;
 // Two racks are lost, which bulk blocks tolerate. A third holder sends at its link's full rate all
 // the time, but its replies queue, so each reader and the gossip see seconds of silence.
 TEST(SlowLink, AHolderThatIsBusySendingIsNotGivenUpForDead) {
-  KNOWN_BUG("W4", "is_lost");
   Scenario s({.racks = 14, .arena_bytes = 8 * kMiB});
   ScriptedSession a = s.create("a");
   for (int i = 0; i < 8; ++i) ASSERT_TRUE(a.append(std::string(512 * kKiB, 'x')).ok());

@@ -19,7 +19,7 @@ class Deletion : public testing::Test {
     EXPECT_NE(owner.append("in no session").outcome(), "ok");
   }
 
-  Scenario s{{.racks = 30}};
+  Scenario s{{.racks = 14, .nodes_per_rack = 3}};
   ScriptedSession owner = s.create("owner");
   const std::vector<Node*> holders = s.holders();
   GatePtr no_hints = s.hold(requests(Request::kManifestChanged));

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "core/catalog/announcer.h"
+#include "core/catalog/tuning.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -59,6 +60,10 @@ TEST_F(Verdict, AHolderThatHasJustAnsweredIsNotCountedAsSilent) {
 TEST_F(Verdict, AHolderThatAnswersNowAndThenIsNotGivenUpThoughTheOthersPresumeItDead) {
   Host& holder = holders[2]->host();
   const GatePtr apart = s.hold((from(holder) & ~to(a.host())) | (to(holder) & ~from(a.host())));
+  // Otherwise the reader would tell the others, and they would not presume it dead.
+  const GatePtr no_vouches = s.hold(requests(Request::kPing) & [](const Packet& packet) {
+    return !packet.request->ping().vouches_for().empty();
+  });
   s.wait(20s);
   GatePtr slow = s.hold(from(holder) & to(a.host()));
   const Future<std::string> read = a.read(0);
@@ -89,6 +94,55 @@ TEST_F(Verdict, ADeadHolderIsGivenUpWithinTheTimeoutThoughTheOthersAreNeverCalm)
   holders[2]->power_off();
   const Future<std::string> read = a.read(0);
   stall_others_for(35s);
+  EXPECT_EQ(read.outcome(), "lost");
+}
+
+// Its link delivers one reply every two seconds, all of them to another client.
+class FloodedLink : public Verdict {
+ protected:
+  void SetUp() override {
+    Verdict::SetUp();
+    no_repair = s.hold(requests(Request::kGet) & ~from(a.host()) & ~from(other.host()));
+    queue = s.hold(from(holders[2]->host()));
+  }
+
+  void serve_the_other_client_for(Duration span) {
+    for (const Duration end = s.world().now() + span; s.world().now() < end;) {
+      const Future<std::string> read = other.read(0);
+      s.wait(2s);
+      queue->release(to(other.host()));
+    }
+  }
+
+  ScriptedSession other = *s.open("other");
+  GatePtr queue;
+};
+
+TEST_F(FloodedLink, AHolderThatAnswersOnlyAnotherClientIsNotGivenUp) {
+  const Future<std::string> read = a.read(0);
+  serve_the_other_client_for(25s);
+  queue.reset();
+  EXPECT_EQ(read.outcome(), "ok");
+}
+
+TEST_F(FloodedLink, AHolderThatThenDiesIsGivenUpAsSoonAsAnyOther) {
+  const Future<std::string> read = a.read(0);
+  serve_the_other_client_for(10s);
+  ASSERT_FALSE(read.is_ready());
+  const Duration last_answer = s.world().now();
+  EXPECT_EQ(read.outcome(), "lost");
+  EXPECT_LT(s.world().now() - last_answer, 10s);
+}
+
+TEST_F(FloodedLink, AClientThatLiesKeepsADeadHolderFromBeingGivenUpForOnlyTwoMinutes) {
+  Request ping;
+  ping.mutable_ping()->set_vouches_for(holders[2]->host().address);
+  const auto lie_for = [&](Duration span) {
+    for (; span > 0s; span -= 1s, s.wait(1s)) ask(s.client("liar"), *holders[3], ping);
+  };
+  lie_for(kLongestVouching);
+  const Future<std::string> read = a.read(0);
+  lie_for(kScriptTimeout);
   EXPECT_EQ(read.outcome(), "lost");
 }
 

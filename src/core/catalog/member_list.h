@@ -21,6 +21,8 @@ struct KnownMember {
   bool replaced = false;          // It is forgotten, or a later member has its address, id or name.
   uint64_t sequence = 0;          // When this copy last changed it.
   Time emptied_at = Time::min();  // When this copy saw its incarnation change.
+  Time accused_at = Time::min();  // When this copy heard of the present suspicion.
+  Time vouched_at = Time::min();  // When it last heard that somebody vouches for the member.
 
   const wire::Member& member() const { return rumour.member(); }
   NodeId id() const { return NodeId{member().node()}; }
@@ -40,6 +42,7 @@ class MemberList {
   // Pointers stay valid, but a name may pass to another node.
   const KnownMember* find(NodeId node) const;  // Null if unknown or replaced.
   const KnownMember* find_name(const std::string& name) const;
+  const KnownMember* find_address(const Address& address) const;
   // Includes replaced members.
   const std::map<std::string, KnownMember>& by_name() const { return peers_; }
   // How many members there are, up or down, without those that are replaced.
@@ -48,6 +51,11 @@ class MemberList {
   // Whether a member's silence may well mean overload: this node blames itself, or a suspicion has
   // lately proved wrong. Accusations and suspicions then take longer.
   bool doubts_silence() const;
+
+  // Whether a block may be called lost for want of this member (R11).
+  bool is_given_up(const KnownMember& peer) const;
+  // Whether the others need to be told that this member has been heard from.
+  bool needs_a_vouch(const KnownMember& peer) const;
 
   uint64_t sequence() const { return sequence_; }
   uint64_t digest() const { return digest_; }                    // Equal in copies that agree.

@@ -80,6 +80,8 @@ void Membership::handle(const wire::Gossip& gossip, Responder respond) {
   if (waiting_.size() >= kMaxWaitingPolls) return respond(reply_of(wire::Reply::UNAVAILABLE), {});
   poller_->heard_from(gossip.sender().member());
   hear(gossip.sender());
+  // Its refutation may be far behind this poll in the queue of a flooded link.
+  vouch_for(gossip.sender().member().address());
   if (gossip.has_about_you()) hear(gossip.about_you());
   forget_a_predecessor();
 
@@ -92,6 +94,15 @@ void Membership::handle(const wire::Gossip& gossip, Responder respond) {
   waiting.timer =
       runtime_.clock.after(has_updates_for(waiting) ? kGossipBatchDelay : kGossipHeartbeat,
                            [this, number] { answer(number); });
+}
+
+void Membership::vouch_for(const Address& address) {
+  const KnownMember* peer = member_list_.find_address(address);
+  if (!peer || !member_list_.needs_a_vouch(*peer)) return;
+  runtime_.counters.add("membership.vouched");
+  wire::Rumour rumour = peer->rumour;
+  rumour.set_vouches(rumour.vouches() + 1);
+  hear(rumour);
 }
 
 void Membership::announce_self(Revision registered_at, uint64_t epoch) {

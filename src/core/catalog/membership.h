@@ -68,6 +68,8 @@ class Membership : LocalMember {
   void set_handicap(uint32_t handicap);
 
   void handle(const wire::Gossip& gossip, Responder respond);
+  // Somebody has just heard from that address. If its member is suspected, all nodes are told.
+  void vouch_for(const Address& address);
 
  private:
   struct Waiting {

@@ -110,6 +110,13 @@ inline constexpr Duration kCalmBeforePresumedDead = 2s;
 // Thousands of busy machines may never be calm. So a member that has not refuted a suspicion in
 // this long is presumed dead anyway, in time for a call with the default timeout to hear of it.
 inline constexpr Duration kLongestDoubt = 15s;
+// A suspected member is not presumed dead for this long after somebody has heard from it. Such news
+// spreads at most this often, which bounds the gossip that it causes.
+inline constexpr Duration kVouchLifetime = 5s;
+inline constexpr Duration kVouchPeriod = 500ms;
+// Any tenant can vouch, so that counts for only this long after the suspicion began. A member that
+// is alive gets its own refutation through long before, and a new suspicion counts anew.
+inline constexpr Duration kLongestVouching = 2min;
 // How long a node keeps its alarm after another process has claimed its id. While both run, they
 // contradict each other much more often than this.
 inline constexpr Duration kTwinAlarmDuration = 10s;

@@ -1,6 +1,8 @@
 #include "core/flow/peers.h"
 
 #include <memory>
+#include <ranges>
+#include <tuple>
 
 #include "wire/reply.h"
 
@@ -69,6 +71,7 @@ class Peer::Call : public Operation, public OrderedCall {
       if (attended) caller->call->end_answered();
       peer.on_reply(reply, sent);
       if (timed && !peer.unreachable_) peer.peers_.rtt_.add(peer.last_heard_ - sent);
+      if (timed) peer.on_prompt_reply(sent);
       if (!attended) return peer.on_unattended_reply();
       if (caller->on_reply) finish(caller->on_reply, reply);
     };
@@ -174,6 +177,7 @@ void Peer::send_ping(wire::Priority priority) {
     next_ping_ = now + kPingPeriod;
     on_reply(reply, now);
     if (!unreachable_ && !is_background(priority)) peers_.rtt_.add(last_heard_ - now);
+    if (!is_background(priority)) on_prompt_reply(now);
     if (!unreachable_) fail_lost_calls(priority, now);
     on_unattended_reply();
   }));
@@ -244,6 +248,38 @@ void Peer::on_reply(const wire::Reply& reply, Time sent) {
   waiting_since_ = prompt_calls_ > 0 ? std::optional(now) : std::nullopt;
 }
 
+void Peer::on_prompt_reply(Time sent) {
+  if (unreachable_) return;
+  last_heard_ - sent < kVouchAfter ? peers_.note_timely(*this) : vouch(last_heard_);
+}
+
+// On a slow link one reply can take longer than a peer may be silent, and the answer to a ping
+// waits behind it. So any bytes count as life, though not as an answer.
+void Peer::note_partial_reply(Time now) {
+  const Time arrived = peers_.transport_.last_arrival(address_);
+  if (std::exchange(last_arrival_, arrived) >= arrived || arrived <= last_heard_) return;
+  if (unreachable_ || now - arrived > kPingPeriod) return;
+  ignored_ = ignored_while_others_answered_ = {};
+  if (silence(now) >= kVouchAfter) vouch(now);
+}
+
+// A flooded link serves its callers in turn, so the others and the gossip may hear nothing for many
+// seconds. Only whoever is getting the bytes can tell them that the peer is alive.
+void Peer::vouch(Time now) {
+  if (now < next_vouch_) return;
+  for (Peer* other : peers_.timely_ | std::views::reverse) {
+    if (other == this || other->health(now) >= PeerHealth::kOverdue) continue;
+    if (!peers_.may_react(1, {})) return;
+    next_vouch_ = now + kVouchAfter;
+    peers_.runtime_.counters.add("peer.vouches");
+    wire::Request request = ping_request(wire::CONTROL);
+    request.mutable_ping()->set_vouches_for(address_);
+    // The call stays out although it is dropped, and shows it if that peer has failed since.
+    std::ignore = other->call(request, nullptr);
+    return;
+  }
+}
+
 // A probe has drawn no sign of life, although another peer has answered a later request.
 bool Peer::is_overdue(Time now) const {
   return probed_at_ && peers_.newest_answered_ >= *probed_at_ &&
@@ -309,6 +345,7 @@ bool Peer::watch(Time now) {
       ignored_while_others_answered_ += kWatchTick;
     }
   }
+  if (waiting_since_) note_partial_reply(now);
   if (now < next_ping_) return true;
   const Duration oldest = ordered_calls_.empty() ? 0s : now - ordered_calls_.front().sent;
   const OrderedCall* lost = find_lost_call(now);
@@ -336,6 +373,12 @@ void Peers::add_witness(Peer& peer, Time now) {
   if (std::ranges::find(witnesses_, &peer, &Witness::peer) != witnesses_.end()) return;
   if (witnesses_.size() == kWitnesses) witnesses_.erase(witnesses_.begin());
   witnesses_.push_back({&peer, now});
+}
+
+void Peers::note_timely(Peer& peer) {
+  if (std::ranges::find(timely_, &peer) != timely_.end()) return;
+  if (timely_.size() == kTimelyPeers) timely_.erase(timely_.begin());
+  timely_.push_back(&peer);
 }
 
 // A witness that has only just been asked counts for the present verdict, whichever that is.

@@ -88,6 +88,11 @@ inline constexpr Duration kPatience = 2 * kSilenceBeforeLost;
 // A peer that refuses connections, or lacks a fragment, is asked again this often. A peer must also
 // be silent for this long before a round or a repair pass goes on without it.
 inline constexpr Duration kPingPeriod = 500ms;
+// A peer whose answers take this long may seem dead to others, so a process that gets them vouches
+// for it, at most this often (R11).
+inline constexpr Duration kVouchAfter = 1s;
+// It does so to one of this many peers that have lately answered in good time.
+inline constexpr size_t kTimelyPeers = 5;
 // A peer that nobody has wanted for this long is no longer pinged, avoided as slow, or a witness.
 inline constexpr Duration kWatchedAfterLastUse = 10s;
 

@@ -203,6 +203,10 @@ void Connection::settle_transfer() {
   if (direction_ == Direction::kIn) {
     runtime_.counters.add("net.bytes_received", outcome->bytes);
     is_drained_ = is_short;
+    const auto stamp = stream_->last_arrival();
+    if (std::exchange(last_stamp_, stamp) != stamp || outcome->bytes > 0) {
+      last_read_ = runtime_.clock.now();
+    }
   } else {
     runtime_.counters.add("net.bytes_sent", outcome->bytes);
     queue_.advance(outcome->bytes);

@@ -31,6 +31,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close();
   // Whether the handshakes are over, so that a frame would leave at once.
   bool is_established() const { return stream_ != nullptr && stream_->takes_bytes(); }
+  // When it last read any bytes, even if they completed no frame and no record of TLS.
+  Time last_read() const { return last_read_; }
 
  protected:
   // Returns whether the header is well formed.
@@ -96,6 +98,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_drained_ = false;
   bool is_full_ = false;
   int error_ = 0;
+  Time last_read_ = Time::min();
+  std::optional<std::chrono::system_clock::time_point> last_stamp_;
   // These steps wait for the end of the transfer.
   bool read_deferred_ = false;
   bool write_deferred_ = false;

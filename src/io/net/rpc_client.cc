@@ -277,6 +277,15 @@ void RpcClient::reconnect(const Address& to) {
   while (ClientConnection* connection = connection_to_share({to, {}})) connection->retire();
 }
 
+Time RpcClient::last_arrival(const Address& from) const {
+  Time last = Time::min();
+  for (auto route = routes_.lower_bound({from, TrafficClass{}});
+       route != routes_.end() && route->first.first == from; ++route) {
+    last = std::max(last, route->second->last_read());
+  }
+  return last;
+}
+
 RpcClient::ClientConnection& RpcClient::connection_for(const Route& route) {
   if (const auto found = routes_.find(route); found != routes_.end()) return *found->second;
   if (!make_room()) {

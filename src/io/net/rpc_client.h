@@ -28,6 +28,7 @@ class RpcClient final : public Transport {
   Pending call_node(const Address& to, NodeId node, ClusterId cluster, const wire::Request& request,
                     CallBuffers buffers, ReplyHandler on_reply) override;
   void reconnect(const Address& to) override;
+  Time last_arrival(const Address& from) const override;
 
  private:
   class ClientConnection;
