@@ -87,8 +87,8 @@ class Session {
                    Callback<Ok> done);
 
   // Keeps the first `blocks` blocks and removes the rest. Bulk blocks that this brings back into
-  // the critical window become critical again, unless they are lost or the cluster is full. The
-  // truncation itself succeeds in both cases.
+  // the critical window become critical again. If they are lost or the cluster is full, the
+  // truncation succeeds without that, and this or a later owner does it once it can.
   Status truncate(uint32_t blocks, EditOptions options = {});
   Call truncate_async(uint32_t blocks, EditOptions options, Callback<Ok> done);
 

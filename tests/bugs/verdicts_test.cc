@@ -67,7 +67,6 @@ TEST(ForcedDeletion, DoesNotLetALaterResumeWriteToTheDeletedSession) {
 // The last `critical_last` blocks are to survive any three racks. A truncation that meets a passing
 // outage leaves them bulk for good, and says nothing (writer.cc, `promotes_first`).
 TEST(CriticalWindow, IsCriticalAgainAfterATruncationDuringAnOutage) {
-  KNOWN_BUG("L12", "resume.*Actual: .*<lost>");
   Scenario s;
   ScriptedSession a = s.create("a", {.critical_last = 2});
   for (int i = 0; i < 6; ++i) ASSERT_TRUE(a.append("a" + std::to_string(i)).ok());

@@ -4,6 +4,7 @@
 #include "core/session/read/batch_read.h"
 #include "core/session/read/stream.h"
 #include "core/session/write/compactor.h"
+#include "core/session/write/promoter.h"
 #include "core/session/write/writer.h"
 
 namespace shardkeep {
@@ -50,6 +51,7 @@ Pending Handle::start(const wire::SessionView& view, log_end::Action action, Hea
 void Handle::become_owner(HandleId id) {
   writer_ = std::make_unique<Writer>(context_, log_, reader_, outbox_, id, [this] {
     if (compactor_) compactor_->on_progress();
+    if (promoter_) promoter_->on_progress();
   });
   if (!has_listing_steps_left(log_, lister_)) return on_listing_ended(Ok{});
   // A write is planned from the whole table, for the names that are taken and the blocks' classes.
@@ -80,6 +82,8 @@ void Handle::on_listing_ended(const Status& outcome) {
   for (const auto& [id, stream] : streams_) stream->on_listing_ended(outcome);
   if (!outcome) return writer_->owner().fence(outcome.error());
   compactor_ = std::make_unique<Compactor>(context_, log_, reader_, *writer_);
+  if (log_.manifest().critical_last() == 0) return;
+  promoter_ = std::make_unique<Promoter>(context_, log_, reader_, *writer_);
 }
 
 Pending Handle::confirm(Callback<Ok> done) {
@@ -219,6 +223,7 @@ void Handle::close() {
   listing_watch_ = nullptr;
   if (writer_) writer_->owner().fence(closed);
   compactor_ = nullptr;
+  promoter_ = nullptr;
   outbox_.flush();
 }
 

@@ -13,6 +13,7 @@
 namespace shardkeep {
 
 class Compactor;
+class Promoter;
 class Stream;
 class Writer;
 
@@ -83,6 +84,7 @@ class Handle {
   Reader reader_;
   std::unique_ptr<Writer> writer_;
   std::unique_ptr<Compactor> compactor_;
+  std::unique_ptr<Promoter> promoter_;
   std::optional<Coalescer<Ok>> observer_;  // Refreshes the log of a read-only handle.
   std::optional<Status> listing_outcome_ = Ok{};
   std::optional<Coalescer<Ok>> listing_;

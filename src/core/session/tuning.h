@@ -116,6 +116,12 @@ inline constexpr size_t kCompactionOverdueFactor = 2;
 // Such a batch is abandoned after this long, because the caller's writes are waiting behind it.
 inline constexpr Duration kCompactionHoldTimeout = 250ms;
 
+// Late promotions (promoter.cc).
+
+// The pause before trying again to make the critical window critical. In a full cluster each try
+// asks a gateway for room, and holds up the caller's writes until that has answered.
+inline constexpr Backoff kPromotionBackoff{.first = 1s, .longest = 20s};
+
 // Streaming reads (stream.cc).
 
 // How often a stream confirms that its view of the log is current. Confirming for every block would

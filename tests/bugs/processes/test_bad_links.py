@@ -90,7 +90,6 @@ def test_no_block_is_lost_while_two_racks_are_dead_and_a_third_is_slow(rate):
 # for good.
 @pytest.mark.parametrize("rate", ["200kbit", "control_1gbit"])
 @pytest.mark.takes(50)
-@pytest.mark.known_bug("L12", 'assert "bulk" not in')
 def test_a_truncation_at_such_a_time_fails_or_makes_the_window_critical(rate):
     def last_block_after_truncation(owner):
         try:

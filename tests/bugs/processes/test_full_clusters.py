@@ -103,7 +103,6 @@ def test_a_tenant_at_its_quota_is_not_told_full_while_it_has_an_idle_session_to_
 
 @pytest.mark.parametrize("case", ["full", "control_with_room"])
 @pytest.mark.takes(75)
-@pytest.mark.known_bug("L12", r"session.read\(3\).* -> Lost")
 def test_the_critical_window_survives_three_racks_after_a_truncation_in_a_full_cluster(case):
     block = lambda i: bytes([i % 256]) * (1 << 18)
     with Site(memory="8MiB") as site:

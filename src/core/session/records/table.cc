@@ -37,6 +37,8 @@ std::vector<Version> Table::resize(uint32_t blocks) {
   });
   versions_.erase_from(blocks);
   last_demotions_.erase(last_demotions_.lower_bound(blocks), last_demotions_.end());
+  last_requests_for_bulk_.erase(last_requests_for_bulk_.lower_bound(blocks),
+                                last_requests_for_bulk_.end());
   return removed;
 }
 
@@ -48,7 +50,11 @@ std::optional<Version> Table::learn(const wire::Extent& extent, const wire::Reco
     LogPlace& last = last_demotions_[header.demotes()];
     last = std::max(last, place);
   }
-  const uint32_t index = header.block().index();
+  const uint32_t index = header.has_block() ? header.block().index() : header.demotes();
+  if (header.bulk_on_request() && index < size()) {
+    LogPlace& last = last_requests_for_bulk_[index];
+    last = std::max(last, place);
+  }
   if (!header.has_block() || index >= size()) return std::nullopt;
 
   const Version* current = version(index);
@@ -81,6 +87,12 @@ std::optional<LogPlace> Table::demotion(uint32_t index) const {
   if (last == last_demotions_.end()) return std::nullopt;
   if (current && last->second < current->place) return std::nullopt;
   return last->second;
+}
+
+bool Table::is_bulk_on_request(uint32_t index) const {
+  const Version* current = version(index);
+  const auto last = last_requests_for_bulk_.find(index);
+  return current && last != last_requests_for_bulk_.end() && last->second >= current->place;
 }
 
 Table::Class Table::class_of(uint32_t index) const {

@@ -66,6 +66,8 @@ class Table {
   }
   // The record that demoted the block to bulk, unless a later write of it is known.
   std::optional<LogPlace> demotion(uint32_t index) const;
+  // Whether the caller has demoted it, and has not written it since.
+  bool is_bulk_on_request(uint32_t index) const;
   Class class_of(uint32_t index) const;
   BlockInfo info(uint32_t index) const;
   const std::string& name_of(uint32_t index) const;
@@ -92,6 +94,7 @@ class Table {
   uint32_t size_ = 0;
   SparseArray<Version> versions_;  // Without an extent where none is known.
   std::map<uint32_t, LogPlace> last_demotions_;
+  std::map<uint32_t, LogPlace> last_requests_for_bulk_;
   std::map<uint32_t, std::string> name_by_index_;
   std::set<std::pair<std::string, uint32_t>> names_;
   std::optional<Shown> shown_;

@@ -51,6 +51,20 @@ WritePlanner::Class WritePlanner::class_of(uint32_t index) const {
   return tier;
 }
 
+bool WritePlanner::is_bulk_on_request(uint32_t index) const {
+  bool is_requested = log_.table().is_bulk_on_request(index);
+  for (const Plan* plan : in_flight_) {
+    if (plan->index != index || is_truncation(plan->header)) continue;
+    is_requested = plan->header.bulk_on_request();
+  }
+  return is_requested;
+}
+
+bool WritePlanner::is_owed_a_promotion(uint32_t index) const {
+  return index < size() && in_window(index, size()) && class_of(index) == kBulk &&
+         is_certain(index) && !is_bulk_on_request(index);
+}
+
 bool WritePlanner::in_window(uint32_t index, uint32_t blocks) const {
   return index < log_.manifest().critical_first() ||
          blocks - index <= log_.manifest().critical_last();
@@ -109,15 +123,18 @@ Result<std::optional<Plan>> WritePlanner::plan(const Change& change) const {
       return {Plan{.index = index, .blocks_after = index, .stored_as_critical = true}};
     case Kind::kDemote:
       if (index >= size()) return no_such_block(index, size());
-      return {plan_demotion(index)};
+      return {plan_demotion(index, true)};
     case Kind::kNothing:
       return nothing;
     case Kind::kMove:
-      return is_still(change) ? plan_block(change, index, class_of(index)) : nothing;
+      return is_still(change) ? plan_move(change) : nothing;
     case Kind::kPromote:
       return is_still(change) ? plan_block(change, index, kWindow) : nothing;
+    case Kind::kPromoteLate:
+      if (!is_still(change) || !is_owed_a_promotion(index)) return nothing;
+      return {plan_block(change, index, kWindow)};
     case Kind::kRepeatDemotion:
-      return is_still(change) ? plan_demotion(index) : nothing;
+      return is_still(change) ? plan_demotion(index, is_bulk_on_request(index)) : nothing;
   }
   return nothing;
 }
@@ -158,9 +175,16 @@ Plan WritePlanner::plan_block(const Change& change, uint32_t index, Class tier) 
   return plan;
 }
 
-Plan WritePlanner::plan_demotion(uint32_t index) const {
+Plan WritePlanner::plan_move(const Change& change) const {
+  Plan plan = plan_block(change, change.index, class_of(change.index));
+  plan.header.set_bulk_on_request(is_bulk_on_request(change.index));
+  return plan;
+}
+
+Plan WritePlanner::plan_demotion(uint32_t index, bool on_request) const {
   Plan plan{.index = index, .blocks_after = size(), .stored_as_critical = true};
   plan.header.set_demotes(index);
+  plan.header.set_bulk_on_request(on_request);
   return plan;
 }
 

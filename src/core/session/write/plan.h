@@ -29,6 +29,10 @@ class WritePlanner {
   // The bulk blocks that a truncation would bring back into the window. Nothing may be in flight.
   std::vector<uint32_t> to_promote(uint32_t blocks) const;
 
+  // Whether the block is bulk inside the window, although the caller has not demoted it. That
+  // happens when a truncation could not promote it.
+  bool is_owed_a_promotion(uint32_t index) const;
+
  private:
   using Class = wire::RecordHeader::Class;
 
@@ -36,6 +40,7 @@ class WritePlanner {
   const wire::RecordHeader::Block* written_in_flight(uint32_t index) const;
   const std::string& name_of(uint32_t index) const;
   Class class_of(uint32_t index) const;
+  bool is_bulk_on_request(uint32_t index) const;
   bool in_window(uint32_t index, uint32_t blocks) const;
   bool is_certain(uint32_t index) const;  // No gap in the log could have overwritten it.
   bool is_still(const Change& change) const;
@@ -44,7 +49,8 @@ class WritePlanner {
   Plan plan_append(const Change& change) const;
   Plan plan_overwrite(const Change& change) const;
   Plan plan_block(const Change& change, uint32_t index, Class tier) const;
-  Plan plan_demotion(uint32_t index) const;
+  Plan plan_move(const Change& change) const;
+  Plan plan_demotion(uint32_t index, bool on_request) const;
 
   const Log& log_;
   std::vector<const Plan*> in_flight_;

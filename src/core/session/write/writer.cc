@@ -178,7 +178,7 @@ bool Writer::promotes_first(Write& truncation) {
     const Pending finished = std::move(promotion_);
     const auto waiting = std::ranges::find_if(queue_, [](auto& w) { return !!w.to_promote; });
     waiting->to_promote->pop_back();
-    if (block) {  // A lost block is not promoted.
+    if (block) {  // A lost block is left to the Promoter.
       context_.runtime.counters.add("write.promotions");
       queue_.insert(waiting, {next_id_++, Change{.kind = Change::Kind::kPromote,
                                                  .index = index,
@@ -294,6 +294,7 @@ void Writer::on_chosen(std::vector<Version> truncated) {
     }
     outbox_.post(std::exchange(record.write.done, nullptr), record.plan.index);
     if (record.write.timeout) ++callers_writes_;
+    if (is_truncation(header)) ++truncations_;
     record_bytes_ -= header.block().size();
     context_.pipeline_bytes -= header.block().size();
     records_.pop_front();

@@ -29,9 +29,11 @@ class Writer : Owner::Listener {
   // While this is set, callers' writes stay in the queue and housekeeping goes ahead of them.
   void hold_callers(bool hold);
 
+  WritePlanner planner() const;
   Owner& owner() { return owner_; }
   // How many of the caller's writes have been acknowledged. Housekeeping does not count.
   uint64_t callers_writes() const { return callers_writes_; }
+  uint64_t truncations() const { return truncations_; }  // That have been acknowledged.
   uint64_t failures_reported() const { return *failures_reported_; }
 
  private:
@@ -62,7 +64,6 @@ class Writer : Owner::Listener {
   void on_sealed() override;
   void on_fenced() override;
 
-  WritePlanner planner() const;
   void arm(Write& write);
   std::string why_late();
   void pump_soon();
@@ -98,6 +99,7 @@ class Writer : Owner::Listener {
   std::deque<Record> records_;
   size_t record_bytes_ = 0;
   uint64_t callers_writes_ = 0;
+  uint64_t truncations_ = 0;
   uint64_t failures_ = 0;
   Error last_failure_;  // As it is reported to the writes behind it.
   // Shared with the outbox, whose callbacks may destroy this.

@@ -1,0 +1,79 @@
+#include "core/session/write/promoter.h"
+
+#include "core/session/tuning.h"
+
+namespace shardkeep {
+
+Promoter::Promoter(Context& context, const Log& log, Reader& reader, Writer& writer)
+    : context_(context), log_(log), reader_(reader), writer_(writer) {
+  begin_pass();
+}
+
+void Promoter::on_progress() {
+  if (std::exchange(truncations_seen_, writer_.truncations()) == writer_.truncations()) return;
+  if (is_busy_) {
+    needs_another_pass_ = true;
+    return;
+  }
+  retries_ = 0;
+  step_ = context_.runtime.clock.after({}, [this] { begin_pass(); });
+}
+
+void Promoter::begin_pass() {
+  is_busy_ = true;
+  needs_another_pass_ = false;
+  next_below_ = log_.table().size();
+  promote_next();
+}
+
+void Promoter::promote_next() {
+  const WritePlanner planner = writer_.planner();
+  const uint32_t blocks = log_.table().size();
+  const uint32_t first = blocks - std::min(blocks, log_.manifest().critical_last());
+  for (next_below_ = std::min(next_below_, blocks); next_below_ > first;) {
+    const uint32_t index = --next_below_;
+    const Version* version = log_.table().version(index);
+    if (!version || lost_for_good_.contains(version->place)) continue;
+    if (!planner.is_owed_a_promotion(index)) continue;
+    const auto on_read = [this, place = version->place](const Result<Block>& block) {
+      if (block) return submit(*block, place);
+      if (!block.is(ErrorCode::kLost) || block.error().lost_blocks.empty()) {
+        needs_another_pass_ = true;
+        return end_pass();
+      }
+      if (!block.error().may_return) lost_for_good_.insert(place);
+      needs_another_pass_ |= block.error().may_return;
+      promote_next();
+    };
+    step_ = reader_.read({.index = index, .priority = wire::RESUME_BULK}, on_read);
+    return;
+  }
+  end_pass();
+}
+
+void Promoter::submit(const Block& block, LogPlace place) {
+  context_.runtime.counters.add("write.late_promotions");
+  Change change{.kind = Change::Kind::kPromoteLate,
+                .index = block.info.index,
+                .data = block.data,
+                .place = place,
+                .keep_alive = block.owner};
+  const auto on_written = [weak = std::weak_ptr(self_)](const Result<uint32_t>& written) {
+    const auto self = weak.lock();
+    if (!self) return;
+    // The next pass checks it, because nothing is written if compaction has just moved the block.
+    (*self)->needs_another_pass_ = true;
+    written ? (*self)->promote_next() : (*self)->end_pass();
+  };
+  writer_.submit(std::move(change), std::nullopt, on_written);
+}
+
+void Promoter::end_pass() {
+  is_busy_ = false;
+  step_ = nullptr;
+  if (!needs_another_pass_ || writer_.owner().fenced()) return;
+  const Duration pause = context_.runtime.random.around(kPromotionBackoff.delay(retries_++));
+  step_ = context_.runtime.clock.after(pause, [this] { begin_pass(); });
+}
+
+}  // namespace shardkeep

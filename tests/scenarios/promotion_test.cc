@@ -1,0 +1,71 @@
+// Blocks that a truncation brings back into the critical window at a time when they cannot be read.
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+std::vector<bool> classes_of(const ScriptedSession& session) {
+  const Table& table = session.handle().log().table();
+  std::vector<bool> is_critical;
+  for (uint32_t i = 0; i < table.size(); ++i) is_critical.push_back(table.info(i).critical);
+  return is_critical;
+}
+
+class LatePromotion : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (int i = 0; i < 6; ++i) ASSERT_TRUE(a.append("a" + std::to_string(i)).ok());
+    s.wait(1min);
+    outage = s.network().isolate(s.slots(0, 3));
+    ASSERT_TRUE(a.truncate(3).ok());
+    ASSERT_THAT(classes_of(a), ElementsAre(false, false, false));
+  }
+
+  Scenario s;
+  ScriptedSession a = s.create("a", {.critical_last = 2});
+  GatePtr outage;
+};
+
+TEST_F(LatePromotion, IsDoneByTheOwnerOnceTheHoldersAreBack) {
+  s.wait(5min);
+  outage.reset();
+  s.wait(1min);
+  EXPECT_THAT(classes_of(a), ElementsAre(false, true, true));
+  EXPECT_THAT(a.blocks(), ElementsAre("a0", "a1", "a2"));
+}
+
+TEST_F(LatePromotion, IsDoneByTheNextOwner) {
+  a.close();
+  outage.reset();
+  s.wait(1min);
+  const ScriptedSession b = *s.resume("b");
+  s.wait(1s);
+  EXPECT_THAT(classes_of(b), ElementsAre(false, true, true));
+}
+
+TEST_F(LatePromotion, SparesBlocksThatWereDemotedOrHaveLeftTheWindowMeanwhile) {
+  ASSERT_TRUE(a.demote(2).ok());
+  ASSERT_TRUE(a.append("a3").ok());
+  outage.reset();
+  s.wait(1min);
+  EXPECT_THAT(classes_of(a), ElementsAre(false, false, false, true));
+}
+
+TEST(Demotion, InsideTheWindowOutlastsCompactionAndResumes) {
+  Scenario s({.limits = {.extent_records = 8, .sparse_extents = 0, .dead_record_slack = 0}});
+  ScriptedSession a = s.create("a", {.critical_last = 2});
+  ASSERT_TRUE(a.append("a0").ok());
+  ASSERT_TRUE(a.append("a1").ok());
+  ASSERT_TRUE(a.demote(0).ok());
+  for (int i = 0; i < 40; ++i) {
+    ASSERT_TRUE(a.write(1, "again").ok());
+    s.wait(1s);
+  }
+  ASSERT_GT(s.manifest(kName)->extents(0).position(), 0);
+  const ScriptedSession b = *s.resume("b");
+  s.wait(1min);
+  EXPECT_THAT(classes_of(b), ElementsAre(false, true));
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
