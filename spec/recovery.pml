@@ -20,6 +20,7 @@ byte rank[W];       /* The order of marks: by ballot, length, and whether they a
 
 /* The successors. */
 byte shut;  /* Those that a recovery has closed, or in which a resumer has taken over. */
+byte taken; /* Those in which a resumer has taken over, which stay shut to the old owner. */
 byte written;   /* The one that has records, if any has. */
 byte entrance;  /* The length of extent 0 that its marks state. */
 
@@ -71,6 +72,17 @@ proctype Owner() {
               assert(sealed_length >= acknowledged); extent = open; break }
   od;
   do
+  :: atomic {  /* It finds its extent abandoned, has the roll sealed, and opens the extent again. */
+       (shut & ~taken & bit_of(extent)) ->
+       if :: open == 0 -> open = chosen; sealed_length = chosen_length; assert(has_no_hole) :: else fi;
+       if
+#ifdef BUG_REOPENS_WITHOUT_THE_SEAL
+       :: true -> shut = shut & ~bit_of(extent)
+#endif
+       :: open == extent -> shut = shut & ~bit_of(extent)
+       :: else
+       fi
+     }
   :: atomic {  /* It writes there. */
        !(shut & bit_of(extent)) -> assert(!resumed);
        assert(open != extent || sealed_length >= acknowledged);
@@ -141,7 +153,7 @@ proctype Recovery(byte fresh) {
     names_old_owner = false
 #endif
   };
-  atomic { shut = shut | bit_of(open); resumed = true }  /* Somebody resumes it (R5). */
+  atomic { shut = shut | bit_of(open); taken = taken | bit_of(open); resumed = true }  /* Somebody resumes it (R5). */
 }
 
 active proctype Faults() {

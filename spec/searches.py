@@ -163,6 +163,7 @@ PLANTED = [
     RECOVERY.planted("BUG_LEAVES_OTHER_SUCCESSORS_OPEN", "a recovery closes no other successor"),
     RECOVERY.planted("BUG_SUCCESSORS_READ_BEFORE_THE_LOSS", "a recovery misses a late successor"),
     RECOVERY.planted("BUG_TAKES_THE_LAST_SUCCESSOR_FOR_NEW", "a recovery reuses a successor"),
+    RECOVERY.planted("BUG_REOPENS_WITHOUT_THE_SEAL", "an extent that was passed over opens again"),
     RECOVERY.planted("BUG_RECOVERY_KEEPS_THE_OWNER", "a recovery names the old owner"),
     TWO_ATTEMPTS.planted("BUG_FOLLOWS_ANY_REMEMBERED_MARK", "a recovery ignores the entrance"),
     TWO_ATTEMPTS.planted("BUG_FOLLOWS_INTO_AN_EMPTY_SUCCESSOR", "a recovery follows without proof"),

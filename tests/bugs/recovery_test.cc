@@ -69,7 +69,6 @@ class FailedRecovery : public testing::Test {
 };
 
 TEST_F(FailedRecovery, LeavesTheSessionAsItWas) {
-  KNOWN_BUG("L19", "Actual: .*moved on after the snapshot");
   EXPECT_THAT(after_an_outage(true), ElementsAre("a0"));
 }
 TEST_F(FailedRecovery, ControlWithoutIt) { EXPECT_THAT(after_an_outage(false), ElementsAre("a0")); }

@@ -133,7 +133,7 @@ plant(AnEmptySuccessorIsTakenForProof
   AFirstWriteToTheSuccessorDuringTheRecoveryIsNotKeptAfterAMissingOne core/paxos/roll.cc
   [[length_of(in_successor) > 0 &&]] [[length_of(in_successor) == 0 ||]])
 plant(AnAbandonedSuccessorSetsTheLength ASealThatOvertakesTheRecoveryKeepsTheSessionsLength
-  core/session/log/log_end.cc [[if (length_of(mark) == 0) mark.set_blocks]] [[if (false) mark.set_blocks]])
+  core/session/log/log_end.cc [[if (length_of(mark) > 0) return;]] [[if (true) return;]])
 plant(AReaderOutlivesARecovery EndsEveryHandleThatMayHaveSeenAMissingWrite core/gateway/gateway.cc
   [[  manifest.set_recoveries(manifest.recoveries() + 1);]] [[]])
 plant(ARecoveryIntoASuccessorIsNotCounted

@@ -340,7 +340,8 @@ TEST_F(TwoClosedMarks, ASealThatOvertakesTheRecoveryKeepsTheSessionsLength) {
   ASSERT_TRUE(s.until_rolled_to(1));
   publishing.reset();
 
-  ASSERT_TRUE((*recovery).was_lost);
+  EXPECT_FALSE((*recovery).was_lost);
+  EXPECT_EQ((*recovery).blocks, 2);
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0", "<lost>"));
 }
 

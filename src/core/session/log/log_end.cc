@@ -128,12 +128,39 @@ class FindLogEnd : public Operation {
     if (is_deposed_by(mark)) {
       return end(fenced_error());
     }
+    if (mark.abandoned() && reopens() && !view_.has_unsealed()) reopen(mark);
     if (!mark.closed()) apply_action(mark, tally);
     mark.set_ballot(raw(ballot));
     write(mark);
   }
 
+  // A recovery abandons a reserved successor before it passes it over. Once etcd has made that the
+  // open extent, the recovery can no longer take effect, and the log goes on here (R8).
+  bool reopens() const { return !is<Abandon, Salvage>(); }
+
+  void reopen(wire::Mark& mark) {
+    count("mark.reopened");
+    mark.set_closed(false);
+    mark.clear_sequel();
+    if (length_of(mark) > 0) return;
+    // The recovery may have known only of an earlier end of the previous extent.
+    const uint64_t owner = mark.owner();
+    mark = slots_->extent().mark();
+    mark.set_owner(owner);
+  }
+
+  // The roll that leads here has been chosen, so etcd decides between its seal and the recovery.
+  void on_abandoned() {
+    if (!view_.has_unsealed()) return take_ballot();
+    reload([] {});  // A read is enough to learn that the recovery has won.
+    step_ = context_.catalog_client.seal(view_.manifest(), view_.unsealed(),
+                                         [this](Result<wire::SessionView> view) {
+                                           view ? move_to(*std::move(view)) : end(view.error());
+                                         });
+  }
+
   void apply_action(wire::Mark& mark, const Tally& promises) const {
+    if (is<Abandon>()) mark.set_abandoned(true);
     if (is<Claim>()) mark.set_owner(raw(as<Claim>()->handle));
     if (is<Roll>()) *mark.mutable_successor() = as<Roll>()->successor;
     if (deletes() && !is_spared(promises)) mark.set_deletion(true);
@@ -239,6 +266,7 @@ class FindLogEnd : public Operation {
     count("mark.found_closed");
     reload_ = nullptr;
     if (mark.deletion()) return finish_deletion();
+    if (mark.abandoned() && reopens()) return on_abandoned();
     if (!can_follow(mark)) return give_up_unless_sealed(mark);
     if (is<Roll>() && as<Roll>()->leaves_seal) return end(LogEnd{view_, mark});
     // A deletion names the open extent to etcd, so etcd must know of that extent first.

@@ -45,7 +45,8 @@ struct DeleteIfUnused {
   Duration untouched_for{};
 };
 // Closes the view's open extent without a successor, and ends with kLost. It ends as Roll does if
-// etcd has moved on from that extent, or has passed it over.
+// etcd has moved on from that extent, or has passed it over. Should etcd make it the open extent
+// after all, any other action but Salvage opens it again.
 struct Abandon {};
 
 using Action = std::variant<Observe, Touch, Salvage, Settle, Retake, Claim, Roll, Delete,
