@@ -157,7 +157,6 @@ class LateSeal : public testing::Test {
 };
 
 TEST_F(LateSeal, AnEndThatIsLostForGoodDoesNotComeBack) {
-  KNOWN_BUG("W13", "may_return Actual: false");
   s.wait(1s);
   const Result<ScriptedSession> opened = s.open("early").wait();
   seal.reset();
@@ -168,7 +167,6 @@ TEST_F(LateSeal, AnEndThatIsLostForGoodDoesNotComeBack) {
 }
 
 TEST_F(LateSeal, TheOwnerDoesNotRepeatLostOnceTheSessionIsBack) {
-  KNOWN_BUG("W13", "owner.blocks.*Actual: .*<lost>");
   s.wait(1s);
   (void)owner.read(0).wait();
   seal.reset();

@@ -553,5 +553,20 @@ TEST(Recover, WaitsAMomentForARackThatIsStillComingBack) {
   EXPECT_EQ(recovered.outcome(), "ok");
 }
 
+TEST(Recover, NeedsNoForceIfOnlyALateSealCouldBringTheSessionBack) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
+  const std::vector<Node*> holders = s.holders();
+  const GatePtr no_roll = s.hold(closed_marks() & from(hosts_of(holders)));
+  ASSERT_TRUE(ask(s.client("a"), *holders[13], prepare_successor(s, {})).has_view());
+  for (int slot = 0; slot < 8; ++slot) restart_without_witness(*holders[slot]);
+  s.wait(1min);
+  const Result<ScriptedSession> resumed = s.resume("b").wait();
+  ASSERT_TRUE(resumed.is(ErrorCode::kLost));
+  EXPECT_TRUE(resumed.error().may_return);
+  EXPECT_TRUE((*recover(s)).was_lost);
+  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("a0"));
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

@@ -37,15 +37,16 @@ class Recover : public MultiStepCall<Recovery> {
   // Checks first that the end is really lost. While a majority may exist, an owner may be writing
   // to it, and a recovery could not fence that owner.
   void make_sure_it_is_lost(wire::SessionView view) {
-    step_ = find_log_end(context_, view, log_end::Observe{}, [this, view](auto found) {
-      if (found) {
-        const bool was_lost = found->view.manifest().recoveries() != recoveries_before_;
-        return end(Recovery{was_lost, found->mark.blocks()});
-      }
-      if (!found.is(ErrorCode::kLost)) return end(found.error());
-      if (!found.error().may_return || force_) return salvage(view);
-      end(nodes_may_return());
-    });
+    step_ = find_log_end(
+        context_, view, log_end::Observe{.for_recovery = true}, [this, view](auto found) {
+          if (found) {
+            const bool was_lost = found->view.manifest().recoveries() != recoveries_before_;
+            return end(Recovery{was_lost, found->mark.blocks()});
+          }
+          if (!found.is(ErrorCode::kLost)) return end(found.error());
+          if (!found.error().may_return || force_) return salvage(view);
+          end(nodes_may_return());
+        });
   }
 
   void salvage(const wire::SessionView& view) {

@@ -39,6 +39,15 @@ Error lost_end() {
       "its log is unknown; open it with `salvage` to read what is left, or `shardkeep recover` it"};
 }
 
+Error unsealed_end() {
+  return {.code = ErrorCode::kLost,
+          .message =
+              "most nodes of the session's open extent lost their memory or their votes while it "
+              "was moving to other nodes; it comes back if that move had been decided, and "
+              "otherwise open it with `salvage` to read what is left, or `shardkeep recover` it",
+          .may_return = true};
+}
+
 Error deletion_in_doubt() {
   return {ErrorCode::kInDoubt,
           "most of the session's nodes stopped answering while it was being deleted, so it may yet "
@@ -222,11 +231,24 @@ class FindLogEnd : public Operation {
     if (reload_) return;
     reload([this, tally, was_long = is_long_unanswered()] {
       if (is<Salvage>()) return settle_for(tally.remembered);
-      if (tally.outcome == Outcome::kImpossible) return end(lost_end());
+      if (tally.outcome == Outcome::kImpossible) {
+        if (!may_be_sealed_late()) return end(lost_end());
+        if (was_long) end(unsealed_end());
+        return;
+      }
       if (!was_long || !is_long_unanswered()) return;
       if (most_have_failed()) return end(silent_end());
       if (most_have_failed(tally.withheld)) end(withheld_end());
     });
+  }
+
+  // A roll may have been chosen before the votes were lost, and its seal may be on its way.
+  // Stewards and deletions do not wait for that, because nothing of theirs rests on the end staying
+  // lost.
+  bool may_be_sealed_late() const {
+    const bool waits =
+        is<Touch, Claim, Retake>() || (is<Observe>() && !as<Observe>()->for_recovery);
+    return waits && has_successors_ && context_.trusts_marks;
   }
 
   bool most_have_failed(SlotMask withheld = {}) {
@@ -315,6 +337,7 @@ class FindLogEnd : public Operation {
             return move_to(is_behind ? view_ : std::move(view));
           }
           *view_.mutable_contacts() = view.contacts();
+          has_successors_ = !is_behind && !view.manifest().successors().empty();
           if_same();
         });
   }
@@ -362,6 +385,7 @@ class FindLogEnd : public Operation {
   std::unique_ptr<Slots> slots_;
   std::unique_ptr<Slots> successor_;  // The one that a remembered mark names.
   bool has_sent_deletion_ = false;
+  bool has_successors_ = false;  // Reserved ones, as of the last reload.
   int refusals_ = 0;
   Time last_answered_{};  // By a majority.
   int retries_ = 0;

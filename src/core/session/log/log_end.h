@@ -14,7 +14,10 @@ namespace shardkeep {
 namespace log_end {
 
 // Reads the mark, and takes a ballot only if it must, so that the owner is not disturbed.
-struct Observe {};
+struct Observe {
+  // A recovery closes the reserved successors itself, so it need not wait for a late seal.
+  bool for_recovery = false;
+};
 // As Observe, and counts as a use of the session (R12).
 struct Touch {};
 // As Observe, but without a majority it settles for the highest mark that any node remembers.
