@@ -190,7 +190,6 @@ std::string resume_after_a_create_that_took(Duration delay) {
 
 // The nodes have given up the unused slots (kCreationGrace), and the gateway publishes them anyway.
 TEST(LateCreate, LeavesNoSessionThatIsLostFromBirth) {
-  KNOWN_BUG("W14", R"(Actual: "lost")");
   EXPECT_THAT(resume_after_a_create_that_took(11min), AnyOf("ok", "not_found"));
 }
 TEST(LateCreate, ControlWithinTenMinutes) {

@@ -145,6 +145,15 @@ Pending Manifests::create(wire::Manifest manifest, Revision prepared_at,
   return swap(manifest.name(), attempt, std::move(edit), Urgency::kForeground, std::move(done));
 }
 
+Pending Manifests::refuse_late_creates(std::string_view name, Callback<Ok> done) {
+  return catalog_.update(
+      tombstone_of(name), [](const Catalog::Item&) { return Catalog::Change{"1"}; },
+      Urgency::kBackground,
+      [done](const Result<Catalog::Outcome>& outcome) {
+        outcome ? done(Ok{}) : done(outcome.error());
+      });
+}
+
 Pending Manifests::deleted_since(std::string_view name, Revision revision, Callback<bool> done) {
   return catalog_.get({tombstone_of(name)}, Consistency::kLinearizable,
                       [revision, done](const auto& items) {

@@ -66,6 +66,8 @@ class Manifests {
   // Whether a session of this name may have been deleted after `revision`. Only false is certain.
   [[nodiscard]] Pending deleted_since(std::string_view name, Revision revision,
                                       Callback<bool> done);
+  // Makes every creation of that name fail that was prepared before this call, as a deletion does.
+  [[nodiscard]] Pending refuse_late_creates(std::string_view name, Callback<Ok> done);
 
   // The edit runs only while the name belongs to this very session.
   [[nodiscard]] Pending update(std::string_view name, SessionId id, Edit edit, Urgency urgency,

@@ -80,7 +80,9 @@ void GarbageCollector::run_round() {
   const auto first = static_cast<std::ptrdiff_t>(runtime_.random.below(sessions.size()));
   std::rotate(sessions.begin(), sessions.begin() + first, sessions.end());
   sessions.resize(count);
-  prove(sessions);
+  Snapshots snapshots;
+  for (const auto& session : sessions) snapshots.push_back(snapshots_of(session));
+  refuse_late_creates(sessions, std::move(snapshots), 0);
 }
 
 // Examines the next few sessions, to find garbage that no manifest change announces. Examining all
@@ -128,12 +130,35 @@ bool GarbageCollector::seems_to_have_garbage(const std::string& session) const {
          });
 }
 
-void GarbageCollector::prove(const std::vector<std::string>& sessions) {
-  std::vector<std::vector<HoldingSnapshot>> snapshots;
+bool GarbageCollector::awaits_creation(const HoldingSnapshot& snapshot) const {
+  const HoldingView* holding = store_.find(snapshot.key);
+  return holding && holding->state.position() == 0 && !snapshot.used;
+}
+
+// The request that creates a session may be on its way however long its slots have waited. It would
+// publish an extent without slots, so etcd is made to refuse it before they are given up.
+void GarbageCollector::refuse_late_creates(const std::vector<std::string>& sessions,
+                                           Snapshots snapshots, size_t from) {
+  const auto is_overdue = [this](const HoldingSnapshot& snapshot) {
+    return snapshot.overdue && awaits_creation(snapshot);
+  };
+  for (size_t i = from; i < sessions.size(); ++i) {
+    const ManifestRead* known = cache_.find(sessions[i]);
+    if (!known || known->manifest || std::ranges::none_of(snapshots[i], is_overdue)) continue;
+    step_ = manifests_.refuse_late_creates(sessions[i], [=, this](const Status& refused) mutable {
+      if (!refused) return prove(sessions, snapshots);
+      for (HoldingSnapshot& snapshot : snapshots[i]) snapshot.creation_refused = true;
+      refuse_late_creates(sessions, snapshots, i + 1);
+    });
+    return;
+  }
+  prove(sessions, snapshots);
+}
+
+void GarbageCollector::prove(const std::vector<std::string>& sessions, const Snapshots& snapshots) {
   std::vector<Revision> seen;
   for (const auto& session : sessions) {
     seen.push_back(cache_.latest_change(session));
-    snapshots.push_back(snapshots_of(session));
     suspects_.erase(session);
   }
   runtime_.counters.add("collector.proofs");
@@ -158,6 +183,7 @@ void GarbageCollector::collect(const std::string& session,
     return;
   }
   for (const HoldingSnapshot& snapshot : snapshots) {
+    if (!proof.manifest && awaits_creation(snapshot) && !snapshot.creation_refused) continue;
     if (store_.find(snapshot.key) && is_garbage(snapshot, proof)) proven_.push_back(snapshot);
   }
 }

@@ -27,6 +27,7 @@ class GarbageCollector {
     uint64_t generation = 0;
     bool used = false;
     bool overdue = false;
+    bool creation_refused = false;  // etcd will no longer create its session.
   };
 
   void run_soon();
@@ -37,7 +38,11 @@ class GarbageCollector {
   std::vector<HoldingKey> votes_to_shrink(const std::string& session) const;
   void shrink_votes(const std::string& session);
   bool seems_to_have_garbage(const std::string& session) const;
-  void prove(const std::vector<std::string>& sessions);
+  using Snapshots = std::vector<std::vector<HoldingSnapshot>>;  // By session.
+  void refuse_late_creates(const std::vector<std::string>& sessions, Snapshots snapshots,
+                           size_t from);
+  bool awaits_creation(const HoldingSnapshot& snapshot) const;
+  void prove(const std::vector<std::string>& sessions, const Snapshots& snapshots);
   void collect(const std::string& session, const std::vector<HoldingSnapshot>& snapshots,
                const ManifestRead& proof);
   void free_some();

@@ -192,6 +192,16 @@ TEST_F(GarbageCollectorTest, AProofFromBeforeTheSessionWasCreatedFreesNothing) {
     world_.run_for(wait);
     collector_.suspect(name);
     auto gate = catch_a_proof();
+    // The answer that is held may be to the write of the tombstone, which comes before the proof.
+    if (wait > 0s) {
+      gate->release();
+      ASSERT_TRUE(world_.run_until([&] { return !gate->held().empty(); }));
+    }
+    // This create was prepared after that write, so etcd takes it.
+    std::optional<Result<ManifestRead>> seen;
+    const Pending looking =
+        writer_.manifests.get(name, Consistency::kLinearizable, [&](auto read) { seen = read; });
+    ASSERT_TRUE(world_.run_until([&] { return seen.has_value(); }));
     auto manifest = manifest_of(name, {100});
     manifest.mutable_extents(0)->set_id(extent);
     create(manifest);
