@@ -268,7 +268,8 @@ void Peer::note_partial_reply(Time now) {
 void Peer::vouch(Time now) {
   if (now < next_vouch_) return;
   for (Peer* other : peers_.timely_ | std::views::reverse) {
-    if (other == this || other->health(now) >= PeerHealth::kOverdue) continue;
+    // Not by `health`, which would keep that peer watched, and a witness against this process.
+    if (other == this || other->unreachable_ || other->is_late(now)) continue;
     if (!peers_.may_react(1, {})) return;
     next_vouch_ = now + kVouchAfter;
     peers_.runtime_.counters.add("peer.vouches");
