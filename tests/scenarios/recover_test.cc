@@ -568,5 +568,31 @@ TEST(Recover, NeedsNoForceIfOnlyALateSealCouldBringTheSessionBack) {
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("a0"));
 }
 
+// Half of the nodes have lost their memory, and the others are frozen.
+class SilentSurvivors : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(s.create("a").append("a0").ok());
+    holders = s.holders();
+    for (size_t slot = 7; slot < holders.size(); ++slot) holders[slot]->process().pause();
+    power_cycle({holders.begin(), holders.begin() + 7});
+    s.wait(30s);
+  }
+
+  Scenario s{{.racks = 14, .nodes_per_rack = 2}};
+  std::vector<Node*> holders;
+};
+
+TEST_F(SilentSurvivors, AreWaitedForByARecoveryWithoutForce) {
+  const Result<Recovery> refused = recover(s).wait();
+  ASSERT_TRUE(refused.is(ErrorCode::kLost));
+  EXPECT_TRUE(refused.error().may_return);
+  for (size_t slot = 7; slot < holders.size(); ++slot) holders[slot]->process().resume();
+  s.wait(10s);
+  EXPECT_EQ((*recover(s)).blocks, 1);
+}
+
+TEST_F(SilentSurvivors, AreGivenUpByForce) { EXPECT_TRUE((*recover(s, true)).was_lost); }
+
 }  // namespace
 }  // namespace shardkeep::sim

@@ -1,3 +1,6 @@
+#include <set>
+
+#include "core/paxos/mark.h"
 #include "core/paxos/roll.h"
 #include "core/session/log/log_end.h"
 #include "core/session/multi_step_call.h"
@@ -15,6 +18,74 @@ Error nodes_may_return() {
               "return: wait for them, or stop its owner and recover it with `force`",
           .may_return = true};
 }
+
+Error survivors_are_silent() {
+  return {.code = ErrorCode::kLost,
+          .message =
+              "some of the session's nodes are silent, and may remember more than the others: "
+              "wait for them, or recover it with `force` if they are gone for good",
+          .may_return = true};
+}
+
+// Finds the highest mark of the open extent that any member remembers. It fails unless all members
+// with a slot there have answered, and those of the successor that the mark names.
+class RollCall : public Operation {
+ public:
+  RollCall(Context& context, const wire::SessionView& view, Callback<wire::Mark> done)
+      : open_(open_extent(view.manifest()).id()), done_(std::move(done)) {
+    ask(context, view, open_extent(view.manifest()));
+    for (const wire::Extent& successor : view.manifest().successors())
+      ask(context, view, successor);
+    timer_ =
+        context.runtime.clock.after(awaited_ > 0 ? flow::kPatience : Duration{}, [this] { end(); });
+  }
+
+ private:
+  void ask(Context& context, const wire::SessionView& view, const wire::Extent& extent) {
+    for (int slot = 0; slot < extent.slots_size(); ++slot) {
+      const NodeId node{extent.slots(slot).holder().node()};
+      const Address address = address_of(view, node);
+      if (address.empty()) continue;  // It has been forgotten or replaced.
+      wire::Request request;
+      *request.mutable_peek()->mutable_slot() = slot_ref(extent, slot);
+      ++awaited_;
+      unheard_.insert(extent.id());
+      calls_.push_back(context.peers.at(address, node)
+                           .call(request, [this, id = extent.id()](const wire::Reply& reply) {
+                             on_reply(id, reply);
+                           }));
+    }
+  }
+
+  void on_reply(uint64_t extent, const wire::Reply& reply) {
+    const wire::Reply::Status status = reply.status();
+    if (status == wire::Reply::OK || status == wire::Reply::NO_SLOT ||
+        status == wire::Reply::WRONG_INCARNATION) {
+      unheard_.erase(unheard_.find(extent));
+    }
+    const wire::Mark& mark = reply.vote().mark();
+    if (extent == open_ && is_well_formed(mark) && precedes(highest_, mark)) highest_ = mark;
+    if (--awaited_ == 0 || has_heard_enough()) end();
+  }
+
+  bool has_heard_enough() const {
+    return !unheard_.contains(open_) && !unheard_.contains(highest_.successor().extent().id());
+  }
+
+  void end() {
+    calls_.clear();
+    timer_ = nullptr;
+    finish(done_, has_heard_enough() ? Result<wire::Mark>(highest_) : survivors_are_silent());
+  }
+
+  const uint64_t open_;
+  Callback<wire::Mark> done_;
+  int awaited_ = 0;
+  std::multiset<uint64_t> unheard_;  // The extent of each slot.
+  wire::Mark highest_;
+  std::vector<Pending> calls_;
+  Pending timer_;
+};
 
 class Recover : public MultiStepCall<Recovery> {
  public:
@@ -44,17 +115,32 @@ class Recover : public MultiStepCall<Recovery> {
             return end(Recovery{was_lost, found->mark.blocks()});
           }
           if (!found.is(ErrorCode::kLost)) return end(found.error());
-          if (!found.error().may_return || force_) return salvage(view);
-          end(nodes_may_return());
+          if (force_) return salvage(view, {});
+          found.error().may_return ? end(nodes_may_return()) : hear_all_survivors(view);
         });
   }
 
-  void salvage(const wire::SessionView& view) {
-    step_ = find_log_end(context_, view, log_end::Salvage{}, [this, view](auto found) {
+  // No majority can form, but a node that is only silent may still have every block.
+  void hear_all_survivors(const wire::SessionView& view) {
+    step_ =
+        std::make_unique<RollCall>(context_, view, [this, view](const Result<wire::Mark>& mark) {
+          if (mark) return salvage(view, *mark);
+          // A recovery often follows an outage, and some node may be just starting.
+          if (context_.runtime.clock.now() >= give_up_on_racks_) return end(mark.error());
+          step_ = context_.runtime.clock.after(10 * kCreateRetryDelay,
+                                               [this, view] { hear_all_survivors(view); });
+        });
+  }
+
+  void salvage(const wire::SessionView& view, const wire::Mark& at_least) {
+    step_ = find_log_end(context_, view, log_end::Salvage{}, [this, view, at_least](auto found) {
       if (!found) return end(found.error());
       const uint64_t lost = open_extent(view.manifest()).id();
       if (!found->view.has_unsealed() && open_extent(found->view.manifest()).id() != lost) {
         return make_sure_it_is_lost(found->view);
+      }
+      if (!found->view.has_unsealed() && precedes(found->mark, at_least)) {
+        return end(survivors_are_silent());
       }
       choose_successor(lost, *found);
     });
