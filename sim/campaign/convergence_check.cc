@@ -1,7 +1,6 @@
 #include "sim/campaign/convergence_check.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "core/store/storage.h"
 #include "sim/campaign/limits.h"
@@ -234,7 +233,8 @@ void ConvergenceCheck::remove(Session& session, bool force) {
   });
   if (removed.is(ErrorCode::kLost) && !force) return remove(session, true);
   // The oracle objects if one of them still works.
-  for (const TrackedHandlePtr& tracked : session.handles | std::views::reverse) {
+  for (size_t left = session.handles.size(); left > 0; --left) {
+    const TrackedHandlePtr& tracked = session.handles[left - 1];
     if (removed && !tracked->handle.expired()) refresh(session, tracked);
   }
 }

@@ -1,7 +1,6 @@
 #include "core/flow/peers.h"
 
 #include <memory>
-#include <ranges>
 #include <tuple>
 
 #include "wire/reply.h"
@@ -267,7 +266,8 @@ void Peer::note_partial_reply(Time now) {
 // seconds. Only whoever is getting the bytes can tell them that the peer is alive.
 void Peer::vouch(Time now) {
   if (now < next_vouch_) return;
-  for (Peer* other : peers_.timely_ | std::views::reverse) {
+  for (size_t left = peers_.timely_.size(); left > 0; --left) {
+    Peer* other = peers_.timely_[left - 1];
     // Not by `health`, which would keep that peer watched, and a witness against this process.
     if (other == this || other->unreachable_ || other->is_late(now)) continue;
     if (!peers_.may_react(1, {})) return;
