@@ -26,6 +26,7 @@ struct Arena::Fragments {
   struct Pin {
     int owners = 0;
     enum { kReceiveBuffer, kStored, kRemoved } state = kStored;
+    Pending until_reused;
   };
 
   // Turns an offset in the arena into a start in `space`, and back.
@@ -131,13 +132,16 @@ Bytes Arena::lend(Place fragment) {
   return {span, std::shared_ptr<void>(span.data(), Return{fragments_, fragment})};
 }
 
-void Arena::remove_fragment(Place fragment) {
+bool Arena::is_lent(Place fragment) const { return fragments_->pins.contains(fragment.offset()); }
+
+void Arena::remove_fragment(Place fragment, Pending until_reused) {
   if (fragment.empty()) return;
   const auto pin = fragments_->pins.find(fragment.offset());
   if (pin == fragments_->pins.end()) {
     fragments_->give_back(fragment);
   } else {
     pin->second.state = Fragments::Pin::kRemoved;
+    pin->second.until_reused = std::move(until_reused);
   }
 }
 

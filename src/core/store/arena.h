@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/runtime.h"
 #include "core/store/format.h"
 #include "core/store/free_space.h"
 
@@ -41,8 +42,9 @@ class Arena {
   // Takes a receive buffer without a copy, and copies any other memory.
   std::optional<Place> add_fragment(const Bytes& bytes, Purpose purpose);
   Bytes lend(Place fragment);
-  // Its memory is reused only once it is no longer lent.
-  void remove_fragment(Place fragment);
+  bool is_lent(Place fragment) const;
+  // Its memory is reused only once it is no longer lent. `until_reused` is kept for that long.
+  void remove_fragment(Place fragment, Pending until_reused = nullptr);
 
   uint64_t capacity_bytes() const { return memory_.size(); }
   uint64_t free_bytes(Purpose purpose) const;

@@ -9,6 +9,7 @@
 
 #include "base/runtime.h"
 #include "core/store/arena.h"
+#include "core/store/unlisted_bytes.h"
 #include "wire/status.pb.h"
 
 namespace shardkeep {
@@ -101,6 +102,12 @@ class Storage {
   // fragmented.
   virtual uint64_t largest_free_bytes() const = 0;
   virtual wire::MemoryUse memory_use() const = 0;
+
+  UnlistedBytes& unlisted() { return unlisted_; }
+  const UnlistedBytes& unlisted() const { return unlisted_; }
+
+ private:
+  UnlistedBytes unlisted_;
 };
 
 }  // namespace shardkeep

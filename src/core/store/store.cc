@@ -245,7 +245,10 @@ void Store::release_fragment(Holding& holding, HeldRecord& record) {
   if (!record.has_fragment()) return;
   holding.record_bytes -= record.fragment.size();
   arena_.remove_entry(std::exchange(record.fragment_entry, {}));
-  arena_.remove_fragment(std::exchange(record.fragment, {}));
+  const Place place = std::exchange(record.fragment, {});
+  const bool lingers = arena_.is_lent(place);
+  arena_.remove_fragment(place,
+                         lingers ? unlisted().add(holding.state.session(), place.size()) : nullptr);
   --fragment_count_;
 }
 
