@@ -54,7 +54,7 @@ Answer piece_of(const Bytes& fragment, const wire::Get& request) {
 }
 
 Holder::Holder(Runtime runtime, Storage& store, wire::Holder self)
-    : runtime_(runtime), store_(store), self_(std::move(self)), partials_(runtime.clock) {}
+    : runtime_(runtime), store_(store), self_(std::move(self)), partials_(runtime.clock, store) {}
 
 Bytes Holder::receive_buffer_for(const wire::Request& request, size_t size) {
   if (!request.has_put() || !store_.find(key_of(request.put().slot()))) return {};
@@ -184,15 +184,15 @@ Answer Holder::put_piece(const wire::Put& request, const Bytes& piece) {
   }
   if (piece.size() == 0) return plain(Reply::FULL);  // A quota has denied it a receive buffer.
   const PartialFragments::Name name{key_of(request.slot()), id_of(request.header())};
-  const auto pieces = partials_.add(name, size, request.offset(), piece);
-  if (!pieces) {
+  using Progress = PartialFragments::Progress;
+  const auto [state, fragment] = partials_.add(name, size, request.offset(), piece);
+  if (state == Progress::kFull) return full();
+  if (state == Progress::kDropped) return plain(Reply::UNAVAILABLE, "too many unfinished pieces");
+  if (state == Progress::kPartial) {
     Answer answer;
     answer.reply.set_partial(true);
     return answer;
   }
-  const Bytes fragment = store_.receive_buffer(size, Purpose::kNewData);
-  if (fragment.size() < size) return full();
-  for (const auto& [offset, bytes] : *pieces) copy_bytes(bytes.span, fragment.span.subspan(offset));
   runtime_.counters.add("holder.fragments_assembled");
   return store(request, fragment);
 }

@@ -5,44 +5,55 @@
 #include "core/holder/tuning.h"
 
 namespace shardkeep {
-namespace {
 
-bool covers(const PartialFragments::Pieces& pieces, size_t bytes) {
-  size_t covered = 0;
-  for (const auto& [offset, piece] : pieces) {
-    if (offset > covered) return false;
-    covered = std::max(covered, offset + piece.size());
-  }
-  return covered == bytes;
-}
-
-}  // namespace
-
-std::optional<PartialFragments::Pieces> PartialFragments::add(const Name& name,
-                                                              size_t fragment_bytes, size_t offset,
-                                                              Bytes piece) {
+PartialFragments::Progress PartialFragments::add(const Name& name, size_t fragment_bytes,
+                                                 size_t offset, Bytes piece) {
   const auto known = partials_.find(name);
-  if (known != partials_.end() && known->second.fragment_bytes != fragment_bytes) remove(known);
-  const size_t charge = std::max(piece.size(), kLeastPieceCharge);
-  while (charged_bytes_ + charge > kMaxPartialBytes && !partials_.empty()) {
-    remove(std::ranges::min_element(partials_, {},
-                                    [](const auto& entry) { return entry.second.last_piece; }));
+  if (known != partials_.end() && known->second.fragment_bytes != fragment_bytes) {
+    end(known, Progress::kDropped);
   }
   const auto entry = partials_.try_emplace(name, Partial{fragment_bytes}).first;
   Partial& partial = entry->second;
-  partial.pieces[offset] = std::move(piece);
   partial.last_piece = clock_.now();
-  partial.charged_bytes += charge;
-  charged_bytes_ += charge;
-  if (partial.charged_bytes >= fragment_bytes && covers(partial.pieces, fragment_bytes))
-    return remove(entry);
+  partial.received.add(offset, offset + piece.size());
+  if (partials_.size() > kMaxPartials || partial.received.ranges().size() > kMaxPartialRanges) {
+    return end(entry, Progress::kDropped);
+  }
   if (!sweep_) drop_idle_later();
-  return std::nullopt;
+
+  const bool is_whole = partial.received == RangeSet(0, fragment_bytes);
+  const size_t charge = std::max(piece.size(), kLeastPieceCharge);
+  if (partial.in_arena.size() == 0 && !is_whole && heap_bytes_ + charge <= kMaxPartialBytes) {
+    partial.on_heap.emplace_back(offset, std::move(piece));
+    partial.heap_bytes += charge;
+    heap_bytes_ += charge;
+    return {};
+  }
+  if (partial.in_arena.size() == 0 && !move_to_arena(partial)) return end(entry, Progress::kFull);
+  copy_bytes(piece.span, partial.in_arena.span.subspan(offset));
+  if (is_whole) return end(entry, Progress::kWhole);
+  if (!partial.counted) {
+    partial.counted = store_.unlisted().add(store_.find(name.first)->state.session(),
+                                            std::max(fragment_bytes, kLeastPieceCharge));
+  }
+  return {};
 }
 
-PartialFragments::Pieces PartialFragments::remove(Partials::iterator partial) {
-  charged_bytes_ -= partial->second.charged_bytes;
-  return std::move(partials_.extract(partial).mapped().pieces);
+bool PartialFragments::move_to_arena(Partial& partial) {
+  partial.in_arena = store_.receive_buffer(partial.fragment_bytes, Purpose::kNewData);
+  if (partial.in_arena.size() == 0) return false;
+  for (const auto& [offset, piece] : std::exchange(partial.on_heap, {})) {
+    copy_bytes(piece.span, partial.in_arena.span.subspan(offset));
+  }
+  heap_bytes_ -= std::exchange(partial.heap_bytes, 0);
+  return true;
+}
+
+PartialFragments::Progress PartialFragments::end(Partials::iterator partial,
+                                                 Progress::State state) {
+  heap_bytes_ -= partial->second.heap_bytes;
+  const auto ended = partials_.extract(partial);
+  return {state, state == Progress::kWhole ? ended.mapped().in_arena : Bytes{}};
 }
 
 void PartialFragments::drop_idle_later() {
@@ -50,7 +61,9 @@ void PartialFragments::drop_idle_later() {
     sweep_ = nullptr;
     for (auto next = partials_.begin(); next != partials_.end();) {
       const auto partial = next++;
-      if (clock_.now() - partial->second.last_piece >= kPartialLifetime) remove(partial);
+      if (clock_.now() - partial->second.last_piece >= kPartialLifetime) {
+        end(partial, Progress::kDropped);
+      }
     }
     if (!partials_.empty()) drop_idle_later();
   });

@@ -1,11 +1,16 @@
 // Fragments that are arriving in pieces. The pieces wait on the heap, so a writer that stops half
-// way pins no more memory than it has sent, and none of the arena. They may be dropped at any time:
-// the writer then learns that its fragment is not stored, and sends it again.
+// way takes none of the arena. In a crowd the heap's share runs out. A fragment then gets its place
+// in the arena at once, so that no writer ever loses its pieces to another.
+//
+// Pieces are dropped when no more follow, and at a restart. The writer then learns that its
+// fragment is not stored, and sends it again.
 #pragma once
 
 #include <map>
 #include <optional>
+#include <vector>
 
+#include "base/range_set.h"
 #include "base/runtime.h"
 #include "core/store/storage.h"
 
@@ -14,29 +19,38 @@ namespace shardkeep {
 class PartialFragments {
  public:
   using Name = std::pair<HoldingKey, RecordId>;
-  using Pieces = std::map<size_t, Bytes>;  // By offset. They may overlap.
 
-  explicit PartialFragments(Clock& clock) : clock_(clock) {}
+  struct Progress {
+    enum State : uint8_t { kPartial, kWhole, kFull, kDropped } state = kPartial;
+    Bytes fragment;  // If it is whole. This is a receive buffer of the store.
+  };
 
-  // The piece must lie within the fragment. If that is now whole, its pieces are returned and
-  // forgotten.
-  std::optional<Pieces> add(const Name& name, size_t fragment_bytes, size_t offset, Bytes piece);
+  PartialFragments(Clock& clock, Storage& store) : clock_(clock), store_(store) {}
+
+  // The holding must exist, and the piece must lie within the fragment. Unless the fragment stays
+  // partial, it is forgotten.
+  Progress add(const Name& name, size_t fragment_bytes, size_t offset, Bytes piece);
 
  private:
   struct Partial {
     size_t fragment_bytes = 0;
-    size_t charged_bytes = 0;
     Time last_piece{};
-    Pieces pieces;
+    RangeSet received;
+    std::vector<std::pair<size_t, Bytes>> on_heap;  // With their offsets. They may overlap.
+    size_t heap_bytes = 0;
+    Bytes in_arena;
+    Pending counted;  // For the quota, while it is in the arena.
   };
   using Partials = std::map<Name, Partial>;
 
-  Pieces remove(Partials::iterator partial);
+  bool move_to_arena(Partial& partial);
+  Progress end(Partials::iterator partial, Progress::State state);
   void drop_idle_later();
 
   Clock& clock_;
+  Storage& store_;
   Partials partials_;
-  size_t charged_bytes_ = 0;
+  size_t heap_bytes_ = 0;
   Pending sweep_;
 };
 

@@ -64,6 +64,10 @@ inline constexpr int64_t kMinMembersForPacing = 20;
 inline constexpr size_t kMaxPartialBytes = 48 * kMiB;
 // A piece counts as at least this much, which bounds the number of tiny ones.
 inline constexpr size_t kLeastPieceCharge = 16 * kKiB;
+// The most unfinished fragments, with those in the arena, and the most separate ranges of one. An
+// honest writer sends its pieces in order.
+inline constexpr size_t kMaxPartials = 65'536;
+inline constexpr size_t kMaxPartialRanges = 64;
 // A fragment that gets no piece for this long is dropped. By then its writer has started it again.
 inline constexpr Duration kPartialLifetime = 5s;
 
