@@ -21,6 +21,10 @@ using wire::Reply;
 // Room for the longest name, and for fields that a later version may add.
 constexpr size_t kMaxRecordHeaderBytes = kKiB;
 
+// Each number may come under any number of ballots. The time of a request grows with a slot's
+// records, so they are bounded too, with room for one abandoned attempt at each.
+constexpr size_t kMaxRecordsOfSlot = size_t{2} * kMaxExtentRecords;
+
 HoldingKey key_of(const wire::SlotRef& slot) { return {ExtentId{slot.extent()}, slot.slot()}; }
 
 bool is_sound(const wire::Agree& slot) {
@@ -173,6 +177,8 @@ Answer Holder::put(const wire::Put& request, const Bytes& payload) {
       return plain(Reply::INVALID, "another record has this number and ballot");
     }
     if (store_.verify(key, id)) return plain(Reply::OK);
+  } else if (store_.find(key)->usage().records >= kMaxRecordsOfSlot) {
+    return plain(Reply::FULL);  // Its owner rolls, as from any full slot.
   }
   return request.fragment_bytes() > 0 ? put_piece(request, payload) : store(request, payload);
 }
@@ -263,7 +269,9 @@ Answer Holder::release(const wire::Release& request) {
   if (!store_.find(key)) return plain(Reply::NO_SLOT);
   if (request.recoveries() < vote_of(request.slot()).recoveries()) return plain(Reply::CONFLICT);
   for (const auto& record : request.superseded()) store_.drop_fragment(key, id_of(record));
-  for (const auto& record : request.abandoned()) store_.erase_record(key, id_of(record));
+  std::set<RecordId> abandoned;
+  for (const auto& record : request.abandoned()) abandoned.insert(id_of(record));
+  store_.erase_records(key, abandoned);
   if (request.surplus().empty()) return plain(Reply::OK);
   if (request.stamp() == 0 || request.stamp() != store_.find(key)->stamp) {
     runtime_.counters.add("holder.trims_refused");

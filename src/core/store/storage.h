@@ -92,6 +92,10 @@ class Storage {
 
   virtual void drop_fragment(HoldingKey key, RecordId id) = 0;
   virtual void erase_record(HoldingKey key, RecordId id) = 0;
+  // Takes time in proportion to the holding's records once, and not for each of these.
+  virtual void erase_records(HoldingKey key, const std::set<RecordId>& ids) {
+    for (const RecordId id : ids) erase_record(key, id);
+  }
 
   virtual const wire::CatalogAnchor& anchor() const = 0;
   // Kept in this process even if the arena has no room for it, in which case it returns false.

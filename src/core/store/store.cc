@@ -1,5 +1,7 @@
 #include "core/store/store.h"
 
+#include <algorithm>
+
 #include "coding/checksum.h"
 #include "wire/extent.h"
 
@@ -187,10 +189,21 @@ void Store::erase_record(HoldingKey key, RecordId id) {
   auto& records = holding.records;
   const auto found = records.find(id);
   if (found == records.end()) return;
-  release_fragment(holding, found->second);
-  holding.record_bytes -= found->second.header_entry.size();
-  arena_.remove_entry(found->second.header_entry);
+  release_record(holding, found->second);
   records.erase(found);
+}
+
+void Store::erase_records(HoldingKey key, const std::set<RecordId>& ids) {
+  if (ids.empty()) return;
+  Holding& holding = holdings_.at(key);
+  auto& records = holding.records;
+  for (const RecordId id : ids) {
+    if (const auto found = records.find(id); found != records.end())
+      release_record(holding, found->second);
+  }
+  const auto is_released = [](const auto& entry) { return entry.second.header_entry.empty(); };
+  records.erase(std::remove_if(records.lower_bound(*ids.begin()), records.end(), is_released),
+                records.end());
 }
 
 bool Store::set_anchor(const wire::CatalogAnchor& anchor) {
@@ -239,6 +252,12 @@ bool Store::replace_entry(wire::StoredEntry entry, Place& place, uint64_t& versi
   arena_.remove_entry(std::exchange(place, *added));
   ++version;
   return true;
+}
+
+void Store::release_record(Holding& holding, HeldRecord& record) {
+  release_fragment(holding, record);
+  holding.record_bytes -= record.header_entry.size();
+  arena_.remove_entry(std::exchange(record.header_entry, {}));
 }
 
 void Store::release_fragment(Holding& holding, HeldRecord& record) {

@@ -73,6 +73,7 @@ class Store final : public Storage {
 
   void drop_fragment(HoldingKey key, RecordId id) override;
   void erase_record(HoldingKey key, RecordId id) override;
+  void erase_records(HoldingKey key, const std::set<RecordId>& ids) override;
 
   const wire::CatalogAnchor& anchor() const override { return anchor_; }
   bool set_anchor(const wire::CatalogAnchor& anchor) override;
@@ -93,6 +94,7 @@ class Store final : public Storage {
   // Writes the next version of an entry, then removes the one at `place`.
   bool replace_entry(wire::StoredEntry entry, Place& place, uint64_t& version, Purpose purpose);
   void release_fragment(Holding& holding, HeldRecord& record);
+  void release_record(Holding& holding, HeldRecord& record);
 
   Runtime runtime_;
   Arena arena_;
