@@ -15,9 +15,26 @@ wire::StoredEntry entry_of(HoldingKey key) {
   return entry;
 }
 
-wire::StoredEntry holding_entry(HoldingKey key, const wire::StoredHolding& state) {
+// What resumes, touches, truncations and a deletion can make of a vote and its version, at most.
+constexpr size_t kRoomForAVoteBytes = 120;
+
+// A holding's entry has the size of its largest usual vote from the start. Each new version then
+// fits the hole that another has left, so a full node can take any number of votes (R12).
+wire::StoredEntry holding_entry(HoldingKey key, const wire::StoredHolding& state,
+                                uint64_t version) {
   wire::StoredEntry entry = entry_of(key);
-  *entry.mutable_holding() = state;
+  wire::StoredHolding& holding = *entry.mutable_holding() = state;
+  wire::Vote& lasting = *holding.mutable_vote();
+  lasting.clear_promised();
+  lasting.clear_mark();
+  lasting.clear_touch();
+  lasting.clear_recoveries();
+  const size_t room = round_up(bytes_for(entry) + kRoomForAVoteBytes, kEntryAlignment);
+  holding = state;
+  entry.set_version(version);
+  constexpr size_t kMostFramingBytes = 4;  // What is then missing is lost in the alignment.
+  const size_t least = bytes_for(entry) + kMostFramingBytes;
+  if (least < room) entry.mutable_padding()->resize(room - least);
   return entry;
 }
 
@@ -68,7 +85,7 @@ std::optional<HoldingKey> Store::holding_from(HoldingKey key) const {
 
 bool Store::adopt(HoldingKey key, const wire::StoredHolding& state) {
   if (!holdings_.contains(key)) {
-    const auto entry = arena_.add_entry(holding_entry(key, state), Purpose::kControl);
+    const auto entry = arena_.add_entry(holding_entry(key, state, 0), Purpose::kControl);
     if (!entry) return false;
     Holding& holding = holdings_[key];
     holding.state = state;
@@ -96,8 +113,9 @@ bool Store::set_vote(HoldingKey key, const wire::Vote& vote) {
   Holding& holding = holdings_.at(key);
   // Skip the write if nothing changes, because an owner repeats its mark with every read.
   if (holding.state.vote().SerializeAsString() == vote.SerializeAsString()) return true;
-  wire::StoredEntry entry = holding_entry(key, holding.state);
-  *entry.mutable_holding()->mutable_vote() = vote;
+  wire::StoredHolding state = holding.state;
+  *state.mutable_vote() = vote;
+  wire::StoredEntry entry = holding_entry(key, state, holding.version + 1);
   const bool grows = vote.mark().has_successor() && !holding.state.vote().mark().has_successor();
   const Purpose purpose = grows ? Purpose::kClosing : Purpose::kVote;
   if (!replace_entry(std::move(entry), holding.entry, holding.version, purpose)) return false;
