@@ -1,6 +1,7 @@
 #include "core/store/arena.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
 
 #include "shardkeep/types.h"
@@ -14,6 +15,12 @@ constexpr uint64_t kRoomForOneVoteBytes = 1536;
 // These matter only in arenas of less than 2 MiB.
 constexpr uint64_t kMinVoteReserveBytes = 4 * kKiB;
 constexpr uint64_t kMinTableReserveBytes = kMinVoteReserveBytes + 3 * kKiB;
+
+// A node has one thread, so these bound what it does to make room for one fragment: the holes that
+// it looks at, and the bytes that it moves, by the fragment's size and in all.
+constexpr int kMostHolesSearched = 8192;
+constexpr uint64_t kMostMovedPerByte = 32;
+constexpr uint64_t kMostMovedBytes = 64 * kMiB;
 
 uint64_t minus(uint64_t a, uint64_t b) { return a - std::min(a, b); }
 
@@ -41,6 +48,12 @@ struct Arena::Fragments {
     if (--pin->second.owners > 0) return;
     if (pin->second.state != Pin::kStored) give_back(place);
     pins.erase(pin);
+  }
+
+  // Whether anything is lent within this part of `space`.
+  bool has_pins(uint64_t start, uint64_t end) const {
+    const auto pin = pins.lower_bound(top - end);
+    return pin != pins.end() && pin->first < top - start;
   }
 
   uint64_t top = 0;
@@ -104,7 +117,7 @@ void Arena::remove_entry(Place place) {
 
 Bytes Arena::receive_buffer(size_t size, Purpose purpose) {
   if (size == 0 || size > kMaxBlockBytes || cell_bytes(size) > free_bytes(purpose)) return {};
-  const auto start = fragments_->space.take(cell_bytes(size), fragment_limit());
+  const auto start = fragments_->space.take(cell_bytes(size), fragment_limit(purpose));
   if (!start) return {};
 
   const Place place(fragments_->mirror(*start, size), size);
@@ -145,6 +158,53 @@ void Arena::remove_fragment(Place fragment, Pending until_reused) {
   }
 }
 
+std::optional<FreeSpace::Range> Arena::find_stretch(size_t size, Purpose purpose) {
+  const uint64_t wanted = cell_bytes(size);
+  if (size == 0 || size > kMaxBlockBytes || wanted > free_bytes(purpose)) return std::nullopt;
+  const FreeSpace& space = fragments_->space;
+  const uint64_t most_moved = std::min(kMostMovedPerByte * wanted, kMostMovedBytes);
+  std::deque<FreeSpace::Range> holes;
+  uint64_t free = 0;
+  int ends_met = 0;
+  for (int i = 0; i < kMostHolesSearched && ends_met < 2; ++i) {
+    const auto found = space.hole_from(searched_up_to_);
+    // What the fragments have not reached yet counts as a last hole.
+    const FreeSpace::Range hole =
+        found.value_or(FreeSpace::Range{space.end(), fragment_limit(purpose)});
+    if (!holes.empty() &&
+        (hole.start < holes.back().end || fragments_->has_pins(holes.back().end, hole.start))) {
+      holes.clear();
+      free = 0;
+    }
+    searched_up_to_ = found ? hole.end : 0;
+    ends_met += found ? 0 : 1;
+    if (hole.end <= hole.start) continue;
+    holes.push_back(hole);
+    free += hole.end - hole.start;
+    for (; free >= wanted; holes.pop_front()) {
+      const uint64_t first_bytes = holes.front().end - holes.front().start;
+      if (free - first_bytes < wanted && hole.end - holes.front().start - free <= most_moved) {
+        return FreeSpace::Range{fragments_->top - hole.end, fragments_->top - holes.front().start};
+      }
+      free -= first_bytes;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Place> Arena::copy_fragment(Place fragment, std::optional<uint64_t> below) {
+  FreeSpace& space = fragments_->space;
+  const uint64_t cell = cell_bytes(fragment.size());
+  const auto start =
+      below ? fragments_->top - *below : space.take(cell, fragment_limit(Purpose::kRepair));
+  if (!start) return std::nullopt;
+  if (below) space.take_at(*start, cell);
+  const Place copy(fragments_->mirror(*start, fragment.size()), fragment.size());
+  copy_bytes(memory_.subspan(fragment.offset(), fragment.size()),
+             memory_.subspan(copy.offset(), copy.size()));
+  return copy;
+}
+
 uint64_t Arena::free_bytes(Purpose purpose) const {
   constexpr uint64_t kUsualEntryBytes = 64;
   constexpr uint64_t kEntriesOfARecordBytes = 256;
@@ -156,7 +216,8 @@ uint64_t Arena::free_bytes(Purpose purpose) const {
 
 uint64_t Arena::largest_free_bytes(Purpose purpose) const {
   const FreeSpace& space = fragments_->space;
-  const uint64_t piece = std::max(space.largest_hole(), minus(fragment_limit(), space.end()));
+  const uint64_t piece =
+      std::max(space.largest_hole(), minus(fragment_limit(purpose), space.end()));
   return std::min(piece, free_bytes(purpose)) / kFragmentAlignment * kFragmentAlignment;
 }
 
@@ -171,8 +232,10 @@ bool Arena::is_receive_buffer(const Bytes& bytes) const {
 }
 
 // Twice the reserve, so that the table has room for the entries of fragments that fill holes.
-uint64_t Arena::fragment_limit() const {
-  return minus(shared_bytes_, table_.end() + 2 * table_reserve_bytes_);
+// New data also stays out of the reserve for repair, which so remains in one piece.
+uint64_t Arena::fragment_limit(Purpose purpose) const {
+  const uint64_t for_repair = purpose == Purpose::kNewData ? repair_reserve_bytes_ : 0;
+  return minus(shared_bytes_, table_.end() + 2 * table_reserve_bytes_ + for_repair);
 }
 
 // Holes that are too small for the entry count as used. Otherwise records would go on taking the

@@ -46,6 +46,13 @@ class Arena {
   // Its memory is reused only once it is no longer lent. `until_reused` is kept for that long.
   void remove_fragment(Place fragment, Pending until_reused = nullptr);
 
+  // For when there are enough free bytes, but only in holes that are too small. Finds offsets
+  // between which nothing is lent, and the holes add up to `size`. A hole reaches up to the end.
+  // Each search begins where the last one ended.
+  std::optional<FreeSpace::Range> find_stretch(size_t size, Purpose purpose);
+  // Adds a copy of a fragment, at the upper end of the hole that ends at `below`, or else anywhere.
+  std::optional<Place> copy_fragment(Place fragment, std::optional<uint64_t> below);
+
   uint64_t capacity_bytes() const { return memory_.size(); }
   uint64_t free_bytes(Purpose purpose) const;
   uint64_t largest_free_bytes(Purpose purpose) const;
@@ -58,7 +65,7 @@ class Arena {
   struct Return;
 
   bool is_receive_buffer(const Bytes& bytes) const;
-  uint64_t fragment_limit() const;  // How far the fragments may reach.
+  uint64_t fragment_limit(Purpose purpose) const;  // How far the fragments may reach.
   // How many more bytes the table has for entries of this size.
   uint64_t table_room(uint64_t entry_size, Purpose purpose) const;
   // How far the table may reach.
@@ -69,6 +76,7 @@ class Arena {
   uint64_t shared_bytes_;  // Between the label and the end of the last fragment.
   uint64_t table_reserve_bytes_;
   uint64_t repair_reserve_bytes_;
+  uint64_t searched_up_to_ = 0;
   FreeSpace table_;
   std::shared_ptr<Fragments> fragments_;  // Shared with the owners of what is lent.
 };

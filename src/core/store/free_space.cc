@@ -9,16 +9,23 @@ namespace shardkeep {
 std::optional<uint64_t> FreeSpace::take(uint64_t size, uint64_t max_end) {
   const auto fit = by_fit_.lower_bound({0, size, std::numeric_limits<uint64_t>::max()});
   if (fit != by_fit_.end()) {
-    const Hole hole = *fit;
-    remove_hole(hole);
-    add_hole(hole.start + size, hole.size - size);
-    used_bytes_ += size;
-    return hole.start;
+    const uint64_t start = fit->start;
+    take_at(start, size);
+    return start;
   }
   if (end_ + size > max_end) return std::nullopt;
   const uint64_t start = end_;
   claim(start, size);
   return start;
+}
+
+void FreeSpace::take_at(uint64_t start, uint64_t size) {
+  if (start == end_) return void(claim(start, size));
+  const Hole hole = by_start_.at(start);
+  check(size <= hole.size, "only what is free is taken");
+  remove_hole(hole);
+  add_hole(hole.start + size, hole.size - size);
+  used_bytes_ += size;
 }
 
 void FreeSpace::give_back(uint64_t start, uint64_t size) {
@@ -51,6 +58,12 @@ bool FreeSpace::claim(uint64_t start, uint64_t size) {
   end_ = start + size;
   used_bytes_ += size;
   return true;
+}
+
+std::optional<FreeSpace::Range> FreeSpace::hole_from(uint64_t start) const {
+  const auto found = by_start_.lower_bound(start);
+  if (found == by_start_.end()) return std::nullopt;
+  return Range{found->first, found->first + found->second.size};
 }
 
 uint64_t FreeSpace::bytes_in_holes_below(uint64_t size) const {

@@ -11,9 +11,16 @@ namespace shardkeep {
 
 class FreeSpace {
  public:
+  struct Range {
+    uint64_t start = 0;
+    uint64_t end = 0;
+  };
+
   // Takes from the smallest hole that fits, and among equals from the one freed last, which is the
   // likeliest to be in a cache. Only if none fits does the region grow, up to `max_end`.
   std::optional<uint64_t> take(uint64_t size, uint64_t max_end);
+  // Takes from the hole that begins at `start`, which must be large enough, or from the end.
+  void take_at(uint64_t start, uint64_t size);
   void give_back(uint64_t start, uint64_t size);
 
   // For a restart: marks a range as used, unless it starts before `end()`.
@@ -22,6 +29,8 @@ class FreeSpace {
   uint64_t end() const { return end_; }
   uint64_t used_bytes() const { return used_bytes_; }
   uint64_t largest_hole() const { return by_fit_.empty() ? 0 : by_fit_.rbegin()->size; }
+  // The first hole that begins at `start` or later.
+  std::optional<Range> hole_from(uint64_t start) const;
   // The bytes in holes that are too small for `size`.
   uint64_t bytes_in_holes_below(uint64_t size) const;
   size_t index_bytes() const;

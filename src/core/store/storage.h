@@ -102,8 +102,8 @@ class Storage {
   virtual bool set_anchor(const wire::CatalogAnchor& anchor) = 0;
 
   virtual uint64_t free_bytes() const = 0;
-  // The largest contiguous part of that. A fragment must be contiguous, and free memory may be
-  // fragmented.
+  // The largest contiguous part of that. A fragment must be contiguous, so a larger one fits only
+  // if others can be moved out of its way.
   virtual uint64_t largest_free_bytes() const = 0;
   virtual wire::MemoryUse memory_use() const = 0;
 

@@ -57,9 +57,7 @@ class Store final : public Storage {
   [[nodiscard]] bool set_vote(HoldingKey key, const wire::Vote& vote) override;
   void set_stamp(HoldingKey key, uint64_t stamp) override { holdings_.at(key).stamp = stamp; }
 
-  Bytes receive_buffer(size_t size, Purpose purpose) override {
-    return arena_.receive_buffer(size, purpose);
-  }
+  Bytes receive_buffer(size_t size, Purpose purpose) override;
   [[nodiscard]] bool put(HoldingKey key, const wire::RecordHeader& header, const Bytes& fragment,
                          uint64_t checksum, Purpose purpose) override;
   [[nodiscard]] bool put_header(HoldingKey key, const wire::RecordHeader& header,
@@ -95,6 +93,9 @@ class Store final : public Storage {
   bool replace_entry(wire::StoredEntry entry, Place& place, uint64_t& version, Purpose purpose);
   void release_fragment(Holding& holding, HeldRecord& record);
   void release_record(Holding& holding, HeldRecord& record);
+  // In packing.cc.
+  void pack(FreeSpace::Range stretch);
+  bool move_fragment(HeldRecord& record, std::optional<uint64_t> below);
 
   Runtime runtime_;
   Arena arena_;
