@@ -3,6 +3,7 @@
 #include "core/holder/tuning.h"
 #include "core/repair/context/questions.h"
 #include "core/repair/context/stewardship.h"
+#include "core/repair/eviction/remains.h"
 #include "core/repair/eviction/shortage.h"
 #include "core/repair/rebuild/manifest_changes.h"
 #include "core/repair/tuning.h"
@@ -71,14 +72,23 @@ bool Evictor::evict(const std::string& prefix, uint64_t bytes, size_t sessions) 
   size_t picked = 0;
   for (const std::string& session : idle_.eviction_order(prefix)) {
     if ((picked_bytes >= bytes && picked >= sessions) || picked == kEvictionsPerRound) break;
-    if (!idle_.find(session)->is_deleted) {
-      if (!has_a_majority(*ctx_.cache.find(session)->manifest, ctx_.membership)) continue;
-      ask_steward(session);
+    if (const IdleSession& idle = *idle_.find(session); !idle.is_deleted) {
+      if (!can_evict(session)) continue;
+      if (has_a_majority(*ctx_.cache.find(session)->manifest, ctx_.membership)) {
+        ask_steward(session);
+      } else if (!deletions_.contains(session) && deletions_.size() < kEvictionsAtOnce) {
+        begin_deletion(session, idle);
+      }
     }
     picked_bytes += idle_.bytes_held(session);
     ++picked;
   }
   return picked > 0;
+}
+
+bool Evictor::can_evict(const std::string& session) {
+  return has_a_majority(*ctx_.cache.find(session)->manifest, ctx_.membership) ||
+         idle_.is_long_lost(*idle_.find(session));
 }
 
 void Evictor::ask_steward(const std::string& session) {
@@ -139,8 +149,11 @@ void Evictor::begin_deletion(const std::string& session, const IdleSession& idle
     on_deletion(session, id, spared);
   };
   Attempt& attempt = deletions_[session];
-  attempt.step = delete_if_idle(ctx_, view_of(ctx_, *ctx_.cache.find(session)), idle.mark,
-                                idle_.least_time(), end);
+  const ManifestRead& read = *ctx_.cache.find(session);
+  attempt.step =
+      idle_.is_long_lost(idle) && !has_a_majority(*read.manifest, ctx_.membership)
+          ? delete_remains(ctx_, read, end)
+          : delete_if_idle(ctx_, view_of(ctx_, read), idle.mark, idle_.least_time(), end);
   attempt.deadline = ctx_.runtime.clock.after(kPassCatalogTimeout, [end] {
     end(Error{ErrorCode::kUnavailable, "etcd does not answer"});
   });

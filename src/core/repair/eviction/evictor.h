@@ -20,6 +20,7 @@ class Evictor {
 
   void on_accept(const std::string& session) { idle_.on_accept(session); }
   void on_touch(const std::string& session) { idle_.on_touch(session); }
+  void on_health() { idle_.on_health(); }
 
   // Call this when no new extent could be placed for a tenant, whose sessions have this prefix. If
   // `at_quota`, the cluster itself may have room. Returns whether memory is being freed, so that
@@ -42,6 +43,7 @@ class Evictor {
   void run_round_later();
   void run_round();
   bool evict(const std::string& prefix, uint64_t bytes, size_t sessions);
+  bool can_evict(const std::string& session);
   bool has_lately_evicted(const std::string& prefix);
   void ask_steward(const std::string& session);
   void on_reply(const std::string& session, SessionId id, const wire::Reply& reply);
@@ -51,7 +53,7 @@ class Evictor {
   RepairContext& ctx_;
   IdleSessions idle_;
   std::map<std::string, Pending> requests_;   // To stewards.
-  std::map<std::string, Attempt> deletions_;  // As a steward.
+  std::map<std::string, Attempt> deletions_;  // As a steward, or of remains.
   // For sessions that were lately evicted, the time by which all their holders should have freed
   // them.
   std::map<std::string, Time> freed_by_;

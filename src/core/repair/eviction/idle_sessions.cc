@@ -15,6 +15,7 @@ void IdleSessions::on_manifest(const std::string& session) {
     IdleSession& idle = sessions_[session];
     idle.is_deleted = false;
     note_mark(*read->manifest, idle);
+    note_loss(*read->manifest, idle);
   } else {
     sessions_.erase(session);
   }
@@ -28,6 +29,17 @@ void IdleSessions::on_accept(const std::string& session) {
 void IdleSessions::on_touch(const std::string& session) {
   IdleSession* idle = find(session);
   if (idle && !idle->is_deleted) idle->since = ctx_.now();
+}
+
+void IdleSessions::on_health() {
+  for (auto& [session, idle] : sessions_) {
+    if (!idle.is_deleted) note_loss(*ctx_.cache.find(session)->manifest, idle);
+  }
+}
+
+void IdleSessions::note_loss(const wire::Manifest& manifest, IdleSession& idle) {
+  if (may_regain_a_majority(open_extent(manifest), ctx_.membership)) return idle.lost_since.reset();
+  idle.lost_since = idle.lost_since.value_or(ctx_.now());
 }
 
 // An owner's reads send its mark again, unchanged, and so do not count as a use.
@@ -62,13 +74,17 @@ bool IdleSessions::is_old_enough(const IdleSession& idle) const {
   return ctx_.now() - idle.since >= least_time();
 }
 
+bool IdleSessions::is_long_lost(const IdleSession& idle) const {
+  return idle.lost_since && ctx_.now() - *idle.lost_since >= least_time();
+}
+
 std::vector<std::string> IdleSessions::eviction_order(const std::string& prefix) const {
   std::vector<std::pair<Time, const std::string*>> order;
   for (const auto& [session, idle] : with_prefix(sessions_, prefix)) {
     if (idle.is_deleted) {
       if (holds_records_of(session)) order.emplace_back(Time::min(), &session);
     } else if (is_old_enough(idle) && idle.left_alone_until <= ctx_.now()) {
-      order.emplace_back(idle.since, &session);
+      order.emplace_back(is_long_lost(idle) ? Time::min() + 1ns : idle.since, &session);
     }
   }
   std::ranges::stable_sort(order, {}, [](const auto& entry) { return entry.first; });

@@ -25,6 +25,8 @@ struct IdleSession {
   bool is_deleted = false;  // This node has yet to free its part.
   // An attempt to evict it has failed, and no other is made before this time.
   Time left_alone_until = Time::min();
+  // Since when the member list has said that it cannot have a majority again.
+  std::optional<Time> lost_since;
 };
 
 class IdleSessions {
@@ -36,14 +38,18 @@ class IdleSessions {
   void on_manifest(const std::string& session);
   void on_accept(const std::string& session);
   void on_touch(const std::string& session);
+  // Call this when members have changed.
+  void on_health();
 
   bool empty() const { return sessions_.empty(); }
   IdleSession* find(const std::string& session);
   // The operator's minimum, and whether a session has been idle for that long.
   Duration least_time() const;
   bool is_old_enough(const IdleSession& idle) const;
+  // Whether it has been lost for that long. This node may have missed its last uses.
+  bool is_long_lost(const IdleSession& idle) const;
   // The sessions with this prefix that may be evicted now, the longest idle first. Those that are
-  // deleted already, and about to be freed, go ahead of them.
+  // deleted already, and about to be freed, go ahead of them, and then those that are lost.
   std::vector<std::string> eviction_order(const std::string& prefix) const;
   // How many sessions have this prefix.
   size_t count(const std::string& prefix) const;
@@ -55,6 +61,7 @@ class IdleSessions {
 
  private:
   void note_mark(const wire::Manifest& manifest, IdleSession& idle);
+  void note_loss(const wire::Manifest& manifest, IdleSession& idle);
   const HoldingView* holding_in(ExtentId extent) const;
   bool holds_records_of(const std::string& session) const;
 

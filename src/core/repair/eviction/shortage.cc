@@ -53,9 +53,10 @@ double free_share_of(const RepairContext& ctx, const Sample& sample, const FreeM
     }
     if (best) of_racks.push_back(*best);
   }
-  // If so few racks answer, this node may be cut off, and memory is not what new extents lack.
-  const size_t needed = fewest_racks(ctx.membership.settings());
-  if (of_racks.size() < needed) return 1;
+  // If so few racks answer, this node may be cut off, and no session has a majority among them.
+  if (of_racks.size() <= tolerance_of(ctx.membership.settings())) return 1;
+  // With too few racks for a new extent, sessions go on in the ones they have, and need every rack.
+  const size_t needed = std::min<size_t>(fewest_racks(ctx.membership.settings()), of_racks.size());
   std::ranges::sort(of_nodes, std::greater());
   std::ranges::sort(of_racks, std::greater());
   return std::min(of_nodes[of_nodes.size() / 2], of_racks[needed - 1]);

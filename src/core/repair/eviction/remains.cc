@@ -1,0 +1,73 @@
+#include "core/repair/eviction/remains.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include "core/repair/context/questions.h"
+#include "core/repair/tuning.h"
+#include "wire/extent.h"
+
+namespace shardkeep::repair {
+namespace {
+
+class DeleteRemains : public Operation {
+ public:
+  DeleteRemains(RepairContext& ctx, ManifestRead read, std::function<void(const Status&)> done)
+      : ctx_(ctx), read_(std::move(read)), done_(std::move(done)) {
+    add_questions(open_extent(*read_.manifest));
+    // The owner may have rolled to one of these without telling etcd (R6).
+    for (const wire::Extent& successor : read_.manifest->successors()) add_questions(successor);
+    step_ = ask_all(ctx_, questions_, kTotalLossReplyTimeout, [this](auto& all) { judge(all); });
+  }
+
+ private:
+  void add_questions(const wire::Extent& extent) {
+    losses_to_prove_[extent.id()] = extent.slots_size() - majority_of(extent) + 1;
+    for (int slot = 0; slot < extent.slots_size(); ++slot) {
+      const NodeId node{extent.slots(slot).holder().node()};
+      if (!ctx_.membership.is_up(node)) continue;
+      wire::Request request;
+      *request.mutable_peek()->mutable_slot() = slot_ref(extent, slot);
+      questions_.emplace_back(node, request);
+    }
+  }
+
+  void judge(const Replies& replies) {
+    for (size_t i = 0; i < replies.size(); ++i) {
+      const wire::Reply::Status status = replies[i].status();
+      if (status == wire::Reply::NO_SLOT || status == wire::Reply::WRONG_INCARNATION) {
+        --losses_to_prove_[questions_[i].second.peek().slot().extent()];
+      }
+    }
+    for (const auto& [extent, losses] : losses_to_prove_) {
+      if (losses > 0) return end(false);
+    }
+    const auto edit = [proven = read_.manifest](const wire::Manifest& latest) {
+      const bool is_same = google::protobuf::util::MessageDifferencer::Equals(latest, *proven);
+      return is_same ? Manifests::EditAction::kDelete : Manifests::EditAction::kLeave;
+    };
+    step_ = ctx_.manifests.update(
+        read_.manifest->name(), SessionId{read_.manifest->id()}, edit, Urgency::kForeground,
+        [this](const auto& outcome) { end(outcome && !outcome->now.manifest); });
+  }
+
+  void end(bool is_deleted) {
+    finish(done_, Status(is_deleted ? Error{ErrorCode::kNotFound, "the session is deleted"}
+                                    : Error{ErrorCode::kUnavailable, "it may not be lost"}));
+  }
+
+  RepairContext& ctx_;
+  const ManifestRead read_;
+  std::function<void(const Status&)> done_;
+  std::map<uint64_t, int> losses_to_prove_;  // By extent.
+  Questions questions_;
+  Pending step_;
+};
+
+}  // namespace
+
+Pending delete_remains(RepairContext& ctx, ManifestRead read,
+                       std::function<void(const Status&)> done) {
+  return std::make_unique<DeleteRemains>(ctx, std::move(read), std::move(done));
+}
+
+}  // namespace shardkeep::repair
