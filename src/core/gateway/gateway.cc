@@ -259,7 +259,7 @@ void Gateway::place(Job& job, wire::Manifest manifest, Revision as_of) {
   PlacementContext ctx{runtime_, peers_, membership_, fitness_of_, topology_.get()};
   const auto on_placed = [this, &job, as_of](Reply reply) {
     end_placing(job);
-    if (reply.status() == Reply::FULL) reply.set_making_room(makes_room_for(job.request, reply));
+    if (reply.status() == Reply::FULL && make_room_) return refuse_as_full(job, reply);
     if (!reply.has_prepared()) return answer(job, reply);
     if (job.request.prepare().position() > 0) return reserve(job, reply.prepared().extent(), as_of);
     reply.mutable_prepared()->set_revision(as_of);
@@ -269,10 +269,14 @@ void Gateway::place(Job& job, wire::Manifest manifest, Revision as_of) {
 }
 
 // In a secure cluster, the guard has named the tenant in the request's slot limit.
-bool Gateway::makes_room_for(const Request& request, const Reply& refusal) {
-  const std::string& tenant = request.slot_limit().tenant();
-  return make_room_ && make_room_(tenant.empty() ? "" : tenant + "/",
-                                  request.prepare().at_quota() || refusal.at_quota());
+void Gateway::refuse_as_full(Job& job, Reply refusal) {
+  const std::string& tenant = job.request.slot_limit().tenant();
+  const bool at_quota = job.request.prepare().at_quota() || refusal.at_quota();
+  job.step = make_room_(tenant.empty() ? "" : tenant + "/", at_quota,
+                        [this, &job, refusal = std::move(refusal)](bool making_room) mutable {
+                          refusal.set_making_room(making_room);
+                          answer(job, refusal);
+                        });
 }
 
 // The next request starts from the beginning, because its caller may have asked other gateways too,

@@ -18,9 +18,10 @@ class Gateway {
   // `fitness_of` adds to what the gateway knows of nodes by itself: drains and flap penalties.
   // Runs when this gateway has reserved a successor, of which the holders are not told.
   using OnReserved = std::function<void(const ManifestRead&)>;
-  // Runs when an extent has found no room, with the prefix of its tenant's sessions. Returns
+  // Runs when an extent has found no room, with the prefix of its tenant's sessions. Ends with
   // whether sessions are being evicted.
-  using MakeRoom = std::function<bool(const std::string& prefix, bool at_quota)>;
+  using MakeRoom =
+      std::function<Pending(const std::string& prefix, bool at_quota, std::function<void(bool)>)>;
 
   Gateway(Peers& peers, Manifests& manifests, const Membership& membership,
           FitnessOf fitness_of = nullptr, OnReserved on_reserved = nullptr,
@@ -48,7 +49,7 @@ class Gateway {
   void prepare(Job& job);
   void prepare_once_writable(Job& job);
   void place(Job& job, wire::Manifest manifest, Revision as_of);
-  bool makes_room_for(const wire::Request& request, const wire::Reply& refusal);
+  void refuse_as_full(Job& job, wire::Reply refusal);
   void end_placing(const Job& job);
   void reserve(Job& job, const wire::Extent& successor, Revision placed_after);
   void create_if_counted(Job& job);

@@ -136,6 +136,8 @@ bool Repair::handle(const wire::Request& request, Responder& respond) {
   } else if (request.has_loss()) {
     loss_notes_.hear(request.loss());
     respond({}, {});
+  } else if (request.has_make_room()) {
+    respond(evictor_.answer(request.make_room()), {});
   } else if (request.has_evict()) {
     respond(evictor_.answer(request.evict()), {});
   } else if (request.has_get() && is_background(request.priority())) {

@@ -32,8 +32,9 @@ class Repair {
   void tell_steward(const ManifestRead& read);
 
   // See Evictor::make_room.
-  bool make_room(const std::string& prefix, bool at_quota) {
-    return evictor_.make_room(prefix, at_quota);
+  [[nodiscard]] Pending make_room(const std::string& prefix, bool at_quota,
+                                  std::function<void(bool)> done) {
+    return evictor_.make_room(prefix, at_quota, std::move(done));
   }
 
   wire::RepairReport report() const;

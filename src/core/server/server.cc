@@ -88,8 +88,8 @@ struct Server::Roles {
             client.peers, manifests, membership,
             [this](const Rack&, NodeId node) { return repair.fitness(node); },
             [this](const ManifestRead& read) { repair.tell_steward(read); },
-            [this](const auto& prefix, bool at_quota) {
-              return repair.make_room(prefix, at_quota);
+            [this](const auto& prefix, bool at_quota, auto done) {
+              return repair.make_room(prefix, at_quota, std::move(done));
             }),
         write_probe(runtime, catalog),
         holder(runtime, store, as_holder(self)),

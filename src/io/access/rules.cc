@@ -68,6 +68,7 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kAlert:
     case Request::kLoss:
     case Request::kEvict:
+    case Request::kMakeRoom:
     case Request::kPenalty:
       break;
   }

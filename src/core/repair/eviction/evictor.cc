@@ -51,10 +51,56 @@ void Evictor::run_round() {
   });
 }
 
+// A gateway knows only the sessions of which it holds a part. So it asks the other nodes, as the
+// placement that failed has just done. Only the one with the longest idle session evicts, or a
+// tenant would lose a session on every node at once.
+Pending Evictor::make_room(const std::string& prefix, bool at_quota,
+                           std::function<void(bool)> done) {
+  if (make_room_here(prefix, at_quota)) return ctx_.runtime.clock.after(0s, [done] { done(true); });
+  wire::Request request;
+  wire::MakeRoom& shortage = *request.mutable_make_room();
+  shortage.set_prefix(prefix);
+  shortage.set_at_quota(at_quota);
+  shortage.set_only_asks(true);
+  Questions questions;
+  for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
+    if (known.up && known.id() != ctx_.self()) questions.emplace_back(known.id(), request);
+  }
+  return ask_all(ctx_, questions, kFreeMemoryTimeout,
+                 [this, questions, done](const Replies& replies) {
+                   if (std::ranges::any_of(replies, &Reply::making_room)) return done(true);
+                   const auto oldest = std::ranges::max_element(replies, {}, &Reply::idle_ms);
+                   if (oldest == replies.end() || oldest->idle_ms() == 0) return done(false);
+                   auto [node, order] = questions[oldest - replies.begin()];
+                   order.mutable_make_room()->set_only_asks(false);
+                   ctx_.peer(node).tell(order);
+                   done(true);
+                 });
+}
+
+Reply Evictor::answer(const wire::MakeRoom& shortage) {
+  Reply reply;
+  if (!ctx_.membership.ready()) return reply;
+  if (!shortage.only_asks()) {
+    reply.set_making_room(make_room_here(shortage.prefix(), shortage.at_quota()));
+    return reply;
+  }
+  reply.set_making_room(has_lately_evicted(shortage.at_quota() ? shortage.prefix() : ""));
+  const bool any_may_go = !shortage.at_quota() && bytes_lacking(ctx_) > 0;
+  for (const std::string& session : idle_.eviction_order(any_may_go ? "" : shortage.prefix())) {
+    const IdleSession& idle = *idle_.find(session);
+    if (!idle.is_deleted && !can_evict(session)) continue;
+    if (idle.is_deleted) reply.set_making_room(true);
+    reply.set_idle_ms((ctx_.now() - idle.since) / 1ms);
+    break;
+  }
+  return reply;
+}
+
 // A tenant's word that nodes were full proves nothing, so other tenants' sessions go only as far as
 // this node itself lacks memory. Its own sessions go in any case, since it could delete them too.
 // That is what helps at a quota, and when free memory is in pieces too small for the fragment.
-bool Evictor::make_room(const std::string& prefix, bool at_quota) {
+bool Evictor::make_room_here(const std::string& prefix, bool at_quota) {
   if (has_lately_evicted(at_quota ? prefix : "")) return true;
   if (!at_quota && evict("", bytes_lacking(ctx_), 0)) return true;
   return evict(prefix, 0, 1 + idle_.count(prefix) / kEvictOneInWhenRefused);

@@ -23,9 +23,13 @@ class Evictor {
   void on_health() { idle_.on_health(); }
 
   // Call this when no new extent could be placed for a tenant, whose sessions have this prefix. If
-  // `at_quota`, the cluster itself may have room. Returns whether memory is being freed, so that
-  // the caller should wait and try again.
-  bool make_room(const std::string& prefix, bool at_quota);
+  // `at_quota`, the cluster itself may have room. Ends with whether memory is being freed, so
+  // that the caller should wait and try again.
+  [[nodiscard]] Pending make_room(const std::string& prefix, bool at_quota,
+                                  std::function<void(bool)> done);
+
+  // The other nodes' side of that.
+  wire::Reply answer(const wire::MakeRoom& shortage);
 
   // The steward's side.
   wire::Reply answer(const wire::Evict& request);
@@ -42,6 +46,7 @@ class Evictor {
   Duration round_pause() const;
   void run_round_later();
   void run_round();
+  bool make_room_here(const std::string& prefix, bool at_quota);
   bool evict(const std::string& prefix, uint64_t bytes, size_t sessions);
   bool can_evict(const std::string& session);
   bool has_lately_evicted(const std::string& prefix);
