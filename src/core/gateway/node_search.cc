@@ -10,6 +10,24 @@
 #include "wire/extent.h"
 
 namespace shardkeep {
+namespace {
+
+// Has an entry for every zone, even if none of its racks is usable.
+std::vector<int> usable_by_zone(const std::vector<Rack>& racks, std::span<const Fitness> fitness) {
+  std::vector<int> by_zone;
+  std::vector<size_t> entry_of(racks.size());
+  for (size_t rack = 0; rack < racks.size(); ++rack) {
+    const size_t zone = racks[rack].zone;
+    if (zone == rack) {  // A zone has the index of its first rack.
+      entry_of[zone] = by_zone.size();
+      by_zone.push_back(0);
+    }
+    if (fitness[rack] != Fitness::kOut) ++by_zone[entry_of[zone]];
+  }
+  return by_zone;
+}
+
+}  // namespace
 
 NodeSearch::NodeSearch(const PlacementContext& ctx, const wire::Manifest& manifest,
                        Constraints constraints, std::function<void(Outcome)> done)
@@ -62,7 +80,8 @@ void NodeSearch::step() {
   for (size_t rack = 0; rack < rack_fitness.size(); ++rack) rack_fitness[rack] = fitness_of(rack);
   const auto usable =
       static_cast<int>(std::ssize(rack_fitness) - std::ranges::count(rack_fitness, Fitness::kOut));
-  const auto code = code_for(ctx_.membership.settings(), usable);
+  const auto code =
+      code_for_zones(ctx_.membership.settings(), usable_by_zone(racks(), rack_fitness));
   if (!code) {
     if (!std::exchange(last_resort_, true)) return step();
     if (constraints_.even_if_full && needs_room_) return fall_back_to_full_nodes();

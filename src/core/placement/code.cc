@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "wire/extent.h"
 
@@ -68,6 +69,20 @@ std::optional<wire::Code> code_for(const wire::ClusterSettings& settings, int ra
   // that takes one more copy.
   code.set_bulk_parity(code.k() == 1 ? tolerance : std::max(1U, tolerance - 1));
   code.set_extra_slots(extra_slots_for(code, racks));
+  return code;
+}
+
+std::optional<wire::Code> code_for_zones(const wire::ClusterSettings& settings,
+                                         std::span<const int> racks_by_zone) {
+  const auto fits = [&](const wire::Code& code) {
+    int slots = 0;
+    for (const int racks : racks_by_zone) slots += std::min<int>(racks, code.bulk_parity());
+    return width_of(code) <= slots;
+  };
+  int racks = std::reduce(racks_by_zone.begin(), racks_by_zone.end());
+  std::optional<wire::Code> code = code_for(settings, racks);
+  if (!code || racks_by_zone.size() < kZonesThatTolerateOne) return code;
+  while (!fits(*code) && racks > fewest_racks(settings)) code = code_for(settings, --racks);
   return code;
 }
 
