@@ -25,6 +25,16 @@ bool names(const wire::Extent& extent, uint32_t slot, NodeId node) {
          shardkeep::names(extent.slots(static_cast<int>(slot)), node);
 }
 
+// Whether a restore of etcd has lost the extent, which the manifest does not have in its log. It
+// was reserved before its first use, so if it is not reserved now, it never will be. It is kept
+// until the session has been recovered since, because a salvage may read it, and because a slot
+// that has seen more recoveries than the manifest is the evidence that one was forgotten (R8).
+bool is_forgotten(ExtentId extent, const wire::StoredHolding& state,
+                  const wire::Manifest& manifest) {
+  return manifest.recoveries() > state.vote().recoveries() &&
+         std::ranges::count(manifest.successors(), raw(extent), &wire::Extent::id) == 0;
+}
+
 }  // namespace
 
 GarbageCollector::GarbageCollector(Runtime runtime, NodeId self, Storage& store,
@@ -256,6 +266,7 @@ bool GarbageCollector::is_garbage(const HoldingSnapshot& snapshot, const Manifes
     return !names(*extent, snapshot.key.slot, self_);
   }
   if (is_given_up_for_a_drain(snapshot, *read.manifest)) return true;
+  if (snapshot.used && is_forgotten(snapshot.key.extent, state, *read.manifest)) return true;
   // The extent was dropped, or another took its position. While the position is free, the extent
   // may still be published, however late, and without its slots the end of the log would be
   // unknown.
