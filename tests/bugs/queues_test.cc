@@ -132,17 +132,10 @@ int failures_of_a_crowd(size_t block_bytes) {
   return std::ranges::count_if(appends, [](const auto& append) { return !append.ok(); });
 }
 
-// Small blocks take 28 s or more too, and time out on about two seeds in five.
-TEST(CrowdOfWriters, IsServedWithSmallBlocks) {
-  KNOWN_BUG_MAY_PASS("H5", "failures_of_a_crowd");
-  EXPECT_EQ(failures_of_a_crowd(kMiB), 0);
-}
+TEST(CrowdOfWriters, IsServedWithSmallBlocks) { EXPECT_EQ(failures_of_a_crowd(kMiB), 0); }
 
-// PartialFragments::add makes room for each piece by dropping another writer's unfinished fragment.
-TEST(CrowdOfWriters, IsServedWithLargeBlocks) {
-  KNOWN_BUG("H5", "failures_of_a_crowd");
-  EXPECT_EQ(failures_of_a_crowd(16 * kMiB), 0);
-}
+// A node once made room for each piece by dropping another writer's unfinished fragment.
+TEST(CrowdOfWriters, IsServedWithLargeBlocks) { EXPECT_EQ(failures_of_a_crowd(16 * kMiB), 0); }
 
 // A cluster that is full of idle evictable sessions, as a cache always is.
 class FullCache : public testing::Test {
@@ -197,7 +190,6 @@ class FullCache : public testing::Test {
 // With fewer than 9 racks up, free_share_of reports no shortage, and a gateway that refuses as
 // TOO_FEW_RACKS makes no room. The session's own nodes could take the block if they evicted.
 TEST_F(FullCache, EvictsWhileThreeOfElevenRacksAreDown) {
-  KNOWN_BUG("H16", "the session's own are full");
   EXPECT_EQ(append_with_three_racks_down(11), "ok");
 }
 TEST_F(FullCache, ControlWithTwelve) { EXPECT_EQ(append_with_three_racks_down(12), "ok"); }
@@ -205,10 +197,7 @@ TEST_F(FullCache, ControlWithTwelve) { EXPECT_EQ(append_with_three_racks_down(12
 // All nodes are up again. Evictor::evict passes over sessions without a majority, and the sweeper
 // deletes only those with a time to live, so their unreadable remains fill the other nodes for
 // good.
-TEST_F(FullCache, EvictsWhatAPowerCutHasDestroyed) {
-  KNOWN_BUG("H16", R"(store_sessions\("new")");
-  expect_room_after_a_power_cut_in(7);
-}
+TEST_F(FullCache, EvictsWhatAPowerCutHasDestroyed) { expect_room_after_a_power_cut_in(7); }
 TEST_F(FullCache, ControlWithTwoRacks) { expect_room_after_a_power_cut_in(2); }
 
 }  // namespace

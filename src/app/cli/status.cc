@@ -158,7 +158,7 @@ std::string to_text(const ClusterReport& cluster) {
       "memory  {} used of {}, with room for about {} of bulk blocks or {} of critical ones\n",
       format_bytes(used_bytes(cluster.memory)), format_bytes(cluster.memory.capacity_bytes()),
       format_bytes(cluster.room.bulk_bytes), format_bytes(cluster.room.critical_bytes));
-  if (const auto code = code_for(cluster.settings, cluster.racks_up)) {
+  if (const auto code = code_for_zones(cluster.settings, cluster.racks_up_by_zone)) {
     text += fmt::format("code    critical {}+{}, bulk {}+{}, for a tolerance of {}\n", code->k(),
                         code->critical_parity(), code->k(), code->bulk_parity(), code->tolerance());
   }

@@ -19,7 +19,9 @@ struct Room {
 
 // `free_by_rack` has the free bytes of each rack's nodes that have room. The estimate assumes that
 // new data goes to the emptiest racks, and that blocks are large enough for headers not to matter.
-Room estimate_room(const wire::ClusterSettings& settings,
-                   const std::vector<uint64_t>& free_by_rack);
+// `zone_by_rack` numbers the racks' zones, and all numbers are below `zones`. Without it, each rack
+// is a zone.
+Room estimate_room(const wire::ClusterSettings& settings, const std::vector<uint64_t>& free_by_rack,
+                   const std::vector<size_t>& zone_by_rack = {}, size_t zones = 0);
 
 }  // namespace shardkeep

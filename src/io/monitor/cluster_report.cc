@@ -52,7 +52,29 @@ std::vector<std::string> alarms_of(const std::vector<ClusterReport::Node>& nodes
   return alarms;
 }
 
-Room room_of(const ClusterReport& cluster) {
+struct Zones {
+  std::map<std::string, size_t> by_rack;  // Numbered from 0.
+  size_t count = 0;
+};
+
+// As in a Topology, a rack without a label is a zone of its own.
+Zones zones_of(const ClusterReport& cluster) {
+  std::map<std::string, std::string> labels;
+  for (const auto& [member, state, report] : cluster.nodes) {
+    labels[member.rack()] = std::max(labels[member.rack()], member.zone());
+  }
+  Zones zones;
+  std::map<std::string, size_t> numbers;
+  for (const auto& [rack, label] : labels) {
+    const size_t zone =
+        label.empty() ? zones.count : numbers.try_emplace(label, zones.count).first->second;
+    zones.by_rack[rack] = zone;
+    zones.count = std::max(zones.count, zone + 1);
+  }
+  return zones;
+}
+
+Room room_of(const ClusterReport& cluster, const Zones& zones) {
   const auto& drained = cluster.settings.repair().drained();
   std::map<std::string, uint64_t> by_rack;
   for (const auto& [member, state, report] : cluster.nodes) {
@@ -64,9 +86,12 @@ Room room_of(const ClusterReport& cluster) {
     }
   }
   std::vector<uint64_t> free_by_rack;
-  free_by_rack.reserve(by_rack.size());
-  for (const auto& [rack, free_bytes] : by_rack) free_by_rack.push_back(free_bytes);
-  return estimate_room(cluster.settings, free_by_rack);
+  std::vector<size_t> zone_by_rack;
+  for (const auto& [rack, free_bytes] : by_rack) {
+    free_by_rack.push_back(free_bytes);
+    zone_by_rack.push_back(zones.by_rack.at(rack));
+  }
+  return estimate_room(cluster.settings, free_by_rack, zone_by_rack, zones.count);
 }
 
 void sum_up(ClusterReport& cluster) {
@@ -83,7 +108,10 @@ void sum_up(ClusterReport& cluster) {
   cluster.alarms = alarms_of(cluster.nodes);
   cluster.racks = static_cast<int>(racks.size());
   cluster.racks_up = static_cast<int>(racks_up.size());
-  cluster.room = room_of(cluster);
+  const Zones zones = zones_of(cluster);
+  cluster.room = room_of(cluster, zones);
+  cluster.racks_up_by_zone.assign(zones.count, 0);
+  for (const std::string& rack : racks_up) ++cluster.racks_up_by_zone[zones.by_rack.at(rack)];
   cluster.flapping_racks = flapping_racks_of(cluster);
 
   if (const int needed = fewest_racks(cluster.settings); cluster.racks_up < needed) {

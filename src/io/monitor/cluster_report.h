@@ -25,6 +25,7 @@ struct ClusterReport {
   int racks = 0;
   int racks_up = 0;        // With at least one node that is.
   wire::MemoryUse memory;  // Summed over the nodes that answered.
+  std::vector<int> racks_up_by_zone;
   Room room;
   std::vector<std::string> flapping_racks;
   std::vector<std::string> alarms;

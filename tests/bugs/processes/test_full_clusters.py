@@ -25,7 +25,6 @@ def run(*words, **how):
     "size", [8000, 100_000], ids=["small_sessions", "control_with_larger_ones"]
 )
 @pytest.mark.takes(60)
-@pytest.mark.known_bug("H8", "assert not failures")
 def test_a_full_cluster_can_be_resumed_and_its_sessions_deleted(size):
     with Site(memory="2MiB") as site:
         client, names, failures = site.connect(), [], collections.Counter()
@@ -74,7 +73,6 @@ class Secure(Site):
 
 @pytest.mark.parametrize("racks", [36, "control_14"])
 @pytest.mark.takes(35)
-@pytest.mark.known_bug("H26", "AssertionError: . tenants of 8 were told")
 def test_a_tenant_at_its_quota_is_not_told_full_while_it_has_an_idle_session_to_evict(racks):
     with Secure(int(str(racks).removeprefix("control_")), memory="64MiB") as site:
         site.run("eviction", "--min-idle=1")

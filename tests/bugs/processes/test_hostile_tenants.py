@@ -191,7 +191,6 @@ def gets_of_fragments(asker, session):
 
 
 @pytest.mark.takes(20)
-@pytest.mark.known_bug("S5", "evicted, and a quota|assert held < 300| -> Full")
 def test_replies_that_are_never_read_do_not_let_a_tenant_fill_the_nodes():
     """A reply of one byte pins its whole fragment in the arena, and the quota counts only what is
     stored."""
@@ -266,7 +265,6 @@ def crc64(data):
 
 
 @pytest.mark.takes(30)
-@pytest.mark.known_bug("S6", "AssertionError: seconds for which the node answered nobody")
 def test_one_release_cannot_hold_a_nodes_thread_for_many_seconds():
     """A slot takes any number of records under different ballots. They are in a sorted vector, and
     a Release erases them one by one from its front, so the time grows with the square of their

@@ -169,6 +169,25 @@ TEST_F(HolderTest, RefusesAFragmentWithADamagedPieceOrWhoseWriterWasFencedHalfWa
   EXPECT_EQ(status(get(0, 0, 1000)), Reply::NO_FRAGMENT);
 }
 
+TEST_F(HolderTest, LosesNoPieceOnceTheHeapIsFullOfThem) {
+  for (size_t i = 0; i < kMaxPartialBytes / kLeastPieceCharge; ++i) {
+    ASSERT_TRUE(put_piece(3000, i == 0 ? 0 : 1000, 1000).partial());
+  }
+  EXPECT_EQ(rig_.store->memory_use().fragment_bytes(), 0);
+  EXPECT_TRUE(put_piece(3000, 2000, 500).partial());
+  EXPECT_GE(rig_.store->unlisted().with_prefix("s"), 3000);
+  EXPECT_FALSE(put_piece(3000, 2500, 500).partial());
+  EXPECT_TRUE(is_filled(ask(get(0, 0, 3000)).payload.span, 0));
+  EXPECT_EQ(rig_.store->unlisted().with_prefix("s"), 0);
+}
+
+TEST_F(HolderTest, GivesBackThePlaceOfAFragmentWhoseWriterHasStopped) {
+  for (size_t i = 0; i <= kMaxPartialBytes / kLeastPieceCharge; ++i) put_piece(3000, 0, 1000);
+  EXPECT_GT(rig_.store->memory_use().fragment_bytes(), 0);
+  rig_.world.run_for(2 * kPartialLifetime);
+  EXPECT_EQ(rig_.store->memory_use().fragment_bytes(), 0);
+}
+
 TEST_F(HolderTest, RefusesLowerBallotsAndKeepsTheHighestMark) {
   ASSERT_EQ(status(accept(5, 2)), Reply::OK);
   ASSERT_EQ(status(accept(5, 1)), Reply::OK);

@@ -44,6 +44,17 @@ TEST(Code, AnExtraSlotIsTakenOnlyFromRacksThatRepairCanDoWithout) {
   EXPECT_EQ(width_of(*code_for(widest, 200)), kMaxSlots);
 }
 
+TEST(Code, IsNarrowedUntilEightZonesCanHoldItAndNoFurther) {
+  const auto width_in = [](const std::vector<int>& zones) {
+    return width_of(*code_for_zones({}, zones));
+  };
+  EXPECT_EQ(width_in({7, 1, 1, 1, 1, 1, 1, 1}), 9);
+  EXPECT_EQ(width_in({9, 9, 9, 9, 1, 1, 1, 1}), 12);
+  EXPECT_EQ(width_in({3, 3, 3, 3, 3, 3, 3, 3}), 15);
+  EXPECT_EQ(width_in({7, 1, 1, 1, 1, 1, 1, 0}), 9);  // Writes go on while a zone is down.
+  EXPECT_EQ(width_in({7, 7, 7}), 15);                // No code would outlast one of these.
+}
+
 TEST(Code, SettingsThatBreakThePromiseOrTheWidthAreInvalid) {
   wire::ClusterSettings settings;
   settings.set_max_k(12);

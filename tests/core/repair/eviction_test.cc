@@ -96,6 +96,20 @@ TEST_F(Eviction, AClusterThatIsOfferedThreeTimesItsMemoryKeepsTheNewestAndAllTha
   }
 }
 
+TEST_F(Eviction, ASessionWhoseNodesMayReturnIsNotTakenForRemains) {
+  start();
+  store("old").close();
+  ScriptedSession kept = create("kept", {});
+  ASSERT_EQ(fill_up(kept), "full");
+  std::vector<Node*> paused = holders("old");
+  paused.resize(7);
+  for (Node* node : paused) node->process().pause();
+  run_for(6 * kMinIdle);
+  EXPECT_TRUE(exists("old"));
+  for (Node* node : paused) node->process().resume();
+  EXPECT_TRUE(within(30 * kMinIdle, [&] { return !exists("old"); }));
+}
+
 // Its attempts to roll once used up the budget for lateness, and then paused for seconds.
 TEST_F(Eviction, AWriteKeepsAskingForRoomThoughOneOfItsNodesIsSilent) {
   start();

@@ -155,6 +155,29 @@ TEST_F(Crash, AfterAnyInstructionLeavesEveryFinishedChangeAndNothingHalfDone) {
   EXPECT_GT(states, 200);
 }
 
+TEST_F(Crash, WhileFragmentsAreMovedTogetherLosesNoneOfThem) {
+  const auto size_of = [](uint32_t number) { return number % 2 == 0 ? 64 : 64 * number; };
+  const auto store = *rig_.open(shared_->arena, shared_->witness);
+  ASSERT_TRUE(store->adopt(kKey, state_of("s")));
+  for (uint32_t number = 0; number < 6; ++number)
+    ASSERT_TRUE(put(*store, kKey, number, size_of(number)));
+  const Bytes filler = store->receive_buffer(store->largest_free_bytes(), Purpose::kNewData);
+  for (uint32_t number = 0; number < 6; number += 2) store->erase_record(kKey, record(number));
+  const Contents expected = contents_of(*store);
+
+  int states = 0;
+  const auto work = [&] {
+    if (store->receive_buffer(192, Purpose::kNewData).size() == 0) std::abort();
+  };
+  const auto look = [&](std::vector<std::byte> arena) {
+    ++states;
+    EXPECT_TRUE(goes_on_as(shared_->witness.incarnation(), arena));
+    EXPECT_EQ(recover(std::move(arena)), expected);
+  };
+  if (!trace(work, look)) GTEST_SKIP() << "ptrace is not allowed here";
+  EXPECT_GT(states, 20);
+}
+
 TEST_F(Crash, WhileRecoveringFromAnotherChangesNothingThatTheNextStartFinds) {
   Store& store = *rig_.store;
   ASSERT_TRUE(store.adopt(kKey, state_of("s")) && store.adopt(kOtherKey, state_of("t")));

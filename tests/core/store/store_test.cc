@@ -38,14 +38,86 @@ struct Rig : StoreRig {
   uint32_t next = 0;
 };
 
-TEST(Store, ItsLargestFreePieceIsTheLargestFragmentThatFits) {
+TEST(Store, ItsLargestFreePieceIsTheLargestFragmentThatFitsWithoutMovingOthers) {
   Rig rig;
   const uint32_t count = rig.fill_up(8 * kKiB, Purpose::kRepair);
   for (uint32_t i = 0; i + 2 < count; i += 2) rig.store->drop_fragment(kKey, record(i));
   const uint64_t piece = rig.store->largest_free_bytes();
   EXPECT_GT(rig.store->free_bytes(), 10 * piece);
+  std::vector<Bytes> lent;  // These cannot be moved.
+  for (uint32_t i = 1; i < count; i += 2) lent.push_back(*rig.store->fragment(kKey, record(i)));
   EXPECT_FALSE(put(*rig.store, kKey, rig.next, piece + 1));
   EXPECT_TRUE(put(*rig.store, kKey, rig.next, piece));
+}
+
+TEST(Store, JoinsSmallHolesForLargeFragmentsAndStillLeavesRepairItsReserve) {
+  Rig rig(16 * kMiB);
+  Random random(1);
+  while (put(*rig.store, kKey, rig.next, 1 + random.below(16 * kKiB))) ++rig.next;
+  for (uint32_t i = 0; i < rig.next; i += 2) rig.store->erase_record(kKey, record(i));
+  const Contents before = contents_of(*rig.store);
+  const Bytes lent = *rig.store->fragment(kKey, record(501));
+  const uint64_t promised = rig.store->free_bytes();
+  EXPECT_GT(rig.fill_up(256 * kKiB, Purpose::kNewData) * 256 * kKiB, 0.85 * promised);
+  EXPECT_GE(rig.fill_up(256 * kKiB, Purpose::kRepair), 3);
+  EXPECT_TRUE(is_filled(lent.span, 501));
+  const Contents after = contents_of(*rig.store);
+  EXPECT_TRUE(std::ranges::includes(after, before));
+  EXPECT_TRUE(rig.would_keep_its_votes(rig.memory));
+  rig.restart();
+  EXPECT_EQ(contents_of(*rig.store), after);
+}
+
+TEST(Store, KeepsEveryFragmentWhileOthersComeAndGoInASmallArena) {
+  Rig rig(128 * kKiB);
+  Random random(1);
+  std::vector<uint32_t> live;
+  for (uint32_t number = 0; number < 5000; ++number) {
+    const size_t size = 1 + random.below(size_t{64} << random.below(10));
+    const Purpose purpose = random.below(8) == 0 ? Purpose::kRepair : Purpose::kNewData;
+    while (!put(*rig.store, kKey, number, size, purpose)) {
+      std::swap(live[random.below(live.size())], live.back());
+      ASSERT_TRUE(rig.store->verify(kKey, record(live.back())));
+      rig.store->erase_record(kKey, record(live.back()));
+      live.pop_back();
+    }
+    live.push_back(number);
+    if (number % 100 == 0) rig.restart();
+  }
+  EXPECT_GT(rig.world.count("store.moved_bytes"), 0);
+}
+
+TEST(Store, AFreedFragmentCountsAgainstItsSessionUntilItHasBeenSent) {
+  Rig rig;
+  ASSERT_TRUE(put(*rig.store, kKey, 0, 1000) && put(*rig.store, kKey, 1, 5000));
+  std::optional<Bytes> lent = rig.store->fragment(kKey, record(0));
+  EXPECT_EQ(rig.store->unlisted().with_prefix("s"), 0);
+  rig.store->erase(kKey);
+  EXPECT_EQ(rig.store->unlisted().with_prefix("s"), 1000);
+  EXPECT_EQ(rig.store->unlisted().with_prefix("r"), 0);
+  lent.reset();
+  EXPECT_EQ(rig.store->unlisted().with_prefix(""), 0);
+}
+
+TEST(Store, WhenFullOfSlotsTakesTheLargestUsualVoteInEachOfThem) {
+  StoreRig rig(kMiB);
+  uint64_t slots = 0;
+  const auto key = [](uint64_t i) { return HoldingKey{ExtentId{i + 1}, 1}; };
+  while (rig.store->adopt(key(slots), state_of(std::string(1 + slots % 100, 's')))) ++slots;
+  wire::Vote vote = promise_of(uint64_t{1} << 60);
+  vote.set_touched_at(1);
+  wire::Mark& mark = *vote.mutable_mark();
+  mark.set_ballot(vote.promised());
+  mark.set_owner(1);
+  mark.set_blocks(1 << 22);
+  mark.set_unchanged_below(1 << 22);
+  mark.set_closed(true);
+  mark.set_deletion(true);
+  mark.mutable_last_run()->set_ballot(vote.promised());
+  mark.mutable_last_run()->set_start(1 << 15);
+  mark.mutable_last_run()->set_end(1 << 16);
+  *mark.mutable_entrance() = mark.last_run();
+  for (uint64_t i = 0; i < slots; ++i) ASSERT_TRUE(rig.store->set_vote(key(i), vote)) << i;
 }
 
 TEST(Store, AHoldingsUsageFollowsItsRecordsAndOutlivesARestart) {

@@ -1,0 +1,20 @@
+# H30: extents that a restored etcd had forgotten were never freed
+
+**How it showed.** After the documented restore and `recover`, a session of one byte kept 18 MiB, and a drain never ended. Found
+by an independent tester, on real processes.
+
+**The cause.** A holding beyond the open extent's position was kept because it might still be published, even one that had been
+used.
+
+**The fix.** Such a holding is garbage if it was used before the proof was asked for, the proven manifest neither has nor reserves
+its extent, and that manifest counts more recoveries than the slot has heard of.
+
+This is safe because nobody uses an extent before etcd has reserved it. A later proof that lacks the reservation shows that it was
+forgotten, and only a reserved extent can enter the log. The count of recoveries keeps the holding for a salvage until the
+operator has recovered the session, and keeps every slot that is the evidence of a forgotten recovery. A node that does not trust
+the restored etcd gets no proof at all.
+
+**Tests.** `test_forgotten_extents.py`.
+
+**The cost.** None (reasoned). If the restore also forgot a recovery, the extents after that one can stay until the session has
+rolled past them or is deleted.

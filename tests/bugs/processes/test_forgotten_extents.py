@@ -1,0 +1,29 @@
+"""Extents that a session began after the snapshot from which etcd was restored."""
+
+import time
+
+import pytest
+from rig import Site, until
+from test_etcd_restores import restore_snapshot, save_snapshot
+
+
+@pytest.mark.parametrize("rolls", [4, pytest.param(1, id="control_1")])
+@pytest.mark.takes(60)
+def test_a_drain_ends_after_a_restore_and_a_recovery(rolls):
+    with Site(3) as site:
+        site.connect().create("s").append(b"a", critical=True)
+        save_snapshot(site, "snapshot")
+        for _ in range(rolls):
+            site.cut_power(0)
+            site.start(0)
+            site.connect().resume("s").append(bytes(2 << 20), critical=True)
+        site.kill("etcd")
+        restore_snapshot(site, "snapshot")
+        until(lambda: "--trust-catalog" in site.status())
+        site.stop(*site.racks)
+        site.start(*site.racks, switches=["--trust-catalog"])
+        site.run("recover", "s")
+        site.start(3)
+        site.run("drain", "node-1")
+        until(lambda: "node-1: empty" in site.status() or time.sleep(2), 200)
+        assert site.connect().resume("s").read(0) == b"a"
