@@ -15,8 +15,9 @@
 //
 // The writes are `append`, `append_batch`, `extend`, `write`, `truncate` and `demote`. To pipeline
 // them, make the next without waiting. If one fails, for any reason, so do those made before its
-// callback runs, with the same error code. As that can be at any moment, set `options.pipelined` on
-// all but the first: then the pipeline cannot leave a hole.
+// callback runs, by any thread. As that can be at any moment, set `options.pipelined` on all but
+// the first: then the pipeline cannot leave a hole. A write that fails only for being behind
+// another is kUnavailable, unless the cause applies to it too: kFull, kFenced, kDenied or kInDoubt.
 #pragma once
 
 #include <memory>

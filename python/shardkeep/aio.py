@@ -21,7 +21,7 @@ from typing import Any, Self
 from . import _arguments as check
 from . import _native
 from ._arguments import Buffer, Seconds
-from ._errors import Error, Invalid
+from ._errors import Error, Invalid, Unavailable
 from ._handles import BlockInfo, BlocksBase, ClientBase, SessionBase, T, checked, connect_native
 from ._waiting import OnBlock, Wait, Waiter
 
@@ -394,7 +394,7 @@ class Session(SessionBase[Blocks]):
     async def _write(self, start: Callable[[bool], _native.Call[T]]) -> T:
         """Until a write's failure has been raised, those that start after it fail too."""
         if cause := self._pipeline.bad_argument:
-            raise Invalid(f"an earlier write of the pipeline failed: {cause}") from cause
+            raise Unavailable(f"an earlier write of the pipeline failed: {cause}") from cause
         writes, write, has_started = self._pipeline.writes, object(), False
 
         def join() -> _native.Call[T]:

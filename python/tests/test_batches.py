@@ -23,7 +23,7 @@ def test_the_rows_of_an_array_are_appended_and_read_in_place(client, session):
 def test_a_batch_raises_its_first_error_which_has_the_other_results(session):
     with pytest.raises(shardkeep.Exists) as raised:
         session.append_batch([b"1", b"2", b"3"], names=["a", "a", "b"])
-    assert kinds(raised.value.results) == [int, shardkeep.Exists, shardkeep.Exists]
+    assert kinds(raised.value.results) == [int, shardkeep.Exists, shardkeep.Unavailable]
     with pytest.raises(shardkeep.NotFound) as raised:
         session.read_batch([0, 1], [bytearray(1), bytearray(1)])
     assert kinds(raised.value.results) == [shardkeep.BlockInfo, shardkeep.NotFound]
@@ -31,7 +31,7 @@ def test_a_batch_raises_its_first_error_which_has_the_other_results(session):
 
 def test_errors_are_returned_block_by_block_on_request(session):
     appended = session.append_batch([b"1", b"2", b"3"], names=["a", "a", "b"], return_errors=True)
-    assert kinds(appended) == [int, shardkeep.Exists, shardkeep.Exists]
+    assert kinds(appended) == [int, shardkeep.Exists, shardkeep.Unavailable]
     buffers = [bytearray(b"?"), bytearray(b"?")]
     read = session.read_batch([1, 0], buffers, return_errors=True)
     assert kinds(read) == [shardkeep.NotFound, shardkeep.BlockInfo]
@@ -65,7 +65,7 @@ def test_a_failed_batch_takes_the_rest_of_its_gather_with_it(cluster, name):
                 session.append(b"3"),
                 return_exceptions=True,
             )
-            assert kinds([*batch.results, behind]) == [int, shardkeep.Exists, shardkeep.Exists]
+            assert kinds([*batch.results, behind]) == [int, shardkeep.Exists, shardkeep.Unavailable]
             assert await session.append_batch([b"4"]) == [1]
             buffer = bytearray(1)
             assert await session.read_batch([1], [buffer]) == [(1, 1, False, "")]

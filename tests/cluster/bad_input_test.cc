@@ -65,12 +65,12 @@ TEST_F(BadInput, AWrongWriteOfAnyKindFailsEveryKindOfWriteInItsPipeline) {
   const Content small(10);
   const auto expect_the_rest_to_fail = [&](const auto& wrong) {
     ASSERT_FALSE(wrong.ok());
-    const ErrorCode code = wrong.error().code;
-    EXPECT_THAT(session.append(small, {.pipelined = true}), FailsWith(code));
-    EXPECT_THAT(session.extend(small, {.pipelined = true}), FailsWith(code));
-    EXPECT_THAT(session.write(1, small, {.pipelined = true}), FailsWith(code));
-    EXPECT_THAT(session.truncate(1, {.pipelined = true}), FailsWith(code));
-    EXPECT_THAT(session.demote(0, {.pipelined = true}), FailsWith(code));
+    EXPECT_NE(wrong.error().code, kUnavailable);
+    EXPECT_THAT(session.append(small, {.pipelined = true}), FailsWith(kUnavailable));
+    EXPECT_THAT(session.extend(small, {.pipelined = true}), FailsWith(kUnavailable));
+    EXPECT_THAT(session.write(1, small, {.pipelined = true}), FailsWith(kUnavailable));
+    EXPECT_THAT(session.truncate(1, {.pipelined = true}), FailsWith(kUnavailable));
+    EXPECT_THAT(session.demote(0, {.pipelined = true}), FailsWith(kUnavailable));
   };
   expect_the_rest_to_fail(session.append(small, {.name = "taken"}));
   expect_the_rest_to_fail(session.extend(small, {}, 0));

@@ -66,9 +66,9 @@ TEST_F(Batches, AFailedAppendTakesTheRestOfItsPipelineWithIt) {
   const Content data = content(1, 1000);
   EXPECT_THAT(
       session.append_batch({{data, "a"}, {data, "a"}, {data, "b"}}),
-      ElementsAre(Succeeds(), FailsWith(ErrorCode::kExists), FailsWith(ErrorCode::kExists)));
+      ElementsAre(Succeeds(), FailsWith(ErrorCode::kExists), FailsWith(ErrorCode::kUnavailable)));
   EXPECT_THAT(session.append_batch({{data}}, {.pipelined = true}),
-              ElementsAre(FailsWith(ErrorCode::kExists)));
+              ElementsAre(FailsWith(ErrorCode::kUnavailable)));
   EXPECT_EQ(must(session.append_batch({{data}}).front()), 1);
 }
 

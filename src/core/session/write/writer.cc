@@ -26,6 +26,15 @@ Error in_doubt(const Error& cause) {
   return {ErrorCode::kInDoubt, "the write may or may not take effect: " + cause.message};
 }
 
+// What the writes behind a failed one are told. Programs act on the code, so one that says
+// something about the failed write's own name, block or arguments is not passed on.
+Error behind(const Error& cause) {
+  const std::string message = "an earlier write of the pipeline failed: " + cause.message;
+  using enum ErrorCode;
+  const bool is_shared = cause.code == kFull || cause.code == kFenced || cause.code == kDenied;
+  return {is_shared ? cause.code : kUnavailable, message};
+}
+
 }  // namespace
 
 Writer::Writer(Context& context, Log& log, Reader& reader, Outbox& outbox, HandleId handle,
@@ -119,11 +128,11 @@ void Writer::pump() {
     arm(queue_.front());
     if (holds_callers_ && queue_.front().timeout) break;
     if (!owner_.is_open() || waits_for_roll() || !has_room_for(queue_.front())) break;
-    if (queue_.front().change.kind != Change::Kind::kTruncate || !promotes_first(queue_.front())) {
-      start_next();
-    } else {
-      break;
-    }
+    Write& next = queue_.front();
+    if (next.change.kind == Change::Kind::kTruncate && promotes_first(next)) break;
+    Result<std::optional<Plan>> plan = plan_next();
+    if (!plan && puts_off_refusal(next, plan.error())) break;
+    start_next(std::move(plan));
   }
   if (!owner_.is_open()) return;
   const bool drained = records_.empty() || records_.back().proposed;
@@ -206,8 +215,19 @@ Result<std::optional<Plan>> Writer::plan_next() const {
   return planner().plan(change);
 }
 
-void Writer::start_next() {
-  Result<std::optional<Plan>> plan = plan_next();
+// A plan assumes that the records in flight will be chosen. If they are not, the write is not
+// chosen either. A refusal has no such guard, so it waits until they have been.
+bool Writer::puts_off_refusal(Write& write, const Error& refusal) {
+  if (!write.timeout || refusal.code == ErrorCode::kFull) return false;
+  if (!records_.empty()) {
+    const WritePlanner without_them{log_, {}, context_.limits.session_blocks};
+    return refusal.code != ErrorCode::kInvalid ||
+           !without_them.plan(write.change).is(ErrorCode::kInvalid);
+  }
+  return false;
+}
+
+void Writer::start_next(Result<std::optional<Plan>> plan) {
   Write write = std::move(queue_.front());
   queue_.pop_front();
   if (!plan && !write.timeout) return outbox_.post(std::move(write.done), plan.error());
@@ -365,8 +385,7 @@ void Writer::on_full(const Error& full) {
 
 // Until its caller has been told, later writes count as queued behind the one that failed.
 void Writer::note_failure(const Error& error) {
-  last_failure_ = error;
-  last_failure_.message = "an earlier write of the pipeline failed: " + error.message;
+  last_failure_ = behind(error);
   outbox_.post<Ok>([told = failures_reported_, count = ++failures_](auto) { *told = count; }, Ok{});
 }
 

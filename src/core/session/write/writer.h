@@ -74,7 +74,8 @@ class Writer : Owner::Listener {
   bool has_room_for(const Write& write) const;
   bool promotes_first(Write& truncation);
   Result<std::optional<Plan>> plan_next() const;
-  void start_next();
+  bool puts_off_refusal(Write& write, const Error& refusal);
+  void start_next(Result<std::optional<Plan>> plan);
   void send(Write write, Plan plan);
   void propose_stored();
   bool is_stuck();
