@@ -71,9 +71,19 @@ void RealBackend::hand_over(const Result<Session>& session, CallId call, const S
       std::make_unique<RealSession>(*this, OpenSession{*session, call}, plan.max_block_bytes)));
 }
 
+std::vector<BlockInfo> blocks_of(const Session& session) {
+  if (auto listed = session.list(); !listed.is(ErrorCode::kLost)) return *std::move(listed);
+  std::vector<BlockInfo> blocks;
+  for (uint32_t index = 0; index < session.size(); ++index) {
+    const Result<BlockInfo> info = session.info(index);
+    blocks.push_back(info ? *info : BlockInfo{.index = index});
+  }
+  return blocks;
+}
+
 boost::json::object describe(const Session& session) {
   uint64_t bytes = 0, critical_bytes = 0;
-  const std::vector<BlockInfo> blocks = *session.list();
+  const std::vector<BlockInfo> blocks = blocks_of(session);
   for (const BlockInfo& block : blocks) {
     bytes += block.size;
     if (block.critical) critical_bytes += block.size;

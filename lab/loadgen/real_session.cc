@@ -77,8 +77,7 @@ OwnedSession::StreamRunner RealSession::open_stream(Blocks which) {
 
 std::vector<uint32_t> RealSession::block_sizes() const {
   std::vector<uint32_t> sizes;
-  const std::vector<BlockInfo> blocks = *handle_.session.list();
-  for (const BlockInfo& block : blocks) sizes.push_back(block.size);
+  for (const BlockInfo& block : blocks_of(handle_.session)) sizes.push_back(block.size);
   return sizes;
 }
 

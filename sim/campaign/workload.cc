@@ -174,9 +174,12 @@ Edit Workload::draw_edit(const Log& log, Edit::Kind kind) {
   if (kind == Edit::Kind::kAppend || kind == Edit::Kind::kOverwrite) {
     edit.size = random_.below(chance(random_, 0.05) ? 3 : config_.max_block_bytes);
     if (chance(random_, 0.4)) edit.critical = chance(random_, 0.6);
-    // A block behind a gap has no name to keep.
-    const bool has_gap = log.last_gap().has_value();
-    if (has_gap || chance(random_, 0.2)) edit.name = name_from(fmt::format("n{}", ++names_given_));
+    // A block behind a gap has no name to keep. Other writes mostly have none, because a name is
+    // refused while a gap hides another block.
+    const bool is_hidden =
+        log.last_gap() && kind == Edit::Kind::kOverwrite && !log.certain_version(edit.index);
+    if (is_hidden || chance(random_, 0.2))
+      edit.name = name_from(fmt::format("n{}", ++names_given_));
     if (config_.largest_blocks && chance(random_, 0.03)) {
       edit.size = kMaxBlockBytes + random_.below(2);
       counters.add("limits.block_bytes");

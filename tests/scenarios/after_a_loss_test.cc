@@ -159,6 +159,49 @@ TEST(AfterALoss, ABlockComesBackWithItsHeaders) {
   EXPECT_EQ((*life.s.resume("b")).blocks(), life.expected);
 }
 
+void seal_two_names(Life& life) {
+  life.seal_extent_after([&] {
+    ASSERT_TRUE(life.a.append("old", {.name = "plan"}).ok());
+    ASSERT_TRUE(life.a.append("old", {.name = "notes"}).ok());
+  });
+}
+
+TEST(AfterALoss, NoNameIsGivenUntilTheHiddenOnesAreBack) {
+  Life life{Handles::kOne};
+  seal_two_names(life);
+  const uint64_t hidden = life.s.manifest(kName)->extents(0).id();
+  GatePtr unlisted = life.s.hold(requests(Request::kList) & [hidden](const Packet& packet) {
+    return packet.request->list().slot().extent() == hidden;
+  });
+  life.resume_in_a_new_process();
+  // The holders answer other requests, so a write may still be waiting for them at its deadline.
+  const auto is_refused = testing::AnyOf("lost", "unavailable");
+  EXPECT_THAT(life.a.append("new", {.name = "plan"}).outcome(), is_refused);
+  EXPECT_THAT(life.a.write(1, "new", {.critical = true, .name = "plan"}).outcome(), is_refused);
+  EXPECT_EQ(*life.a.append("unnamed"), 2);
+
+  unlisted.reset();
+  EXPECT_EQ(life.a.append("new", {.name = "plan"}).outcome(), "exists");
+  EXPECT_EQ(*life.a.append("new", {.name = "free"}), 3);
+}
+
+TEST(AfterALoss, NamesAreGivenAgainOnceTheHiddenBlocksAreOverwrittenOrTruncated) {
+  Life life{Handles::kOne};
+  seal_two_names(life);
+  life.erase(0, true);
+  life.resume_in_a_new_process();
+  const Result<uint32_t> refused = life.a.append("new", {.name = "plan"}).wait();
+  ASSERT_TRUE(refused.is(ErrorCode::kLost));
+  EXPECT_THAT(refused.error().lost_blocks, ElementsAre(0, 1));
+  EXPECT_EQ(life.a.write(1, "new", {.critical = true, .name = "plan"}).outcome(), "lost");
+
+  ASSERT_TRUE(life.a.truncate(1).ok());
+  EXPECT_EQ(life.a.append("new", {.name = "notes"}).outcome(), "lost");
+  EXPECT_TRUE(life.a.write(0, "new", {.critical = true, .name = "plan"}).ok());
+  EXPECT_EQ(*life.a.append("new", {.name = "notes"}), 1);
+  EXPECT_EQ(life.a.append("new", {.name = "plan"}).outcome(), "exists");
+}
+
 TEST(AfterALoss, AResumeWaitsForMissingHeadersOnlyWhileAHolderIsSilent) {
   Life life{Handles::kOne};
   lose_an_overwrite(life);

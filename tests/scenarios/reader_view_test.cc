@@ -21,7 +21,7 @@ class ReadersView : public testing::Test {
     for (uint32_t index = 0; index < log.table().shown_size(); ++index) {
       const BlockInfo info = log.table().shown_info(index);
       EXPECT_EQ(info.size, info.name.size());
-      EXPECT_EQ(log.table().find_shown(info.name), index);
+      EXPECT_EQ(log.find_shown(info.name), index);
       blocks.push_back(info.name + (info.critical ? "!" : ""));
     }
     return blocks;

@@ -23,6 +23,7 @@ from typing import Any, NamedTuple
 
 from .. import aio
 from .._errors import Exists, Fenced, InDoubt, Lost, NotFound
+from .._handles import BlockInfo
 from ._branch import Branch, Chunk, Key, Rows, seconds_until
 from ._outcomes import Outcomes
 
@@ -36,6 +37,19 @@ class Shared(NamedTuple):
     namespace: str
     stretch_tokens: int
     create_options: dict[str, Any]
+
+
+async def _describe_blocks(session: aio.Session, deadline: float) -> Sequence[BlockInfo]:
+    """A block whose name is lost is given none, so that its chunk is cut off and stored again."""
+    try:
+        return await session.list(timeout=seconds_until(deadline))
+    except Lost as lost:
+        if not (hidden := set(lost.blocks)):
+            raise
+    return [
+        BlockInfo(index, 0, False, "") if index in hidden else await session.info(index)
+        for index in range(len(session))
+    ]
 
 
 class Stretch:
@@ -122,7 +136,7 @@ class Stretch:
         self.handles.append(
             session := await getattr(client, call)(name, timeout=timeout, **options)
         )
-        blocks = await session.list(timeout=seconds_until(deadline))
+        blocks = await _describe_blocks(session, deadline)
         self.branches[start] = Branch(session, blocks, rows, outcomes, is_owned=call != "open")
         outcomes.add(call, "ok")
 

@@ -73,11 +73,25 @@ Error failed_put(const Error& cause, const std::string& name, uint32_t first, ui
                       cause.message, name_of(cause.code), added, first, name)};
 }
 
+// A block that is lost together with its header has no description.
+std::vector<std::optional<BlockInfo>> describe_blocks(const Session& session) {
+  const auto listed = session.list();
+  if (!listed.is(ErrorCode::kLost)) {
+    const std::vector<BlockInfo> blocks = or_throw(listed);
+    return {blocks.begin(), blocks.end()};
+  }
+  std::vector<std::optional<BlockInfo>> blocks(session.size());
+  for (uint32_t index = 0; index < blocks.size(); ++index) {
+    const auto info = session.info(index);
+    if (!info.is(ErrorCode::kLost)) blocks[index] = or_throw(info);
+  }
+  return blocks;
+}
+
 void download(Session& session, FILE* output, const GetOptions& options) {
-  const auto listed = or_throw(session.list());
   uint64_t total_bytes = 0;
-  for (const BlockInfo& block : listed) {
-    if (block.critical || !options.critical) total_bytes += block.size;
+  for (const std::optional<BlockInfo>& block : describe_blocks(session)) {
+    if (block && (block->critical || !options.critical)) total_bytes += block->size;
   }
   Progress progress(total_bytes);
   BlockStream blocks = options.critical ? session.critical_blocks() : session.blocks();
@@ -232,11 +246,15 @@ void run_ls(const ClientOptions& cluster, const std::string& name, const ListOpt
     return;
   }
   const auto session = or_throw(client.open(name));
-  const auto blocks = or_throw(session.list());
+  const auto blocks = describe_blocks(session);
   fmt::print("{:>7} {:>9}  {:<8}  {}\n", "BLOCK", "BYTES", "CLASS", "NAME");
-  for (const BlockInfo& block : blocks) {
-    fmt::print("{:>7} {:>9}  {:<8}  {}\n", block.index, block.size,
-               block.critical ? "critical" : "bulk", escaped(block.name));
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (const std::optional<BlockInfo>& block = blocks[index]) {
+      fmt::print("{:>7} {:>9}  {:<8}  {}\n", index, block->size,
+                 block->critical ? "critical" : "bulk", escaped(block->name));
+    } else {
+      fmt::print("{:>7} {:>9}  {:<8}\n", index, "?", "lost");
+    }
   }
 }
 

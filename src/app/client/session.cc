@@ -155,6 +155,14 @@ Results<T> wait_for_batch(const Shared& session, size_t blocks, Start start) {
   return results ? *std::move(results) : failed_batch<T>(blocks, results.error());
 }
 
+Error hidden_error(const std::vector<uint32_t>& blocks) {
+  return {ErrorCode::kLost,
+          fmt::format("block {} is lost together with its size, class and name: a read of it or a "
+                      "new handle shows whether its nodes are back",
+                      blocks.front()),
+          blocks, true};
+}
+
 }  // namespace
 
 struct BlockStream::Impl {
@@ -401,13 +409,16 @@ Result<BlockInfo> Session::info(uint32_t index) const {
   return impl_->client->call([&]() -> Result<BlockInfo> {
     const Table& table = impl_->handle->log().table();
     if (index >= table.shown_size()) return no_such_block(index, table.shown_size());
+    if (impl_->handle->log().shown_hides(index)) return hidden_error({index});
     return table.shown_info(index);
   });
 }
 
 Result<std::vector<BlockInfo>> Session::list() const {
   if (const Status listed = await_listing(); !listed) return listed.error();
-  return impl_->client->call([this] {
+  return impl_->client->call([this]() -> Result<std::vector<BlockInfo>> {
+    const std::vector<uint32_t> hidden = impl_->handle->log().shown_hidden();
+    if (!hidden.empty()) return hidden_error(hidden);
     const Table& table = impl_->handle->log().table();
     std::vector<BlockInfo> blocks;
     blocks.reserve(table.shown_size());
@@ -422,7 +433,7 @@ Result<uint32_t> Session::find(const std::string& block_name) const {
   if (const Status listed = await_listing(); !listed) return listed.error();
   return impl_->client->call([&]() -> Result<uint32_t> {
     const Log& log = impl_->handle->log();
-    if (const auto index = log.table().find_shown(block_name)) return *index;
+    if (const auto index = log.find_shown(block_name)) return *index;
     if (log.shown_hides_a_block()) {
       return Error{.code = ErrorCode::kLost,
                    .message = "a part of the session is lost, and the name may be in it",

@@ -45,13 +45,24 @@ std::vector<Version> Log::advance(const wire::Mark& mark) {
 }
 
 void Log::hold_shown() {
-  if (!shown_) shown_ = Shown{last_gap(), hides_a_block()};
+  if (!shown_) shown_ = Shown{last_gap(), hidden_blocks()};
   table_.hold_shown();
 }
 
 void Log::show_latest() {
   shown_.reset();
   table_.show_latest();
+}
+
+bool Log::shown_hides(uint32_t index) const {
+  return shown_ ? std::ranges::binary_search(shown_->hidden, index) : !certain_version(index);
+}
+
+std::optional<uint32_t> Log::find_shown(const std::string& name) const {
+  for (const uint32_t index : table_.shown_named(name)) {
+    if (!shown_hides(index)) return index;
+  }
+  return std::nullopt;
 }
 
 Log Log::reopened(const wire::SessionView& view) const {
@@ -198,13 +209,16 @@ std::vector<Gap> Log::gaps() const {
   return gaps;
 }
 
-bool Log::hides_a_block() const {
-  return std::ranges::any_of(gaps(), [&](const Gap& gap) {
-    for (uint32_t index = gap.lowest_block; index < table_.size(); ++index) {
-      if (gap.may_hide(index, table_.version(index))) return true;
+std::vector<uint32_t> Log::hidden_blocks() const {
+  const std::vector<Gap> all = gaps();
+  std::vector<uint32_t> hidden;
+  for (uint32_t index = certain_below(); index < table_.size(); ++index) {
+    const Version* version = table_.version(index);
+    if (std::ranges::any_of(all, [&](const Gap& gap) { return gap.may_hide(index, version); })) {
+      hidden.push_back(index);
     }
-    return false;
-  });
+  }
+  return hidden;
 }
 
 const Version* Log::certain_version(uint32_t index) const {

@@ -45,7 +45,11 @@ class Log {
   void hold_shown();
   void show_latest();
   std::optional<LogPlace> shown_last_gap() const { return shown_ ? shown_->last_gap : last_gap(); }
-  bool shown_hides_a_block() const { return shown_ ? shown_->hides_a_block : hides_a_block(); }
+  std::vector<uint32_t> shown_hidden() const { return shown_ ? shown_->hidden : hidden_blocks(); }
+  bool shown_hides_a_block() const { return !shown_hidden().empty(); }
+  bool shown_hides(uint32_t index) const;
+  // The block that is known to have this name.
+  std::optional<uint32_t> find_shown(const std::string& name) const;
 
   // Returns a copy for a new handle. It has that view's holders, whose extents must be the same.
   Log reopened(const wire::SessionView& view) const;
@@ -75,8 +79,8 @@ class Log {
   // The last record of the log whose header is missing.
   std::optional<LogPlace> last_gap() const;
   std::vector<Gap> gaps() const;
-  // Whether some block's latest record may be in a gap.
-  bool hides_a_block() const;
+  // The blocks whose latest record may be in a gap, in rising order.
+  std::vector<uint32_t> hidden_blocks() const;
   // The block's version, unless a gap could have overwritten or demoted it.
   const Version* certain_version(uint32_t index) const;
   // No gap can have changed a block below this index.
@@ -107,7 +111,7 @@ class Log {
 
   struct Shown {
     std::optional<LogPlace> last_gap;
-    bool hides_a_block = false;
+    std::vector<uint32_t> hidden;
   };
 
   const wire::Mark& mark_of(const wire::Extent& extent) const;

@@ -118,6 +118,14 @@ std::optional<uint32_t> Table::find(const std::string& name) const {
   return found->second;
 }
 
+std::vector<uint32_t> Table::named(const std::string& name) const {
+  std::vector<uint32_t> blocks;
+  for (auto at = names_.lower_bound({name, 0}); at != names_.end() && at->first == name; ++at) {
+    blocks.push_back(at->second);
+  }
+  return blocks;
+}
+
 void Table::hold_shown() {
   if (!shown_) shown_ = Shown{.size = size_};
 }
@@ -130,16 +138,17 @@ BlockInfo Table::shown_info(uint32_t index) const {
   return shown_ && shown_->changed.contains(index) ? shown_->changed.at(index) : info(index);
 }
 
-std::optional<uint32_t> Table::find_shown(const std::string& name) const {
-  if (!shown_ || name.empty()) return find(name);
-  for (const auto& [index, block] : shown_->changed) {
-    if (block.name == name) return index;
-  }
+std::vector<uint32_t> Table::shown_named(const std::string& name) const {
+  std::vector<uint32_t> blocks = named(name);
+  if (!shown_ || name.empty()) return blocks;
   // Until all headers are there, a name that has moved is on two blocks. The new one has changed.
-  for (auto at = names_.lower_bound({name, 0}); at != names_.end() && at->first == name; ++at) {
-    if (at->second < shown_->size && !shown_->changed.contains(at->second)) return at->second;
+  std::erase_if(blocks, [&](uint32_t index) {
+    return index >= shown_->size || shown_->changed.contains(index);
+  });
+  for (const auto& [index, block] : shown_->changed) {
+    if (block.name == name) blocks.push_back(index);
   }
-  return std::nullopt;
+  return blocks;
 }
 
 }  // namespace shardkeep

@@ -72,6 +72,8 @@ class Table {
   BlockInfo info(uint32_t index) const;
   const std::string& name_of(uint32_t index) const;
   std::optional<uint32_t> find(const std::string& name) const;
+  // Several blocks seem to have one name if the record that renamed one of them is missing.
+  std::vector<uint32_t> named(const std::string& name) const;
 
   // A read-only handle learns a new length before the headers that go with it. So it freezes what
   // it shows to its caller meanwhile. The `shown_` functions answer as of `hold_shown`, until
@@ -80,7 +82,7 @@ class Table {
   void show_latest() { shown_.reset(); }
   uint32_t shown_size() const { return shown_ ? shown_->size : size_; }
   BlockInfo shown_info(uint32_t index) const;
-  std::optional<uint32_t> find_shown(const std::string& name) const;
+  std::vector<uint32_t> shown_named(const std::string& name) const;
 
  private:
   struct Shown {

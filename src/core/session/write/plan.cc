@@ -92,15 +92,31 @@ Status WritePlanner::check(const Change& change, uint32_t index) const {
   if (index >= max_blocks_) {
     return Error{ErrorCode::kInvalid, fmt::format("a session has at most {} blocks", max_blocks_)};
   }
-  if (change.name.empty()) return Ok{};
-  const auto has_name = [&](uint32_t other) {
-    return other != index && other < size() && name_of(other) == change.name;
+  return change.name.empty() ? Ok{} : check_name(change.name, index);
+}
+
+// A block that a gap hides may have any name. So none is known to be free until each such block has
+// come back, or has been overwritten or truncated (R9).
+Status WritePlanner::check_name(const std::string& name, uint32_t index) const {
+  const auto has_name = [&](uint32_t block) {
+    return block < size() && name_of(block) == name && is_certain(block);
   };
-  const std::optional<uint32_t> known = log_.table().find(change.name);
-  if ((known && has_name(*known)) || std::ranges::any_of(in_flight_, has_name, &Plan::index)) {
-    return Error{ErrorCode::kExists, fmt::format("another block is named '{}'", change.name)};
+  if (has_name(index)) return Ok{};
+  if (std::ranges::any_of(log_.table().named(name), has_name) ||
+      std::ranges::any_of(in_flight_, has_name, &Plan::index)) {
+    return Error{ErrorCode::kExists, fmt::format("another block is named '{}'", name)};
   }
-  return Ok{};
+  std::vector<uint32_t> hidden = log_.hidden_blocks();
+  std::erase_if(hidden, [&](uint32_t block) {
+    return block == index || block >= size() || written_in_flight(block);
+  });
+  if (hidden.empty()) return Ok{};
+  return Error{ErrorCode::kLost,
+               fmt::format("the name '{}' may belong to a block that is lost together with its "
+                           "name, such as block {}: wait for its nodes, or first truncate those "
+                           "blocks or overwrite them without a name",
+                           name, hidden.front()),
+               hidden, true};
 }
 
 Result<std::optional<Plan>> WritePlanner::plan(const Change& change) const {

@@ -45,6 +45,7 @@ class WritePlanner {
   bool is_certain(uint32_t index) const;  // No gap in the log could have overwritten it.
   bool is_still(const Change& change) const;
   Status check(const Change& change, uint32_t index) const;
+  Status check_name(const std::string& name, uint32_t index) const;
 
   Plan plan_append(const Change& change) const;
   Plan plan_overwrite(const Change& change) const;

@@ -44,6 +44,7 @@ class Writer : Owner::Listener {
     Callback<uint32_t> done;
     Pending deadline;
     std::optional<std::vector<uint32_t>> to_promote;  // Of a truncation, once it is next in line.
+    bool has_sought_headers = false;
   };
 
   struct Record {
@@ -106,6 +107,7 @@ class Writer : Owner::Listener {
   // Shared with the outbox, whose callbacks may destroy this.
   std::shared_ptr<uint64_t> failures_reported_ = std::make_shared<uint64_t>(0);
   Pending promotion_;
+  Pending header_search_;
   bool holds_callers_ = false;
   // After a quota has forced a roll, a single record tries the next extent. If that has a full slot
   // too, a whole pipeline would use up the other slots' quotas in vain, and make them look full.
