@@ -28,9 +28,8 @@ Outcomes outcomes_of_a_pool(int workers) {
   return outcomes;
 }
 
-// Backlog::start_next serves the newest, and the worker that has just been served is the newest.
+// A backlog prefers the newest, and the worker that has just been served is the newest.
 TEST(PoolOfReaders, HasNoneThatStarves) {
-  KNOWN_BUG("H1", "this process is overloaded");
   EXPECT_THAT(outcomes_of_a_pool(32), ElementsAre(Key("ok")));
 }
 TEST(PoolOfReaders, ControlWithFew) { EXPECT_THAT(outcomes_of_a_pool(4), ElementsAre(Key("ok"))); }

@@ -242,6 +242,20 @@ TEST_F(Flood, WhatCannotBeServedIsRefusedAsOverloadedAndCriticalReadsLast) {
   EXPECT_LT(a.host().requests_sent - requests, 25 * (flood.size() - refused));
 }
 
+TEST_F(Flood, APoolOfCriticalReadersDoesNotStarveABulkRead) {
+  bool goes_on = true;
+  std::function<void()> work = [&] {
+    a.handle().read(1, std::nullopt, kScriptTimeout, [&](const Result<Block>& read) {
+      EXPECT_TRUE(read.ok());
+      if (goes_on) work();
+    });
+  };
+  for (int i = 0; i < 20; ++i) work();
+  EXPECT_EQ(a.read(0).outcome(), "ok");
+  goes_on = false;
+  s.wait(kScriptTimeout);
+}
+
 TEST_F(Flood, AStreamDoesNotTimeOutBehindAnother) {
   const auto ignore = [](const auto&) {};
   for (int i = 0; i < 8; ++i) ASSERT_TRUE(a.append(block, kCritical).ok());

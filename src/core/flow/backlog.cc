@@ -28,9 +28,17 @@ bool Backlog::is_all_late(Time now) const {
   return !queue.empty() && now - queue.back().since_ > flow::kLongestQueueing;
 }
 
-void Backlog::start_next(Time now) {
+Backlog::Call& Backlog::choose(Time now) {
   auto& queue = critical_.empty() ? bulk_ : critical_;
-  Call& next = now - queue.front().since_ > flow::kLongestQueueing ? queue.back() : queue.front();
+  const bool is_bulk_older = !bulk_.empty() && bulk_.front().since_ < queue.front().since_;
+  Call& oldest = is_bulk_older ? bulk_.front() : queue.front();
+  const bool is_starving = now - oldest.since_ > flow::kStarvingAfter;
+  if (is_starving && ++turns_ % flow::kTurnsPerStarvingCall == 0) return oldest;
+  return now - queue.front().since_ > flow::kLongestQueueing ? queue.back() : queue.front();
+}
+
+void Backlog::start_next(Time now) {
+  Call& next = choose(now);
   next.leave_queue();
   next.started_in_ = this;
   ++in_progress_;

@@ -2,6 +2,8 @@
 //
 // They are served in order while the queue moves. Once it stands, the newest go first, as in
 // Facebook's adaptive LIFO: in order, every call would be late until the whole backlog was gone.
+// But a caller that asks again as soon as it is served is always the newest. So a share of the
+// turns goes to the call that has waited longest, whatever its class.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -46,10 +48,13 @@ class Backlog {
   void start_next(Time now);
 
  private:
+  Call& choose(Time now);
+
   std::function<void()> on_call_ended_;
   boost::intrusive::list<Call> critical_;
   boost::intrusive::list<Call> bulk_;
   size_t in_progress_ = 0;
+  size_t turns_ = 0;
 };
 
 }  // namespace shardkeep

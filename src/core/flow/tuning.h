@@ -76,6 +76,10 @@ inline constexpr Duration kBaseDelayPeriod = 1500ms;
 
 // The calls of each class that may wait for their turn. One takes about a kilobyte.
 inline constexpr size_t kMaxWaitingCalls = size_t{1} << 18;
+// While a call has waited for this long, one turn in so many goes to the oldest. A larger share
+// would leave less for new calls after an overload, and so they would be late for longer.
+inline constexpr Duration kStarvingAfter = 500ms;
+inline constexpr size_t kTurnsPerStarvingCall = 4;
 
 // An answer is late when it takes longer than answers usually take, within these bounds. A busy
 // host can keep a thread waiting for a core for about as long as the first.

@@ -67,7 +67,6 @@ def pool_of_readers(case):
 
 @pytest.mark.parametrize("case", ["64_threads", "control_with_4"])
 @pytest.mark.takes(30)
-@pytest.mark.known_bug("H1", "AssertionError: in turn.*overloaded")
 def test_no_thread_of_a_pool_of_readers_is_starved(case):
     """Once the oldest read has waited for 0.1 s, Backlog::start_next serves the newest. A thread
     whose read has ended asks again and is the newest, so a few threads are served and all others

@@ -1,0 +1,17 @@
+# H1: some threads of a pool of readers were never served
+
+**How it showed.** With 64 threads reading on a saturated link, a few were served all the time, and the others failed as
+*overloaded*. In order, each read would have waited for a second. The outside review of `0f9f5e8` found it.
+
+**The cause.** A standing backlog serves the newest call, and the thread that has just been served is the newest. A pool
+of critical readers starved bulk reads in the same way.
+
+**The fix.** Once a call of either class has waited for half a second, every fourth turn goes to the oldest.
+
+**Tests.** `PoolOfReaders.*`, `test_no_thread_of_a_pool_of_readers_is_starved`, and `Flood.APoolOfCriticalReaders*`.
+
+**The cost** (reasoned). While there is an old backlog, new calls get three quarters of the turns, and not all.
+
+**What remains** (reasoned). A read waits up to four times as long as it would in order. So a pool that needs more than
+about a quarter of the timeout to give each thread one block can still be told *overloaded*. Serving strictly in order
+would keep new calls late for a whole timeout after every overload.
