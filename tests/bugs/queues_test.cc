@@ -66,7 +66,6 @@ int64_t slowest_healthy_read_ms(int reads_of_the_lost_session) {
 // then starts no read while 16 are in progress. With that rule removed, the slowest still takes 2
 // s.
 TEST(ReadsOfALostSession, DoNotHoldUpThoseOfAHealthyOne) {
-  KNOWN_BUG("H6", "slowest_healthy_read_ms");
   EXPECT_LT(slowest_healthy_read_ms(16), 1000);
 }
 TEST(ReadsOfALostSession, ControlWithoutThem) { EXPECT_LT(slowest_healthy_read_ms(0), 1000); }
@@ -104,7 +103,6 @@ int64_t slowest_healthy_append_ms(int appends_to_the_lost_session) {
 // Pieces for the dead nodes fill the window that all writes share. Each leaves it only once its
 // hedge is paid for (Flow::deserves_hedge), and with a full window no answer refills the budget.
 TEST(WritesToALostSession, DoNotHoldUpThoseToAHealthyOne) {
-  KNOWN_BUG("H6", "slowest_healthy_append_ms");
   EXPECT_LT(slowest_healthy_append_ms(8), 1000);
 }
 TEST(WritesToALostSession, ControlWithoutThem) { EXPECT_LT(slowest_healthy_append_ms(0), 1000); }

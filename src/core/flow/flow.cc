@@ -99,7 +99,8 @@ bool Flow::takes_a_call() {
     return false;
   }
   // A call that waits for silent holders takes no room. If the fault is ours, more would join it.
-  return backlog_.in_progress() < kPiecesPerWindow || !peers_.blames_itself();
+  // So they go one at a time, which still lets through those whose holders are well.
+  return backlog_.in_progress() < kPiecesPerWindow || due_.empty() || !peers_.blames_itself();
 }
 
 Flow::Pace Flow::pace_of(const Peer& peer) const {
@@ -251,7 +252,22 @@ bool Flow::is_left_behind(const Flight& flight, Time now) const {
   return now - arrived_at_ > std::max(2 * usual_gap, rtt_.mean() / 2);
 }
 
+// Whether new pieces have to wait for those that are due, for room or because the flow is draining.
+bool Flow::is_held_up(Time now) const {
+  return !has_room() || !backlog_.empty() || now - empty_at_ >= kBaseDelayPeriod;
+}
+
+// Whether the piece keeps others out of the window although its holder is the one at fault: that
+// has said nothing since, while another node has promptly answered a later request. Only answers
+// refill the budget, so such a piece must not wait for the budget.
+bool Flow::is_in_the_way(const Flight& flight, Time now) const {
+  return is_held_up(now) && flight.peer_.last_heard() < flight.asked_ &&
+         std::min(now - flight.asked_, flight.peer_.silence(now)) > peers_.silence_timeout() &&
+         peers_.has_heard_promptly_since(flight.asked_);
+}
+
 bool Flow::deserves_hedge(const Flight& flight, Time now) {
+  if (is_in_the_way(flight, now)) return true;
   const PeerHealth health = flight.peer_.health(now);
   const Duration waited = now - flight.asked_;
   const bool is_long_overdue = health == PeerHealth::kOverdue && waited > 2 * piece_timeout();
@@ -269,6 +285,11 @@ bool Flow::deserves_hedge(const Flight& flight, Time now) {
 void Flow::probe_holder(const Flight& flight, Time now) {
   const Duration waited = now - flight.asked_;
   if (waited <= time_to_probe()) return;
+  // A flow that stands still earns no budget, so the pings that tell whose fault that is are free.
+  if (is_held_up(now) && std::min(waited, now - arrived_at_) > kPingPeriod) {
+    flight.peer_.ping();
+    (*std::ranges::max_element(used_, {}, &Peer::last_heard))->ping();
+  }
   if (flight.peer_.last_heard() >= flight.asked_) {
     if (waited <= piece_timeout()) return;
     flight.peer_.nudge(flight.priority_, now - piece_timeout());

@@ -243,6 +243,9 @@ void Peer::on_reply(const wire::Reply& reply, Time sent) {
   peers_.last_heard_peer_ = this;
   if (const auto probed = std::exchange(probed_at_, {})) peers_.probe_rtt_.add(now - *probed);
   peers_.newest_answered_ = std::max(peers_.newest_answered_, sent);
+  if (now - sent <= kLongestQueueing) {
+    peers_.newest_prompt_ = std::max(peers_.newest_prompt_, sent);
+  }
   ignored_ = ignored_while_others_answered_ = {};
   waiting_since_ = prompt_calls_ > 0 ? std::optional(now) : std::nullopt;
 }

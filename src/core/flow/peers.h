@@ -162,6 +162,8 @@ class Peers {
   // The verdict on this process: most of the peers that it has lately asked are late, so its own
   // link or processor is the likely cause.
   bool blames_itself();
+  // Whether some peer has promptly answered a request that was sent at that time or later.
+  bool has_heard_promptly_since(Time time) const { return newest_prompt_ >= time; }
   // Has that verdict hold for a while, on evidence from outside.
   void take_blame() { blamed_until_ = runtime_.clock.now() + flow::kSilenceBeforeLost; }
 
@@ -206,6 +208,7 @@ class Peers {
   Peer* last_heard_peer_ = nullptr;
   std::vector<Peer*> timely_;  // Some that have lately answered in good time, the newest last.
   Time newest_answered_{};     // When the newest request that has been answered was sent.
+  Time newest_prompt_ = Time::min();  // The same, of those that were answered promptly.
   ClusterId cluster_{};
   std::unordered_map<Address, std::map<NodeId, Peer>> peers_;
   std::vector<Peer*> watched_;  // A node of a large fleet knows thousands, and waits for few.

@@ -256,7 +256,6 @@ def test_a_slow_link_makes_no_block_lost(rate):
 
 @pytest.mark.parametrize("case", ["written_to", "control_left_alone"])
 @pytest.mark.takes(50)
-@pytest.mark.known_bug("H6", r"assert max\(seconds\) < 2")
 def test_a_session_whose_nodes_are_frozen_does_not_hold_up_the_writes_of_a_healthy_one(case):
     """It happens in most trials, so there are three. No node of the healthy session is touched."""
 
