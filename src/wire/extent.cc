@@ -133,9 +133,16 @@ bool is_well_formed(const wire::Extent& extent) {
          is_well_formed(extent.mark());
 }
 
+bool fits_session_name(std::string_view name) {
+  constexpr size_t kMaxTenantBytes = 63;
+  const size_t slash = name.find('/');
+  const size_t prefix_bytes = slash > 0 && slash <= kMaxTenantBytes ? slash + 1 : 0;
+  return name.size() - prefix_bytes <= kMaxNameBytes;
+}
+
 bool is_well_formed(const wire::Manifest& manifest) {
   if (is_of_a_later_format(manifest)) return false;
-  if (manifest.name().empty() || manifest.name().size() > kMaxNameBytes) return false;
+  if (manifest.name().empty() || !fits_session_name(manifest.name())) return false;
   const wire::Extent* previous = nullptr;
   for (const auto& extent : manifest.extents()) {
     if (!is_well_formed(extent)) return false;

@@ -3,6 +3,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
+#include <string_view>
 
 #include "base/ids.h"
 #include "base/range_set.h"
@@ -25,6 +26,10 @@ inline constexpr size_t kMaxMarkBytes = 256;
 
 // An owner rolls an extent once it has this many bytes of blocks, unless memory is short.
 inline constexpr size_t kUsualExtentBytes = size_t{512} << 20;
+
+// Whether a session's name, or the start of one, is within its limit. In the cluster, the name of a
+// tenant's session begins with the tenant's own and a slash, which do not count.
+bool fits_session_name(std::string_view name);
 
 inline int width_of(const wire::Code& code) {
   return static_cast<int>(code.k() + 2 * code.tolerance() + code.extra_slots());

@@ -14,7 +14,7 @@ namespace {
 constexpr std::string_view kPrefix = "sessions/";
 // etcd takes 1.5 MiB. Owners stop adding data at Limits::manifest_bytes, far below this, which
 // leaves room for repair to name an incoming holder in every slot.
-constexpr size_t kMaxManifestBytes = kMiB;
+constexpr size_t kMaxManifestBytes = 1440 * kKiB;
 constexpr uint64_t kTombstoneBuckets = 65536;
 
 std::string key_of(std::string_view name) { return std::string(kPrefix).append(name); }

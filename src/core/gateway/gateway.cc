@@ -26,7 +26,7 @@ Reply refusal_for(const Error& error) {
                   printable(error.message));
 }
 
-bool is_name(const std::string& name) { return !name.empty() && name.size() <= kMaxNameBytes; }
+bool is_name(const std::string& name) { return !name.empty() && fits_session_name(name); }
 
 bool is_well_formed(const Request& request) {
   switch (request.body_case()) {
@@ -51,8 +51,8 @@ bool is_well_formed(const Request& request) {
     case Request::kRemove:
       return is_name(request.remove().session());
     case Request::kListSessions:
-      return request.list_sessions().prefix().size() <= kMaxNameBytes &&
-             request.list_sessions().after().size() <= kMaxNameBytes;
+      return fits_session_name(request.list_sessions().prefix()) &&
+             fits_session_name(request.list_sessions().after());
     default:
       return request.has_list_members();
   }

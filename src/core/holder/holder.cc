@@ -29,7 +29,7 @@ HoldingKey key_of(const wire::SlotRef& slot) { return {ExtentId{slot.extent()}, 
 
 bool is_sound(const wire::Agree& slot) {
   return slot.extent() != 0 && slot.slot() < kMaxSlots && slot.session_id() != 0 &&
-         !slot.session().empty() && slot.session().size() <= kMaxNameBytes;
+         !slot.session().empty() && fits_session_name(slot.session());
 }
 
 wire::StoredHolding state_of(const wire::Agree& slot) {

@@ -21,7 +21,7 @@ class MultiStepCall : public Operation {
  protected:
   // Ends the call with an error, and returns false, if the name is invalid.
   bool accepts_name(const std::string& name) {
-    if (!name.empty() && name.size() <= kMaxNameBytes) return true;
+    if (!name.empty() && fits_session_name(name)) return true;
     step_ = context_.runtime.clock.after({}, [this] {
       end(Error{ErrorCode::kInvalid, fmt::format("a name has 1 to {} bytes", kMaxNameBytes)});
     });

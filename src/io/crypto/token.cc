@@ -16,8 +16,8 @@ namespace shardkeep {
 namespace {
 
 constexpr size_t kMaxKeys = 8;
-constexpr size_t kMaxTenantBytes = 63;
-constexpr size_t kHexDigits = 64;  // The length of a key, and of a signature.
+constexpr size_t kMaxTenantBytes = 63;  // `fits_session_name` makes room for it.
+constexpr size_t kHexDigits = 64;       // The length of a key, and of a signature.
 
 using Bits = std::array<unsigned char, kHexDigits / 2>;
 

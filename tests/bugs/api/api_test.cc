@@ -138,7 +138,6 @@ TEST_F(Api, AnEmptyCallbackDoesNotAbortTheProcess) {
 
 // A quick estimate of what test_a_session_takes_as_many_blocks_as_limits_md_says shows.
 TEST_F(Api, TheManifestHasRoomForTheMostBlocksThatASessionMayHave) {
-  KNOWN_BUG_MAY_PASS("H20", "manifest_bytes");
   constexpr size_t kShare = 64;
   Session session = start();
   must(session.extend(content(1, kMaxBlocks / kShare), {}, 1));

@@ -100,7 +100,6 @@ def test_a_get_into_a_private_file_leaves_no_copy_that_others_can_read(rig, tmp_
 
 
 @pytest.mark.parametrize("length", [255, 250], ids=["255", "control"])
-@pytest.mark.known_bug("H20", "a name has 1 to 255 bytes")
 def test_a_tenant_can_use_a_name_of_255_bytes(length, tmp_path):
     """The client puts "acme/" in front, and then says "a name has 1 to 255 bytes". A tenant's name
     may have 63."""
@@ -117,7 +116,6 @@ def test_a_tenant_can_use_a_name_of_255_bytes(length, tmp_path):
 
 @pytest.mark.skipif("LONG" not in os.environ, reason="takes ten minutes and 12 GB: set LONG=1")
 @pytest.mark.takes(600)
-@pytest.mark.known_bug("H20", "as many extents as it may")
 def test_a_session_takes_as_many_blocks_as_limits_md_says():
     """It is *full* after about 3.4 million: "the session has as many extents as it may"."""
     with local_cluster("--racks=16", "--memory=768MiB") as seeds:

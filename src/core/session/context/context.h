@@ -21,8 +21,8 @@ struct Limits {
   uint32_t unrolled_extent_records = kMaxExtentRecords / 2;
 
   // A session whose manifest is this large takes no more data until some has been truncated or
-  // compacted away. That is about 700 extents.
-  size_t manifest_bytes = 384 * kKiB;
+  // compacted away. That is about 1,100 extents, and `session_blocks` small blocks fill 1,024.
+  size_t manifest_bytes = 600 * kKiB;
 
   uint32_t session_blocks = kMaxBlocks;  // Nodes refuse more than that in any case.
 
