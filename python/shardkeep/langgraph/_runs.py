@@ -87,7 +87,7 @@ class Runs:
         if runtime is None or _IN_A_TASK in keys:
             return
         run = keys.get(_RUN)
-        if run not in self._all or run.runtime is not runtime:
+        if not (run and run in self._all and run.runtime is runtime):
             run = keys[_RUN] = Run(runtime, str(keys["thread_id"]), thread)
             self._by_control[_control_of(keys)] = run
             self._all.add(run)
@@ -100,7 +100,7 @@ class Runs:
         if IN_A_RUN not in keys:
             return None
         run: Run | None = keys.get(_RUN)
-        if run in self._all and run.thread_id == str(keys["thread_id"]):
+        if run and run in self._all and run.thread_id == str(keys["thread_id"]):
             return run
         # LangGraph may have read with a copy of the config from which subgraphs get theirs.
         return self._by_control.get(_control_of(keys))
