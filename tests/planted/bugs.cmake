@@ -145,7 +145,7 @@ plant(ARetirementOutlivesARecovery AHolderIsNotRetiredForACopyThatWasMadeBeforeA
   core/repair/rebuild/manifest_changes.cc [[latest.recoveries() != before.recoveries()]] [[false]])
 plant(AReleaseOutlivesARecovery campaign
   core/holder/holder.cc [[request.recoveries() < vote_of(request.slot()).recoveries()]] [[false]])
-plant(ARecoveredExtentsSlotsGoOnVoting campaign
+plant(ARecoveredExtentsSlotsGoOnVoting ByForceEndsOldHandlesEvenIfTheSilentNodesReturnWithTheirVotes
   core/holder/recovery_fence.cc [[vote.set_ended(true);]] [[]])
 
 # R9
