@@ -34,6 +34,9 @@ inline constexpr Duration kGatewaySlowAfter = 1s;
 // The same for a request that writes to etcd. A gateway that cannot reach etcd says so much sooner,
 // so this one is waiting for its turn, and a second gateway would do the work again.
 inline constexpr Duration kGatewaySlowToChangeAfter = 15s;
+// A request whose gateways have all been mute for this long pings the others, at most so many.
+inline constexpr Duration kGatewaySearchAfter = 2s;
+inline constexpr size_t kMostGatewaysSearched = 64;
 // A request fails as denied only after this many denials, because a single gateway may have old
 // keys or a clock that is ahead.
 inline constexpr int kDenialsBeforeFailure = 3;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <list>
 #include <memory>
+#include <numeric>
 
 #include "base/backoff.h"
 #include "base/check.h"
@@ -45,6 +46,7 @@ class CatalogClient::HedgedRequest : public Operation {
         clock_(catalog_client.peers_.runtime().clock),
         request_(std::move(request)),
         began_(clock_.now()),
+        next_search_(began_ + kGatewaySearchAfter),
         done_(std::move(done)),
         followed_(catalog_client.preferred_),
         next_(followed_) {
@@ -212,9 +214,41 @@ class CatalogClient::HedgedRequest : public Operation {
     return attempts_.empty() || catalog_client_.peers_.may_react(2, now - attempts_.back().sent);
   }
 
+  // Most gateways may be gone, as when they were replaced while the client was idle. Taking them in
+  // turn would outlast the call, all the more as no answer refills the budget. So all are pinged,
+  // and one that answers is asked. Requests share those pings, and each gains at most one attempt
+  // in the time of its patience.
+  void search_if_unheard(Time now) {
+    const auto is_heard = [&](const Peer& gateway) {
+      return gateway.last_heard() >= now - kGatewaySearchAfter;
+    };
+    if (attempts_.empty() || std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
+          return is_heard(*attempt.peer);
+        })) {
+      return searched_.clear();
+    }
+    if (now >= next_search_) {
+      next_search_ = now + flow::kPatience;
+      searched_.resize(catalog_client_.gateways_.size());
+      std::iota(searched_.begin(), searched_.end(), 0);
+      std::ranges::shuffle(searched_, catalog_client_.peers_.runtime().random.engine());
+      searched_.resize(std::min(searched_.size(), kMostGatewaysSearched));
+      for (const size_t gateway : searched_) {
+        if (!is_heard(peer(gateway))) peer(gateway).ping();
+      }
+    }
+    const auto found =
+        std::ranges::find_if(searched_, [&](size_t gateway) { return is_heard(peer(gateway)); });
+    if (found == searched_.end()) return;
+    catalog_client_.peers_.runtime().counters.add("directory.found_by_search");
+    ask(*found, now);
+    searched_.clear();
+  }
+
   void set_timer() {
     timer_ = clock_.after(kGatewayHedgeBackoff.delay(hedges_), [this] {
       const Time now = clock_.now();
+      search_if_unheard(now);
       if (needs_another(now) && is_affordable(now)) {
         catalog_client_.peers_.runtime().counters.add("directory.hedges");
         ++hedges_;
@@ -228,6 +262,7 @@ class CatalogClient::HedgedRequest : public Operation {
   Clock& clock_;
   const wire::Request request_;
   const Time began_;
+  Time next_search_;
   ReplyHandler done_;
   size_t followed_;
   size_t next_;
@@ -236,6 +271,7 @@ class CatalogClient::HedgedRequest : public Operation {
   int hedges_ = 0;
   std::list<Attempt> attempts_;
   std::vector<Pending> scouts_;
+  std::vector<size_t> searched_;  // The gateways of a search that is under way.
   Pending timer_;
 };
 
