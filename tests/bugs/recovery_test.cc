@@ -1,4 +1,6 @@
 // Forced recoveries, and restores of etcd.
+#include "core/paxos/roll.h"
+#include "core/session/log/log_end.h"
 #include "tests/bugs/known_bug.h"
 #include "tests/bugs/procedures.h"
 #include "tests/scenarios/scenario.h"
@@ -72,6 +74,37 @@ TEST_F(FailedRecovery, LeavesTheSessionAsItWas) {
   EXPECT_THAT(after_an_outage(true), ElementsAre("a0"));
 }
 TEST_F(FailedRecovery, ControlWithoutIt) { EXPECT_THAT(after_an_outage(false), ElementsAre("a0")); }
+
+// The same without a steward to finish the roll, so that a resume is the first to follow the closed
+// mark, and comes to the abandoned successor before etcd has it as the open extent.
+TEST(AbandonedSuccessor, IsNotTakenForASignOfARestore) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
+  const std::vector<Node*> first = s.holders();
+  std::vector<Host*> nodes;
+  for (Node& node : s.nodes()) nodes.push_back(&node.host());
+  const GatePtr no_seal = s.hold(requests(Request::kSeal) & ~from(s.client("b").host()));
+  const GatePtr no_steward =
+      s.hold((requests(Request::kPromise) | requests(Request::kPeek)) & from(nodes));
+  const wire::SessionView view = ask(s.client("a"), *first[13], prepare_successor(s, {})).view();
+  const auto run = [&](const wire::SessionView& from, log_end::Action action) {
+    const Future<LogEnd> found(s.world());
+    const Pending finding = find_log_end(s.client("a").context(), from, action, found.callback());
+    return found.wait();
+  };
+  const Result<LogEnd> closed =
+      run(view, log_end::Roll{.successor = successor_in(view, 0), .leaves_seal = true});
+  ASSERT_TRUE(closed);
+  // As a recovery does before it gives up. It takes *lost* to mean that the extent is closed.
+  ASSERT_TRUE(run(rolled(view, closed->mark), log_end::Abandon{}).is(ErrorCode::kLost));
+  ASSERT_EQ(s.position(), 0);
+
+  const Result<ScriptedSession> resumed = s.resume("b").wait();
+  ASSERT_TRUE(resumed) << resumed.error().message;
+  ScriptedSession b = *resumed;
+  EXPECT_TRUE(b.append("b1").ok());
+  EXPECT_THAT(b.blocks(), ElementsAre("a0", "b1"));
+}
 
 // guarantees.md: after a restore, a session "is never silently shorter".
 TEST(Restore, DoesNotSilentlyUndoAForcedRecoveryAndTheWritesAfterIt) {
