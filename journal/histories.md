@@ -38,10 +38,10 @@ All are simulated. The fixes are those of L2, L3, L13, L16, L17, L18, H13, H15, 
 | With those fixes | 20,000 from 7100001: none fails | 25 fail: 18 by T1, 4 recoveries without a verdict, and one each of *stop*, *lost* and *snapshot* |
 | Also with S7's, and the stricter campaign | 20,000 from 7200001: only 7209908 fails | |
 | Also with the stewards' fixes, and the themes | | 7 fail: 5 recoveries without a verdict, one *returned* and one *status* |
-| Also with the fixes for restores of etcd | | 2,001 to 4,000 in their place: 3570 (*snapshot*) and 3591 (*verdict*) fail, and are not explained |
+| Also with the fixes for restores of etcd | | 2,001 to 4,000 in their place: 3570 ([W31](bug-W31-false-restore.md)) and 3591 ([H34](bug-H33-H34-silent-gateways.md)) fail |
 
 The *lost* was the same seed before and after. In the *stop* after the fixes, the holders of a lost block had restarted a
 millisecond before the answer. In the last row's *status*, the claimed margin was above the tolerance, and ignored the
-fewer copies of a later record's header. That is not fixed.
+fewer copies of a later record's header. That was [T9](bug-T9-margin-of-headers.md).
 
 Those recoveries and the *returned* pass since the fixes for restores of etcd.

@@ -79,6 +79,42 @@ TEST(Status, DoesNotCallReadableBlocksLostBehindAGap) {
             "2 blocks are lost; the rest is readable, and any 1 more rack may fail.");
 }
 
+// With a small k, a bulk record's header has fewer copies than a critical block can lose fragments.
+// The header outlives its block, and without it the blocks that it may have changed are lost.
+class ThinHeader : public testing::Test {
+ protected:
+  static Shape shape() {
+    Shape shape{.racks = 12};
+    shape.server.founding.set_tolerance(2);
+    shape.server.founding.set_max_k(2);
+    return shape;
+  }
+
+  std::string headline_after_overwriting(WriteOptions options) {
+    EXPECT_TRUE(a.append("a0", kCritical).ok());
+    EXPECT_TRUE(a.append("a1", options).ok());
+    EXPECT_TRUE(a.write(1, "a1 again", kCritical).ok());
+    s.wait(5min);
+    return headline_of(status(s));
+  }
+
+  Scenario s{shape()};
+  ScriptedSession a = s.create("a");
+};
+
+TEST_F(ThinHeader, BoundsTheMargin) {
+  EXPECT_EQ(headline_after_overwriting({}),
+            "Everything is readable, and any 2 more racks may fail.");
+  const std::vector<Node*> holders = s.holders();
+  for (int slot = 0; slot < 3; ++slot) holders[slot]->power_off();
+  EXPECT_EQ((*s.resume("b")).read(0).outcome(), "lost");
+}
+
+TEST_F(ThinHeader, ControlWithOnlyCriticalRecords) {
+  EXPECT_EQ(headline_after_overwriting(kCritical),
+            "Everything is readable, and any 3 more racks may fail.");
+}
+
 // Nobody sweeps unless more racks are up than the tolerance (orphan_sweeper.cc, `is_our_job`),
 // and `status` takes the silence for "no session is stored".
 TEST(Status, DoesNotSayThatAllIsWellWhenNearlyAllRacksAreDown) {

@@ -25,6 +25,8 @@ class RestorePlanner : Planning {
       weigh(record);
       if (!state.includes(record.id)) continue;
       logged_.emplace_back(index, record);
+      if (state.mark.unchanged_below() < scan.blocks.size())
+        scan.blocks.count_header(static_cast<int>(record.headers().count()) - 1);
       if (const auto live = state.if_live(record)) plan_block(*live, index);
     }
     for (const NodeInventory* target : assignment_.targets) {

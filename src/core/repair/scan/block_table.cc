@@ -79,6 +79,10 @@ void BlockTable::count(uint32_t index, int margin, bool degraded) {
   add_to_counts(entry, 1);
 }
 
+void BlockTable::count_header(int margin) {
+  counts_.header_margin = std::min(counts_.header_margin, margin);
+}
+
 void BlockTable::add_to_counts(const Entry& entry, int times) {
   if (!entry.counted) return;
   (entry.margin < 0 ? counts_.lost : counts_.by_margin.at(entry.margin)) += times;

@@ -16,6 +16,8 @@ struct BlockCounts {
   std::array<uint32_t, kMaxSlots> by_margin{};
   uint32_t degraded = 0;  // Of the blocks in `by_margin`, those that lack fragments.
   uint32_t lost = 0;
+  // How many more slots may fail before a header is lost, and with it the blocks behind it (R9).
+  int header_margin = kMaxSlots;
 };
 
 class BlockTable {
@@ -46,6 +48,8 @@ class BlockTable {
 
   // Counts a block that has a record. A margin below 0 means that it is lost.
   void count(uint32_t index, int margin, bool degraded);
+  // Counts a header that is in the log, whether or not its record is live.
+  void count_header(int margin);
   // The counts exclude untraced blocks.
   const BlockCounts& counts() const { return counts_; }
 

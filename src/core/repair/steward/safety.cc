@@ -321,7 +321,8 @@ void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
   if (state->schedule.awaits_incremental_pass())
     lower_margin(static_cast<int>(open.code().bulk_parity()), safety);
   for (int margin = 0; margin < kMaxSlots; ++margin) {
-    if (state->blocks.by_margin[margin] > 0) return lower_margin(margin, safety);
+    if (state->blocks.by_margin[margin] > 0)
+      return lower_margin(std::min(margin, state->blocks.header_margin), safety);
   }
 }
 
