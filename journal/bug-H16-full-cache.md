@@ -15,3 +15,7 @@ recovery would have changed the manifest.
 
 **The cost.** An evictable session that is lost can be salvaged only until memory is short (reasoned). Machines that never answer
 again prove nothing, so a session that lost its majority with them still needs `shardkeep rm --force`.
+
+**The campaign had to learn this kind of eviction.** Seed 1692 failed because its watch knew an eviction only by the deletion mark, which a
+session without a majority cannot have. It now also accepts a deletion once the slots themselves have said that their majority is gone. The
+least idle time is checked as before, and any other deletion without a mark is still a violation.

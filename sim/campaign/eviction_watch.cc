@@ -11,7 +11,7 @@ EvictionWatch::EvictionWatch(Cluster& cluster, Verdict& verdict)
   cluster.tap_manifests([this](const wire::Manifest& manifest) { on_manifest(manifest); });
   cluster.etcd().tap([this](const KvTxn& txn) { on_commit(txn); });
   cluster.network().tap([this](const Packet& packet) {
-    if (packet.request != nullptr && packet.reply == nullptr) on_request(packet);
+    if (packet.request != nullptr) packet.reply == nullptr ? on_request(packet) : on_reply(packet);
   });
 }
 
@@ -31,6 +31,7 @@ void EvictionWatch::on_manifest(const wire::Manifest& manifest) {
   if (!manifest.evictable()) return;
   const SessionId id{manifest.id()};
   sessions_[id].name = manifest.name();
+  sessions_[id].open = open_extent(manifest);
   live_[manifest.name()] = id;
   session_of_[ExtentId{open_extent(manifest).id()}] = id;
 }
@@ -52,6 +53,19 @@ void EvictionWatch::on_request(const Packet& packet) {
   listeners_.at(session.name)();
 }
 
+void EvictionWatch::on_reply(const Packet& packet) {
+  const wire::Reply::Status status = packet.reply->status();
+  if (status != wire::Reply::NO_SLOT && status != wire::Reply::WRONG_INCARNATION) return;
+  const wire::SlotRef& slot = packet.request->peek().slot();
+  const ExtentId extent{slot.extent()};
+  if (session_of_.contains(extent)) lost_votes_[extent].insert(slot.slot());
+}
+
+bool EvictionWatch::has_lost_its_majority(const Session& session) {
+  const auto lost = std::ssize(lost_votes_[ExtentId{session.open.id()}]);
+  return session.open.slots_size() - lost < majority_of(session.open);
+}
+
 void EvictionWatch::on_commit(const KvTxn& txn) {
   std::erase_if(live_, [&](const auto& entry) {
     const auto deletes_it = [&](const KvWrite& write) {
@@ -60,6 +74,9 @@ void EvictionWatch::on_commit(const KvTxn& txn) {
     if (std::ranges::none_of(txn.writes, deletes_it)) return false;
     Session& session = sessions_.at(entry.second);
     if (!session.is_being_removed) session.evicted_at = cluster_.world().now();
+    if (!session.is_being_removed && !session.is_being_evicted && has_lost_its_majority(session)) {
+      listeners_.at(session.name)();
+    }
     check(session);
     return true;
   });

@@ -2,12 +2,14 @@
 //
 // An eviction begins when a node sends a deletion mark for an evictable session that no client has
 // tried to delete. Other sessions are not watched, so that for them the oracle takes an eviction
-// for what it would be: a session that vanished.
+// for what it would be: a session that vanished. A session that has lost its majority for good can
+// have no such mark, so its eviction begins with the deletion itself. The watch counts those votes.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "sim/campaign/verdict.h"
@@ -29,6 +31,7 @@ class EvictionWatch {
  private:
   struct Session {
     std::string name;
+    wire::Extent open;
     bool is_being_evicted = false;
     bool is_being_removed = false;  // By a client.
     std::optional<Duration> used_at;
@@ -37,6 +40,8 @@ class EvictionWatch {
 
   void on_manifest(const wire::Manifest& manifest);
   void on_request(const Packet& packet);
+  void on_reply(const Packet& packet);
+  bool has_lost_its_majority(const Session& session);
   void on_commit(const KvTxn& txn);
   void check(const Session& session);
 
@@ -45,7 +50,8 @@ class EvictionWatch {
   int64_t max_skew_ppm_ = 0;
   std::map<SessionId, Session> sessions_;
   std::map<ExtentId, SessionId> session_of_;
-  std::map<std::string, SessionId> live_;  // By name.
+  std::map<ExtentId, std::set<uint32_t>> lost_votes_;  // The slots that have said so.
+  std::map<std::string, SessionId> live_;              // By name.
   std::map<std::string, std::function<void()>> listeners_;
 };
 
