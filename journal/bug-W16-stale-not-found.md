@@ -8,8 +8,10 @@ Found by the outside review of `0f9f5e8`, with an emulated stale read.
 **Fix.** Before a gateway answers any request with `NOT_FOUND`, it reads the manifest in a transaction that could write. That
 passes through etcd's log, and its condition never holds, so it stores nothing.
 
-**What is left.** A full etcd refuses such a transaction. The gateway then believes a linearizable read, or sessions could not be
-told from missing ones at all. Listings of names are still only linearizable.
+The write was first a put, which a full etcd refuses even if it is not carried out, and the gateway then believed a linearizable
+read. It is now a deletion. A real etcd 3.4.23 under its alarm for lack of space took that, and its log grew by one entry.
+
+**What is left.** Listings of names are still only linearizable.
 
 **Test.** `StaleEtcd.*`.
 

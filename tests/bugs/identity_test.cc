@@ -103,14 +103,15 @@ TEST_F(ExchangedAddresses, DoNotLetARecoveryWithoutForceDropAcknowledgedWrites) 
 
 // catalog.h: "etcd 3.4 can serve a stale 'linearizable' read after a pause". The fake never
 // does, so this answers in its place, and only to reads.
-TEST(StaleEtcd, DoesNotMakeAResumeSayNotFound) {
+int resumes_that_say_not_found(bool is_full) {
   Scenario s({.racks = 14, .nodes_per_rack = 4});
   const Future<KvReply> sample(s.world());
   const auto etcd = s.etcd().connect(s.client("sampler").process(), 0);
   const Pending sampling = etcd->txn({}, sample.callback());
   const KvReply before = *sample;
-  ASSERT_TRUE(s.create("a").append("a0").ok());
+  EXPECT_TRUE(s.create("a").append("a0").ok());
 
+  if (is_full) s.etcd().fill();
   const GatePtr reads = s.hold(to(s.etcd().host(0)) & ~etcd_writes());
   int not_found = 0;
   for (int i = 0; i < 20; ++i) {
@@ -129,7 +130,16 @@ TEST(StaleEtcd, DoesNotMakeAResumeSayNotFound) {
     });
     not_found += resumed.outcome() == "not_found";
   }
-  EXPECT_EQ(not_found, 0) << "of 20 resumes";
+  return not_found;
+}
+
+TEST(StaleEtcd, DoesNotMakeAResumeSayNotFound) { EXPECT_EQ(resumes_that_say_not_found(false), 0); }
+TEST(StaleEtcd, NorDoesOneThatIsFull) { EXPECT_EQ(resumes_that_say_not_found(true), 0); }
+
+TEST(StaleEtcd, ControlInWhichAFullOneSaysThatAMissingSessionIsNotFound) {
+  Scenario s;
+  s.etcd().fill();
+  EXPECT_EQ(s.resume("a").outcome(), "not_found");
 }
 
 // Leaves in etcd and in gossip what so many nodes do that have joined, each under a name of its

@@ -393,7 +393,8 @@ KvTxn Catalog::reading(Consistency consistency) {
   if (consistency == Consistency::kProven) txn.writes.push_back({"proof", "1"});
   if (consistency == Consistency::kLogged) {
     txn.conditions.push_back({"proof", KvCondition::Is::kBelow, 0});  // No revision is below 0.
-    txn.writes.push_back({"proof", "1"});
+    // Under its alarm for lack of space, etcd refuses a put even in a branch that is not taken.
+    txn.writes.push_back({"proof", std::nullopt});
   }
   return txn;
 }
@@ -416,7 +417,6 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
   }
   const bool of_one_key = !txn.serializable && txn.reads.size() == 1 && txn.reads[0].end.empty();
   const auto only_key = of_one_key ? std::optional(txn.reads[0].key) : std::nullopt;
-  const bool may_be_full = is_logged_read(txn);
   const std::string prefix = key_prefix(stamp_.cluster);
   for (KvCondition& condition : txn.conditions) condition.key.insert(0, prefix);
   for (KvWrite& write : txn.writes) write.key.insert(0, prefix);
@@ -428,9 +428,8 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
   compact_by_chance(txn);
 
   const Revision floor = txn.serializable ? 0 : stamp_.revision;
-  auto on_reply = [this, done, floor, only_key, may_be_full, wrote = !txn.writes.empty(),
+  auto on_reply = [this, done, floor, only_key, wrote = !txn.writes.empty(),
                    skip = prefix.size()](Result<KvReply> reply) {
-    if (may_be_full && reply.is(ErrorCode::kFull)) return done(reply.error());
     // Never pass on kFull for a change, which tells callers that the nodes are full and that the
     // change was not made.
     if (!reply) return done(unavailable(reply.error().message));

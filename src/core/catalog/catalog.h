@@ -32,7 +32,7 @@ enum class Consistency : uint8_t {
   // after a pause. The only kind on which memory may be freed.
   kProven,
   // As sure as that, for a caller that is waiting: it passes through etcd's log as a write does,
-  // but changes nothing. A full etcd refuses it, and the error is then kFull.
+  // but changes nothing. It works on a full etcd too.
   kLogged,
 };
 

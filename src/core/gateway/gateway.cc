@@ -198,7 +198,6 @@ void Gateway::lookup(Job& job, Consistency consistency) {
     // A member's own copy may be older than the session.
     if (consistency == Consistency::kAnyCopy) return lookup(job, Consistency::kLogged);
     job.has_read_surely |= consistency != Consistency::kLinearizable;
-    if (read.is(ErrorCode::kFull)) return lookup(job, Consistency::kLinearizable);
     answer(job, read ? reply_of(Reply::NOT_FOUND) : refusal_for(read.error()));
   };
   job.step = manifests_.get(job.request.lookup().session(), consistency, on_read);
@@ -206,13 +205,12 @@ void Gateway::lookup(Job& job, Consistency consistency) {
 
 // etcd 3.4 can serve a stale "linearizable" read, and *not found* is final for its caller. So the
 // session is read once more through etcd's log. If it is there after all, the request starts again,
-// and the catalog now rejects any older state. A full etcd cannot give that proof, and is believed.
+// and the catalog now rejects any older state.
 void Gateway::prove_absence(Job& job) {
   job.has_read_surely = true;
   const auto on_read = [this, &job](const Result<ManifestRead>& read) {
     if (read && read->manifest) return start(job);
-    const bool is_absent = read || read.is(ErrorCode::kFull);
-    answer(job, is_absent ? reply_of(Reply::NOT_FOUND) : refusal_for(read.error()));
+    answer(job, read ? reply_of(Reply::NOT_FOUND) : refusal_for(read.error()));
   };
   job.step = manifests_.get(session_in(job.request), Consistency::kLogged, on_read);
 }
