@@ -17,10 +17,22 @@ nothing. A default name for clients fails when the stray node is the one that la
 
 **What is left.** A client without a name that hears only from seeds of another working cluster follows that one, since it
 has nothing else to go by. A node is ready if it names another cluster that exists. So is a founder whose name and address
-an operator has had the old cluster forget, since that is the documented way to move a machine.
+an operator has had the old cluster forget, since that is the documented way to move a machine. No fix can exist
+for these three: the node or client has the same settings, and hears the same answers, as one whose operator meant it.
+[The limits](../docs/limits.md#data-can-be-lost) say so.
+
+**What the fix broke.** An independent tester found these. The tests are in `Identity.*`.
+
+- A machine that was reinstalled in another rack overwrote the only record of its old one. The smallest clusters then called
+  themselves new, and no new client could resume. Any session in etcd now proves otherwise. A node asks for one once a second,
+  and only while it lacks racks. An empty cluster still calls itself new in that case, until the rack is back.
+- A stray founder counted as a seed while it could not reach etcd. A node that is catching up now needs a slot, or enough racks.
+- An idle client asked for its gateways by their ids, and so found none after their machines were reinstalled. It now asks
+  any node of its cluster at an address that has changed hands.
 
 **Tests.** `MistypedCluster.*`, `TwoClusters.*`, `Identity.ANewCluster*`, `*mistyped*`, `*seed_that_has_left*`. The campaign
 missed it because its misconfigured machines kept their folders.
 
 **Cost** (reasoned). A new client sends up to six more pings, beside its first request, so it needs no further round trip.
 It waits half a second once if half or more of up to five seeds are silent. The first nodes of a new cluster cannot be awaited one by one.
+If etcd is lost without a snapshot, the cluster gets a new id, so all clients must connect again.

@@ -48,6 +48,58 @@ TEST(Identity, ANewClusterGetsReadyOnceItHasEnoughRacksForASession) {
   EXPECT_TRUE(first.is_caught_up());
 }
 
+TEST(Identity, AStrayFounderThatCannotReachEtcdCountsForNoClientAsASeed) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+  Node& stray = add_stranger(s, "a");
+  s.wait(10s);
+  stray.crash();
+  const GatePtr cut =
+      s.network().cut({&stray.host()}, {&s.etcd().host(0), &s.etcd().host(1), &s.etcd().host(2)});
+  stray.start();
+  s.wait(10s);
+  Client client(s.world(), "b", {stray.host().address, s.nodes()[0].host().address}, Limits());
+  EXPECT_EQ(ScriptedSession::resume(client, kName).outcome(), "ok");
+}
+
+Shape three_racks() {
+  Shape shape{.racks = 3};
+  shape.server.founding.set_tolerance(1);
+  return shape;
+}
+
+TEST(Identity, AClusterWithASessionIsNotNewAfterAMachineIsReinstalledInAnotherRack) {
+  Scenario s(three_racks());
+  ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
+  Node& moved = s.nodes()[2];
+  moved.crash();
+  moved.replace_identity();
+  moved.change_host(moved.host().name, s.nodes()[1].rack());
+  moved.start();
+  s.wait(1min);
+  const Future<ScriptedSession> resumed = s.resume("b");
+  ASSERT_EQ(resumed.outcome(), "ok");
+  EXPECT_THAT((*resumed).blocks(), ElementsAre("a0"));
+}
+
+TEST(Identity, AnIdleClientFindsTheClusterAtAddressesWhoseMachinesWereReinstalled) {
+  Shape shape = three_racks();
+  shape.racks = 5;
+  Scenario s(shape);
+  ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
+  s.client("a").crash();
+  Client idle(s.world(), "idle", {s.nodes()[4].host().address}, Limits());
+  (*ScriptedSession::open(idle, kName)).close();
+  for (int i = 0; i < 4; ++i) {
+    s.nodes()[i].crash();
+    s.nodes()[i].replace_identity();
+    s.nodes()[i].start();
+    s.wait(1min);
+  }
+  s.nodes()[4].crash();
+  EXPECT_EQ(ScriptedSession::resume(idle, kName).outcome(), "ok");
+}
+
 // Both clusters work, and only the first has the session.
 class TwoClusters : public testing::Test {
  protected:

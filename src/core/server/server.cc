@@ -21,6 +21,7 @@
 #include "core/repair/steward/readiness.h"
 #include "core/repair/steward/safety.h"
 #include "core/server/restore_check.h"
+#include "core/server/session_watch.h"
 #include "core/store/store.h"
 #include "wire/batch.h"
 #include "wire/reply.h"
@@ -57,6 +58,17 @@ CatalogStamp known_stamp(const Storage& store, const IdentityRecord& record) {
       store.anchor().cluster() != 0 ? stamp_of(store.anchor()) : CatalogStamp{record.cluster_id};
   stamp.etcd = record.etcd_id;
   return stamp;
+}
+
+// Former members count too, because a cluster that has lost racks is not new.
+int racks_lacking(const Membership& membership) {
+  const int needed = fewest_racks(membership.settings());
+  std::set<std::string_view> racks;
+  for (const auto& [name, known] : membership.member_list().by_name()) {
+    racks.insert(known.member().rack());
+    if (std::ssize(racks) >= needed) return 0;
+  }
+  return needed - static_cast<int>(racks.size());
 }
 
 Status check_input(const ServerSettings& settings, const NodeIdentity& identity,
@@ -97,6 +109,7 @@ struct Server::Roles {
         recovery_fence(runtime, store, cache),
         drop_notes(runtime, store, cache),
         restore_check(runtime, transport, store, manifests, membership),
+        session_watch(manifests),
         collector(runtime, NodeId{self.node()}, store, cache, manifests, membership),
         repair(client, catalog, membership, manifests, cache, store, repair_batch_records),
         readiness(runtime, transport, membership) {
@@ -113,6 +126,7 @@ struct Server::Roles {
   RecoveryFence recovery_fence;
   DropNotes drop_notes;
   RestoreCheck restore_check;
+  SessionWatch session_watch;
   GarbageCollector collector;
   repair::Repair repair;
   repair::Readiness readiness;
@@ -177,6 +191,7 @@ void Server::serve() {
 void Server::keep_saving_anchor() {
   record_cluster();
   save_anchor();
+  if (racks_to_come() > 0) roles_->session_watch.look();
   step_ = runtime_.clock.after(kAnchorPeriod, [this] { keep_saving_anchor(); });
 }
 
@@ -245,16 +260,9 @@ std::optional<wire::Safety> Server::held_up_by() const {
   return refusal ? std::optional(*refusal) : std::nullopt;
 }
 
-// Former members count too, so this stays 0 once the cluster has had enough racks for a session.
 int Server::racks_to_come() const {
-  if (!ready()) return 0;
-  const int needed = fewest_racks(roles_->membership.settings());
-  std::set<std::string_view> racks;
-  for (const auto& [name, known] : roles_->membership.member_list().by_name()) {
-    racks.insert(known.member().rack());
-    if (std::ssize(racks) >= needed) return 0;
-  }
-  return needed - static_cast<int>(racks.size());
+  if (!ready() || roles_->session_watch.has_seen_one()) return 0;
+  return racks_lacking(roles_->membership);
 }
 
 wire::NodeReport Server::report() const {
@@ -333,7 +341,11 @@ void Server::serve_newcomer(const wire::Request& request, Responder respond) {
     return respond(reply_of(wire::Reply::UNAVAILABLE, why), {});
   }
   route(request, {}, [this, respond = std::move(respond)](wire::Reply reply, Bytes payload) {
-    if (racks_to_come() == 0) {
+    // A node that is still catching up may be such a founder too, unless it knows better already.
+    const bool is_established =
+        ready() ? racks_to_come() == 0
+                : !store_->sessions().empty() || racks_lacking(roles_->membership) == 0;
+    if (is_established) {
       reply.mutable_cluster()->set_id(raw(catalog_.stamp().cluster));
       reply.mutable_cluster()->set_name(disk_.record().cluster);
     }

@@ -143,6 +143,10 @@ class CatalogClient::HedgedRequest : public Operation {
 
   void on_reply(std::list<Attempt>::iterator attempt, wire::Reply& reply) {
     if (reply.has_cluster() && !is_from_our_cluster(attempt, reply)) return;
+    // Whichever node of the cluster has the address now will do as a gateway.
+    if (reply.detail() == not_the_addressee().detail()) {
+      catalog_client_.gateways_[attempt->gateway].node = {};
+    }
     // A gateway that got as far as waiting for etcd has accepted the token.
     if (reply.status() == wire::Reply::UNAVAILABLE) denials_ = 0;
     const bool doubted =
