@@ -12,6 +12,8 @@ elsewhere registers again, as any forgotten node does. The successor waits until
 advertises another's address forgets nobody.
 
 **What is left.** A successor that moves on before etcd has taken that write leaves the ghost.
+`ReplacedMember.StaysGone*` shows that, and is expected to fail. Forgetting the member in the write that registers the
+successor would close it, but would let a node that advertises a wrong address forget a live member.
 
 **Test.** `*does_not_come_back*`.
 

@@ -13,3 +13,5 @@ it. A manifest of a later release's format still does.
 **Tests.** `damaged_manifest`, and `DamagedManifest.*`, in which the session returns once its value is put back.
 
 **Cost (reasoned).** None. `rm --force` still cannot remove such a session, because a deletion names the id in the manifest.
+`ForcedRemoval.Takes*` shows that, and is expected to fail. A fix needs a deletion that names the damaged value's revision
+instead, or a late copy of it could remove a newer session of that name.

@@ -13,7 +13,12 @@ has. An acknowledged write is on a majority, so the survey meets its count. If t
 its votes, and the session answers *lost*. Nothing is freed, so `salvage` and `recover` still work.
 
 **What is left.** Nothing can tell once every surveyed node that took a later write has lost its memory. Nodes that joined after
-the snapshot and are down are not known to be missing.
+the snapshot and are down [are not known to be missing](bug-L31-late-nodes-after-a-restore.md).
+
+**Two holes in the fix,** found by an independent tester. A node that came back without `trust_catalog` raised the alarm, but
+voted. It now withholds its older votes from the alarm on. And the survey was never repeated for nodes that started late, as it
+now is when a member joins. The tests are `ForgottenRecovery.*`. A node that skips the procedure still votes until it has
+heard from etcd, because nodes must serve while etcd is down.
 
 **An attempt that failed.** Callers first waited 15 s for withheld votes. A forced recovery waits once for each reserved successor
 too, and ran out of time in a random history. They now wait as long as for silent nodes.
@@ -22,3 +27,4 @@ too, and ran out of time in a random history. They now wait as long as for silen
 
 **Cost.** After a restore, older sessions open some seconds later (simulated: within 10 s on 18 racks). While five or more
 racks have a member that is down, they are *lost, may return*, until those nodes are started or forgotten.
+Handles that are still open cannot be used between the alarm and the restart with `trust_catalog` (reasoned).

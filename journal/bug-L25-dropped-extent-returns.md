@@ -14,7 +14,9 @@ dropped one needless are in the same log.
 **An option that lost.** Stepping over an extent whose holders all say `NO_SLOT` is unsafe. They say that too of one whose slots
 have moved since the snapshot, and its blocks would then read as older versions.
 
-**What is left.** A slot notes the latest 32 ranges of positions, and takes no note while its node is completely full.
+**What is left.** A slot notes the latest 32 ranges of positions, and takes no note while its node is completely full, because
+the note would come out of the reserve without which no session on that node can be resumed. One node of the open extent with
+room is enough. `ForgottenDrop.LeavesNoGapIfTheNodesWereFull` is expected to fail.
 
 **Test.** `RestoredEtcd.DoesNotBringBackADroppedExtentAsAGap`.
 

@@ -103,7 +103,7 @@ Answer Holder::agree(const wire::Agree& request) {
 
   wire::StoredHolding state = state_of(request);
   state.set_incarnation(self_.incarnation());
-  state.set_restores(store_.anchor().restores());
+  state.set_restores(restores_known(store_));
   if (!store_.adopt(key, state)) return full();
 
   Answer answer;

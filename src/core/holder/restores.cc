@@ -13,8 +13,14 @@ bool was_closed_before_restore(const Storage& store, const wire::Vote& vote) {
                                   vote.restores_when_closed() != store.anchor().restores());
 }
 
+uint32_t restores_known(const Storage& store) {
+  return store.anchor().restores() + (store.anchor().went_back() ? 1 : 0);
+}
+
+// A node that has only raised the alarm cannot check its slots, since it does not trust etcd yet.
 bool is_withheld(const Storage& store, const wire::StoredHolding& state) {
-  return store.anchor().unchecked() && state.restores() != store.anchor().restores();
+  return (store.anchor().unchecked() || store.anchor().went_back()) &&
+         state.restores() != restores_known(store);
 }
 
 // A tenant chooses its sessions' ids, but not all of their names.

@@ -11,6 +11,9 @@ namespace shardkeep {
 // Whether the log may go on in a successor that etcd has forgotten.
 bool was_closed_before_restore(const Storage& store, const wire::Vote& vote);
 
+// What a new slot notes. A restore counts from its alarm on, before the node is told to trust it.
+uint32_t restores_known(const Storage& store);
+
 // Whether the slot must not vote yet, because etcd may have forgotten a recovery of its session.
 bool is_withheld(const Storage& store, const wire::StoredHolding& state);
 

@@ -20,9 +20,10 @@ RestoreCheck::RestoreCheck(Runtime runtime, Transport& transport, Storage& store
 }
 
 std::string RestoreCheck::alarm() const {
-  return lacks_racks_ ? "after the restore of etcd, older sessions wait until enough racks have "
-                        "answered: start the nodes that are down, or `shardkeep forget` them"
-                      : "";
+  return lacks_racks_ && store_.anchor().unchecked()
+             ? "after the restore of etcd, older sessions wait until enough racks have "
+               "answered: start the nodes that are down, or `shardkeep forget` them"
+             : "";
 }
 
 void RestoreCheck::ask_later() {
@@ -33,6 +34,7 @@ void RestoreCheck::ask_later() {
 
 // All nodes ask the first member, so that one survey serves them all, and the next if it fails.
 void RestoreCheck::ask() {
+  members_asked_ = membership_.member_list().by_name().size();
   std::vector<const KnownMember*> up;
   for (const auto& [name, known] : membership_.member_list().by_name()) {
     if (known.up) up.push_back(&known);
@@ -74,6 +76,7 @@ void RestoreCheck::check_next() {
     anchor.clear_unchecked();
     store_.set_anchor(anchor);
     recoveries_.clear();
+    watch_for_latecomers();
     return publish_restore();
   }
   const auto on_read = [this](const auto& reads) {
@@ -83,6 +86,16 @@ void RestoreCheck::check_next() {
     read && read->manifest ? check(*read->manifest) : go_on(true);
   };
   step_ = manifests_.get_many({to_check_.back()}, Consistency::kLinearizable, on_read);
+}
+
+// The snapshot does not have the nodes that joined after it, so no survey can miss them. Yet they
+// may be the only ones that know of a recovery.
+void RestoreCheck::watch_for_latecomers() {
+  watch_ = runtime_.clock.after(repair::kReadinessPause, [this] {
+    if (membership_.member_list().by_name().size() == members_asked_) return watch_for_latecomers();
+    step_ = nullptr;
+    ask_later();
+  });
 }
 
 void RestoreCheck::check(wire::Manifest manifest) {
@@ -111,7 +124,7 @@ bool RestoreCheck::end_votes(const wire::Manifest& manifest) {
   for (const HoldingKey key : held->second) {
     const wire::StoredHolding& state = store_.find(key)->state;
     const auto known = recoveries_.find(key_of_session(state));
-    if (!is_withheld(store_, state) || state.session_id() != manifest.id() ||
+    if (state.restores() == restores_known(store_) || state.session_id() != manifest.id() ||
         known == recoveries_.end() || known->second <= manifest.recoveries()) {
       continue;
     }

@@ -5,7 +5,7 @@
 // some later extent. So the node withholds its votes until a survey has heard so many racks that no
 // such majority is left out. It then ends its votes in each session that some slot knows to have
 // been recovered more often than the manifest says. It also repeats the drops that etcd has
-// forgotten.
+// forgotten. All but the withholding is repeated whenever another member has joined.
 #pragma once
 
 #include <map>
@@ -29,6 +29,7 @@ class RestoreCheck {
   void ask();
   void on_survey(const wire::Safety& sum);
   void check_next();
+  void watch_for_latecomers();
   void check(wire::Manifest manifest);
   void go_on(bool is_checked);
   bool end_votes(const wire::Manifest& manifest);
@@ -40,11 +41,13 @@ class RestoreCheck {
   Manifests& manifests_;
   Membership& membership_;
   size_t failed_surveyors_ = 0;
+  size_t members_asked_ = 0;
   bool lacks_racks_ = false;
   std::map<uint64_t, uint32_t> recoveries_;
   std::vector<std::string> to_check_;
   Pending step_;
   Pending timer_;
+  Pending watch_;
 };
 
 }  // namespace shardkeep

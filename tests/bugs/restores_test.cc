@@ -1,0 +1,133 @@
+// What a restore of etcd makes the cluster forget: a forced recovery, or the drop of an extent.
+#include "core/store/storage.h"
+#include "tests/bugs/known_bug.h"
+#include "tests/bugs/procedures.h"
+
+namespace shardkeep::sim {
+namespace {
+
+// The session's first nodes are down while it is recovered and written on three others.
+class ForgottenRecovery : public testing::Test {
+ protected:
+  static Shape three_racks() {
+    Shape shape{.racks = 3};
+    shape.server.founding.set_tolerance(1);
+    return shape;
+  }
+
+  void recover_and_restore(bool snapshot_has_all_nodes) {
+    ASSERT_TRUE(s.create("a").append("before", kCritical).ok());
+    s.client("a").crash();
+    Revision backup = s.etcd().keys().revision();
+    first = s.holders();
+    for (const char* rack : {"x", "y", "z"}) later.push_back(&s.add_node(rack));
+    s.wait(5s);
+    if (snapshot_has_all_nodes) backup = s.etcd().keys().revision();
+    for (Node* node : first) node->crash();
+    s.wait(1min);
+    ASSERT_TRUE(recover(s, {.force = true}).ok());
+    ScriptedSession owner = *s.resume("b");
+    ASSERT_TRUE(owner.truncate(0).ok() && owner.append("acknowledged", kCritical).ok());
+    s.client("b").crash();
+    for (Node* node : later) node->crash();
+    s.wait(1min);
+    s.etcd().restore_backup(backup);
+    s.etcd().renew_id();
+  }
+
+  void start(const std::vector<Node*>& nodes, bool trusting = true) {
+    for (Node* node : nodes) {
+      node->settings().trust_catalog = trusting;
+      node->start();
+    }
+    s.wait(5s);
+  }
+
+  Scenario s{three_racks()};
+  std::vector<Node*> first;
+  std::vector<Node*> later;
+};
+
+TEST_F(ForgottenRecovery, IsNotUndoneByNodesThatHaveOnlyRaisedTheAlarm) {
+  recover_and_restore(true);
+  start(later);
+  start(first, /*trusting=*/false);
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
+}
+
+TEST_F(ForgottenRecovery, IsNotUndoneOnceTheNodesThatJoinedAfterTheSnapshotHaveStarted) {
+  recover_and_restore(false);
+  start(first);
+  start(later);
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
+}
+
+TEST_F(ForgottenRecovery, IsNotUndoneBeforeTheyHaveStarted) {
+  KNOWN_BUG("L31", "outcome.*\"ok\".*\"lost\"");
+  recover_and_restore(false);
+  start(first);
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
+}
+
+TEST_F(ForgottenRecovery, ControlInWhichTheyStartFirst) {
+  recover_and_restore(false);
+  start(later);
+  start(first);
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
+}
+
+// Takes all memory that new data could have, as busy writers would.
+void fill_up(Node& node, uint64_t& extents) {
+  Request request;
+  wire::Agree& slot = *request.mutable_adopt()->mutable_slot();
+  slot.set_session("filler");
+  slot.set_session_id(1);
+  for (bool taken = true; taken && node.server().store().largest_free_bytes() > 0;) {
+    slot.set_extent(++extents);
+    node.server().handle(request, {}, [&](const wire::Reply& reply, const Bytes&) {
+      taken = reply.status() == wire::Reply::OK;
+    });
+  }
+}
+
+std::vector<std::string> blocks_after_a_forgotten_drop(bool nodes_are_full) {
+  Scenario s;
+  const auto roll = [&] {
+    for (Client& client : s.clients()) client.restart();
+    const uint64_t next = s.position() + 1;
+    restart_without_witness(*s.holders()[0]);
+    EXPECT_TRUE(s.until_rolled_to(next));
+    s.wait(30s);
+  };
+  ScriptedSession first = s.create("a");
+  for (const char* text : {"state 0", "history"}) EXPECT_TRUE(first.append(text).ok());
+  for (const char* state : {"state 1", "state 2"}) {
+    roll();
+    EXPECT_TRUE((*s.resume("a")).write(0, state).ok());
+  }
+  roll();
+  const Revision backup = s.etcd().keys().revision();
+  const std::vector<Node*> full = nodes_are_full ? s.holders() : std::vector<Node*>();
+  uint64_t extents = 0;
+  const Future<ScriptedSession> dropper = s.resume("b");
+  const auto keep_full = [&] {
+    for (Node* node : full) fill_up(*node, extents);
+    return false;
+  };
+  std::ignore = s.world().run_until(keep_full, 1min);
+  EXPECT_EQ(s.manifest(kName)->extents_size(), 3);
+  restore_etcd(s, backup);
+  return (*s.resume("c")).blocks();
+}
+
+TEST(ForgottenDrop, LeavesNoGapIfTheNodesWereFull) {
+  KNOWN_BUG("L25", "Actual: .*state 2.*<lost>");
+  EXPECT_THAT(blocks_after_a_forgotten_drop(true), ElementsAre("state 2", "history"));
+}
+
+TEST(ForgottenDrop, ControlWithRoom) {
+  EXPECT_THAT(blocks_after_a_forgotten_drop(false), ElementsAre("state 2", "history"));
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
