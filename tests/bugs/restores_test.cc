@@ -76,6 +76,28 @@ TEST_F(ForgottenRecovery, ControlInWhichTheyStartFirst) {
   EXPECT_EQ(s.resume("c").outcome(), "lost");
 }
 
+std::string create_after_etcd_was_lost(const std::string& client) {
+  Scenario s;
+  s.create("old").close();
+  for (Node& node : s.nodes()) node.crash();
+  s.etcd().replace_with_empty_cluster();
+  for (Node& node : s.nodes()) {
+    node.settings().trust_catalog = true;
+    node.start();
+  }
+  s.wait(1min);
+  return ScriptedSession::create(s.client(client), "next").outcome();
+}
+
+TEST(EtcdWithoutASnapshot, LetsAnOldClientWorkAgain) {
+  KNOWN_BUG("H40", "create_after.*\"unavailable\"");
+  EXPECT_EQ(create_after_etcd_was_lost("old"), "ok");
+}
+
+TEST(EtcdWithoutASnapshot, ControlWithANewClient) {
+  EXPECT_EQ(create_after_etcd_was_lost("new"), "ok");
+}
+
 // Takes all memory that new data could have, as busy writers would.
 void fill_up(Node& node, uint64_t& extents) {
   Request request;
