@@ -15,3 +15,6 @@ of critical readers starved bulk reads in the same way.
 **What remains** (reasoned). A read waits up to four times as long as it would in order. So a pool that needs more than
 about a quarter of the timeout to give each thread one block can still be told *overloaded*. Serving strictly in order
 would keep new calls late for a whole timeout after every overload.
+
+**Still open.** That remainder shows in the simulator. With 256 readers that would each wait 16 s in order, and a timeout of 30 s,
+about one read in seven fails. `PoolOfReaders.HasNoneThatStarvesIfARoundTakesHalfOfTheTimeout` is expected to fail.

@@ -19,3 +19,8 @@ again prove nothing, so a session that lost its majority with them still needs `
 **The campaign had to learn this kind of eviction.** Seed 1692 failed because its watch knew an eviction only by the deletion mark, which a
 session without a majority cannot have. It now also accepts a deletion once the slots themselves have said that their majority is gone. The
 least idle time is checked as before, and any other deletion without a mark is still a violation.
+
+**Still open.** A session that was lost with machines that never return is not evicted, even once they are forgotten.
+With seven of 14 replaced, the
+remains fill the other seven, and new sessions are refused until the old ones are removed by force (simulated).
+`FullCache.EvictsWhatWasLostWithMachinesThatNeverReturn` is expected to fail.

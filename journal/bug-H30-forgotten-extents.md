@@ -18,3 +18,6 @@ the restored etcd gets no proof at all.
 
 **The cost.** None (reasoned). If the restore also forgot a recovery, the extents after that one can stay until the session has
 rolled past them or is deleted.
+
+**Still open.** In that case 30 to 60 slots of forgotten extents still held records 20 minutes after `recover` (simulated, eight
+seeds). `ForgottenExtents.AreFreedIfTheRestoreAlsoForgotARecovery` is expected to fail.

@@ -13,3 +13,7 @@ bulk block can lose (`code_for_zones`). `status` shows that code.
 **The cost.** Memory: that cluster gets k = 3, so a bulk byte takes 1.67 and not 1.25 (reasoned). Eight zones of two racks or more
 pay nothing at the default tolerance. If the small zones are down or full, writes go on with the narrowest code and crowd the
 large zone until repair can spread them. An extent that is older than the labels keeps its width.
+
+**Still open.** That crowding can lose blocks. With four of the seven small zones full, writes are acknowledged and `status` raises
+no alarm, and five minutes later the loss of the large zone makes 24 of 40 sessions unreadable (simulated).
+`UnequalZones.LoseNothingWithTheLargeOneWhileSmallOnesAreFull` is expected to fail. No test has small zones that are down.

@@ -9,12 +9,12 @@ using Outcomes = std::map<std::string, int>;
 using testing::Key;
 
 // A fixed pool of workers, each of which asks for its next block as soon as it has the last one.
-// The link carries one block for every worker in half a second, and the timeout is 30 s.
-Outcomes outcomes_of_a_pool(int workers) {
+// By default the link carries 64 blocks a second. The timeout is 30 s.
+Outcomes outcomes_of_a_pool(int workers, size_t link_bytes_per_s = 8 * kMiB) {
   Scenario s({.racks = 14, .arena_bytes = kMiB});
   ScriptedSession session = s.create("reader");
   EXPECT_TRUE(session.append(std::string(128 * kKiB, 'x')).ok());
-  session.host().in.set_rate(8 * kMiB);
+  session.host().in.set_rate(link_bytes_per_s);
   Outcomes outcomes;
   const Duration end = s.world().now() + 40s;
   std::function<void()> work = [&] {
@@ -33,6 +33,15 @@ TEST(PoolOfReaders, HasNoneThatStarves) {
   EXPECT_THAT(outcomes_of_a_pool(32), ElementsAre(Key("ok")));
 }
 TEST(PoolOfReaders, ControlWithFew) { EXPECT_THAT(outcomes_of_a_pool(4), ElementsAre(Key("ok"))); }
+
+// In order, each read would wait for 16 s. But only every fourth turn goes to the oldest.
+TEST(PoolOfReaders, HasNoneThatStarvesIfARoundTakesHalfOfTheTimeout) {
+  KNOWN_BUG("H1", "outcomes_of_a_pool.*Actual: .*overloaded");
+  EXPECT_THAT(outcomes_of_a_pool(256, 2 * kMiB), ElementsAre(Key("ok")));
+}
+TEST(PoolOfReaders, ControlWithARoundOfFourSeconds) {
+  EXPECT_THAT(outcomes_of_a_pool(64, 2 * kMiB), ElementsAre(Key("ok")));
+}
 
 // One process reads a session whose nodes have stopped answering, and another that is healthy.
 int64_t slowest_healthy_read_ms(int reads_of_the_lost_session) {
@@ -137,8 +146,8 @@ TEST(CrowdOfWriters, IsServedWithLargeBlocks) { EXPECT_EQ(failures_of_a_crowd(16
 // A cluster that is full of idle evictable sessions, as a cache always is.
 class FullCache : public testing::Test {
  protected:
-  void start(int racks) {
-    Shape shape{.racks = racks, .arena_bytes = kMiB};
+  void start(int racks, size_t arena_bytes = kMiB) {
+    Shape shape{.racks = racks, .arena_bytes = arena_bytes};
     shape.server.founding.mutable_repair()->set_min_idle_ms(5000);
     s.emplace(shape);
     open = s->create("writer");
@@ -178,6 +187,25 @@ class FullCache : public testing::Test {
     EXPECT_EQ(store_sessions("new", capacity / 2), capacity / 2);
   }
 
+  // The machines never return. The operator forgets them, and adds as many new ones.
+  bool has_room_after_replacing(int racks_of_14, bool removes_by_force = false) {
+    start(14, 256 * kKiB);
+    for (int i = 0; i < racks_of_14; ++i) s->nodes()[i].power_off();
+    for (int i = 0; i < racks_of_14; ++i) s->add_node("new-rack-" + std::to_string(i));
+    s->wait(2min);
+    for (int i = 0; i < racks_of_14; ++i) {
+      Request request;
+      request.mutable_steer()->set_forget(s->nodes()[i].name());
+      EXPECT_EQ(ask(s->client("operator"), s->nodes()[13], request).status(), wire::Reply::OK);
+    }
+    for (int i = 0; removes_by_force && i < capacity; ++i) {
+      const std::string name = "old" + std::to_string(i);
+      std::ignore = ScriptedSession::remove(open->client(), name, {.force = true}).wait();
+    }
+    s->wait(5min);
+    return store_sessions("new", capacity / 2) == capacity / 2;
+  }
+
   const std::string block = std::string(32 * kKiB, 'x');
   std::optional<Scenario> s;
   std::optional<ScriptedSession> open;
@@ -196,6 +224,15 @@ TEST_F(FullCache, ControlWithTwelve) { EXPECT_EQ(append_with_three_racks_down(12
 // good.
 TEST_F(FullCache, EvictsWhatAPowerCutHasDestroyed) { expect_room_after_a_power_cut_in(7); }
 TEST_F(FullCache, ControlWithTwoRacks) { expect_room_after_a_power_cut_in(2); }
+
+// delete_remains wants to hear from the nodes themselves that they have lost their votes.
+TEST_F(FullCache, EvictsWhatWasLostWithMachinesThatNeverReturn) {
+  KNOWN_BUG("H16", "has_room_after_replacing.7. Actual: false");
+  EXPECT_TRUE(has_room_after_replacing(7));
+}
+TEST_F(FullCache, ControlWithARemovalByForce) {
+  EXPECT_TRUE(has_room_after_replacing(7, /*removes_by_force=*/true));
+}
 
 }  // namespace
 }  // namespace shardkeep::sim

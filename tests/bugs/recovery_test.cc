@@ -1,6 +1,7 @@
 // Forced recoveries, and restores of etcd.
 #include "core/paxos/roll.h"
 #include "core/session/log/log_end.h"
+#include "core/store/storage.h"
 #include "tests/bugs/known_bug.h"
 #include "tests/bugs/procedures.h"
 #include "tests/scenarios/scenario.h"
@@ -121,6 +122,50 @@ TEST(Restore, DoesNotSilentlyUndoAForcedRecoveryAndTheWritesAfterIt) {
   const Future<ScriptedSession> resumed = s.resume("c");
   if (resumed.outcome() == "lost") return;
   EXPECT_THAT((*resumed).blocks(), ElementsAre("a0", "acknowledged"));
+}
+
+// The session rolls a few times after the snapshot. Once etcd is restored and the session is
+// recovered, nothing names those extents.
+int slots_left_of_forgotten_extents(bool forgets_a_recovery) {
+  Scenario s({.racks = 24, .limits = {.extent_records = 2}});
+  EXPECT_TRUE(s.create("a").append("a0", kCritical).ok());
+  s.client("a").crash();
+  const Revision backup = s.etcd().keys().revision();
+  if (forgets_a_recovery) {
+    const std::vector<Node*> first = s.holders();
+    for (int slot = 6; slot < 14; ++slot) first[slot]->crash();
+    s.wait(1min);
+    EXPECT_TRUE(recover(s, {.force = true}).ok());
+  }
+  ScriptedSession b = *s.resume("b");
+  while (s.position() < 8) EXPECT_TRUE(b.append("more").ok()), s.wait(1s);
+  restore_etcd(s, backup);
+  s.wait(1min);
+  EXPECT_EQ(recover(s).outcome(), "ok");
+  s.wait(20min);
+
+  const wire::Manifest manifest = s.manifest(kName).value();
+  int left = 0;
+  for (Node& node : s.nodes()) {
+    const auto& store = node.server().store();
+    for (const auto& [session, holdings] : store.sessions()) {
+      for (const HoldingKey key : holdings) {
+        const HoldingView& holding = *store.find(key);
+        left += holding.usage().records > 0 && !find_extent(manifest, key.extent);
+      }
+    }
+  }
+  return left;
+}
+
+// The collector's `is_forgotten` wants the manifest to count more recoveries than the slot has
+// heard of. Here each counts one, though not the same one.
+TEST(ForgottenExtents, AreFreedIfTheRestoreAlsoForgotARecovery) {
+  KNOWN_BUG("H30", "slots_left_of_forgotten_extents.true. Which is: [1-9]");
+  EXPECT_EQ(slots_left_of_forgotten_extents(true), 0);
+}
+TEST(ForgottenExtents, ControlWithOnlyRolls) {
+  EXPECT_EQ(slots_left_of_forgotten_extents(false), 0);
 }
 
 }  // namespace
