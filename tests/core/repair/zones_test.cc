@@ -55,6 +55,20 @@ TEST_F(CrowdedZones, EveryExtentIsSpreadOnceZonesHaveBeenAdded) {
   expect_intact("s");
 }
 
+TEST_F(CrowdedZones, ZonesThatReturnFromAFailureAreUsedWithinAMinute) {
+  const std::vector<Node*> added = add_four_zones();
+  run_for(5min);
+  for (Node* node : added) node->crash();
+  run_for(2min);
+  ASSERT_GT(most_slots_in_a_zone(), 2);
+  for (Node* node : added) node->start();
+  run_for(1min);
+  for (Node& node : cluster().nodes()) {
+    if (node.zone() == "zone-0") node.power_off();
+  }
+  expect_intact("s");
+}
+
 TEST_F(CrowdedZones, NothingMovesToZonesThatHaveNoRoomUntilTheyHaveSome) {
   ScriptedSession large = fill("large", 0, 0);
   ASSERT_TRUE(large.append(text_of("x", 512 * kKiB)).ok());  // In fragments of 64 KiB.

@@ -63,7 +63,8 @@ struct Target {
   NodeId node{};
 };
 
-// One good node in each of some racks that a crowded extent could use.
+// One node in each of some racks that a crowded extent could use. Zones get crowded while others
+// are down, so a node that has lately failed will do, unless repair would move the slot away again.
 std::vector<Target> draw_targets(RepairContext& ctx, const Topology& topology,
                                  const wire::Manifest& manifest, uint64_t salt) {
   std::vector<ZoneUse> crowded;
@@ -71,15 +72,16 @@ std::vector<Target> draw_targets(RepairContext& ctx, const Topology& topology,
     if (ZoneUse use(topology, extent); use.slot_to_move()) crowded.push_back(std::move(use));
   }
   if (crowded.empty()) return {};
-  const FitnessOf if_good = [&](const Rack&, NodeId node) {
-    return ctx.health.fitness_for_repair(node) == Fitness::kGood ? Fitness::kGood : Fitness::kOut;
+  const FitnessOf fitness_of = [&](const Rack&, NodeId node) {
+    if (ctx.health.is_flapping(node) || ctx.health.is_handicapped(node)) return Fitness::kOut;
+    return ctx.health.fitness_for_repair(node);
   };
   std::vector<Target> targets;
   const std::vector<Rack>& racks = topology.racks();
   for (size_t i = 0; i < racks.size() && std::ssize(targets) < kBalanceCandidates; ++i) {
     const Rack& rack = racks[(salt % racks.size() + i) % racks.size()];
     if (std::ranges::none_of(crowded, [&](auto& use) { return use.could_use(rack); })) continue;
-    const std::vector<NodeId> nodes = candidates_in(rack, if_good, salt);
+    const std::vector<NodeId> nodes = candidates_in(rack, fitness_of, salt);
     if (!nodes.empty()) targets.push_back({&rack, nodes.front()});
   }
   return targets;

@@ -6,8 +6,8 @@
 
 namespace shardkeep::repair {
 
-// Whether some extent has more slots in one zone than its bulk blocks can lose, and a good rack in
-// another zone could take one of them.
+// Whether some extent has more slots in one zone than its bulk blocks can lose, and a usable rack
+// in another zone could take one of them.
 bool could_spread(RepairContext& ctx, const wire::Manifest& manifest);
 
 // Rolls the open extent if it is such an extent, and begins moves in the sealed ones, as far as

@@ -5,6 +5,7 @@
 #include "core/paxos/mark.h"
 #include "core/repair/context/stewardship.h"
 #include "core/repair/rebuild/balance.h"
+#include "core/repair/rebuild/zones.h"
 #include "core/repair/steward/safety.h"
 #include "core/repair/tuning.h"
 #include "wire/extent.h"
@@ -51,9 +52,15 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
       ctx_.now() - started_ > kMemberListSettleTime) {
     on_memory_added();
   }
-  // A node that has joined or returned may be what a blocked session lacked.
+  // A node that has joined or returned may be what a blocked or crowded session lacked.
+  const bool one_is_up =
+      std::ranges::any_of(nodes, [&](NodeId node) { return ctx_.membership.is_up(node); });
+  const auto has_a_way_to_spread = [&](const std::string& session) {
+    const ManifestRead* read = one_is_up ? ctx_.cache.find(session) : nullptr;
+    return read && read->manifest && could_spread(ctx_, *read->manifest);
+  };
   for (auto& [session, managed] : managed_) {
-    if (!managed.repair_state.blocked_reason.empty())
+    if (!managed.repair_state.blocked_reason.empty() || has_a_way_to_spread(session))
       managed.repair_state.schedule.full_pass_by(ctx_.now() + kRetryBlockedAfter);
   }
   wake_by(ctx_.now());
