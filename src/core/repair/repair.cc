@@ -120,6 +120,7 @@ void Repair::tell_steward(const ManifestRead& read) {
 }
 
 bool Repair::handle(const wire::Request& request, Responder& respond) {
+  if (request.has_gossip()) handicap_.on_poll();
   if (request.has_restore()) {
     rebuilder_.handle(request, std::move(respond));
   } else if (request.has_steer()) {

@@ -233,6 +233,10 @@ inline constexpr Duration kOrphanSweepTimeout = 1s;
 
 // A node's own handicap (handicap.cc).
 
+// The grades, which add up. Each is more than all milder ones together. Broken links are below all.
+inline constexpr uint32_t kHandicapShutIn = 32;
+inline constexpr uint32_t kHandicapWithoutEtcd = 64;
+inline constexpr uint32_t kHandicapNotReady = 128;
 // How often a node looks for obstacles to its work as a steward.
 inline constexpr Duration kHandicapTick = 2500ms;
 // A node that is still not ready after so many ticks leaves its sessions to others.

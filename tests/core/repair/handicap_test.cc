@@ -76,6 +76,21 @@ TEST_F(Handicap, AStewardWithBrokenLinksNeverCallsABlockLostAndReturnsOnceTheyAr
   EXPECT_EQ(&steward("s"), first);
 }
 
+TEST_F(Handicap, ANodeThatNobodyCanCallTakesTheBlameAndIsRepairedAroundUntilThatEnds) {
+  Node& shut_in = *others[0];
+  const auto is_request = [](const Packet& packet) { return packet.request && !packet.reply; };
+  GatePtr firewall = cluster().network().hold(to(shut_in.host()) & is_request);
+  run_for(1min);
+  EXPECT_TRUE(within(2min, [&] { return !names("s", shut_in) && is_whole("s"); }));
+  // Those that missed it have taken their handicaps back, so it alone has one.
+  const uint64_t before = changes();
+  EXPECT_EQ(before % 2, 1);
+  firewall.reset();
+  run_for(1min);
+  EXPECT_EQ(changes(), before + 1);
+  expect_intact("s");
+}
+
 TEST_F(Handicap, CorruptionIsRepairedAlthoughItsHolderCannotReachTheSteward) {
   const GatePtr cut = sever(*first, {&others[0]->host()});
   corrupt(*others[0]);

@@ -9,6 +9,14 @@
 #include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
+namespace {
+
+Duration grace_for(int margin) {
+  if (margin <= 0) return {};
+  return margin == 1 ? kGrace : kGraceWithMarginToSpare;
+}
+
+}  // namespace
 
 Health::Health(Runtime runtime, Catalog& catalog, Membership& membership,
                std::function<void(const std::set<NodeId>&)> on_change)
@@ -30,6 +38,11 @@ void Health::on_member(const KnownMember& member) {
   } else {
     outages_.try_emplace(member.id(),
                          Outage{.since = now(), .registered_at = member.rumour.registered_at()});
+  }
+  if (member.up && !member.replaced && (member.rumour.handicap() & kHandicapShutIn) != 0) {
+    shut_in_since_.try_emplace(member.id(), now());
+  } else {
+    shut_in_since_.erase(member.id());
   }
   banned_until_.erase(member.id());
   if (member.replaced) slow_until_.erase(member.id());
@@ -138,6 +151,7 @@ std::optional<Time> Health::down_since(NodeId node) const {
 }
 
 std::optional<Time> Health::grace_ends(NodeId node, int margin) {
+  if (is_shut_in(node)) return shut_in_since_.at(node) + grace_for(margin);
   if (membership_.is_up(node)) return std::nullopt;
   // A node that is not in the list at all has been replaced, or has only just joined.
   const Outage& outage = outages_.try_emplace(node, Outage{now(), Cause::kSudden}).first->second;
@@ -146,8 +160,7 @@ std::optional<Time> Health::grace_ends(NodeId node, int margin) {
   if (outage.cause == Cause::kCleanStop) return outage.since + kGraceAfterCleanStop;
   // If most nodes seem down, it is more likely that this node is cut off.
   if (most_seem_down_) return outage.since + kGraceWithMarginToSpare;
-  if (outage.cause == Cause::kPermanent || margin <= 0) return outage.since;
-  return outage.since + (margin == 1 ? kGrace : kGraceWithMarginToSpare);
+  return outage.cause == Cause::kPermanent ? outage.since : outage.since + grace_for(margin);
 }
 
 void Health::penalise(NodeId node) {
@@ -234,7 +247,8 @@ bool Health::is_slow(NodeId node) const {
 }
 
 Fitness Health::fitness_for_repair(NodeId node) const {
-  return membership_.is_up(node) && !is_banned(node) ? fitness(node) : Fitness::kOut;
+  if (!membership_.is_up(node) || is_banned(node) || is_shut_in(node)) return Fitness::kOut;
+  return fitness(node);
 }
 
 bool Health::has_racks_for_an_extent() {

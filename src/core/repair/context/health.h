@@ -20,7 +20,7 @@ class Health {
          std::function<void(const std::set<NodeId>&)> on_change);
 
   // When to stop waiting for a silent node whose weakest block can lose `margin` more fragments.
-  // Empty if the member list does not have it as down.
+  // Empty if the member list has it as up, unless it is shut in.
   std::optional<Time> grace_ends(NodeId node, int margin);
   // When this node heard that it was down. Nothing if it is up.
   std::optional<Time> down_since(NodeId node) const;
@@ -34,6 +34,8 @@ class Health {
   std::set<std::string> flapping_racks() const;  // The first few racks that have such a node.
   // Whether it says that it cannot reach etcd, or some members that are up.
   bool is_handicapped(NodeId node) const;
+  // Whether it says that the other members cannot call it.
+  bool is_shut_in(NodeId node) const { return shut_in_since_.contains(node); }
   // How suitable the node is for new extents.
   Fitness fitness(NodeId node) const;
 
@@ -91,6 +93,7 @@ class Health {
   TopologyCache topology_;
   std::map<NodeId, Outage> outages_;
   std::map<NodeId, Penalty> penalties_;
+  std::map<NodeId, Time> shut_in_since_;  // Of members that are up.
   std::map<NodeId, Time> banned_until_;
   std::map<NodeId, Time> slow_until_;
   std::set<NodeId> changed_;

@@ -6,13 +6,6 @@
 #include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
-namespace {
-
-// Each is more than all milder grades together.
-constexpr uint32_t kWithoutEtcd = 64;
-constexpr uint32_t kNotReady = 128;
-
-}  // namespace
 
 Handicap::Handicap(RepairContext& ctx, Catalog& catalog) : ctx_(ctx), catalog_(catalog) {
   timer_ = ctx_.runtime.clock.after(kHandicapTick, [this] { tick(); });
@@ -25,11 +18,23 @@ void Handicap::tick() {
   ticks_not_ready_ = ctx_.membership.ready() ? 0 : std::min(ticks_not_ready_ + 1, kTicksNotReady);
   if (!probe_ && (ctx_.doubts_etcd || failures_alone_ > 0)) ask_etcd();
   uint32_t handicap = std::bit_width(count_unreached_members());
-  if (failures_alone_ == kFailuresWithoutEtcd) handicap += kWithoutEtcd;
-  if (ticks_not_ready_ == kTicksNotReady || !catalog_.alarm().empty()) handicap += kNotReady;
+  ticks_unpolled_ = std::min(ticks_unpolled_ + 1, kTicksUnreached);
+  is_shut_in_ = ticks_unpolled_ == kTicksUnreached && (is_shut_in_ || does_another_miss_a_member());
+  if (is_shut_in_) handicap += kHandicapShutIn;
+  if (failures_alone_ == kFailuresWithoutEtcd) handicap += kHandicapWithoutEtcd;
+  if (ticks_not_ready_ == kTicksNotReady || !catalog_.alarm().empty())
+    handicap += kHandicapNotReady;
   ctx_.membership.set_handicap(handicap);
 }
 
+bool Handicap::does_another_miss_a_member() const {
+  return std::ranges::any_of(ctx_.membership.member_list().by_name(), [&](const auto& entry) {
+    const KnownMember& known = entry.second;
+    return known.up && known.id() != ctx_.self() && known.rumour.handicap() % kHandicapShutIn > 0;
+  });
+}
+
+// A member that is shut in has taken the blame for its links, so it does not count.
 // Asking for the verdict on a silent peer keeps it probed, so the handicap ends with its cause.
 // Silence is counted in ticks, so that a pause of this process is not taken for it.
 uint32_t Handicap::count_unreached_members() {
@@ -41,7 +46,7 @@ uint32_t Handicap::count_unreached_members() {
     const bool is_same_silence = peer->silence(ctx_.now()) > kHandicapTick;
     const int before = is_same_silence ? silent_ticks_[known.id()] : 0;
     silent[known.id()] = std::min(before + 1, kTicksUnreached);
-    if (before + 1 >= kTicksUnreached) ++unreached;
+    if (before + 1 >= kTicksUnreached && !ctx_.health.is_shut_in(known.id())) ++unreached;
   }
   silent_ticks_ = std::move(silent);
   return unreached;
@@ -63,7 +68,7 @@ void Handicap::ask_etcd() {
 void Handicap::ask_others() {
   std::vector<NodeId> able;
   for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
-    if (known.up && known.id() != ctx_.self() && known.rumour.handicap() < kWithoutEtcd)
+    if (known.up && known.id() != ctx_.self() && known.rumour.handicap() < kHandicapShutIn)
       able.push_back(known.id());
   }
   wire::Request request;

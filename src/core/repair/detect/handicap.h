@@ -4,7 +4,8 @@
 //
 // 1. It has not learned the members and the settings, or does not trust its etcd.
 // 2. It cannot reach etcd, although another node can.
-// 3. It cannot reach some members that are up. The more there are, the worse.
+// 3. It is shut in: it reaches the others, which keeps it up, but they cannot call it.
+// 4. It cannot reach some members that are up. The more there are, the worse.
 #pragma once
 
 #include <map>
@@ -17,8 +18,12 @@ class Handicap {
  public:
   Handicap(RepairContext& ctx, Catalog& catalog);
 
+  // Every member is polled for gossip about once a second, by its neighbours on the rings.
+  void on_poll() { ticks_unpolled_ = 0; }
+
  private:
   void tick();
+  bool does_another_miss_a_member() const;
   uint32_t count_unreached_members();
   void ask_etcd();
   void ask_others();
@@ -27,6 +32,8 @@ class Handicap {
   Catalog& catalog_;
   std::map<NodeId, int> silent_ticks_;  // Of members that are up.
   int ticks_not_ready_ = 0;
+  int ticks_unpolled_ = 0;
+  bool is_shut_in_ = false;
   int failures_alone_ = 0;  // The reads in a row that failed here, while another node's succeeded.
   Pending probe_;
   Pending timer_;
