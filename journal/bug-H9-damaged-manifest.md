@@ -7,8 +7,8 @@ The outside review of `0f9f5e8` found it.
 for ever. The proofs for freeing and the orphan sweep had the same flaw.
 
 **Fix.** Each manifest of a batch has its own result. The cache tries an unreadable one again every 30 s, the collector
-frees nothing of it, and the sweeper raises an alarm for a damaged one, and names it. It forbids no stop, since no wait mends
-it. A manifest of a later release's format still does.
+frees nothing of it, and the sweeper raises an alarm for a damaged one, and names it. At first it forbade no stop, which was a
+mistake ([L38](bug-L38-reboots-beside-a-damaged-manifest.md)).
 
 **Tests.** `damaged_manifest`, and `DamagedManifest.*`, in which the session returns once its value is put back.
 

@@ -90,6 +90,10 @@ void Repair::add_sessions_in_doubt(wire::Safety& safety) {
   }
   std::vector<std::string> in_doubt;
   for (const auto& [session, holdings] : ctx_.store.sessions()) {
+    if (ctx_.cache.is_damaged(session)) {
+      add_damaged(session, safety);
+      continue;
+    }
     const ManifestRead* read = ctx_.cache.find(session);
     const wire::Manifest* manifest = read ? read->manifest.get() : nullptr;
     const auto is_ahead = [&](HoldingKey key) {
@@ -98,8 +102,7 @@ void Repair::add_sessions_in_doubt(wire::Safety& safety) {
              (!manifest || manifest->id() != holding.state.session_id() ||
               holding.state.position() > open_extent(*manifest).position());
     };
-    // A session whose manifest is damaged cannot be opened, and no wait mends it.
-    if (std::ranges::none_of(holdings, is_ahead) || ctx_.cache.is_damaged(session)) continue;
+    if (std::ranges::none_of(holdings, is_ahead)) continue;
     if (!read || read->as_of < last_start ||
         !ctx_.cache.is_current_as_of(session, members_changed_at_)) {
       in_doubt.push_back(session);

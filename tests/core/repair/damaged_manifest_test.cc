@@ -1,4 +1,5 @@
 // A manifest that cannot be parsed harms only its own session.
+#include "core/repair/steward/safety.h"
 #include "tests/core/repair/rig.h"
 
 namespace shardkeep::sim {
@@ -32,7 +33,9 @@ TEST_P(DamagedManifest, IsReportedWhileOtherSessionsAreRepairedAndComesBackOnceI
 
   run_for(1min);
   EXPECT_TRUE(is_whole("a") && is_whole("c"));
-  EXPECT_TRUE(emptied.is_caught_up()) << emptied.server().waiting_for();
+  // Nothing would repair "b" between the reboots that readiness lets go on.
+  EXPECT_FALSE(emptied.is_caught_up());
+  EXPECT_THAT(emptied.server().waiting_for(), testing::HasSubstr("damaged in etcd"));
   const wire::RepairReport report = status();
   EXPECT_TRUE(has_an_alarm());
   ASSERT_EQ(report.troubles_size(), 1);
@@ -42,6 +45,29 @@ TEST_P(DamagedManifest, IsReportedWhileOtherSessionsAreRepairedAndComesBackOnceI
   cluster().etcd().commit({.writes = {{good.key, good.value}}});
   EXPECT_TRUE(within(1min, [&] { return all_are_whole() && !has_an_alarm(); }));
   expect_intact("b");
+  EXPECT_TRUE(within(1min, [&] { return emptied.is_caught_up(); }));
+}
+
+TEST_P(DamagedManifest, ForbidsStopsUntilItsKeyIsDeleted) {
+  start({.racks = 14});
+  leave("b", 1, 1);
+  run_for(5s);
+  const std::string key = entry_of("b").key;
+  Node& holder = *holders("b")[0];
+  cluster().etcd().commit({.writes = {{key, GetParam()}}});
+  for (Node& node : cluster().nodes()) node.crash();
+  for (Node& node : cluster().nodes()) node.start();
+  const auto may_stop = [&] {
+    wire::Request request;
+    request.mutable_ok_to_stop()->set_name(holder.name());
+    const wire::Reply reply = ask(holder, request);
+    return reply.has_safety() && repair::is_safe(reply.safety());
+  };
+  EXPECT_FALSE(within(1min, may_stop));
+
+  cluster().etcd().commit({.writes = {{key, std::nullopt}}});
+  EXPECT_TRUE(within(1min, may_stop));
+  EXPECT_TRUE(within(1h, [&] { return fragment_bytes() == 0 && !has_an_alarm(); }));
 }
 
 INSTANTIATE_TEST_SUITE_P(InEtcd, DamagedManifest, testing::Values("\x0a\x01\xff", "\xff"),

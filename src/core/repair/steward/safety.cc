@@ -21,6 +21,9 @@ constexpr const char* kInGrace =
     "it to end the wait";
 constexpr const char* kOrphaned =
     "no node that has its vote is up: bring them back, or `shardkeep forget` them";
+constexpr const char* kDamagedManifest =
+    "its manifest is damaged in etcd, so nothing repairs it: put the key's last good value back, "
+    "or delete the key to give the session up";
 constexpr const char* kUnderRepair = "it is being repaired: wait";
 
 uint64_t digest_of(const wire::Member& member) { return mix(member.node(), member.incarnation()); }
@@ -335,6 +338,11 @@ void add_orphan(const std::string& session, wire::Safety& safety) {
   safety.set_unreachable_sessions(safety.unreachable_sessions() + 1);
   safety.set_short_sessions(safety.short_sessions() + 1);
   name_session(session, kOrphaned, safety);
+}
+
+void add_damaged(const std::string& session, wire::Safety& safety) {
+  safety.set_short_sessions(safety.short_sessions() + 1);
+  name_session(session, kDamagedManifest, safety);
 }
 
 void add_unchecked(const std::string& session, wire::Safety& safety) {

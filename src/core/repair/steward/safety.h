@@ -51,6 +51,8 @@ void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
 void lower_margin(int margin, wire::Safety& safety);
 // For a session that has no steward now, but whose majority may return.
 void add_orphan(const std::string& session, wire::Safety& safety);
+// For a session whose manifest is damaged. Nothing repairs it, and nobody can tell where it is.
+void add_damaged(const std::string& session, wire::Safety& safety);
 void add_unchecked(const std::string& session, wire::Safety& safety);
 
 }  // namespace shardkeep::repair
