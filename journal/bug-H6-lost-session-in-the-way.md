@@ -18,3 +18,6 @@ stands still when it drains its queue, as it does every 1.5 s, and a single sile
 **Tests.** `ReadsOfALostSession.*`, `WritesToALostSession.*` and `*writes_of_a_healthy*`. The `Strain` suite is their twin.
 
 **The cost** (reasoned). Such hedges and pings are not limited by the budget.
+
+**A bug of the first fix.** It applied to repair's pieces too, and a block that takes minutes to fetch was then not rebuilt in time
+(`Order.ABlockThatTakesMinutesToFetchIsRebuiltAllTheSame`). Repair is now left out.

@@ -253,7 +253,9 @@ bool Flow::is_left_behind(const Flight& flight, Time now) const {
 }
 
 // Whether new pieces have to wait for those that are due, for room or because the flow is draining.
-bool Flow::is_held_up(Time now) const {
+// Repair's never count as held up: they wait for idle holders on purpose, and no caller waits.
+bool Flow::is_held_up(const Flight& flight, Time now) const {
+  if (is_background(flight.priority_)) return false;
   return !has_room() || !backlog_.empty() || now - empty_at_ >= kBaseDelayPeriod;
 }
 
@@ -261,7 +263,7 @@ bool Flow::is_held_up(Time now) const {
 // has said nothing since, while another node has promptly answered a later request. Only answers
 // refill the budget, so such a piece must not wait for the budget.
 bool Flow::is_in_the_way(const Flight& flight, Time now) const {
-  return is_held_up(now) && flight.peer_.last_heard() < flight.asked_ &&
+  return is_held_up(flight, now) && flight.peer_.last_heard() < flight.asked_ &&
          std::min(now - flight.asked_, flight.peer_.silence(now)) > peers_.silence_timeout() &&
          peers_.has_heard_promptly_since(flight.asked_);
 }
@@ -286,7 +288,7 @@ void Flow::probe_holder(const Flight& flight, Time now) {
   const Duration waited = now - flight.asked_;
   if (waited <= time_to_probe()) return;
   // A flow that stands still earns no budget, so the pings that tell whose fault that is are free.
-  if (is_held_up(now) && std::min(waited, now - arrived_at_) > kPingPeriod) {
+  if (is_held_up(flight, now) && std::min(waited, now - arrived_at_) > kPingPeriod) {
     flight.peer_.ping();
     (*std::ranges::max_element(used_, {}, &Peer::last_heard))->ping();
   }

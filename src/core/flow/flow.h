@@ -115,7 +115,7 @@ class Flow {
   Duration time_to_probe() const { return piece_timeout() / 2; }
   void probe_holder(const Flight& flight, Time now);
   bool is_left_behind(const Flight& flight, Time now) const;
-  bool is_held_up(Time now) const;
+  bool is_held_up(const Flight& flight, Time now) const;
   bool is_in_the_way(const Flight& flight, Time now) const;
   bool deserves_hedge(const Flight& flight, Time now);
   void find_late_flights();
