@@ -13,3 +13,6 @@ another has left. Moving entries together would not have been enough, since thei
 
 **The cost.** Up to 120 bytes for each slot (reasoned). The padding is a new field, which older builds ignore. Slots that an older
 build wrote grow once, at their next vote.
+
+With names of 37 bytes, a slot measured 96 bytes more, so a session of one tiny block takes 368 bytes of a node in place of 272. The test of
+[L27](bug-L27-restore-of-full-nodes.md) fills its nodes with such sessions, so its arenas grew by just as much.

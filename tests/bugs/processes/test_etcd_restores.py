@@ -115,7 +115,8 @@ def test_the_operator_can_switch_to_a_newer_snapshot_of_etcd(case):
 def test_sessions_that_have_not_moved_open_after_a_restore_in_a_well_filled_cluster():
     """Nodes once rewrote every closed vote to note the restore. With names of this length the new
     entry did not fit the old one's place, so a full node failed, and gave up all its votes."""
-    with Site(3, memory="2MiB") as site:
+    # It showed with 2 MiB. Since then each of a session's two slots has grown by 96 bytes.
+    with Site(3, memory="2688KiB") as site:
         client, names = site.connect(30), [str(i).zfill(37) for i in range(3400)]
 
         def create(name):
