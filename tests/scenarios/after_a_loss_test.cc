@@ -1,5 +1,6 @@
 // A session that goes on for long after it has lost blocks, or whole extents with their headers.
 #include "core/session/tuning.h"
+#include "tests/scenarios/hidden_headers.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -145,18 +146,76 @@ TEST(AfterALoss, ABlockComesBackWithItsHoldersAndItsExtentIsThenEmptied) {
   EXPECT_EQ(life.a.blocks(), life.expected);
 }
 
-TEST(AfterALoss, ABlockComesBackWithItsHeaders) {
+// Block 0, named "x", has its header only on nodes that are down. The session has moved to others.
+class LostHeaders : public testing::Test {
+ protected:
+  void SetUp() override {
+    life.seal_extent_after(
+        [&] { ASSERT_TRUE(life.a.append(life.expected.emplace_back("x"), {.name = "x"}).ok()); });
+    holders = holders_of(life.s, life.s.manifest(kName)->extents(0));
+    uncopied = life.s.hold(requests(Request::kAdopt));
+    for (Node* holder : holders) {
+      holder->crash();
+      life.s.wait(5s);
+      life.seal_extent_after([] {});
+    }
+    life.resume_in_a_new_process();
+    ASSERT_EQ(life.a.read(0).outcome(), "lost");
+    ASSERT_TRUE(life.a.handle().log().shown_hides_a_block());
+  }
+
+  void bring_them_back() {
+    for (Node* holder : holders) holder->start();
+    uncopied.reset();
+    life.s.wait(20s);
+  }
+
+  Life life{.handles = Handles::kOne, .racks = 14};
+  std::vector<Node*> holders;
+  GatePtr uncopied;
+};
+
+TEST_F(LostHeaders, ABlockComesBackWithItsHeaders) {
+  life.work_for_long();
+  bring_them_back();
+  EXPECT_EQ((*life.s.resume("b")).blocks(), life.expected);
+}
+
+TEST_F(LostHeaders, ANameComesBackWithoutARead) {
+  const ScriptedSession reader = *life.s.open("b");
+  const auto ask_twice = [&](Handle& handle, const std::string& name) {
+    std::ignore = handle.find(name);
+    life.s.wait(10s);
+    return handle.find(name);
+  };
+  for (Handle* handle : {&life.a.handle(), &reader.handle()}) {
+    EXPECT_TRUE(ask_twice(*handle, "x").is(ErrorCode::kLost));
+  }
+  bring_them_back();
+  for (Handle* handle : {&life.a.handle(), &reader.handle()}) {
+    const Result<uint32_t> index = ask_twice(*handle, "x");
+    EXPECT_TRUE(index.ok() && *index == 0);
+    EXPECT_TRUE(handle->find("y").is(ErrorCode::kNotFound));
+  }
+}
+
+// The holders answer everything else, so the client takes its listings for lost on the way.
+TEST(AfterALoss, AListingThatFailsAtALiveHolderProvesNoLoss) {
   Life life{Handles::kOne};
-  life.seal_extent_after([&] { ASSERT_TRUE(life.a.append(life.expected.emplace_back("x")).ok()); });
+  life.seal_extent_after([&] { ASSERT_TRUE(life.a.append("x").ok()); });
   const uint64_t hidden = life.s.manifest(kName)->extents(0).id();
   GatePtr unlisted = life.s.hold(requests(Request::kList) & [hidden](const Packet& packet) {
     return packet.request->list().slot().extent() == hidden;
   });
-  life.resume_in_a_new_process();
-  ASSERT_EQ(life.a.read(0).outcome(), "lost");
-  life.work_for_long();
+  life.s.client("a").restart();
+  const Future<ScriptedSession> early = life.s.resume("a");
+  EXPECT_EQ(early.ok() ? (*early).read(0).outcome() : early.outcome(), "unavailable");
+
+  const Future<ScriptedSession> resumed = life.s.resume("c");
+  life.s.wait(20s);
   unlisted.reset();
-  EXPECT_EQ((*life.s.resume("b")).blocks(), life.expected);
+  EXPECT_THAT((*resumed).blocks(), ElementsAre("x"));
+  EXPECT_EQ(life.s.world().count("table.gaps_left"), 0);
 }
 
 void seal_two_names(Life& life) {
@@ -169,15 +228,10 @@ void seal_two_names(Life& life) {
 TEST(AfterALoss, NoNameIsGivenUntilTheHiddenOnesAreBack) {
   Life life{Handles::kOne};
   seal_two_names(life);
-  const uint64_t hidden = life.s.manifest(kName)->extents(0).id();
-  GatePtr unlisted = life.s.hold(requests(Request::kList) & [hidden](const Packet& packet) {
-    return packet.request->list().slot().extent() == hidden;
-  });
+  GatePtr unlisted = hide_headers(life.s, "a");
   life.resume_in_a_new_process();
-  // The holders answer other requests, so a write may still be waiting for them at its deadline.
-  const auto is_refused = testing::AnyOf("lost", "unavailable");
-  EXPECT_THAT(life.a.append("new", {.name = "plan"}).outcome(), is_refused);
-  EXPECT_THAT(life.a.write(1, "new", {.critical = true, .name = "plan"}).outcome(), is_refused);
+  EXPECT_EQ(life.a.append("new", {.name = "plan"}).outcome(), "lost");
+  EXPECT_EQ(life.a.write(1, "new", {.critical = true, .name = "plan"}).outcome(), "lost");
   EXPECT_EQ(*life.a.append("unnamed"), 2);
 
   unlisted.reset();
@@ -209,7 +263,7 @@ TEST(AfterALoss, AResumeWaitsForMissingHeadersOnlyWhileAHolderIsSilent) {
   EXPECT_EQ(world.count("table.gaps_left"), 0);
 
   Node& holder = *holders_of(life.s, life.s.manifest(kName)->extents(1)).back();
-  GatePtr silent = life.s.hold(requests(Request::kList) & to(holder.host()));
+  holder.power_off();
   life.resume_in_a_new_process();
   EXPECT_EQ(world.count("table.gaps_left"), 1);
 }

@@ -1,5 +1,6 @@
 // One scenario for each bug in the session's code that journal/bugs.md lists.
 #include "core/flow/rtt.h"
+#include "tests/scenarios/hidden_headers.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -187,7 +188,7 @@ TEST(Regression, AResumerThatWasCutOffWaitsForTheHeaders) {
 TEST(Regression, AnOverwriteDoesNotGuessTheClassOfABlockBehindAGap) {
   Scenario s;
   ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
-  GatePtr headers = s.hold(requests(Request::kList));
+  GatePtr headers = hide_headers(s, "b");
   ScriptedSession b = *s.resume("b");
   EXPECT_EQ(b.write(0, "b0").outcome(), "lost");
   EXPECT_EQ(b.write(0, "b0", kCritical).outcome(), "ok");
@@ -535,7 +536,7 @@ TEST(Regression, AReaderWithAGapReachesAVerdictAfterAnExtentIsDropped) {
   ASSERT_TRUE(a.write(0, "new").ok() && a.append("a1").ok());
   ASSERT_TRUE(s.until_rolled_to(2) && s.until_held(drop));
 
-  GatePtr headers = s.hold(requests(Request::kList) & from(s.client("r").host()));
+  GatePtr headers = hide_headers(s, "r");
   ScriptedSession reader = *s.open("r");
   drop.reset();
   s.wait(1s);

@@ -155,7 +155,8 @@ Results<T> wait_for_batch(const Shared& session, size_t blocks, Start start) {
   return results ? *std::move(results) : failed_batch<T>(blocks, results.error());
 }
 
-Error hidden_error(const std::vector<uint32_t>& blocks) {
+Error report_hidden(Handle& handle, const std::vector<uint32_t>& blocks) {
+  handle.seek_missing_headers();
   return {ErrorCode::kLost,
           fmt::format("block {} is lost together with its size, class and name: a read of it or a "
                       "new handle shows whether its nodes are back",
@@ -409,7 +410,7 @@ Result<BlockInfo> Session::info(uint32_t index) const {
   return impl_->client->call([&]() -> Result<BlockInfo> {
     const Table& table = impl_->handle->log().table();
     if (index >= table.shown_size()) return no_such_block(index, table.shown_size());
-    if (impl_->handle->log().shown_hides(index)) return hidden_error({index});
+    if (impl_->handle->log().shown_hides(index)) return report_hidden(*impl_->handle, {index});
     return table.shown_info(index);
   });
 }
@@ -418,7 +419,7 @@ Result<std::vector<BlockInfo>> Session::list() const {
   if (const Status listed = await_listing(); !listed) return listed.error();
   return impl_->client->call([this]() -> Result<std::vector<BlockInfo>> {
     const std::vector<uint32_t> hidden = impl_->handle->log().shown_hidden();
-    if (!hidden.empty()) return hidden_error(hidden);
+    if (!hidden.empty()) return report_hidden(*impl_->handle, hidden);
     const Table& table = impl_->handle->log().table();
     std::vector<BlockInfo> blocks;
     blocks.reserve(table.shown_size());
@@ -431,16 +432,7 @@ Result<std::vector<BlockInfo>> Session::list() const {
 
 Result<uint32_t> Session::find(const std::string& block_name) const {
   if (const Status listed = await_listing(); !listed) return listed.error();
-  return impl_->client->call([&]() -> Result<uint32_t> {
-    const Log& log = impl_->handle->log();
-    if (const auto index = log.find_shown(block_name)) return *index;
-    if (log.shown_hides_a_block()) {
-      return Error{.code = ErrorCode::kLost,
-                   .message = "a part of the session is lost, and the name may be in it",
-                   .may_return = true};
-    }
-    return Error{ErrorCode::kNotFound, fmt::format("no block is named '{}'", block_name)};
-  });
+  return impl_->client->call([&] { return impl_->handle->find(block_name); });
 }
 
 void Session::close() {

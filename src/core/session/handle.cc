@@ -1,5 +1,7 @@
 #include "core/session/handle.h"
 
+#include <fmt/core.h>
+
 #include "core/session/log/listing_steps.h"
 #include "core/session/read/batch_read.h"
 #include "core/session/read/stream.h"
@@ -152,6 +154,21 @@ void Handle::refresh(Duration timeout, Callback<Ok> done) {
 void Handle::await_listing(Duration timeout, Callback<Ok> done) {
   if (listing_outcome_) return outbox_.post(std::move(done), *listing_outcome_);
   run(timeout, std::move(done), [&](auto end) { return listing_->join(end); });
+}
+
+Result<uint32_t> Handle::find(const std::string& name) {
+  if (const auto index = log_.find_shown(name)) return *index;
+  if (!log_.shown_hides_a_block()) {
+    return Error{ErrorCode::kNotFound, fmt::format("no block is named '{}'", name)};
+  }
+  seek_missing_headers();
+  return Error{.code = ErrorCode::kLost,
+               .message = "a part of the session is lost, and the name may be in it",
+               .may_return = true};
+}
+
+void Handle::seek_missing_headers() {
+  if (!closed_) reader_.seek_missing_headers();
 }
 
 StreamId Handle::open_stream(Blocks which, StreamOptions options) {

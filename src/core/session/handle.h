@@ -51,6 +51,9 @@ class Handle {
   const Log& log() const { return log_; }
   bool is_listed() const { return listing_outcome_ && listing_outcome_->ok(); }
   void await_listing(Duration timeout, Callback<Ok> done);
+  // Answers at once. If the name may be in missing headers, they are sought for the next call.
+  Result<uint32_t> find(const std::string& name);
+  void seek_missing_headers();
 
   // Calls are numbered in the order in which they are made. Cancelling ends those that are still in
   // progress as their deadlines would.

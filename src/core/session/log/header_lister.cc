@@ -96,10 +96,14 @@ void HeaderLister::Holder::note_if_exhausted(const RangeSet& unseen) {
     exhausted_as_of = std::max(exhausted_as_of, outlined_as_of);
 }
 
-// It may have offered headers that it can no longer send, so it is awaited as if it had said
-// nothing.
-void HeaderLister::Holder::note_if_unreachable(const wire::Reply& reply) {
-  if (reply.status() == wire::Reply::UNREACHABLE) outlined_as_of = Time::min();
+// Such a reply says nothing about its records. It may also have offered headers that it can no
+// longer send, so it is awaited as if it had said nothing.
+void HeaderLister::Holder::note_if_unanswered(const wire::Reply& reply) {
+  const wire::Reply::Status status = reply.status();
+  if (status == wire::Reply::UNREACHABLE || status == wire::Reply::UNAVAILABLE ||
+      status == wire::Reply::DENIED) {
+    outlined_as_of = Time::min();
+  }
 }
 
 void HeaderLister::ask_for_outlines(const wire::SessionView& view, const wire::Extent& extent,
@@ -127,7 +131,7 @@ void HeaderLister::ask_for_outline(ExtentId extent, const Source& source, uint32
     if (reply.listing().next() <= from) holder.outlined_as_of = asked;
     // A node without the slot has answered too: its listing is empty.
     holder.has_failed = reply.status() != wire::Reply::OK && reply.status() != wire::Reply::NO_SLOT;
-    holder.note_if_unreachable(reply);
+    holder.note_if_unanswered(reply);
     if (holder.has_failed) return;
     wire::Listing& listing = *reply.mutable_listing();
     if (listing.next() > from) ask_for_outline(extent, source, listing.next(), priority);
@@ -180,7 +184,7 @@ void HeaderLister::ask_for_page(ExtentId extent, const Source& source, const Ran
     holder.pages.erase(page);
     --state.pages_awaited;
     holder.has_failed |= reply.status() != wire::Reply::OK;
-    holder.note_if_unreachable(reply);
+    holder.note_if_unanswered(reply);
     if (reply.status() == wire::Reply::OK) {
       const uint32_t next = reply.listing().next();
       const RangeSet rest = numbers.without({0, next});

@@ -50,7 +50,7 @@ class HeaderLister {
  private:
   struct Holder {
     void note_if_exhausted(const RangeSet& unseen);
-    void note_if_unreachable(const wire::Reply& reply);
+    void note_if_unanswered(const wire::Reply& reply);
 
     Pending outline;
     Time outlined_as_of = Time::min();   // When the last outline that ended was asked for.

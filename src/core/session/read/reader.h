@@ -31,6 +31,8 @@ class Reader {
   // The read has no deadline of its own.
   [[nodiscard]] std::unique_ptr<Fetch> read(ReadRequest request, Callback<Block> done);
   [[nodiscard]] Pending confirm(Callback<Ok> done) { return confirm_(std::move(done)); }
+  // Asks for the missing headers again, as a read of a block behind them does, but does not wait.
+  void seek_missing_headers() { gaps_.kick(); }
 
   const Log& log() const { return log_; }
 
