@@ -51,6 +51,53 @@ TEST_F(LatePromotion, SparesBlocksThatWereDemotedOrHaveLeftTheWindowMeanwhile) {
   EXPECT_THAT(classes_of(a), ElementsAre(false, false, false, true));
 }
 
+TEST(Demotion, OutsideTheWindowDoesNotStopALatePromotion) {
+  Scenario s;
+  ScriptedSession a = s.create("a", {.critical_last = 1});
+  ASSERT_TRUE(a.append("a0", kCritical).ok() && a.append("a1").ok() && a.demote(0).ok());
+  s.wait(1min);
+  GatePtr outage = s.network().isolate(s.slots(0, 5));
+  ASSERT_TRUE(a.truncate(1).ok());
+  ASSERT_THAT(classes_of(a), ElementsAre(false));
+  outage.reset();
+  s.wait(1min);
+  EXPECT_THAT(classes_of(a), ElementsAre(true));
+}
+
+// The truncation frees too little for block 0, which is back in the window.
+class PromotionInAFullCluster : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(a.append(std::string(100'000, 'x')).ok() && a.append("a1").ok());
+    s.wait(1min);
+    ScriptedSession filler = *ScriptedSession::create(s.client("f"), "filler");
+    while (filler.append(std::string(20'000, 'x')).ok()) continue;
+    ASSERT_TRUE(a.truncate(1).ok());
+    ASSERT_THAT(classes_of(a), ElementsAre(false));
+  }
+
+  Scenario s{Shape{.racks = 14, .arena_bytes = 128 * kKiB}};
+  ScriptedSession a = s.create("a", {.critical_last = 1});
+};
+
+TEST_F(PromotionInAFullCluster, HoldsUpNoTruncationWhileEtcdIsDown) {
+  s.stop_etcd();
+  s.wait(30s);
+  EXPECT_EQ(a.truncate(0).outcome(), "ok");
+}
+
+// A new ballot would count as a use, and keep the session from expiring or being evicted.
+TEST_F(PromotionInAFullCluster, LeavesTheSessionIdleUntilThereIsRoom) {
+  s.wait(10s);
+  const uint64_t ballot = a.handle().log().mark().ballot();
+  s.wait(3min);
+  EXPECT_EQ(a.handle().log().mark().ballot(), ballot);
+
+  ASSERT_TRUE(ScriptedSession::remove(s.client("f"), "filler").ok());
+  s.wait(45s);
+  EXPECT_THAT(classes_of(a), ElementsAre(true));
+}
+
 TEST(Demotion, InsideTheWindowOutlastsCompactionAndResumes) {
   Scenario s({.limits = {.extent_records = 8, .sparse_extents = 0, .dead_record_slack = 0}});
   ScriptedSession a = s.create("a", {.critical_last = 2});

@@ -139,7 +139,8 @@ Result<std::optional<Plan>> WritePlanner::plan(const Change& change) const {
       return {Plan{.index = index, .blocks_after = index, .stored_as_critical = true}};
     case Kind::kDemote:
       if (index >= size()) return no_such_block(index, size());
-      return {plan_demotion(index, true)};
+      // Outside the window, it is bulk like any other block, until a truncation brings it back.
+      return {plan_demotion(index, in_window(index, size()))};
     case Kind::kNothing:
       return nothing;
     case Kind::kMove:

@@ -3,7 +3,9 @@
 // where this one has stopped.
 #pragma once
 
+#include <optional>
 #include <set>
+#include <vector>
 
 #include "core/session/write/writer.h"
 
@@ -17,6 +19,19 @@ class Promoter {
   void on_progress();
 
  private:
+  // A record that finds no room ends in a new ballot. That counts as a use, and would keep an idle
+  // session from expiring or being evicted. So the next try waits for a reason.
+  struct Shortage {
+    uint64_t callers_writes = 0;
+    uint64_t room_wanted = 0;  // On a slot. It grows when that much has proved too little.
+    Duration patience{};       // Room may also appear on other nodes, or in a quota.
+    Time next_blind_try{};
+  };
+
+  void note_shortage(size_t block_bytes);
+  void retry_later();
+  void retry();
+  void look_for_room();
   void begin_pass();
   void promote_next();
   void submit(const Block& block, LogPlace place);
@@ -32,6 +47,9 @@ class Promoter {
   bool needs_another_pass_ = false;
   int retries_ = 0;
   std::set<LogPlace> lost_for_good_;
+  std::optional<Shortage> shortage_;
+  std::vector<Pending> pings_;
+  int slots_with_room_ = 0;
   Pending step_;
   std::shared_ptr<Promoter*> self_ = std::make_shared<Promoter*>(this);
 };

@@ -135,6 +135,9 @@ void Writer::pump() {
     start_next(std::move(plan));
   }
   if (!owner_.is_open()) return;
+  if (is_held_up_by_a_late_promotion()) {
+    return on_full({ErrorCode::kUnavailable, "the promotion was holding up a caller's write"});
+  }
   const bool drained = records_.empty() || records_.back().proposed;
   const bool idle = drained && (queue_.empty() || !waits_for_roll());
   watch_ = idle
@@ -299,6 +302,17 @@ bool Writer::is_stuck() {
   const int fit = slots.size() - static_cast<int>(unfit.count());
   const Spread spread = spread_of(oldest->plan, slots.extent().code());
   return fit < (is_empty ? spread.least : spread.needed_on(slots));
+}
+
+// It has no deadline, and the roll that it waits for needs etcd. A truncation must not.
+bool Writer::is_held_up_by_a_late_promotion() {
+  const auto oldest = std::ranges::find(records_, false, &Record::proposed);
+  if (oldest == records_.end() || oldest->write.change.kind != Change::Kind::kPromoteLate) {
+    return false;
+  }
+  const auto is_callers = [](const Write& write) { return write.timeout.has_value(); };
+  return is_stuck() && (std::ranges::any_of(queue_, is_callers) ||
+                        std::ranges::any_of(oldest, records_.end(), is_callers, &Record::write));
 }
 
 void Writer::on_interrupted() {
