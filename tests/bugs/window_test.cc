@@ -1,0 +1,60 @@
+// Blocks that a truncation brings into the critical window during an outage, and that stay bulk.
+#include "tests/bugs/known_bug.h"
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+class WindowWithoutAnOwner : public testing::Test {
+ protected:
+  void SetUp() override {
+    ScriptedSession a = s.create("a", {.critical_last = 2});
+    for (int i = 0; i < 6; ++i) ASSERT_TRUE(a.append("a" + std::to_string(i)).ok());
+    s.wait(1min);
+    const GatePtr outage = s.network().isolate(s.slots(0, 3));
+    ASSERT_TRUE(a.truncate(3).ok());
+    a.close();
+  }
+
+  bool is_the_last_block_critical_later() {
+    s.wait(10min);
+    ScriptedSession reader = *s.open("reader");
+    EXPECT_THAT(reader.blocks(), ElementsAre("a0", "a1", "a2"));
+    return reader.handle().log().table().info(2).critical;
+  }
+
+  Scenario s;
+};
+
+TEST_F(WindowWithoutAnOwner, BecomesCriticalOnceItsHoldersAreBack) {
+  KNOWN_BUG("L35", "is_the_last_block_critical_later.*Actual: false");
+  EXPECT_TRUE(is_the_last_block_critical_later());
+}
+
+TEST_F(WindowWithoutAnOwner, ControlDoesSoAfterAResume) {
+  ASSERT_TRUE(s.resume("b").ok());
+  EXPECT_TRUE(is_the_last_block_critical_later());
+}
+
+// The block is demoted inside the window, leaves it, and is brought back by a truncation.
+bool is_critical_again(bool during_an_outage) {
+  Scenario s;
+  ScriptedSession a = s.create("a", {.critical_last = 1});
+  EXPECT_TRUE(a.append("a0").ok() && a.demote(0).ok() && a.append("a1").ok());
+  s.wait(1min);
+  GatePtr outage = during_an_outage ? s.network().isolate(s.slots(0, 5)) : nullptr;
+  EXPECT_TRUE(a.truncate(1).ok());
+  outage.reset();
+  s.wait(10min);
+  return a.handle().log().table().info(0).critical;
+}
+
+TEST(DemotedInTheWindow, IsCriticalAgainAfterATruncationDuringAnOutage) {
+  KNOWN_BUG("L36", "is_critical_again.*Actual: false");
+  EXPECT_TRUE(is_critical_again(true));
+}
+
+TEST(DemotedInTheWindow, ControlIsSoWithoutTheOutage) { EXPECT_TRUE(is_critical_again(false)); }
+
+}  // namespace
+}  // namespace shardkeep::sim
