@@ -1,4 +1,7 @@
 # Looks for everything before it fails, so that one message names all that is missing.
+# With this, one wheel serves every system with glibc 2.34. It is off because a build for its own
+# system needs none of its workarounds, and tools/dist turns it on. The gain was not measured
+# (journal/packaging.md).
 option(SHARDKEEP_PORTABLE "Use nothing newer than manylinux_2_34 allows; for tools/dist" OFF)
 
 find_package(Threads REQUIRED)

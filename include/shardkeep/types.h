@@ -27,13 +27,21 @@ struct CreateOptions {
   // The critical window: the first `critical_first` and the last `critical_last` blocks are
   // critical automatically. A block is demoted to bulk when it leaves the window, and promoted
   // again when a truncation brings it back.
+  // A critical block outlives one more rack, and takes 1.5 bytes for each byte in place of 1.25.
+  // The window is off because only the application knows what a resume needs first: set it if that
+  // is at an end of the session (journal/code-width.md).
   uint32_t critical_first = 0;
   uint32_t critical_last = 0;
   // The session is deleted once nobody has written, resumed or touched it for this long. The
   // deletion may be late, but is never early. Zero keeps the session for ever.
+  // That frees what nobody will delete. It is off because it loses data, so set it only if an idle
+  // session is worthless after a known time. The gain was not measured (journal/eviction.md).
   std::chrono::milliseconds ttl{0};
   // The cluster may delete the whole session when memory runs short, the longest idle first. It
   // never does so soon after such a use: by default, within a minute.
+  // A full cluster then goes on taking writes. It is off because it loses acknowledged data, so
+  // turn it on only for what can be computed again, such as a KV cache. The gain was not measured
+  // (journal/eviction.md).
   bool evictable = false;
   Timeout timeout;
 };
@@ -41,9 +49,13 @@ struct CreateOptions {
 struct OpenOptions {
   // Opens the session even if the end of its log is lost, at the latest state that any surviving
   // node remembers. Acknowledged writes may be missing from that state.
+  // That is why it is off. Turn it on to rescue what is left after `open` has said *lost*. The gain
+  // was not measured (journal/recovery.md).
   bool salvage = false;
   // Counts the opening as a use, which keeps the session from expiry and eviction as a resume does.
   // A salvage never counts.
+  // It is off so that looking at a session, as `ls` does, keeps nothing alive. Turn it on in a
+  // reader that depends on the session. The gain was not measured (journal/eviction.md).
   bool touch = false;
   Timeout timeout;
 };
@@ -52,6 +64,8 @@ struct RemoveOptions {
   // Deletes the session even if its end is lost. The owner is fenced unless more than half of the
   // session's nodes are silent. So stop it first in that case: if they return, it can go on until
   // they have heard of the deletion.
+  // It is off because the owner may then not be fenced. Turn it on to free the name of a session
+  // whose nodes are gone for good. The gain was not measured (journal/bug-L11-forced-deletion.md).
   bool force = false;
   Timeout timeout;
 };
@@ -60,6 +74,8 @@ struct RecoverOptions {
   // Goes ahead even if the session's nodes are only silent. They cannot be told to refuse its
   // owner, so stop the owner first: if they return, whatever it writes before they have heard of
   // the recovery is lost.
+  // That is why it is off. Turn it on if you cannot wait for those nodes. The gain was not measured
+  // (journal/recovery.md).
   bool force = false;
   Timeout timeout;
 };
@@ -80,6 +96,9 @@ struct WriteOptions {
   // Makes this write part of the pipeline that began with this thread's last write without this
   // flag, or with the handle's last if the thread has made none. It fails if any earlier write of
   // the pipeline fails, even one whose callback has already run.
+  // So writes that do not wait for each other leave no hole. It is off because an independent write
+  // should not fail for an old error. Turn it on for all but the first write of such a series. The
+  // gain was not measured (journal/failed-calls.md).
   bool pipelined = false;
 };
 
@@ -129,6 +148,9 @@ enum class Blocks : uint8_t { kCritical, kBulk, kAll };
 
 struct StreamOptions {
   // If true, a lost block is yielded with Block::lost set, and does not end the stream.
+  // It is off so that a caller who does not look at that field cannot take a lost block for an
+  // empty one. Turn it on to read what is left of a damaged session. The gain was not measured
+  // (journal/lost-verdicts.md).
   bool skip_lost = false;
   // Returns the buffer for a block. It must have at least `size` bytes, and stay valid until the
   // block has been yielded or the stream is destroyed. The function runs on the client's thread,

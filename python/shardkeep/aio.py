@@ -61,6 +61,8 @@ class Client(ClientBase):
         critical_first: int = 0,
         critical_last: int = 0,
         ttl: Seconds | None = None,
+        # include/shardkeep/types.h says what each switch of these calls gains, why it is off, and
+        # when to turn it on.
         evictable: bool = False,
         timeout: Seconds | None = None,
     ) -> Opening:
@@ -230,6 +232,9 @@ class Session(SessionBase[Blocks]):
         *,
         names: Iterable[str | None] | None = None,
         critical: bool | None = None,
+        # Gives the outcome of each block without an exception. It is off so that no failure can be
+        # overlooked. Turn it on to handle blocks one by one. The gain was not measured
+        # (journal/batches.md).
         return_errors: bool = False,
         timeout: Seconds | None = None,
     ) -> list[int | Error]:
@@ -329,6 +334,7 @@ class Session(SessionBase[Blocks]):
         indexes: Iterable[int],
         buffers: Iterable[Buffer],
         *,
+        # As in `append_batch`, which says why it is off.
         return_errors: bool = False,
         timeout: Seconds | None = None,
     ) -> list[BlockInfo | Error]:

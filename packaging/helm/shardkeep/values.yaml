@@ -36,6 +36,9 @@ tls:
   # Required, unless allowInsecure is set. A secret with ca.pem, node.pem, node.key and token.keys.
   secretName: ""
 # Run without TLS. Whoever reaches a node may then read and delete every session.
+# That is why it is off. It saves the certificates and the cost of TLS, which made the p99 of
+# resumes in storm-fast 1.18 to 1.40 times as long at dca1112. Turn it on only in a network where
+# everybody is trusted (journal/security.md and journal/performance-runs.md).
 allowInsecure: false
 
 # On the machine's own address. A second release on the same machines needs other ports.
@@ -55,6 +58,8 @@ priorityClassName: ""
 podAnnotations: {}
 
 # For the Prometheus Operator. It scrapes every node as the job "shardkeep".
+# It is off because the chart would not install without that operator. Turn it on if you have it.
+# The gain was not measured (journal/packaging.md).
 podMonitor:
   enabled: false
   labels: {}

@@ -98,6 +98,9 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         *,
         prefix: str = "langgraph/",
         ttl: Seconds | None = None,
+        # A listing then gives what is left of a damaged history. It is off because the caller
+        # cannot see the holes. Turn it on where history is only shown. The gain was not measured
+        # (journal/checkpointer.md).
         skip_lost_history: bool = False,
         open_threads: int = 1024,
         serde: SerializerProtocol | None = None,

@@ -25,6 +25,8 @@ struct UpOptions {
   uint32_t tolerance = 0;
   int etcd_members = 1;
   std::string tls;  // The folder of credentials, if any.
+  // Returns once the cluster is ready, as a script needs. It is off so that Ctrl-C leaves nothing
+  // behind. There is no gain to measure, and no entry in the journal.
   bool detach = false;
 };
 
@@ -39,6 +41,8 @@ void run_kill(const std::string& dir, const std::vector<std::string>& names, boo
 void run_restart(const std::string& dir, const std::vector<std::string>& names);
 
 // In status.cc.
+// `json` is for scripts, and `watch` for a terminal. They only choose the form of the output, as do
+// `is_long` and the `json` below, so there is no gain to measure, and no entry in the journal.
 struct StatusOptions {
   bool json = false;
   bool watch = false;
@@ -48,6 +52,7 @@ struct StatusOptions {
 void run_status(const ClientOptions& cluster, const StatusOptions& options);
 
 // In sessions.cc, which uses nothing but the public API.
+// The switches here and in GetOptions are those of shardkeep/types.h, which explains them.
 struct PutOptions {
   std::string file;
   bool critical = false;

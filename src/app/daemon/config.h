@@ -23,6 +23,9 @@ struct NodeConfig {
   std::string zone;
   Address listen = "127.0.0.1:7700";
   Address advertise;
+  // Serves metrics, health and the status page. It is off because that port has no TLS. Set it
+  // wherever nodes are monitored, or restarts wait for /readyz. The gain was not measured
+  // (journal/monitoring.md).
   Address http;
   std::string dir;
   std::string arena;
@@ -32,8 +35,18 @@ struct NodeConfig {
   uint32_t max_k = 0;
   uint32_t critical_parity = 0;
   double repair_reserve = ServerSettings().repair_reserve;
+  // Ends the alarm after a restore of etcd, so that the cluster works again. It is off because
+  // nodes then free whatever the snapshot does not name. Turn it on only in the step of the restore
+  // that asks for it. The gain was not measured (journal/collection.md).
   bool trust_catalog = false;
+  // Turns on TLS, tokens and quotas. It is off because it needs certificates, which a cluster on
+  // loopback can do without. Set it for any other. The gain is safety, and was not measured. At
+  // dca1112 it made the p99 of resumes in storm-fast 1.18 to 1.40 times as long
+  // (journal/security.md and journal/performance-runs.md).
   std::string tls;  // The folder of credentials.
+  // Lets a node without TLS listen beyond loopback, which saves the certificates and the cost
+  // above. It is off because whoever reaches the node may then do anything. Turn it on only in a
+  // network where everybody is trusted (journal/security.md).
   bool allow_insecure = false;
   std::string dscp;  // For parse_dscp.
   std::string log_level = "info";

@@ -28,6 +28,7 @@ struct ServerSettings {
   // The cluster's settings, if this node is the one that founds it.
   wire::ClusterSettings founding;
   // Ends an alarm about the catalog: takes etcd as it is now, and frees what it does not name.
+  // NodeConfig::trust_catalog says why it is off, and when to turn it on.
   bool trust_catalog = false;
 };
 
