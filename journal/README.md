@@ -84,3 +84,151 @@ finished experiments that have been removed since.
 - [performance-runs](performance-runs.md): the workloads on one machine, from the baseline on.
 - [comparison-runs](comparison-runs.md): beside Redis Cluster and Mooncake Store.
 - [scaling-runs](scaling-runs.md): up to 200 real machines, and 4,000 simulated nodes.
+
+## Bugs
+
+Each entry says how a bug showed, who found it, its cause, its fix and its tests. [What the fixes cost](cost-of-fixes.md) has the
+measurements. [The known issues](../README.md#known-issues) list the bugs that are still open.
+
+### Lost data, and repair that stops
+
+- [L1](bug-L1-handshake-deadline.md): a node that lost power during a handshake was never reached again.
+- [L2](bug-L2-drain-of-a-full-cluster.md): a drain in a full cluster rolled sessions for ever.
+- [L3](bug-L3-parked-nodes.md): after one lost block, crashes destroyed the others.
+- [L4](bug-L4-restore-after-a-reboot.md): a restore of etcd lost sessions if a node had rebooted or restarted.
+- [L5, S2 and H21](bug-L5-whom-a-request-is-for.md): requests did not say whom they were for.
+- [L6](bug-L6-mistyped-cluster.md): a machine with a mistyped cluster was ready at once, and answered for the real one.
+- [L7](bug-L7-cut-off-node-is-ready.md): a node that was cut off said that the next may be rebooted.
+- [L8](bug-L8-steward-that-cannot-work.md): a steward that could not work kept the job.
+- [L9](bug-L9-starved-repair.md): clients' load starved the repair of blocks with no margin.
+- [L10](bug-L10-slow-new-holder.md): one slow node held back the repair of all other slots.
+- [L11](bug-L11-forced-deletion.md): a forced deletion fenced nobody.
+- [L12](bug-L12-late-promotion.md): a truncation could leave the critical window bulk for good.
+- [L13](bug-L13-last-answer.md): a machine that answered once more before it died was hidden from repair.
+- [L14](bug-L14-stop-after-corruption.md): `ok-to-stop` said yes while fragments were known to be corrupt.
+- [L15](bug-L15-former-steward.md): `ok-to-stop` said yes on the word of a former steward.
+- [L16](bug-L16-crowded-zones.md): sessions that crowded a zone were never spread again.
+- [L17](bug-L17-verify-before-a-move-ends.md): a move freed the only good copy of a fragment.
+- [L18](bug-L18-scrubbing-after-a-restart.md): a node that restarted often never scrubbed.
+- [L19](bug-L19-failed-recovery.md): a recovery that failed left an intact session lost.
+- [L20](bug-L20-restore-undoes-a-recovery.md): a restore of etcd silently undid a forced recovery.
+- [L21](bug-L21-second-release.md): a second Helm release took the names of the first one's nodes.
+- [L22](bug-L22-nohup.md): a hangup deleted a cluster that was started with `nohup`.
+- [L23](bug-L23-promotion-after-the-checkpoint.md): a latest checkpoint needed bulk blocks after a worker had died.
+- [L24](bug-L24-silent-survivors.md): a recovery without force erased what silent nodes had.
+- [L25](bug-L25-dropped-extent-returns.md): a restore of etcd brought back a dropped extent, as a gap. **Open, at least in part.**
+- [L26](bug-L26-expiry-under-a-run.md): a thread expired under a run that was shorter than its time to live.
+- [L27](bug-L27-restore-of-full-nodes.md): a restore of etcd ended all votes of full nodes.
+- [L28](bug-L28-session-without-a-steward.md): `ok-to-stop` said yes for a session that had no steward.
+- [L29](bug-L29-small-holes.md): free memory in small holes took no usual block, and left repair without its reserve.
+- [L30](bug-L30-unequal-zones.md): the loss of one of eight unequal zones lost every session. **Open, at least in part.**
+- [L31](bug-L31-late-nodes-after-a-restore.md): a restore undoes a recovery until the newer nodes have started. **Open, at least in part.**
+- [L35](bug-L35-window-without-an-owner.md): a window that a truncation has left bulk stays so while the session has no owner. **Open, at least in part.**
+- [L37](bug-L37-demoted-outside-the-window.md): a late promotion passed over blocks that were demoted outside the window.
+- [L38](bug-L38-reboots-beside-a-damaged-manifest.md): allowed reboots destroyed a session whose manifest was damaged.
+- [L39](bug-L39-node-that-is-shut-in.md): repair preferred the one node that nobody could call.
+- [L42](bug-L42-full-small-zones.md): once the small zones are full, the loss of the large one loses blocks. **Open, at least in part.**
+
+### Wrong answers
+
+- [W1](bug-W1-values-of-the-next-step.md): a checkpoint got values of the step after it.
+- [W2](bug-W2-restore-on-a-reader.md): `restore` on a read-only handle left out the newest blocks.
+- [W3](bug-W3-view-while-catching-up.md): a read-only handle showed a half-updated view.
+- [W4](bug-W4-flooded-link.md): a flooded link made readable blocks *lost*.
+- [W5](bug-W5-vllm-images.md): vLLM answered from another user's image.
+- [W6](bug-W6-vllm-several-machines.md): vLLM on several machines loaded another prompt's cache.
+- [W7](bug-W7-partial-put.md): `put` said that nothing had happened, with a part of the file stored.
+- [W8](bug-W8-placed-stream.md): a stream left unverified bytes in its caller's memory.
+- [W9](bug-W9-skipped-subgraph-state.md): with `skip_lost_history`, a subgraph silently forgot its state.
+- [W10](bug-W10-copy-of-a-running-thread.md): `copy_thread` of a running thread gave a wrong state.
+- [W11](bug-W11-update-that-happened.md): `update_state` failed as *unavailable*, and had taken effect.
+- [W12](bug-W12-pruned-while-going-back.md): pruning during a time travel made a thread unreadable.
+- [W13](bug-W13-late-seal.md): a session that was lost for good came back.
+- [W14](bug-W14-late-create.md): a very late create made a session that was lost from birth.
+- [W15](bug-W15-empty-batch.md): an empty batch hid the failure of its pipeline.
+- [W16](bug-W16-stale-not-found.md): a stale read of etcd made a resume say *not found*.
+- [W17](bug-W17-lost-output.md): commands exited with 0 although their output was lost.
+- [W18](bug-W18-get-through-a-link.md): a `get` that failed emptied the file behind a symbolic link.
+- [W19](bug-W19-overtaken-runs.md): a run that named a checkpoint could roll its thread back.
+- [W20](bug-W20-later-answers.md): a late run took back later answers to one step's interrupts.
+- [W21](bug-W21-losers-writes.md): a DeltaChannel showed the writes of a run that had lost.
+- [W22](bug-W22-pipelines-of-two-threads.md): a `gather` left a hole while a second thread wrote.
+- [W23](bug-W23-overtaken-updates.md): `update_state` rolled back another worker's steps.
+- [W24](bug-W24-pruned-checkpoint.md): going back to a pruned checkpoint emptied the thread.
+- [W25](bug-W25-nested-subgraphs.md): an overtaken run went on in a subgraph of a subgraph.
+- [W26](bug-W26-pipelined-chain-beside-a-thread.md): in C++, a pipelined chain left a hole if another thread wrote.
+- [W27](bug-W27-subgraph-state-on-a-retry.md): a retry at a named checkpoint erased what a subgraph remembered.
+- [W28](bug-W28-unfinished-copy.md): a copy that was cut short passed for a thread.
+- [W29](bug-W29-hidden-names.md): a name was given twice.
+- [W30](bug-W30-false-refusals.md): valid writes were told *exists* or *not found*.
+- [W31](bug-W31-false-restore.md): a resume blamed a restore of etcd that had not happened.
+- [W35](bug-W35-failed-listing.md): a listing that failed at a live holder counted as empty.
+- [W36](bug-W36-find-stays-lost.md): `find` stayed *lost* after the headers had returned.
+
+### Security
+
+- [S1](bug-S1-nested-marks.md): one deeply nested mark cost other tenants their sessions.
+- [S3](bug-S3-short-fragments.md): a tenant could stop the repair of other tenants' sessions.
+- [S4](bug-S4-heap-of-requests.md): one connection made a node take gigabytes of heap.
+- [S5](bug-S5-unread-replies.md): unread replies kept freed fragments outside the quota.
+- [S6](bug-S6-long-release.md): one Release froze a node.
+- [S7](bug-S7-multiplied-headers.md): repair stored many times a tenant's quota. **Open, at least in part.**
+- [S8](bug-S8-private-draft.md): other users could read the draft of a `get`.
+- [S9](bug-S9-names-in-listings.md): a tenant's name could add lines to an administrator's listing.
+
+### Hangs, crashes and other broken promises
+
+- [H1](bug-H1-starved-readers.md): some threads of a pool of readers were never served. **Open, at least in part.**
+- [H2](bug-H2-etcds-members.md): nodes lost etcd as its members were replaced.
+- [H3](bug-H3-renewed-certificates.md): renewing certificates dropped etcd's hosts.
+- [H4](bug-H4-reaching-etcd-by-name.md): a dead name server or address kept nodes from etcd.
+- [H5](bug-H5-crowd-of-writers.md): a crowd of writers timed out.
+- [H6](bug-H6-lost-session-in-the-way.md): a lost session held up a healthy one.
+- [H7](bug-H7-others-latency.md): other sessions' reads slow down when racks lose power. **Open, at least in part.**
+- [H8](bug-H8-growing-votes.md): a cluster full of small sessions could not resume them.
+- [H9](bug-H9-damaged-manifest.md): one damaged manifest stopped the repair of other sessions. **Open, at least in part.**
+- [H10](bug-H10-ghost-member.md): a replaced member came back as a ghost. **Open, at least in part.**
+- [H11](bug-H11-tensor-without-memory.md): a tensor without memory of its own crashed Python.
+- [H12](bug-H12-cpp-crashes.md): three ways to crash or hang the C++ client.
+- [H13](bug-H13-forgotten-holders.md): after `forget`, an open handle never got its verdict.
+- [H14](bug-H14-recovery-after-a-restore.md): after a restore of etcd, `recover` never ended.
+- [H15](bug-H15-drain-beside-a-lost-block.md): a drain never ended if a session had a lost block.
+- [H16](bug-H16-full-cache.md): a full cache did not evict after failures. **Open, at least in part.**
+- [H17](bug-H17-quotas-and-former-members.md): former members shrank every quota.
+- [H18](bug-H18-flapping-rack-of-three.md): one flapping rack of three was rebuilt at every flap.
+- [H19](bug-H19-revoked-token.md): a read with a revoked token waited for its deadline.
+- [H20](bug-H20-documented-limits.md): two documented limits could not be reached.
+- [H22](bug-H22-stuck-behind-a-service.md): a client stuck to one bad pod behind the Service.
+- [H23](bug-H23-abort-at-exit.md): Python aborted at its exit while a daemon thread's calls kept failing.
+- [H24](bug-H24-start-before-the-name-server.md): a node that started before its name server stayed down.
+- [H25](bug-H25-operators-commands.md): one rack could block operators' commands, and a frozen node repeated an old one.
+- [H26](bug-H26-idle-session-elsewhere.md): a tenant was told *full* although it had an idle session.
+- [H27](bug-H27-many-former-members.md): former members delayed a start, or prevented it.
+- [H28](bug-H28-undrain-and-update-racks.md): `undrain` did nothing, and `update-racks` stuck.
+- [H29](bug-H29-history-holds-up-a-run.md): a reader of lost history held up a run.
+- [H30](bug-H30-forgotten-extents.md): extents that a restored etcd had forgotten were never freed. **Open, at least in part.**
+- [H31](bug-H31-drain-at-the-fewest-racks.md): a drain at the fewest racks does not end. **Open, at least in part.**
+- [H32](bug-H32-early-answer.md): an interrupt that is answered at once fences a lone worker. **Open, at least in part.**
+- [H33 and H34](bug-H33-H34-silent-gateways.md): a client timed out before it came to a living node.
+- [H35](bug-H35-promotion-in-a-full-cluster.md): a late promotion in a full cluster held up truncations, eviction and expiry.
+- [H36](bug-H36-lone-rack.md): with one rack left, *lost* comes minutes late, and a forced deletion waits for it. **Open, at least in part.**
+- [H39](bug-H39-lone-survivor.md): no verdict while only one rack answers. **Open, at least in part.**
+- [H40](bug-H40-clients-of-a-lost-cluster.md): clients do not follow a cluster that is founded anew. **Open, at least in part.**
+- [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks takes no large ones. **Open, at least in part.**
+- [H43](bug-H43-python-read-timeout.md): Python's `read` can take twice its timeout. **Open, at least in part.**
+
+### What operators are told
+
+- [T1](bug-T1-all-is-well-with-few-racks.md): `status` said that all is well while nearly all racks were down.
+- [T2](bug-T2-dead-majority.md): nobody was paged for a session whose majority was dead.
+- [T3](bug-T3-missed-bulk-block.md): `status` said that four more racks may fail, where two may.
+- [T4](bug-T4-wrong-clocks.md): `status` counted on a node that refused every token.
+- [T5](bug-T5-sessions-lost-by-a-restore.md): `status` did not name the sessions that a restore of etcd had lost.
+- [T6](bug-T6-blocks-without-a-record.md): `status` missed the blocks that a recovery had left without a record.
+- [T7](bug-T7-blocks-behind-a-gap.md): `status` called readable blocks behind a gap lost.
+- [T8](bug-T8-alerts-for-outages.md): no alert fired for two outages.
+- [T9](bug-T9-margin-of-headers.md): the margin in `status` ignored headers.
+
+### The project's own tests
+
+- [A test of the lab guessed how long its machines take to start](bug-lab-fixed-leads.md).

@@ -2,7 +2,7 @@
 
 **How it shows.** A truncation during an outage or in a full cluster leaves blocks of the critical window bulk, and the owner closes
 the session before the cause has gone. They then survive only two racks until the next resume. `info` says that they are bulk.
-This is what the fix of L12 has left. P35 excuses it while the blocks are lost or the cluster is full, but not afterwards.
+This is what the fix of L12 has left, as its author noticed. P35 excuses it while the blocks are lost or the cluster is full, but not afterwards.
 
 **The cause.** A block's class changes by a record in the log, and only an owner writes records.
 
