@@ -1,4 +1,4 @@
-# H43: after one reboot, a full cluster cannot resume or delete some sessions
+# H49: after one reboot, a full cluster cannot resume or delete some sessions
 
 Open. Found by an independent tester, on real processes.
 
