@@ -127,7 +127,6 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L37](bug-L37-demoted-outside-the-window.md): a late promotion passed over blocks that were demoted outside the window.
 - [L38](bug-L38-reboots-beside-a-damaged-manifest.md): allowed reboots destroyed a session whose manifest was damaged.
 - [L39](bug-L39-node-that-is-shut-in.md): repair preferred the one node that nobody could call.
-- [L42](bug-L42-full-small-zones.md): once the small zones are full, the loss of the large one loses blocks. **Open, at least in part.**
 
 ### Wrong answers
 
@@ -216,6 +215,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H40](bug-H40-clients-of-a-lost-cluster.md): clients do not follow a cluster that is founded anew. **Open, at least in part.**
 - [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks takes no large ones. **Open, at least in part.**
 - [H43](bug-H43-python-read-timeout.md): Python's `read` can take twice its timeout. **Open, at least in part.**
+- [H49](bug-H49-full-after-a-reboot.md): after one reboot, a full cluster cannot resume or delete some sessions. **Open, at least in part.**
 
 ### What operators are told
 
