@@ -24,8 +24,8 @@ lies. On real processes: `slow_link`, `third_is_slow`, and the audit's new scene
 budget. A suspected node that is alive causes up to two rumours a second. A dead node is given up as soon as before, unless
 a tenant lies about it. That can turn *lost* into *unavailable* for everybody, for the first two minutes after the death.
 
-**Still open.** On `8b15849`, on a busy machine, `test_a_truncation_at_such_a_time_fails_or_makes_the_window_critical` failed in two runs of
-seven: truncations succeeded and left blocks of the window bulk. A truncation does that when its read of the block fails, so the likely cause
-is a false *lost* that the vouching does not prevent. Nobody has traced it, or tried a further fix. That test and the two others with a flooded
+**Still open.** On `8b15849`, on a busy machine, `test_a_truncation_at_such_a_time_fails_or_makes_the_window_critical` failed in four runs of
+13: truncations succeeded and left blocks of the window bulk. A truncation does that when its read of the block fails, so the cause
+may be a false *lost* that the vouching does not prevent. Nobody has traced it, or tried a further fix. That test and the two others with a flooded
 link on real processes are therefore marked as expected failures, although those two have not been seen to fail since the fix. The tests in the
 simulator must still pass.
