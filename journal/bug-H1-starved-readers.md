@@ -18,3 +18,8 @@ would keep new calls late for a whole timeout after every overload.
 
 **Still open.** That remainder shows in the simulator. With 256 readers that would each wait 16 s in order, and a timeout of 30 s,
 about one read in seven fails. `PoolOfReaders.HasNoneThatStarvesIfARoundTakesHalfOfTheTimeout` is expected to fail.
+
+**Measured afterwards: less goodput under overload.** One machine of a cluster with TLS got up to eight times its usual calls. Its worst
+goodput was 65% and 73% on `8b15849`, against 76% and 88% on `0f9f5e8`, and the aim is 70%. All four runs were timely again within 2 s, and
+no call failed. The turns of the oldest calls are the likely cause, but nobody has separated this fix from the others. In one more run on
+`8b15849`, whose cores were busy with a compiler, the goodput fell to 14% and 64 calls failed.
