@@ -46,8 +46,9 @@ class PlacedBlocks : public ClusterTest {
 };
 
 TEST_F(PlacedBlocks, ThatWereYieldedStayAndNoOthersWhenTheStreamFails) {
-  Session session = start();
+  auto [client, session] = start_with_client();
   for (int i = 0; i < 8; ++i) append(session, kMiB, /*critical=*/i != 3);
+  keep_off_spares(client, session, 3);
   cluster->inflict(Fault::kPowerOff, cluster->first_racks("s", 3));
   BlockStream blocks = session.blocks(options);
   std::vector<Block> yielded;

@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 
 #include <optional>
+#include <thread>
+#include <utility>
 
 #include "tests/rig/cluster.h"
 #include "tests/rig/content.h"
@@ -39,6 +41,13 @@ class ClusterTest : public testing::Test {
     cluster.emplace(shape);
     return must(cluster->connect().create("s", options));
   }
+  // As `start`, and gives the session's client too.
+  std::pair<Client, Session> start_with_client() {
+    cluster.emplace();
+    Client client = cluster->connect();
+    Session session = must(client.create("s"));
+    return {std::move(client), std::move(session)};
+  }
   Session resume() { return must(cluster->connect().resume("s")); }
 
   Result<uint32_t> try_append(Session& session, size_t size, bool critical = false) {
@@ -51,6 +60,21 @@ class ClusterTest : public testing::Test {
   }
   void append(Session& session, size_t size, bool critical = false) {
     must(try_append(session, size, critical));
+  }
+  // A write goes around a slow holder to a spare slot, and such a block outlives the loss of the
+  // first three racks. So for a test that must lose it, this writes until that has not happened.
+  void keep_off_spares(const Client& client, Session& session, uint32_t index) {
+    const bool is_off = eventually([&] {
+      const uint64_t hedges = client.counters()["write.hedges"];
+      overwrite(session, index);
+      // The fragment of a hedge may still be on its way.
+      if (client.counters()["write.hedges"] == hedges && !cluster->is_on_a_spare("s", index)) {
+        return true;
+      }
+      std::this_thread::sleep_for(1s);
+      return false;
+    });
+    if (!is_off) throw std::runtime_error("every write went around a holder");
   }
   // Of uneven sizes; every third is critical.
   void append_mixed(Session& session, int count) {

@@ -85,8 +85,9 @@ INSTANTIATE_TEST_SUITE_P(Racks, RackLoss,
 using Restart = ClusterTest;
 
 TEST_F(Restart, LostBlocksComeBackWithTheirHolders) {
-  Session owner = start();
+  auto [client, owner] = start_with_client();
   append_mixed(owner, 6);
+  keep_off_spares(client, owner, 1);
   const Names racks = cluster->first_racks("s", 6);
   cluster->inflict(Fault::kKill, racks);
   Session resumed = resume();

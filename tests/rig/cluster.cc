@@ -8,9 +8,11 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <map>
 #include <thread>
 
 #include "app/cli/ask.h"
+#include "wire/extent.h"
 
 namespace shardkeep::rig {
 namespace {
@@ -53,6 +55,20 @@ std::string tail_of(const std::filesystem::path& log) {
   std::ifstream file(log);
   const std::string text(std::istreambuf_iterator<char>{file}, {});
   return text.substr(text.size() - std::min(text.size(), kLogTailBytes));
+}
+
+// On a busy machine, a process's other threads can run for a while after SIGSTOP.
+bool has_stopped(pid_t process) {
+  std::error_code gone;
+  for (const auto& task :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process), gone)) {
+    std::ifstream file(task.path() / "stat");
+    std::string line;
+    if (!std::getline(file, line)) continue;
+    const char state = line.at(line.rfind(')') + 2);
+    if (state != 'T' && state != 'Z') return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -113,7 +129,10 @@ void Cluster::inflict(Fault fault, const Names& names) {
   const std::vector<pid_t> pids = cli::running(commands);
 
   for (const pid_t pid : pids) kill(pid, fault == Fault::kStop ? SIGTERM : SIGSTOP);
-  if (fault == Fault::kFreeze) return;
+  if (fault == Fault::kFreeze) {
+    while (!std::ranges::all_of(pids, has_stopped)) std::this_thread::sleep_for(1ms);
+    return;
+  }
   if (fault != Fault::kStop) cli::kill_and_wait(pids);
   if (!eventually([&] { return std::ranges::all_of(pids, cli::has_exited); })) {
     throw std::runtime_error("a node ignores SIGTERM");
@@ -157,6 +176,26 @@ Names Cluster::first_racks(const std::string& session, int count) {
   Names racks;
   for (int slot = 0; slot < count; ++slot) racks.push_back(open.slots(slot).holder().rack());
   return racks;
+}
+
+bool Cluster::is_on_a_spare(const std::string& session, uint32_t block) {
+  const wire::Extent open = *manifest(session).extents().rbegin();
+  const auto first_spare = static_cast<int>(open.code().k() + open.code().bulk_parity());
+  std::map<uint32_t, int> last_slot_by_record;
+  for (int slot = 0; slot < open.slots_size(); ++slot) {
+    wire::Request request;
+    *request.mutable_list()->mutable_slot() = slot_ref(open, slot);
+    const Address node = find({open.slots(slot).holder().rack()}).at(0)->address;
+    const wire::Reply reply = cli::ask_any(loop_, {node}, request, 60s);
+    for (const auto& entry : reply.listing().entries()) {
+      const wire::RecordHeader& header = entry.header();
+      if (entry.held() && header.has_block() && header.block().index() == block) {
+        last_slot_by_record[header.number()] = slot;
+      }
+    }
+  }
+  if (last_slot_by_record.empty()) throw std::runtime_error("the open extent lacks the block");
+  return last_slot_by_record.rbegin()->second >= first_spare;
 }
 
 std::string Cluster::casualties() const {

@@ -60,6 +60,9 @@ class Cluster {
   wire::Manifest manifest(const std::string& session);
   // The racks of the first slots of the session's open extent: data first, so these hurt most.
   Names first_racks(const std::string& session, int count);
+  // Whether a slot beyond those that a bulk block needs holds a fragment of the block's newest
+  // version. The block must be in the open extent, and each rack must have one node.
+  bool is_on_a_spare(const std::string& session, uint32_t block);
 
   // The end of the log of each process that has died without being told to.
   std::string casualties() const;

@@ -30,8 +30,10 @@ int in_a_child(const std::function<bool()>& work) {
 class PlacedStream : public ClusterTest {
  protected:
   void SetUp() override {
-    session = start();
+    auto [client, owner] = start_with_client();
+    session = std::move(owner);
     for (int i = 0; i < 4; ++i) append(*session, kMiB);
+    for (uint32_t index = 0; index < 4; ++index) keep_off_spares(client, *session, index);
     racks = cluster->first_racks("s", 3);
   }
   BlockStream stream(Timeout timeout = {}) {
