@@ -63,7 +63,7 @@ def connect(
     `dscp` changes the marks on packets, as "off" or "critical=26,bulk=10". Without it: the
     variable SHARDKEEP_DSCP.
     """
-    return Client(connect_native(seeds, token, tls, timeout, dscp), _block)
+    return Client(connect_native(seeds, token, tls, timeout, dscp), _block, timeout)
 
 
 class Client(ClientBase):
@@ -82,7 +82,7 @@ class Client(ClientBase):
     delete = _blocking(aio.Client.delete)
 
     def _session_of(self, native: _native.Session) -> Session:
-        return Session(native, self._wait)
+        return Session(native, self._wait, self._timeout)
 
 
 class Blocks(BlocksBase):

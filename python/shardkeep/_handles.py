@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import copy
 import os
+import time
 import weakref
 from collections.abc import Callable, Sequence
 from typing import Any, Generic, NamedTuple, TypeVar
@@ -65,8 +66,9 @@ def connect_native(
 
 
 class ClientBase:
-    def __init__(self, native: _native.Client, wait: Wait):
+    def __init__(self, native: _native.Client, wait: Wait, timeout: Seconds):
         self._wait = wait
+        self._timeout = timeout
         self._open: _native.Client | None = native
         self._sessions: weakref.WeakSet[SessionBase[Any]] = weakref.WeakSet()
 
@@ -100,8 +102,9 @@ class ClientBase:
 class SessionBase(Generic[B]):
     _iterator: type[B]
 
-    def __init__(self, native: Session, wait: Wait):
+    def __init__(self, native: Session, wait: Wait, timeout: Seconds):
         self._wait = wait
+        self._timeout = timeout
         self._open: Session | None = native
         self._name = native.name()
         self._is_listed = False
@@ -167,6 +170,12 @@ class SessionBase(Generic[B]):
     async def _write(self, start: Callable[[bool], Call[T]]) -> T:
         """Makes a write. `start` is told whether it continues a pipeline."""
         return await self._wait(lambda: start(False))
+
+    def _countdown(self, timeout: Seconds | None) -> Callable[[], float]:
+        """Gives the seconds that are left, for a call whose steps share one timeout."""
+        limit = check.milliseconds(self._timeout if timeout is None else timeout, "timeout")
+        deadline = time.monotonic() + limit / 1000
+        return lambda: max(deadline - time.monotonic(), 0)
 
     async def _listed(self, timeout: Seconds | None) -> None:
         """A resume ends before it knows every block. The native calls would wait with the GIL."""

@@ -37,7 +37,7 @@ def connect(
     dscp: str | None = None,
 ) -> Client:
     """Makes a client. `shardkeep.connect` describes the arguments."""
-    return Client(connect_native(seeds, token, tls, timeout, dscp), Waiter())
+    return Client(connect_native(seeds, token, tls, timeout, dscp), Waiter(), timeout)
 
 
 class Client(ClientBase):
@@ -130,7 +130,7 @@ class Client(ClientBase):
         )
 
     def _session_of(self, native: _native.Session) -> Session:
-        return Session(native, self._wait)
+        return Session(native, self._wait, self._timeout)
 
 
 class Opening(Coroutine[Any, Any, "Session"]):
@@ -198,8 +198,8 @@ class Session(SessionBase[Blocks]):
 
     _iterator = Blocks
 
-    def __init__(self, native: _native.Session, wait: Wait):
-        super().__init__(native, wait)
+    def __init__(self, native: _native.Session, wait: Wait, timeout: Seconds):
+        super().__init__(native, wait, timeout)
         self._pipeline = _Pipeline()
 
     async def __aenter__(self) -> Self:
@@ -310,12 +310,13 @@ class Session(SessionBase[Blocks]):
 
     async def read(self, index: int, *, timeout: Seconds | None = None) -> bytes:
         """The latest acknowledged write of a block."""
-        await self._listed(timeout)
+        left = self._countdown(timeout)
+        await self._listed(left())
         with suppress(Invalid):  # The block may have grown since this handle heard of its size.
             return await self._wait(
-                lambda: self._native.read(check.count(index, "index"), check.timeout(timeout))
+                lambda: self._native.read(check.count(index, "index"), check.timeout(left()))
             )
-        return (await self._view(index, timeout)).tobytes()
+        return (await self._view(index, left())).tobytes()
 
     async def view(self, index: int, *, timeout: Seconds | None = None) -> memoryview:
         """Like `read`, but a writable view of the library's memory, which it keeps alive."""

@@ -101,6 +101,13 @@ class Lineage:
         """Late ones must be kept out too, because a DeltaChannel is rebuilt from old writes."""
         return not self._is_too_late(thread) and self.is_at_its_step(thread)
 
+    def is_being_answered(self, thread: Thread | None) -> bool:
+        """Whether another run has begun to answer the interrupt that these writes ask."""
+        if not (thread and self._run and self.is_at_its_step(thread)):
+            return False
+        steps = ((self._space, self._base), (digest(""), self._root))
+        return any(thread.is_answered(space, base, self._run.id) for space, base in steps)
+
     def is_at_its_step(self, thread: Thread | None) -> bool:
         """Whether no other saver has taken the thread past the checkpoint of these writes."""
         if self._builds_on_what_is_gone(thread):

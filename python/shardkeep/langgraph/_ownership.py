@@ -43,6 +43,10 @@ class Hold:
         self._thread: Thread | None = None
         self._is_owner = False
 
+    @property
+    def is_owner(self) -> bool:
+        return self._is_owner
+
     def read(self, look: Callable[[Thread | None], T]) -> T:
         """Looks at the thread as it is now, or at None if there is none.
 
@@ -206,3 +210,9 @@ class Holds:
             if len(self._recent) > self._limit:
                 self._recent.popitem(last=False)
             return hold
+
+    def is_owned(self, name: str) -> bool:
+        """If so, the next call on it will probably not need etcd."""
+        with self._lock:
+            hold = self._alive.get(name)
+            return bool(hold and hold.is_owner)

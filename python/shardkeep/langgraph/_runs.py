@@ -21,7 +21,7 @@ from ._thread import Thread
 
 # LangGraph sets this in the config of a run, and not in that of a direct call.
 IN_A_RUN = "__pregel_runtime"
-_IN_A_TASK = "__pregel_task_id"
+IN_A_TASK = "__pregel_task_id"
 # LangGraph leaves names with this prefix out of what it stores and streams.
 _RUN = "__pregel_shardkeep_run"
 
@@ -84,7 +84,7 @@ class Runs:
             self._by_update.setdefault(update, Run(None, str(keys["thread_id"]), thread))
             return
         runtime = keys.get(IN_A_RUN)
-        if runtime is None or _IN_A_TASK in keys:
+        if runtime is None or IN_A_TASK in keys:
             return
         run = keys.get(_RUN)
         if not (run and run in self._all and run.runtime is runtime):

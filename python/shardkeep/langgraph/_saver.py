@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import functools
 import secrets
+import time
 import uuid
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping, Sequence
 from contextlib import suppress
@@ -25,12 +26,14 @@ from langgraph.checkpoint.base import (
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
 from .. import Client, Error, Exists, Fenced, InDoubt, Invalid, Lost, NotFound, Unavailable
-from .._arguments import Seconds
+from .._arguments import Seconds, milliseconds
 from ._lineage import HEAD_WHEN_READ, Lineage, Writer
 from ._ownership import Hold, Holds
+from ._queues import Queues
 from ._records import UnfinishedCopy, digest
 from ._runs import CALLING_UPDATE, IN_A_RUN, Run, Runs, calling_update
 from ._thread import Author, Stored, Thread, from_ancestors, only_asks
+from ._workers import Workers
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -77,7 +80,11 @@ def _in_a_thread(
             CALLING_UPDATE.set(update)  # The thread has a copy of the context.
             return overridden(*arguments, **options)
 
-        return await asyncio.to_thread(call)
+        config: Any = arguments[0] if arguments else options.get("config")
+        keys = config.get("configurable", {}) if isinstance(config, Mapping) else {}
+        session = f"{self._prefix}{keys['thread_id']}" if "thread_id" in keys else None
+        workers: Workers = self._workers
+        return await workers.run(call, session)
 
     return run
 
@@ -113,13 +120,17 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         self._skip_lost_history = skip_lost_history
         self._ttl = ttl
         self._holds = Holds(client, ttl, open_threads)
+        self._workers = Workers(self._holds.is_owned)
         self._writer = Writer()
         self._runs = Runs()
+        self._queues = Queues(milliseconds(client._timeout, "timeout") / 1000)
 
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         thread_id, space = config["configurable"]["thread_id"], digest(_namespace(config))
         named, hold = get_checkpoint_id(config), self._hold(thread_id)
         is_in_a_run = IN_A_RUN in config["configurable"]
+        for pause in self._queues.pauses(config, is_blocking=True):
+            time.sleep(pause)
 
         def find(thread: Thread | None) -> tuple[str, str | None, Stored] | None:
             head = thread.head(space) if thread else None
@@ -273,8 +284,10 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             if run and base in run.left_behind:
                 return  # The run's next checkpoint has these writes in it.
             # The run that answers this interrupt has begun already, and does not need the write.
-            if run and only_asks(writes) and hold.read(lineage.is_at_its_step):
-                return
+            if run and only_asks(writes):
+                was_shown = all(self._queues.preceded_a_run(value) for _, value in writes)
+                if hold.read(lineage.is_at_its_step if was_shown else lineage.is_being_answered):
+                    return
             _doubt_a_partial_update(run, error)
             raise
         except Error as error:
@@ -285,7 +298,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         self._hold(thread_id).delete()
 
     def delete_for_runs(self, run_ids: Sequence[str]) -> None:
-        """Runs are not indexed, so this reads every checkpoint under the prefix."""
+        """Runs are not indexed, so this reads every checkpoint and write under the prefix."""
         runs = {str(run) for run in run_ids}
 
         def of_runs(thread: Thread) -> Sequence[tuple[str, str]]:
@@ -295,10 +308,16 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
                 if str(thread.stored(space, id_).metadata(self.serde).get("run_id")) in runs
             ]
 
+        def has_any(thread: Thread | None) -> bool:
+            return bool(thread and (of_runs(thread) or thread.writes_of(runs)))
+
+        def remove(thread: Thread) -> None:
+            thread.remove(of_runs(thread), thread.writes_of(runs))
+
         for thread_id in self._thread_ids() if runs else ():
             with suppress(UnfinishedCopy):
-                if self._hold(thread_id).read(lambda thread: thread and of_runs(thread)):
-                    self._hold(thread_id).edit(lambda thread: thread.remove(of_runs(thread)))
+                if self._hold(thread_id).read(has_any):
+                    self._hold(thread_id).edit(remove)
 
     def copy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
         """Copies the thread as it is at the call. The target must be new."""
@@ -353,7 +372,13 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         number = int(str(current or 0).partition(".")[0])
         return f"{number + 1:032}.{secrets.token_hex(8)}"
 
-    aget_tuple = _in_a_thread(get_tuple)
+    async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
+        # Waiting in a worker thread could take the very threads that the queued saves need.
+        for pause in self._queues.pauses(config, is_blocking=False):
+            await asyncio.sleep(pause)
+        return await self._aget_tuple(config)
+
+    _aget_tuple = _in_a_thread(get_tuple)
     aget_delta_channel_history = _in_a_thread(get_delta_channel_history)
     aput = _in_a_thread(put)
     aput_writes = _in_a_thread(put_writes)
@@ -371,11 +396,13 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         limit: int | None = None,
     ) -> AsyncIterator[CheckpointTuple]:
         found = self.list(config, filter=filter, before=before, limit=limit)
-        while item := await asyncio.to_thread(next, found, None):
+        while item := await self._workers.run(lambda: next(found, None)):
             yield item
 
     def _author(self, config: RunnableConfig, run: Run | None) -> Author:
-        return Author(self._writer.id, IN_A_RUN in config["configurable"], run.id if run else "")
+        is_in_a_run = IN_A_RUN in config["configurable"]
+        run_id = get_checkpoint_metadata(config, {}).get("run_id")
+        return Author(self._writer.id, is_in_a_run, run.id if run else "", run_id)
 
     def _hold(self, thread_id: Any) -> Hold:
         return self._holds[f"{self._prefix}{thread_id}"]

@@ -32,6 +32,7 @@ class Author(NamedTuple):
     saver: str
     is_in_a_run: bool
     run: str  # Empty for a direct call, and for a graph that runs inside one with another saver.
+    run_id: str | None  # The application's own name for the run, which `delete_for_runs` is given.
 
 
 class Loaded(NamedTuple):
@@ -157,6 +158,15 @@ class Thread:
                 if not header.get("inert"):
                     return str(header.get("run", ""))
         return None
+
+    def is_answered(self, space: str, checkpoint_id: str | None, not_by: str) -> bool:
+        """Whether another run has stored an answer to an interrupt of this checkpoint's step."""
+        headers = (self.records.read(at)[0] for at in self._writes(space, checkpoint_id or ""))
+        return any(
+            header.get("run") != not_by and channel == "__resume__"
+            for header in headers
+            for channel, _ in header["writes"]
+        )
 
     def has(self, space: str, checkpoint_id: str | None) -> bool:
         return checkpoint_id in self._ids.get(space, ())
@@ -289,6 +299,7 @@ class Thread:
             "task": task,
             "writes": [(channel, kind) for channel, kind, _ in typed],
             "run": author.run,
+            "run_id": author.run_id,
             "inert": only_asks(writes) or self._has_gone_past(author.run, space, checkpoint_id),
         }
         self._add(f"w {space} {checkpoint_id}", header, [blob for _, _, blob in typed])
@@ -325,19 +336,35 @@ class Thread:
     def keep_latest(self) -> None:
         """Erases all that the next step of no namespace needs."""
         needed = {record for space in self._ids for record in self._needed(space)}
+        for space in self._critical.keys() - self._ids.keys():
+            needed.update(self._written_ahead(space))
         self._erase(self.records.key_of.keys() - needed)
 
-    def remove(self, doomed: Sequence[tuple[str, str]]) -> None:
-        """Erases checkpoints, given as (id, space), with their writes and their own values."""
+    def writes_of(self, run_ids: set[str]) -> set[range]:
+        """A run's first writes are on the checkpoint that it began at, which is another run's."""
+        return {
+            record
+            for record, key in self.records.key_of.items()
+            if key.startswith("w ") and str(self.records.read(record)[0].get("run_id")) in run_ids
+        }
+
+    def remove(self, doomed: Sequence[tuple[str, str]], writes: set[range]) -> None:
+        """Erases checkpoints, given as (id, space), with their writes and their own values.
+
+        It also erases `writes`, except those from which a checkpoint that stays is rebuilt.
+        """
         kept = set(self.checkpoints()) - set(doomed)
         shared = {record for id_, space in kept for record in self._parts(space, id_)}
+        for id_, space in kept:
+            header = self._header(space, id_)
+            if header["from_ancestors"] and (header["parent"], space) in kept:
+                writes = writes.difference(self._writes(space, header["parent"]))
         for space, ids in self._ids.items():
             if next_head := next((id_ for id_ in reversed(ids) if (id_, space) in kept), None):
                 with suppress(Lost):  # A read will report it.
                     self._promote(space, self._needed_by(space, next_head))
-        self._erase(
-            {record for id_, space in doomed for record in self._parts(space, id_)} - shared
-        )
+        parts = {record for id_, space in doomed for record in self._parts(space, id_)}
+        self._erase((parts - shared) | writes)
         for space in self._ids:
             self.set_classes(space)
 
@@ -381,14 +408,31 @@ class Thread:
 
     def _needed(self, space: str) -> set[range]:
         """What the namespace's next step reads."""
-        head = self.head(space) or ""
-        needed = self._needed_by(space, head)
-        # A task's writes can get here before the checkpoint that they build on.
+        return self._needed_by(space, self.head(space) or "").union(self._written_ahead(space))
+
+    def _written_ahead(self, space: str) -> Iterator[range]:
+        """A task's writes can get here before the checkpoint that they build on."""
         for record in self._critical.get(space, ()):
-            kind, _, checkpoint_id = self.records.key_of[record].split(" ", 2)
-            if kind == "w" and checkpoint_id > head and not self.has(space, checkpoint_id):
-                needed.add(record)
-        return needed
+            kind, _, base = self.records.key_of[record].split(" ", 2)
+            if (
+                kind == "w"
+                and not self.has_had(space, base)
+                and self._may_come(space, base, record)
+            ):
+                yield record
+
+    def _may_come(self, space: str, checkpoint_id: str, writes: range) -> bool:
+        """It cannot once another run has stored a checkpoint, since that fences the writes' run."""
+        later = [
+            (where, head)
+            for where in {space, digest("")}
+            if (head := self.head(where)) and self._checkpoint(where, head).start > writes.start
+        ]
+        if not later:
+            return True
+        if run := self.records.read(writes)[0].get("run"):
+            return all(self._header(where, head).get("run") == run for where, head in later)
+        return checkpoint_id > (self.head(space) or "")  # Direct calls have only their clocks.
 
     def _promote(self, space: str, records: set[range]) -> None:
         self._critical.setdefault(space, set()).update(records)

@@ -12,11 +12,16 @@ PartialFragments::Progress PartialFragments::add(const Name& name, size_t fragme
   if (known != partials_.end() && known->second.fragment_bytes != fragment_bytes) {
     end(known, Progress::kDropped);
   }
-  const auto entry = partials_.try_emplace(name, Partial{fragment_bytes}).first;
+  const auto [entry, is_new] = partials_.try_emplace(name, Partial{fragment_bytes});
   Partial& partial = entry->second;
+  if (is_new) {
+    const std::string& session = store_.find(name.first)->state.session();
+    partial.tenant = session.substr(0, session.find('/') + 1);  // Empty if there is no tenant.
+    by_tenant_[partial.tenant].insert(name);
+  }
   partial.last_piece = clock_.now();
   partial.received.add(offset, offset + piece.size());
-  if (partials_.size() > kMaxPartials || partial.received.ranges().size() > kMaxPartialRanges) {
+  if (!make_room_for(partial.tenant) || partial.received.ranges().size() > kMaxPartialRanges) {
     return end(entry, Progress::kDropped);
   }
   if (!sweep_) drop_idle_later();
@@ -39,6 +44,16 @@ PartialFragments::Progress PartialFragments::add(const Name& name, size_t fragme
   return {};
 }
 
+// A full table costs the tenant that has the most in it, so that none can keep the others out.
+bool PartialFragments::make_room_for(const std::string& tenant) {
+  if (partials_.size() <= kMaxPartials) return true;
+  const auto count = [](const auto& entry) { return entry.second.size(); };
+  const std::set<Name>& most = std::ranges::max_element(by_tenant_, {}, count)->second;
+  if (most.size() == by_tenant_.at(tenant).size()) return false;
+  end(partials_.find(*most.begin()), Progress::kDropped);
+  return true;
+}
+
 bool PartialFragments::move_to_arena(Partial& partial) {
   partial.in_arena = store_.receive_buffer(partial.fragment_bytes, Purpose::kNewData);
   if (partial.in_arena.size() == 0) return false;
@@ -52,6 +67,9 @@ bool PartialFragments::move_to_arena(Partial& partial) {
 PartialFragments::Progress PartialFragments::end(Partials::iterator partial,
                                                  Progress::State state) {
   heap_bytes_ -= partial->second.heap_bytes;
+  const auto names = by_tenant_.find(partial->second.tenant);
+  names->second.erase(partial->first);
+  if (names->second.empty()) by_tenant_.erase(names);
   const auto ended = partials_.extract(partial);
   return {state, state == Progress::kWhole ? ended.mapped().in_arena : Bytes{}};
 }

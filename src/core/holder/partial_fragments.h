@@ -8,6 +8,8 @@
 
 #include <map>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "base/range_set.h"
@@ -34,6 +36,7 @@ class PartialFragments {
  private:
   struct Partial {
     size_t fragment_bytes = 0;
+    std::string tenant;
     Time last_piece{};
     RangeSet received;
     std::vector<std::pair<size_t, Bytes>> on_heap;  // With their offsets. They may overlap.
@@ -43,6 +46,7 @@ class PartialFragments {
   };
   using Partials = std::map<Name, Partial>;
 
+  bool make_room_for(const std::string& tenant);
   bool move_to_arena(Partial& partial);
   Progress end(Partials::iterator partial, Progress::State state);
   void drop_idle_later();
@@ -50,6 +54,7 @@ class PartialFragments {
   Clock& clock_;
   Storage& store_;
   Partials partials_;
+  std::map<std::string, std::set<Name>> by_tenant_;
   size_t heap_bytes_ = 0;
   Pending sweep_;
 };

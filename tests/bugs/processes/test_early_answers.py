@@ -4,6 +4,7 @@ import asyncio
 import operator
 import threading
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, TypedDict
 
 import pytest
@@ -47,11 +48,11 @@ def answer_when_asked(cluster, case, how, durability):
 
 @pytest.mark.parametrize("case", ["at once", "control drained"])
 @pytest.mark.parametrize("how", ["stream", "astream"])
-def test_a_lone_worker_may_answer_an_interrupt_when_it_sees_it(cluster, case, how):
-    answer_when_asked(cluster, case, how, "sync")
+@pytest.mark.parametrize("durability", ["sync", "async"])
+def test_a_lone_worker_may_answer_an_interrupt_when_it_sees_it(cluster, case, how, durability):
+    answer_when_asked(cluster, case, how, durability)
 
 
-@pytest.mark.known_bug("H32", r"Command\(resume.* -> Fenced")
 def test_an_interrupt_may_be_answered_before_its_checkpoint_is_stored(cluster):
     """This happens by itself nearly every time. The subclass makes it certain."""
     has_begun, has_read, is_stored = (threading.Event() for _ in range(3))
@@ -84,3 +85,38 @@ def test_an_interrupt_may_be_answered_before_its_checkpoint_is_stored(cluster):
             asked = has_begun.wait(60)
             graph.invoke(Command(resume="yes"), config)
     assert graph.get_state(config).values == {"log": ["a", "yes"]}
+
+
+@pytest.mark.parametrize("is_shared", [True, False], ids=["one saver", "control"])
+def test_an_overtaken_run_that_asks_is_fenced_if_nobody_has_answered(cluster, is_shared):
+    config = {"configurable": {"thread_id": uuid.uuid4().hex}}
+
+    def ask(state):
+        if (order := state["log"][-1]) == "pay 5":  # A second request comes while the model thinks.
+            with ThreadPoolExecutor() as pool:
+                pool.submit(rival.invoke, {"log": ["pay 5000"]}, config, durability="sync").result()
+        return {"log": [f"{order}: {interrupt(order + '?')}"]}
+
+    builder = StateGraph(State).add_node(ask).add_edge(START, "ask")
+    graph = builder.compile(checkpointer=ShardkeepSaver(cluster.connect()))
+    rival = graph if is_shared else builder.compile(checkpointer=ShardkeepSaver(cluster.connect()))
+    with pytest.raises(shardkeep.Fenced):
+        graph.invoke({"log": ["pay 5"]}, config, durability="sync")
+
+
+def test_an_update_may_follow_an_interrupt_that_is_shown_but_not_stored(cluster):
+    is_updated = threading.Event()
+
+    class Slow(ShardkeepSaver):
+        def put_writes(self, config, writes, *arguments, **options):
+            if writes[0][0] == "__interrupt__":
+                is_updated.wait(60)
+            super().put_writes(config, writes, *arguments, **options)
+
+    builder = StateGraph(State).add_node("ask", lambda _: {"log": [interrupt("?")]})
+    graph = builder.add_edge(START, "ask").compile(Slow(cluster.connect()))
+    config = {"configurable": {"thread_id": uuid.uuid4().hex}}
+    for _ in graph.stream({"log": []}, config):
+        graph.update_state(config, {"log": ["updated"]})
+        is_updated.set()
+    assert graph.get_state(config).values == {"log": ["updated"]}

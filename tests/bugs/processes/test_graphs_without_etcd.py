@@ -1,5 +1,6 @@
 """An open LangGraph thread goes on while etcd is away."""
 
+import asyncio
 import json
 import operator
 import os
@@ -55,3 +56,33 @@ def test_an_open_thread_takes_another_turn_while_etcd_is_frozen(cluster, case):
         for pid in etcd_of(cluster):
             os.kill(pid, signal.SIGCONT)
     assert result["log"] == ["first", "step", "second", "step"]
+
+
+@pytest.mark.parametrize("newcomers", [100, 2], ids=["a hundred", "control"])
+def test_an_open_thread_does_not_wait_behind_new_ones_that_wait_for_etcd(cluster, newcomers):
+    async def step(state):
+        return {"log": ["step"]}
+
+    builder = StateGraph(Plain).add_node("step", step).add_edge(START, "step")
+    graph = builder.compile(checkpointer=ShardkeepSaver(cluster.connect(timeout=60)))
+
+    def turn(thread_id, word):
+        config = {"configurable": {"thread_id": thread_id}}
+        return asyncio.create_task(graph.ainvoke({"log": [word]}, config, durability="sync"))
+
+    async def story():
+        await turn("open", "first")
+        for pid in etcd_of(cluster):
+            os.kill(pid, signal.SIGSTOP)
+        await asyncio.sleep(1)
+        new = [turn(f"new{number}", "first") for number in range(newcomers)]
+        try:
+            await asyncio.sleep(1)
+            assert (await turn("open", "second"))["log"] == ["first", "step", "second", "step"]
+            assert not any(task.done() for task in new)
+        finally:
+            for pid in etcd_of(cluster):
+                os.kill(pid, signal.SIGCONT)
+            await asyncio.gather(*new, return_exceptions=True)
+
+    asyncio.run(story())

@@ -10,10 +10,9 @@ import shardkeep
 from rig import Site
 
 
-# `read` first tries with the size that the handle knows, and then again with a whole new timeout.
+# `read` first tries with the size that the handle knows, and then again with the true one.
 @pytest.mark.parametrize("case", ["of_a_block_that_has_grown", "control_of_the_same_size"])
 @pytest.mark.takes(15)
-@pytest.mark.known_bug("H43", "began < 6")
 def test_a_read_ends_by_its_timeout(case):
     with Site(3) as site:
         owner = site.connect().create("s")

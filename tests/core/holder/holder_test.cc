@@ -14,7 +14,7 @@ using wire::Request;
 
 class HolderTest : public testing::Test {
  protected:
-  HolderTest() {
+  explicit HolderTest(size_t arena_bytes = 4 * kMiB) : rig_(arena_bytes) {
     restart_as(1);
     EXPECT_EQ(status(agree()), Reply::OK);
   }
@@ -122,7 +122,7 @@ class HolderTest : public testing::Test {
     return slot;
   }
 
-  StoreRig rig_{4 * kMiB};
+  StoreRig rig_;
   wire::SlotRef slot_ = our_slot();
   std::optional<Holder> holder_;
 };
@@ -179,6 +179,36 @@ TEST_F(HolderTest, LosesNoPieceOnceTheHeapIsFullOfThem) {
   EXPECT_FALSE(put_piece(3000, 2500, 500).partial());
   EXPECT_TRUE(is_filled(ask(get(0, 0, 3000)).payload.span, 0));
   EXPECT_EQ(rig_.store->unlisted().with_prefix("s"), 0);
+}
+
+class RoomyHolderTest : public HolderTest {
+ protected:
+  RoomyHolderTest() : HolderTest(64 * kMiB) {}
+};
+
+TEST_F(RoomyHolderTest, TakesPiecesWhileAnotherTenantHasFilledTheTableOfThem) {
+  Request agreement = agree();
+  agreement.mutable_agree()->set_extent(slot_.extent() + 1);
+  agreement.mutable_agree()->set_session("mallory/s");
+  agreement.mutable_agree()->set_session_id(2);
+  ASSERT_EQ(status(agreement), Reply::OK);
+  Request request;
+  wire::Put& put = *request.mutable_put();
+  *put.mutable_slot() = slot_;
+  put.mutable_slot()->set_extent(slot_.extent() + 1);
+  put.set_fragment_bytes(2);
+  const auto hog = [&](uint64_t ballot) {
+    put.mutable_header()->set_ballot(ballot);
+    return holder_->answer(request, holder_->receive_buffer_for(request, 1))->reply;
+  };
+  for (uint64_t ballot = 1; ballot <= kMaxPartials; ++ballot) ASSERT_TRUE(hog(ballot).partial());
+
+  EXPECT_TRUE(put_piece(3000, 0, 1000).partial());
+  EXPECT_EQ(hog(kMaxPartials + 1).status(), Reply::UNAVAILABLE);
+  const Reply last = put_piece(3000, 1000, 2000);
+  EXPECT_EQ(last.status(), Reply::OK);
+  EXPECT_FALSE(last.partial());
+  EXPECT_TRUE(is_filled(ask(get(0, 0, 3000)).payload.span, 0));
 }
 
 TEST_F(HolderTest, GivesBackThePlaceOfAFragmentWhoseWriterHasStopped) {
