@@ -163,6 +163,10 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W31](bug-W31-false-restore.md): a resume blamed a restore of etcd that had not happened.
 - [W35](bug-W35-failed-listing.md): a listing that failed at a live holder counted as empty.
 - [W36](bug-W36-find-stays-lost.md): `find` stayed *lost* after the headers had returned.
+- [W75](bug-W75-deleted-runs-writes.md): `delete_for_runs` left a run's answers and pending writes.
+- [W76](bug-W76-prune-beside-a-run.md): a prune beside a run erased writes to a `DeltaChannel`.
+- [W77](bug-W77-overtaken-question.md): an overtaken run that ended in an interrupt was not fenced.
+- [W78](bug-W78-fenced-after-a-doubt.md): `update_state` failed as *fenced*, and had taken effect.
 
 ### Security
 
@@ -174,6 +178,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [S7](bug-S7-multiplied-headers.md): repair stored many times a tenant's quota. **Open, at least in part.**
 - [S8](bug-S8-private-draft.md): other users could read the draft of a `get`.
 - [S9](bug-S9-names-in-listings.md): a tenant's name could add lines to an administrator's listing.
+- [S75](bug-S75-table-of-pieces.md): one tenant's unfinished writes stopped others' large ones.
 
 ### Hangs, crashes and other broken promises
 
@@ -207,15 +212,16 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H29](bug-H29-history-holds-up-a-run.md): a reader of lost history held up a run.
 - [H30](bug-H30-forgotten-extents.md): extents that a restored etcd had forgotten were never freed. **Open, at least in part.**
 - [H31](bug-H31-drain-at-the-fewest-racks.md): a drain at the fewest racks does not end. **Open, at least in part.**
-- [H32](bug-H32-early-answer.md): an interrupt that is answered at once fences a lone worker. **Open, at least in part.**
+- [H32](bug-H32-early-answer.md): an interrupt that is answered at once fences a lone worker.
 - [H33 and H34](bug-H33-H34-silent-gateways.md): a client timed out before it came to a living node.
 - [H35](bug-H35-promotion-in-a-full-cluster.md): a late promotion in a full cluster held up truncations, eviction and expiry.
 - [H36](bug-H36-lone-rack.md): with one rack left, *lost* comes minutes late, and a forced deletion waits for it. **Open, at least in part.**
 - [H39](bug-H39-lone-survivor.md): no verdict while only one rack answers. **Open, at least in part.**
 - [H40](bug-H40-clients-of-a-lost-cluster.md): clients do not follow a cluster that is founded anew. **Open, at least in part.**
 - [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks takes no large ones. **Open, at least in part.**
-- [H43](bug-H43-python-read-timeout.md): Python's `read` can take twice its timeout. **Open, at least in part.**
+- [H43](bug-H43-python-read-timeout.md): Python's `read` can take twice its timeout.
 - [H49](bug-H49-full-after-a-reboot.md): after one reboot, a full cluster cannot resume or delete some sessions. **Open, at least in part.**
+- [H75](bug-H75-async-calls-wait-for-workers.md): an async graph's open threads waited behind new ones while etcd was away.
 
 ### What operators are told
 
@@ -232,3 +238,4 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 ### The project's own tests
 
 - [A test of the lab guessed how long its machines take to start](bug-lab-fixed-leads.md).
+- [Tests of placed blocks did not allow for spare slots](bug-flaky-placed-stream.md).

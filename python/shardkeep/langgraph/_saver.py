@@ -8,7 +8,7 @@ import secrets
 import time
 import uuid
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from itertools import islice
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
@@ -54,8 +54,19 @@ def _doubt_a_partial_update(run: Run | None, error: Error) -> None:
     """`update_state` stores its values as a node's writes, and only then its checkpoint."""
     if not (run and run.is_an_update):
         return
-    if run.may_show if isinstance(error, Fenced) else run.has_written:
-        raise InDoubt(f"only a part of the update has been stored: {error}") from error
+    if run.may_show or (run.has_written and not isinstance(error, Fenced)):
+        raise InDoubt(f"some or all of the update may have been stored: {error}") from error
+
+
+@contextmanager
+def _noting_doubt(run: Run | None) -> Iterator[None]:
+    """A write that ends in doubt may be what a rival builds on, which then fences the next try."""
+    try:
+        yield
+    except InDoubt:
+        if run:
+            run.may_show = True
+        raise
 
 
 def _stands_for_a_task(checkpoint_id: str, task_id: str) -> bool:
@@ -240,7 +251,10 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             # A second copy would make it look as if this run had written after its successor.
             if not (may_be_stored and thread.has(space, checkpoint["id"])):
                 may_be_stored = not thread.has(space, checkpoint["id"])
-                thread.put(self.serde, namespace, parent, checkpoint, stored, new_versions, author)
+                with _noting_doubt(run):
+                    thread.put(
+                        self.serde, namespace, parent, checkpoint, stored, new_versions, author
+                    )
                 if run:
                     run.note_write(thread)
                     run.left_behind.add(parent)
@@ -273,9 +287,11 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         lineage = Lineage(config, self._writer, run)
 
         def store(thread: Thread) -> None:
-            thread.put_writes(self.serde, space, base, (task_path, task_id), writes, author)
+            may_show = _stands_for_a_task(base, task_id)
+            with _noting_doubt(run if may_show else None):
+                thread.put_writes(self.serde, space, base, (task_path, task_id), writes, author)
             if run:
-                run.note_write(thread, may_show=_stands_for_a_task(base, task_id))
+                run.note_write(thread, may_show=may_show)
 
         hold = self._hold(config["configurable"]["thread_id"])
         try:

@@ -6,7 +6,7 @@ import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from typing import Annotated, TypedDict
 
 import pytest
@@ -118,6 +118,28 @@ def test_updates_that_race_with_turns_lose_none_of_them(cluster, bulk):
             work.result()
     log = runner.get_state(config).values["log"]
     assert sum(word not in log for word in done) == 0, f"of {len(done)} acknowledged updates"
+
+
+@pytest.mark.parametrize("rival", [True, False], ids=["overtaken", "control"])
+def test_an_update_whose_checkpoint_was_in_doubt_is_not_called_fenced(cluster, monkeypatch, rival):
+    """The checkpoint's append takes effect, but its answer is lost. A turn then builds on it."""
+    config, append, lost = thread(uuid.uuid4().hex), shardkeep.Session.append, []
+    updater, other = (graph(ShardkeepSaver(cluster.connect())) for _ in range(2))
+    other.invoke({"log": ["first"]}, config)
+
+    def losing_the_answer(session, *arguments, **options):
+        index = append(session, *arguments, **options)
+        if lost or " c " not in options.get("name", ""):
+            return index
+        lost.append(index)
+        if rival:
+            elsewhere(lambda: other.invoke({"log": ["second"]}, config, durability="sync"))
+        raise shardkeep.InDoubt("the answer is lost")
+
+    monkeypatch.setattr(shardkeep.Session, "append", losing_the_answer)
+    with pytest.raises(shardkeep.InDoubt) if rival else nullcontext():
+        updater.update_state(config, {"log": ["edit"]}, "step")
+    assert lost and other.get_state(config).values["log"].count("edit") == 1
 
 
 class Deltas(TypedDict):
