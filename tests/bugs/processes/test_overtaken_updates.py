@@ -121,19 +121,19 @@ def test_updates_that_race_with_turns_lose_none_of_them(cluster, bulk):
 
 
 @pytest.mark.parametrize("rival", [True, False], ids=["overtaken", "control"])
-def test_an_update_whose_checkpoint_was_in_doubt_is_not_called_fenced(cluster, monkeypatch, rival):
-    """The checkpoint's append takes effect, but its answer is lost. A turn then builds on it."""
+def test_an_update_whose_writes_were_in_doubt_is_not_called_fenced(cluster, monkeypatch, rival):
+    """The append of its values takes effect, but the answer is lost. A run then applies them."""
     config, append, lost = thread(uuid.uuid4().hex), shardkeep.Session.append, []
     updater, other = (graph(ShardkeepSaver(cluster.connect())) for _ in range(2))
-    other.invoke({"log": ["first"]}, config)
+    other.invoke({"log": ["first"]}, config, interrupt_before=["step"])
 
     def losing_the_answer(session, *arguments, **options):
         index = append(session, *arguments, **options)
-        if lost or " c " not in options.get("name", ""):
+        if lost:
             return index
         lost.append(index)
         if rival:
-            elsewhere(lambda: other.invoke({"log": ["second"]}, config, durability="sync"))
+            elsewhere(lambda: other.invoke(None, config, durability="sync"))
         raise shardkeep.InDoubt("the answer is lost")
 
     monkeypatch.setattr(shardkeep.Session, "append", losing_the_answer)
