@@ -24,11 +24,14 @@ bool has_expired(const Claims& claims) {
   return claims.expiry_unix_s != 0 && claims.expiry_unix_s <= static_cast<uint64_t>(time(nullptr));
 }
 
-// Nodes know each other by certificate, so none would notice that another's clock makes it refuse
-// every token. A survey therefore compares their clocks (core/repair/steward/safety.cc).
-Responder telling_the_time(Responder respond) {
-  return [respond = std::move(respond)](Reply reply, Bytes payload) {
-    if (reply.has_safety()) reply.mutable_safety()->set_unix_s(time(nullptr));
+// Nodes know each other by certificate, so none would notice that another's clock or keys make it
+// refuse tokens. A survey therefore compares both (core/repair/steward/safety.cc).
+Responder telling_clock_and_keys(uint64_t keys, Responder respond) {
+  return [keys, respond = std::move(respond)](Reply reply, Bytes payload) {
+    if (reply.has_safety()) {
+      reply.mutable_safety()->set_unix_s(time(nullptr));
+      reply.mutable_safety()->set_token_keys(keys);
+    }
     respond(reply, std::move(payload));
   };
 }
@@ -70,7 +73,10 @@ class Guard::GuardedService final : public ConnectionService {
       return serve_batch(*this, guard_.runtime_.buffers, request, payload, respond);
     }
     if (!claims_ || claims_->tenant.empty()) {
-      if (request.has_node_status()) respond = telling_the_time(std::move(respond));
+      if (request.has_node_status()) {
+        guard_.refresh_keys();
+        respond = telling_clock_and_keys(guard_.keys_.digest(), std::move(respond));
+      }
       if (request.has_slot_limit()) return place(request, std::move(respond));
       return guard_.node_.handle(request, std::move(payload), std::move(respond));
     }

@@ -8,8 +8,10 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <set>
 
 #include "base/check.h"
+#include "base/hash.h"
 #include "io/crypto/watched_files.h"
 
 namespace shardkeep {
@@ -112,6 +114,12 @@ Status TokenKeys::add_key() {
 }
 
 void TokenKeys::retire_all_but_newest() { keys_ = {keys_.back()}; }
+
+uint64_t TokenKeys::digest() const {
+  std::set<std::string> signatures;
+  for (const std::string& key : keys_) signatures.insert(sign(key, "digest"));
+  return hash_of(fmt::format("{}", fmt::join(signatures, ""))) | 1;
+}
 
 Result<std::string> TokenKeys::issue(const Claims& claims) const {
   if (!is_tenant(claims.tenant)) {

@@ -43,6 +43,8 @@ class TokenKeys {
   Status add_key();
   void retire_all_but_newest();
   size_t size() const { return keys_.size(); }
+  // Equal where the same tokens are accepted. It gives away nothing of the keys, and is never 0.
+  uint64_t digest() const;
 
   Result<std::string> issue(const Claims& claims) const;
   // Verifies the signature. The caller must check the expiry.

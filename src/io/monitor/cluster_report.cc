@@ -121,6 +121,9 @@ void sum_up(ClusterReport& cluster) {
   for (const std::string& name : cluster.safety.nodes_with_wrong_clocks()) {
     cluster.alarms.push_back(fmt::format("{}: {}", name, repair::kWrongClock));
   }
+  for (const std::string& name : cluster.safety.nodes_with_other_keys()) {
+    cluster.alarms.push_back(fmt::format("{}: {}", name, repair::kOtherKeys));
+  }
   if (!cluster.catalog_answers) {
     cluster.alarms.emplace_back("etcd has no quorum: sessions cannot be created or deleted");
   }

@@ -32,6 +32,9 @@ std::string why_not_known(const wire::Safety& safety) {
   if (!safety.nodes_with_wrong_clocks().empty()) {
     return printable(safety.nodes_with_wrong_clocks(0)) + " has a wrong clock";
   }
+  if (!safety.nodes_with_other_keys().empty()) {
+    return printable(safety.nodes_with_other_keys(0)) + " has other token keys";
+  }
   if (safety.unseen_racks() == 0) return "the nodes are still checking their sessions";
   return fmt::format("nodes in {} are down", counted(safety.unseen_racks(), "rack", "racks"));
 }

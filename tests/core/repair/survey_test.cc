@@ -61,6 +61,17 @@ TEST(Survey, SaysNoWhileAClockIsFarFromTheOthers) {
   EXPECT_EQ(if_one_is_ahead_by(7200).nodes_with_wrong_clocks_size(), 1);
 }
 
+TEST(Survey, SaysNoWhileTheMembersHaveDifferentTokenKeys) {
+  const auto if_one_has = [](uint64_t keys) {
+    return survey(3, 1ms,
+                  [=](int i, wire::Safety& part) { part.set_token_keys(i % 3 == 0 ? keys : 7); });
+  };
+  EXPECT_TRUE(repair::is_safe(if_one_has(7)));
+  EXPECT_TRUE(repair::is_safe(if_one_has(0)));  // An older release does not say.
+  EXPECT_FALSE(repair::is_safe(if_one_has(9)));
+  EXPECT_EQ(if_one_has(9).nodes_with_other_keys_size(), 1);
+}
+
 TEST(Survey, CountsASessionOnceHoweverManyMembersObjectToIt) {
   const auto object = [](int, wire::Safety& part) { repair::add_unchecked("s", part); };
   EXPECT_THAT(repair::why_not_safe(survey(3, 1ms, object), true),

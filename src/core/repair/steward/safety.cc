@@ -184,6 +184,7 @@ class Survey : public Operation {
       for (const auto& session : part.sessions()) name_session(session.name(), session.why(), sum);
     }
     name_wrong_clocks(sum);
+    name_other_keys(sum);
     return sum;
   }
 
@@ -194,14 +195,33 @@ class Survey : public Operation {
     sorted.reserve(clock_offsets_.size());
     for (const auto& [i, offset] : clock_offsets_) sorted.push_back(offset);
     std::ranges::sort(sorted);
-    const std::string& stopping = request_.node_status().stopping();
     for (const auto& [i, offset] : clock_offsets_) {
       if (std::abs(offset - sorted[(sorted.size() - 1) / 2]) <= kMaxClockSkew / 1s) continue;
-      const bool is_stopping = members_[i].name() == stopping || members_[i].rack() == stopping;
-      if (is_stopping && !stopping.empty()) continue;
+      if (is_stopping(i)) continue;
       if (sum.nodes_with_wrong_clocks_size() == kMaxNamedInRefusal) return;
       sum.add_nodes_with_wrong_clocks(members_[i].name());
     }
+  }
+
+  // The same goes for a node that lacks a key. One that has a key too many accepts revoked tokens.
+  void name_other_keys(wire::Safety& sum) const {
+    const auto keys_of = [&](size_t i) { return answers_[i] ? answers_[i]->token_keys() : 0; };
+    std::map<uint64_t, int> nodes_by_keys;
+    for (size_t i = 0; i < members_.size(); ++i) {
+      if (keys_of(i) != 0) ++nodes_by_keys[keys_of(i)];
+    }
+    const auto most =
+        std::ranges::max_element(nodes_by_keys, {}, [](const auto& entry) { return entry.second; });
+    for (size_t i = 0; i < members_.size(); ++i) {
+      if (keys_of(i) == 0 || keys_of(i) == most->first || is_stopping(i)) continue;
+      if (sum.nodes_with_other_keys_size() == kMaxNamedInRefusal) return;
+      sum.add_nodes_with_other_keys(members_[i].name());
+    }
+  }
+
+  bool is_stopping(size_t i) const {
+    const std::string& name = request_.node_status().stopping();
+    return !name.empty() && (members_[i].name() == name || members_[i].rack() == name);
   }
 
   Runtime runtime_;
@@ -233,7 +253,7 @@ Pending survey_safety(Runtime runtime, Transport& transport, const wire::Members
 bool is_certain(const wire::Safety& safety) {
   return safety.silent_nodes().empty() && safety.lagging_nodes().empty() &&
          safety.unchecked_sessions() == 0 && safety.unseen_racks() == 0 &&
-         safety.nodes_with_wrong_clocks().empty();
+         safety.nodes_with_wrong_clocks().empty() && safety.nodes_with_other_keys().empty();
 }
 
 bool is_safe(const wire::Safety& safety) {
@@ -265,6 +285,7 @@ std::string why_not_safe(const wire::Safety& safety, bool with_names) {
         safety.unseen_racks()));
   }
   add_nodes(safety.nodes_with_wrong_clocks(), kWrongClock);
+  add_nodes(safety.nodes_with_other_keys(), kOtherKeys);
   // Several members may have yet to check the same session, so only its name can count it.
   if (safety.short_sessions() + safety.unchecked_sessions() > 0) {
     const uint64_t named = safety.sessions_size();

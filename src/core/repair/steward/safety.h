@@ -23,6 +23,9 @@ namespace shardkeep::repair {
 
 inline constexpr const char* kWrongClock =
     "the clock is more than a minute from most nodes', so valid tokens may be refused: set it";
+inline constexpr const char* kOtherKeys =
+    "token.keys differs from most nodes', so valid tokens may be refused or revoked ones accepted: "
+    "copy the latest file to all nodes";
 
 // Asks every member about the sessions of which it is the steward. `name` is that of a node or a
 // rack. An empty one asks whether any node may stop.

@@ -1,0 +1,56 @@
+"""One node has missed a change of `token.keys`. Nodes know each other by certificate, so only
+clients notice."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+import shardkeep
+from rig import PROGRAM, Rig, until
+
+
+def run(*words):
+    return subprocess.check_output([PROGRAM, *words], text=True).strip()
+
+
+class TwoFolders(Rig):
+    """Node 0 has its own copy of the keys."""
+
+    def _spawn(self, name, *command):
+        if name == "etcd":
+            run("certs", self.dir / "tls")
+            shutil.copytree(self.dir / "tls", self.dir / "own")
+            os.environ["SHARDKEEP_TLS"] = str(self.dir / "tls")
+            os.environ["SHARDKEEP_TOKEN"] = run("token", self.dir / "tls", "--admin")
+        else:
+            command += ("--tls", self.dir / ("own" if name == 0 else "tls"))
+        super()._spawn(name, *command)
+
+    def may_stop(self, name):
+        return subprocess.run([PROGRAM, "ok-to-stop", name, "--seeds", self.seeds]).returncode == 0
+
+
+@pytest.mark.takes(20)
+def test_only_the_node_with_stale_keys_may_be_stopped_until_it_has_the_new_ones():
+    with TwoFolders(7000, racks=3) as site:
+        run("keys", site.dir / "tls", "--add")
+        token = run("token", site.dir / "tls", "--tenant=team")
+
+        def resumes():
+            try:
+                return shardkeep.connect(site.seeds, token=token).resume("s").read(0) == b"x"
+            except shardkeep.Error:
+                return False
+
+        until(lambda: "ALARM   node-0: token.keys" in site.status())
+        assert not site.may_stop("node-1")
+        until(lambda: site.may_stop("node-0"))
+
+        shutil.copy(site.dir / "tls" / "token.keys", site.dir / "own" / "new")
+        os.replace(site.dir / "own" / "new", site.dir / "own" / "token.keys")
+        until(lambda: site.may_stop("node-1") and "ALARM" not in site.status())
+        shardkeep.connect(site.seeds, token=token).create("s").append(b"x", critical=True)
+        until(lambda: site.may_stop("node-1"))
+        site.kill(1)
+        until(resumes)
