@@ -15,4 +15,4 @@ stop counting their links to it. Repair moves nothing to it, and gives it the gr
 **Tests.** `test_shut_in_nodes.py`, and `Handicap.ANodeThatNobodyCanCall*`, in which the firewall opens again.
 
 **Cost (reasoned).** Repair around such a node begins about 20 s later than around a dead one. A node that one of its
-neighbours on the rings can still poll is not found to be shut in, however many others cannot call it. That was not tested.
+neighbours on the rings could still poll was not found to be shut in, which was [L60](bug-L60-partial-firewall.md).

@@ -1,5 +1,6 @@
 #include "core/catalog/member_list.h"
 
+#include <algorithm>
 #include <tuple>
 
 #include "base/hash.h"
@@ -64,6 +65,7 @@ bool MemberList::merge(const wire::Rumour& rumour) {
   if (!changed && rumour.epoch() == peer.rumour.epoch() && peer.rumour.accused()) {
     peer.rumour.set_vouches(rumour.vouches());  // The suspicion takes its course.
     peer.rumour.set_handicap(rumour.handicap());
+    *peer.rumour.mutable_missed() = rumour.missed();
     return true;
   }
   peer.accused_at = clock_.now();
@@ -71,13 +73,15 @@ bool MemberList::merge(const wire::Rumour& rumour) {
     take_over(peer, rumour);
   } else {
     // A member also raises its epoch to change its handicap, which is no sign of a false alarm.
-    changed = rumour.handicap() != peer.rumour.handicap();
+    changed = rumour.handicap() != peer.rumour.handicap() ||
+              !std::ranges::equal(rumour.missed(), peer.rumour.missed());
     const bool is_refutation =
         rumour.epoch() > peer.rumour.epoch() && (!changed || peer.rumour.accused());
     if (is_refutation && !peer.presumed_dead) last_false_alarm_ = clock_.now();
     peer.rumour.set_epoch(rumour.epoch());
     peer.rumour.set_accused(rumour.accused());
     peer.rumour.set_handicap(rumour.handicap());
+    *peer.rumour.mutable_missed() = rumour.missed();
     peer.rumour.set_vouches(rumour.vouches());
   }
   if (peer.replaced) return true;

@@ -112,10 +112,11 @@ void Membership::announce_self(Revision registered_at, uint64_t epoch) {
   if (member_list_.merge(own_)) send_updates();
 }
 
-void Membership::set_handicap(uint32_t handicap) {
-  if (handicap == own_.handicap()) return;
-  runtime_.counters.add("membership.handicap_changed");
+void Membership::set_handicap(uint32_t handicap, const std::vector<uint64_t>& missed) {
+  if (handicap == own_.handicap() && std::ranges::equal(missed, own_.missed())) return;
+  if (handicap != own_.handicap()) runtime_.counters.add("membership.handicap_changed");
   own_.set_handicap(handicap);
+  own_.mutable_missed()->Assign(missed.begin(), missed.end());
   if (own_.registered_at() > 0) announce_self(own_.registered_at(), own_.epoch() + 1);
 }
 

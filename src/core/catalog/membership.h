@@ -64,8 +64,8 @@ class Membership : LocalMember {
   [[nodiscard]] Pending forget(const wire::Member& member, Callback<Ok> done,
                                std::optional<Revision> unless_changed_after = {});
 
-  // Tells the others how badly this node is kept from a steward's work.
-  void set_handicap(uint32_t handicap);
+  // Tells the others how badly this node is kept from a steward's work, and whom it cannot call.
+  void set_handicap(uint32_t handicap, const std::vector<uint64_t>& missed = {});
 
   void handle(const wire::Gossip& gossip, Responder respond);
   // Somebody has just heard from that address. If its member is suspected, all nodes are told.

@@ -244,6 +244,8 @@ inline constexpr int kTicksNotReady = 3;
 // A member counts as unreached once it has been up and silent on so many ticks in a row. One that
 // has died is down by then, even in an overloaded cluster.
 inline constexpr int kTicksUnreached = 8;
+// A node names those members in gossip if they are at most this many, which bounds its record.
+inline constexpr size_t kMaxMissedNamed = 4;
 // A node is without etcd once so many of its reads in a row have failed while another node's did
 // not. One is not enough, because etcd may have returned in between.
 inline constexpr int kFailuresWithoutEtcd = 2;

@@ -91,6 +91,47 @@ TEST_F(Handicap, ANodeThatNobodyCanCallTakesTheBlameAndIsRepairedAroundUntilThat
   expect_intact("s");
 }
 
+// The parameter is the number of its pollers that can still call the node.
+class PartialFirewall : public RepairTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(PartialFirewall, MakesItsNodeNoStewardAndIsRepairedAroundUntilItOpens) {
+  start({.racks = 17, .arena_bytes = 1024 * kKiB});
+  for (int i = 0; i < 20; ++i) leave("s" + std::to_string(i), 1, 3);
+  Node& shut_in = cluster().nodes()[0];
+  std::vector<Host*> spared{&shut_in.host()};
+  GatePtr firewall =
+      cluster().network().hold(to(shut_in.host()) & requests(wire::Request::kGossip));
+  run_for(1100ms);
+  for (const PacketPtr& poll : firewall->held()) {
+    if (spared.size() <= GetParam()) spared.push_back(poll->from);
+  }
+  ASSERT_EQ(spared.size(), 1 + GetParam());
+  firewall.reset();
+  const auto is_request = [](const Packet& packet) { return packet.request && !packet.reply; };
+  firewall = cluster().network().hold(to(shut_in.host()) & is_request & ~from(spared));
+  cluster().nodes()[3].crash();  // Any event makes the stewards look at their sessions.
+  cluster().nodes()[3].start();
+  run_for(5min);
+  EXPECT_EQ(shut_in.server().report().repair().sessions(), 0);
+  EXPECT_EQ(status().busy_sessions(), 0);
+  // It keeps only the slots of sessions whose stewards can call it.
+  int64_t unexplained = 0;
+  for (const auto& [session, texts] : written_) unexplained += names(session, shut_in) ? 1 : 0;
+  for (Node& node : cluster().nodes()) {
+    if (std::ranges::count(spared, &node.host()) > 0)
+      unexplained -= static_cast<int64_t>(node.server().report().repair().sessions());
+  }
+  EXPECT_LE(unexplained, 0);
+
+  const uint64_t before = count("membership.handicap_changed");
+  firewall.reset();
+  run_for(1min);
+  EXPECT_EQ(count("membership.handicap_changed"), before + 1);
+  for (const auto& [session, texts] : written_) expect_intact(session);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sparing, PartialFirewall, testing::Values(1, 4));
+
 TEST_F(Handicap, CorruptionIsRepairedAlthoughItsHolderCannotReachTheSteward) {
   const GatePtr cut = sever(*first, {&others[0]->host()});
   corrupt(*others[0]);

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
 
+#include "core/placement/code.h"
 #include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
@@ -19,12 +21,33 @@ void Handicap::tick() {
   if (!probe_ && (ctx_.doubts_etcd || failures_alone_ > 0)) ask_etcd();
   uint32_t handicap = std::bit_width(count_unreached_members());
   ticks_unpolled_ = std::min(ticks_unpolled_ + 1, kTicksUnreached);
-  is_shut_in_ = ticks_unpolled_ == kTicksUnreached && (is_shut_in_ || does_another_miss_a_member());
+  is_shut_in_ = is_missed_by_many() || (ticks_unpolled_ == kTicksUnreached &&
+                                        (is_shut_in_ || does_another_miss_a_member()));
   if (is_shut_in_) handicap += kHandicapShutIn;
   if (failures_alone_ == kFailuresWithoutEtcd) handicap += kHandicapWithoutEtcd;
   if (ticks_not_ready_ == kTicksNotReady || !catalog_.alarm().empty())
     handicap += kHandicapNotReady;
-  ctx_.membership.set_handicap(handicap);
+  ctx_.membership.set_handicap(handicap, missed_members());
+}
+
+// A node that misses many members is more likely at fault than they are, and names none.
+std::vector<uint64_t> Handicap::missed_members() const {
+  std::vector<uint64_t> missed;
+  for (const auto& [node, ticks] : silent_ticks_) {
+    if (ticks == kTicksUnreached) missed.push_back(raw(node));
+  }
+  if (missed.size() > kMaxMissedNamed) missed.clear();
+  return missed;
+}
+
+// A firewall may spare a neighbour on the rings, so being polled does not prove that all is well.
+bool Handicap::is_missed_by_many() const {
+  std::set<std::string_view> racks;
+  for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
+    if (known.up && std::ranges::count(known.rumour.missed(), raw(ctx_.self())) > 0)
+      racks.insert(known.member().rack());
+  }
+  return racks.size() > tolerance_of(ctx_.membership.settings());
 }
 
 bool Handicap::does_another_miss_a_member() const {

@@ -4,11 +4,12 @@
 //
 // 1. It has not learned the members and the settings, or does not trust its etcd.
 // 2. It cannot reach etcd, although another node can.
-// 3. It is shut in: it reaches the others, which keeps it up, but they cannot call it.
+// 3. It is shut in: it reaches the others, which keeps it up, but many cannot call it.
 // 4. It cannot reach some members that are up. The more there are, the worse.
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "core/repair/context/questions.h"
 
@@ -24,6 +25,8 @@ class Handicap {
  private:
   void tick();
   bool does_another_miss_a_member() const;
+  std::vector<uint64_t> missed_members() const;
+  bool is_missed_by_many() const;
   uint32_t count_unreached_members();
   void ask_etcd();
   void ask_others();
