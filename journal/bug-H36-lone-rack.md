@@ -1,12 +1,25 @@
-# H36 (open): with one rack left, *lost* comes minutes late, and a forced deletion waits for it
+# H36: with one rack left, *lost* came minutes late, and a forced deletion waited for it
 
-**How it shows.** With 2 of 3 or 13 of 14 racks out and etcd healthy, a resume is *unavailable* long after the 15 s of P24. Since the fix of L11,
-a forced deletion needs the same verdict, and ends as *in doubt*. A tester found it on real processes. No answer is wrong.
+**How it showed.** With 2 of 3 or 13 of 14 racks out and etcd healthy, a resume was *unavailable* long after the 15 s of P24. Since the fix of L11,
+a forced deletion needs the same verdict, and ended as *in doubt*. A tester found it on real processes. [H39](bug-H39-lone-survivor.md) has the same cause.
+In the simulator the verdict took 6 minutes with 1 of 18 racks left, and up to 5 minutes with 2 to 4 of 40.
 
-**The cause** (from the code). A node that hears no other rack takes itself for cut off, and counts silence 16 times more slowly
-(`GossipPoller::is_cut_off`). It needs over two minutes to accuse a node.
+**The cause.** A node that hears no other rack takes itself for cut off, and counts silence 16 times more slowly. It also accuses only
+the four members that it polls, and then the next four.
 
-**No fix has been tried.** Such a node could accuse at the usual pace while it reaches etcd's majority, but it would then spread false accusations
-if only its links to the other racks are broken. A deletion that went on without the verdict would bring back L11, which was worse.
+**The fix.** A node that misses most of its sources calls the roll in etcd (`catalog/roll_call.h`, R11). Racks that are alive sign, because
+every node reads the key with the probe that it makes anyway. If most racks have not signed after 9 s, the node tells clients that it
+presumes them dead. The client must still find each holder silent itself.
 
-**Tests.** `test_lone_rack.py`.
+**Why it is safe.** A rack that is only cut off either cannot reach etcd, or sees the others sign. Slow or failed reads of etcd restart the
+count, and vouches and refutations hold the verdict back as they do in gossip. The verdict stays on the node and changes no member's state, so
+it moves and frees nothing. Racks that reach neither the caller nor etcd for 9 s count as out, as they would with two racks left.
+
+**Options that lost.** Accusing at the usual pace while etcd answers would give a false *lost* in a rack that has only lost its links to the other
+nodes, and would spread false accusations. A deletion without the verdict would bring back L11.
+
+**Tests.** `test_lone_rack.py`, `FewSurvivors.*`, and `LoneRack.*` for the rack that is only cut off.
+
+**The cost** (reasoned). There is one more key in etcd, and a probe now reads it. While a node misses most of its sources it reads that key
+every second, and each round costs up to 16 writes. A full etcd takes no roll call, so the verdict is then as late as before. Nodes of an older
+release do not sign. During an upgrade, a new node that reaches etcd and no other rack may therefore report *lost* (with `may_return`) after 12 s.

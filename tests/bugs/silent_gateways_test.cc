@@ -1,5 +1,4 @@
 // A client that must find one of the few nodes that still answer among many that are silent.
-#include "tests/bugs/known_bug.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -55,10 +54,9 @@ TEST_P(SilentGateways, DoNotKeepAnIdleOwnerFromTheNewNodes) {
 
 INSTANTIATE_TEST_SUITE_P(EachSurvivor, SilentGateways, testing::Range(0, 4));
 
-// A node that hears no other rack takes two minutes to accuse each few of the others
-// (gossip_poller.cc, `watch`), and the client gives no verdict until it presumes them dead.
+// A node that hears no other rack takes two minutes to accuse each few of the others, so the
+// verdict has to come from its roll call.
 TEST(LoneSurvivor, LetsAReadComeToItsVerdict) {
-  KNOWN_BUG("H39", "Which is: .unavailable");
   Scenario s;
   ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0", kCritical).ok());

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/runtime.h"
+#include "core/catalog/tuning.h"
 
 namespace shardkeep {
 
@@ -11,6 +12,11 @@ inline Duration read_time_under_load(size_t members) { return 16us * members; }
 
 // How long to collect failures before asking etcd about them, as every other node will.
 inline Duration failure_batch_delay(size_t members) { return 400us * members; }
+
+// The mean pause between a node's probes of etcd (write_probe.h).
+inline Duration write_probe_pause(size_t members) {
+  return kWriteProbePause + kWriteProbePausePerMember * static_cast<int64_t>(members);
+}
 
 // The time to allow etcd for one write. It is nearly twice what seven members were measured to
 // take.

@@ -36,6 +36,9 @@ void GossipPoller::tick() {
     choose_sources();
   }
   for (auto& [id, source] : sources_) watch(source);
+  const size_t missed = std::ranges::count_if(
+      sources_, [](const auto& entry) { return entry.second.missed_ticks == kTicksCutOff; });
+  if (is_cut_off() || 2 * missed > sources_.size()) doubts_until_tick_ = ticks_ + kTicksDoubtLasts;
   if (ticks_ % kTicksPerDownProbe == 0) probe_down_member();
 }
 
@@ -65,6 +68,7 @@ void GossipPoller::choose_sources() {
 }
 
 void GossipPoller::watch(Source& source) {
+  source.missed_ticks = std::min(source.missed_ticks + 1, kTicksCutOff);
   if (!is_cut_off() || ticks_ % flow::kStrainFactor == 0) ++source.silent_ticks;
   const bool is_doubtful = ticks_since_heard_ > kTicksJustHeard || member_list_.doubts_silence();
   const int64_t needed = kTicksToSuspect + (is_doubtful ? flow::kPatience / kGossipTick : 0);
@@ -114,7 +118,7 @@ void GossipPoller::ask(Source& source) {
 void GossipPoller::on_reply(Source& source, const wire::Reply& reply) {
   const Pending finished = std::move(source.call);
   if (reply.status() != wire::Reply::OK) return;  // The next tick asks again.
-  source.silent_ticks = 0;
+  source.silent_ticks = source.missed_ticks = 0;
   if (const KnownMember* peer = member_list_.find(source.node)) heard_from(peer->member());
 
   const wire::News& news = reply.news();

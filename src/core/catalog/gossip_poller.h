@@ -20,6 +20,8 @@ class GossipPoller {
   void on_member_list_change();
   // Evidence that this node is not the one that is cut off.
   void heard_from(const wire::Member& member);
+  // Whether most of its sources are silent, or were a moment ago.
+  bool has_lately_missed_most() const { return ticks_ < doubts_until_tick_; }
 
  private:
   // Silence is counted in ticks rather than read from the clock, so that a pause of this node does
@@ -28,6 +30,7 @@ class GossipPoller {
     NodeId node{};
     wire::GossipCursor cursor;
     int silent_ticks = 0;
+    int missed_ticks = 0;  // As `silent_ticks`, but only an answer resets or slows it.
     int waiting_ticks = 0;
     Pending call;
   };
@@ -49,6 +52,7 @@ class GossipPoller {
   std::vector<NodeId> down_;
   bool sources_stale_ = true;
   uint64_t ticks_ = 0;
+  uint64_t doubts_until_tick_ = 0;
   int ticks_since_heard_ = 0;
   Pending ticker_;
   Pending choosing_;

@@ -117,6 +117,17 @@ bool MemberList::is_given_up(const KnownMember& peer) const {
          (peer.vouched_at <= now - kVouchLifetime || peer.accused_at <= now - kLongestVouching);
 }
 
+bool MemberList::is_quiet(const KnownMember& peer) const {
+  const Time now = clock_.now();
+  return std::max(peer.vouched_at, peer.alive_at) <= now - kVouchLifetime &&
+         last_false_alarm_ <= now - 2 * kCalmBeforePresumedDead;
+}
+
+void MemberList::note_alive(NodeId node) {
+  if (const auto found = by_id_.find(node); found != by_id_.end())
+    found->second->alive_at = clock_.now();
+}
+
 bool MemberList::needs_a_vouch(const KnownMember& peer) const {
   const Time now = clock_.now();
   return peer.rumour.accused() && peer.vouched_at <= now - kVouchPeriod &&

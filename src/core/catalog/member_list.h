@@ -23,6 +23,7 @@ struct KnownMember {
   Time emptied_at = Time::min();  // When this copy saw its incarnation change.
   Time accused_at = Time::min();  // When this copy heard of the present suspicion.
   Time vouched_at = Time::min();  // When it last heard that somebody vouches for the member.
+  Time alive_at = Time::min();    // When somebody last told this node itself of a sign of life.
 
   const wire::Member& member() const { return rumour.member(); }
   NodeId id() const { return NodeId{member().node()}; }
@@ -54,6 +55,10 @@ class MemberList {
 
   // Whether a block may be called lost for want of this member (R11).
   bool is_given_up(const KnownMember& peer) const;
+  // Whether nothing speaks against giving it up: it has given no sign of life for a while, and no
+  // suspicion of any member has lately proved wrong.
+  bool is_quiet(const KnownMember& peer) const;
+  void note_alive(NodeId node);
   // Whether the others need to be told that this member has been heard from.
   bool needs_a_vouch(const KnownMember& peer) const;
 

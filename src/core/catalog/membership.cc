@@ -30,7 +30,9 @@ void Membership::join(const wire::Member& self) {
   peers_.set_cluster(cluster());
   LocalMember& node = *this;
   poller_.emplace(peers_, member_list_, node);
-  if (is_well_formed(self)) registrar_.emplace(peers_, catalog_, member_list_, node);
+  if (!is_well_formed(self)) return;
+  registrar_.emplace(peers_, catalog_, member_list_, node);
+  roll_call_.emplace(runtime_, catalog_, member_list_, *poller_, self.rack());
 }
 
 wire::Gossip Membership::greeting() const {
@@ -98,11 +100,16 @@ void Membership::handle(const wire::Gossip& gossip, Responder respond) {
 
 void Membership::vouch_for(const Address& address) {
   const KnownMember* peer = member_list_.find_address(address);
+  if (peer) member_list_.note_alive(peer->id());
   if (!peer || !member_list_.needs_a_vouch(*peer)) return;
   runtime_.counters.add("membership.vouched");
   wire::Rumour rumour = peer->rumour;
   rumour.set_vouches(rumour.vouches() + 1);
   hear(rumour);
+}
+
+void Membership::answer_roll_call(const Catalog::Item& item) {
+  if (roll_call_) roll_call_->answer(item);
 }
 
 void Membership::announce_self(Revision registered_at, uint64_t epoch) {
@@ -246,6 +253,11 @@ std::string Membership::alarm() const {
 bool Membership::is_up(NodeId node) const {
   const KnownMember* peer = find(node);
   return peer != nullptr && peer->up;
+}
+
+bool Membership::is_given_up(const KnownMember& peer) const {
+  return member_list_.is_given_up(peer) ||
+         (roll_call_ && roll_call_->is_absent(peer.member().rack()) && member_list_.is_quiet(peer));
 }
 
 bool Membership::is_drained(NodeId node) const {

@@ -14,6 +14,7 @@
 #include "core/catalog/gossip_poller.h"
 #include "core/catalog/member_list.h"
 #include "core/catalog/registrar.h"
+#include "core/catalog/roll_call.h"
 #include "core/catalog/subscribers.h"
 #include "core/flow/peers.h"
 
@@ -40,6 +41,8 @@ class Membership : LocalMember {
   const KnownMember* find(NodeId node) const { return member_list().find(node); }
   bool is_up(NodeId node) const;
   bool is_drained(NodeId node) const;  // By its name or by its rack.
+  // Whether a client may call a block lost for want of this member (R11).
+  bool is_given_up(const KnownMember& peer) const;
 
   // Runs, until the Pending is destroyed, whenever a member joins, changes (its incarnation, say),
   // goes down, comes up or is replaced.
@@ -70,6 +73,8 @@ class Membership : LocalMember {
   void handle(const wire::Gossip& gossip, Responder respond);
   // Somebody has just heard from that address. If its member is suspected, all nodes are told.
   void vouch_for(const Address& address);
+  // For a value of kRollCallKey that has just been read.
+  void answer_roll_call(const Catalog::Item& item);
 
  private:
   struct Waiting {
@@ -104,6 +109,7 @@ class Membership : LocalMember {
   Subscribers<> settings_subscribers_;
   MemberList member_list_;
   std::optional<GossipPoller> poller_;
+  std::optional<RollCall> roll_call_;
   std::optional<Registrar> registrar_;
   std::map<uint64_t, Waiting> waiting_;
   uint64_t requests_ = 0;

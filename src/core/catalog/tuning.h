@@ -132,6 +132,21 @@ inline constexpr uint32_t kRecordsPerLargePage = 1024;
 // does, so it starts long.
 inline constexpr Backoff kRegistrarBackoff{.first = 1s, .longest = 8s};
 
+// The roll call (roll_call.cc).
+
+// A node calls the roll until this many ticks after it has last missed most of its sources. Those
+// change as they go down, and the new ones are not missed at once.
+inline constexpr uint64_t kTicksDoubtLasts = 2 * uint64_t{kTicksCutOff};
+// It reads the signatures this often. A slower read shows that etcd may have kept others from
+// signing.
+inline constexpr Duration kRollCallPause = 1s;
+inline constexpr Duration kPromptRollCallRead = 1s;
+// The others get this long to sign. Each node of a small cluster has probed etcd by then, and in a
+// large one many more have than can sign.
+inline constexpr Duration kRollCallDuration = 9s;
+// A round takes this many signatures, which bounds the writes. So many racks keep gossip going.
+inline constexpr int kMaxSignatures = 16;
+
 // Gateways (core/gateway/).
 
 // The requests that a gateway handles at once. It refuses more, and the client asks another.

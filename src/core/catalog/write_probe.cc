@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/catalog/fleet_pace.h"
+#include "core/catalog/roll_call.h"
 #include "core/catalog/tuning.h"
 
 namespace shardkeep {
@@ -14,22 +16,24 @@ constexpr const char* kConsequence =
 
 }  // namespace
 
-WriteProbe::WriteProbe(Runtime runtime, Catalog& catalog) : runtime_(runtime), catalog_(catalog) {
+WriteProbe::WriteProbe(Runtime runtime, Catalog& catalog,
+                       std::function<void(const Catalog::Item&)> on_roll_call)
+    : runtime_(runtime), catalog_(catalog), on_roll_call_(std::move(on_roll_call)) {
   probe_later();
 }
 
 bool WriteProbe::is_out_of_reach() const { return unanswered_probes_ == kProbesBeforeOutOfReach; }
 
 void WriteProbe::probe_later() {
-  Duration pause =
-      kWriteProbePause + kWriteProbePausePerMember * static_cast<int64_t>(catalog_.fleet_size());
+  Duration pause = write_probe_pause(catalog_.fleet_size());
   if (!alarm_.empty() || unanswered_probes_ > 0) pause /= kWriteProbeSpeedupUnderAlarm;
   step_ = runtime_.clock.after(runtime_.random.around(pause), [this] { probe(false); });
 }
 
 void WriteProbe::probe(bool has_just_read) {
-  step_ = catalog_.try_a_write([this, has_just_read](const Status& status) {
-    if (!status) return on_failure(status.error(), has_just_read);
+  step_ = catalog_.try_a_write(kRollCallKey, [this, has_just_read](const auto& item) {
+    if (!item) return on_failure(item.error(), has_just_read);
+    on_roll_call_(*item);
     alarm_.clear();
     unanswered_probes_ = 0;
     probe_later();

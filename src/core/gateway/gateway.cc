@@ -423,7 +423,7 @@ wire::SessionView Gateway::view_of(const wire::Manifest& manifest) const {
     wire::Contact& contact = *view.add_contacts();
     contact.set_node(raw(node));
     contact.set_address(peer->member().address());
-    contact.set_presumed_dead(membership_.member_list().is_given_up(*peer));
+    contact.set_presumed_dead(membership_.is_given_up(*peer));
   }
   return view;
 }

@@ -103,7 +103,8 @@ struct Server::Roles {
             [this](const auto& prefix, bool at_quota, auto done) {
               return repair.make_room(prefix, at_quota, std::move(done));
             }),
-        write_probe(runtime, catalog),
+        write_probe(runtime, catalog,
+                    [this](const Catalog::Item& item) { membership.answer_roll_call(item); }),
         holder(runtime, store, as_holder(self)),
         cache(runtime, store, manifests, membership),
         recovery_fence(runtime, store, cache),

@@ -14,7 +14,6 @@ from rig import Site
     ids=["2_of_3_dead", "2_of_3_frozen", "13_of_14_dead", "control_3_of_5_dead"],
 )
 @pytest.mark.takes(70)
-@pytest.mark.known_bug("H36", "client.delete.* -> (InDoubt|Unavailable)")
 def test_a_forced_deletion_removes_a_session_whose_nodes_are_gone(racks, gone, how):
     with Site(racks) as site:
         with site.connect() as client:
@@ -29,7 +28,6 @@ def test_a_forced_deletion_removes_a_session_whose_nodes_are_gone(racks, gone, h
 
 @pytest.mark.parametrize(("racks", "gone"), [(3, 2), (5, 3)], ids=["2_of_3", "control_3_of_5"])
 @pytest.mark.takes(70)
-@pytest.mark.known_bug("H36", "resume.* -> Unavailable")
 def test_a_lone_survivor_reports_a_session_as_lost(racks, gone):
     with Site(racks) as site:
         with site.connect() as client:

@@ -1,0 +1,102 @@
+// A node that hears few others learns through etcd whether they are out, or it is cut off (R11).
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+Shape shape_of(int racks) {
+  Shape shape{.racks = racks};
+  if (racks < 9) shape.server.founding.set_tolerance(racks < 5 ? 1 : 2);
+  return shape;
+}
+
+Future<Ok> remove_by_force(Scenario& s, const std::string& host) {
+  return ScriptedSession::remove(s.client(host), kName, {.force = true});
+}
+
+// The parameters are the racks, and how many of them survive.
+class FewSurvivors : public testing::TestWithParam<std::pair<int, int>> {};
+
+TEST_P(FewSurvivors, ReportALossWithinFifteenSecondsAndTakeItBack) {
+  const auto [racks, left] = GetParam();
+  for (const uint64_t seed : {1, 2, 3}) {
+    Scenario s(shape_of(racks), seed);
+    ScriptedSession a = s.create("a");
+    ASSERT_TRUE(a.append("a0").ok());
+    std::vector<Node*> survivors = s.holders();
+    survivors.resize(left);
+    std::vector<Node*> frozen;
+    for (Node& node : s.nodes()) {
+      if (std::ranges::count(survivors, &node) == 0) frozen.push_back(&node);
+    }
+    for (Node* node : frozen) node->process().pause();
+    for (int again = 0; again < 10; ++again, s.wait(4s)) {
+      const Duration began = s.world().now();
+      const Result<std::string> read = a.read(0).wait();
+      ASSERT_TRUE(read.is(ErrorCode::kLost) && read.error().may_return) << seed << " " << again;
+      EXPECT_LT((s.world().now() - began) / 1ms, 15'000) << seed << " " << again;
+    }
+    for (Node* node : frozen) node->process().resume();
+    s.wait(5s);
+    EXPECT_THAT(a.blocks(), ElementsAre("a0"));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Racks, FewSurvivors,
+                         testing::Values(std::pair(3, 1), std::pair(18, 1), std::pair(18, 2),
+                                         std::pair(40, 1), std::pair(40, 2), std::pair(40, 4)));
+
+// One node and a client reach only each other and etcd. The parameter is the number of racks.
+class LoneRack : public testing::TestWithParam<int> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(owner.append("old").ok());
+    const std::vector<Host*> inside{&s.holders()[0]->host(), &s.client("inside").host()};
+    for (int member = 0; member < s.etcd().size(); ++member) etcd.push_back(&s.etcd().host(member));
+    for (Node& node : s.nodes()) {
+      if (&node.host() != inside[0]) others.push_back(&node.host());
+    }
+    cut = s.hold((from(inside) & to(others)) | (from(others) & to(inside)));
+  }
+
+  Scenario s{shape_of(GetParam())};
+  ScriptedSession owner = s.create("owner");
+  std::vector<Host*> etcd;
+  std::vector<Host*> others;
+  GatePtr cut;
+};
+
+TEST_P(LoneRack, ThatIsOnlyCutOffReportsNoLossAndForcesNoDeletion) {
+  const Future<ScriptedSession> opened = s.open("inside");
+  EXPECT_EQ(opened.outcome(), "unavailable");
+  EXPECT_EQ(remove_by_force(s, "inside").outcome(), "in_doubt");
+  EXPECT_GT(s.world().count("roll_call.answered"), 0);
+  EXPECT_EQ(s.world().count("roll_call.most_absent"), 0);
+  EXPECT_TRUE(owner.append("new").ok());
+}
+
+TEST_P(LoneRack, DoesNotTakeAStallOfEtcdForTheOthersAbsence) {
+  GatePtr stall = s.hold(from(others) & to(etcd));
+  s.wait(4s);
+  s.stop_etcd();
+  s.wait(20s);
+  s.thaw_etcd();
+  s.wait(3s);
+  stall.reset();
+  s.wait(30s);
+  EXPECT_EQ(s.world().count("roll_call.most_absent"), 0);
+}
+
+TEST_P(LoneRack, ForcesADeletionOnceTheOthersHaveReallyFailed) {
+  s.wait(20s);
+  for (Node& node : s.nodes()) {
+    if (std::ranges::count(others, &node.host()) > 0) node.power_off();
+  }
+  EXPECT_EQ(remove_by_force(s, "inside").outcome(), "ok");
+  EXPECT_FALSE(s.manifest(kName));
+}
+
+INSTANTIATE_TEST_SUITE_P(Racks, LoneRack, testing::Values(3, 5, 18, 40));
+
+}  // namespace
+}  // namespace shardkeep::sim
