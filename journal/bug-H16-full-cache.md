@@ -13,14 +13,15 @@ recovery would have changed the manifest.
 
 **Tests.** `FullCache.*`, and `Eviction.ASessionWhoseNodesMayReturnIsNotTakenForRemains`.
 
-**The cost.** An evictable session that is lost can be salvaged only until memory is short (reasoned). Machines that never answer
-again prove nothing, so a session that lost its majority with them still needs `shardkeep rm --force`.
+**The cost.** An evictable session that is lost can be salvaged only until memory is short (reasoned).
 
 **The campaign had to learn this kind of eviction.** Seed 1692 failed because its watch knew an eviction only by the deletion mark, which a
 session without a majority cannot have. It now also accepts a deletion once the slots themselves have said that their majority is gone. The
 least idle time is checked as before, and any other deletion without a mark is still a violation.
 
-**Still open.** A session that was lost with machines that never return is not evicted, even once they are forgotten.
-With seven of 14 replaced, the
-remains fill the other seven, and new sessions are refused until the old ones are removed by force (simulated).
-`FullCache.EvictsWhatWasLostWithMachinesThatNeverReturn` is expected to fail.
+**Machines that never return.** At first, a session that was lost with them was not evicted even once they were forgotten. With seven of 14
+replaced, its remains filled the other seven (simulated). Now a vote also counts as lost if its node is in neither the member list nor etcd's
+member records, which is the proof that expiry already used. That is safe because the list must have shown the loss for the least idle time,
+so nobody has used the session since. The deletion also fails in etcd if one of those nodes has registered again. Only a forgotten node that serves
+clients, and reaches neither etcd nor the evicting node, escapes this, and operators are told not to forget such nodes. The campaign's watch
+counts those votes too. It costs each evicting node one read of the member records for each change among the members (reasoned).

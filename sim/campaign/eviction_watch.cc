@@ -62,7 +62,13 @@ void EvictionWatch::on_reply(const Packet& packet) {
 }
 
 bool EvictionWatch::has_lost_its_majority(const Session& session) {
-  const auto lost = std::ssize(lost_votes_[ExtentId{session.open.id()}]);
+  std::set<uint32_t> slots = lost_votes_[ExtentId{session.open.id()}];
+  for (int slot = 0; slot < session.open.slots_size(); ++slot) {
+    const Node* node = cluster_.find_node(NodeId{session.open.slots(slot).holder().node()});
+    if (!node || cluster_.member(node->name()).value_or(wire::Member()).forgotten())
+      slots.insert(slot);
+  }
+  const auto lost = std::ssize(slots);
   return session.open.slots_size() - lost < majority_of(session.open);
 }
 

@@ -1,4 +1,5 @@
 // Calls that starve in a queue, or find no room.
+#include "sim/etcd/exchange.h"
 #include "tests/bugs/known_bug.h"
 #include "tests/scenarios/scenario.h"
 
@@ -225,10 +226,46 @@ TEST_F(FullCache, ControlWithTwelve) { EXPECT_EQ(append_with_three_racks_down(12
 TEST_F(FullCache, EvictsWhatAPowerCutHasDestroyed) { expect_room_after_a_power_cut_in(7); }
 TEST_F(FullCache, ControlWithTwoRacks) { expect_room_after_a_power_cut_in(2); }
 
-// delete_remains wants to hear from the nodes themselves that they have lost their votes.
+// Those machines cannot say themselves that they have lost their votes.
 TEST_F(FullCache, EvictsWhatWasLostWithMachinesThatNeverReturn) {
-  KNOWN_BUG("H16", "has_room_after_replacing.7. Actual: false");
   EXPECT_TRUE(has_room_after_replacing(7));
+}
+TEST_F(FullCache, EvictsWhatWasLostWithMachinesWhoseSuccessorsHaveTheirNames) {
+  start(14, 256 * kKiB);
+  for (int i = 0; i < 7; ++i) s->nodes()[i].power_off();
+  for (int i = 0; i < 7; ++i) {
+    s->nodes()[i].replace_identity();
+    s->nodes()[i].power_on();
+  }
+  s->wait(5min);
+  EXPECT_EQ(store_sessions("new", capacity / 2), capacity / 2);
+}
+TEST_F(FullCache, DropsALateEvictionOfWhatForgottenMachinesHaveBroughtBack) {
+  start(14, 256 * kKiB);
+  for (int i = 0; i < 7; ++i) {
+    s->nodes()[i].crash();
+    s->add_node("new-rack-" + std::to_string(i));
+  }
+  s->wait(2min);
+  const std::string name = "old" + std::to_string(capacity / 2);
+  ASSERT_EQ(holders_of(*s, name).size(), 14);
+  const GatePtr late = s->hold(etcd_writes() & [&](const Packet& packet) {
+    const KvWrite& write = dynamic_cast<const EtcdExchange&>(packet).txn().writes.back();
+    return !write.value && write.key.ends_with("/sessions/" + name);
+  });
+  for (int i = 0; i < 7; ++i) {
+    Request request;
+    request.mutable_steer()->set_forget(s->nodes()[i].name());
+    ASSERT_EQ(ask(s->client("operator"), s->nodes()[13], request).status(), wire::Reply::OK);
+  }
+  std::ignore = store_sessions("new", 2 * capacity);
+  ASSERT_TRUE(s->until_held(late));
+  const PacketPtr deletion = late->held().front();
+  for (int i = 0; i < 7; ++i) s->nodes()[i].start();
+  s->wait(1s);
+  late->release([&](const Packet& packet) { return &packet == deletion.get(); });
+  s->wait(1s);
+  EXPECT_TRUE(s->manifest(name));
 }
 TEST_F(FullCache, ControlWithARemovalByForce) {
   EXPECT_TRUE(has_room_after_replacing(7, /*removes_by_force=*/true));

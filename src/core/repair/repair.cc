@@ -28,7 +28,7 @@ Repair::Repair(Context& client, Catalog& catalog, Membership& membership, Manife
       bulk_notes_(ctx_),
       steward_(ctx_, loss_notes_, damage_reporter_),
       orphans_(ctx_, catalog),
-      evictor_(ctx_),
+      evictor_(ctx_, catalog),
       rebuilder_(ctx_),
       scrubber_(runtime_, store),
       handicap_(ctx_, catalog),

@@ -11,12 +11,13 @@
 #include <string>
 
 #include "core/repair/eviction/idle_sessions.h"
+#include "core/repair/eviction/remains.h"
 
 namespace shardkeep::repair {
 
 class Evictor {
  public:
-  explicit Evictor(RepairContext& ctx);
+  Evictor(RepairContext& ctx, Catalog& catalog);
 
   void on_accept(const std::string& session) { idle_.on_accept(session); }
   void on_touch(const std::string& session) { idle_.on_touch(session); }
@@ -56,7 +57,9 @@ class Evictor {
   void on_deletion(const std::string& session, SessionId id, const Status& spared);
 
   RepairContext& ctx_;
+  Catalog& catalog_;
   IdleSessions idle_;
+  KnownRecords records_;
   std::map<std::string, Pending> requests_;   // To stewards.
   std::map<std::string, Attempt> deletions_;  // As a steward, or of remains.
   // For sessions that were lately evicted, the time by which all their holders should have freed
