@@ -12,6 +12,10 @@ mistake ([L38](bug-L38-reboots-beside-a-damaged-manifest.md)).
 
 **Tests.** `damaged_manifest`, and `DamagedManifest.*`, in which the session returns once its value is put back.
 
-**Cost (reasoned).** None. `rm --force` still cannot remove such a session, because a deletion names the id in the manifest.
-`ForcedRemoval.Takes*` shows that, and is expected to fail. A fix needs a deletion that names the damaged value's revision
-instead, or a late copy of it could remove a newer session of that name.
+**Removing such a session.** At first `rm --force` could not, because a deletion names the id in the manifest. It now names the damaged
+value's revision, so a late copy cannot remove a value that was put back, or a newer session. It must also fence ([L11](bug-L11-forced-deletion.md)).
+So the gateway asks all members for their slots of that name, between two reads that find the same damaged value, and the client sends those
+slots the deletion notice once the key is gone. Holders free the memory by their usual proof. `ForcedRemoval.*` and `DamagedDeletion.*` show it.
+
+**Cost (reasoned).** Such a deletion sends one request to every member. Nodes of an older release do not name their slots, so it waits until
+the upgrade has reached all but as many racks as the tolerance.

@@ -56,10 +56,7 @@ std::string forced_removal(bool is_damaged) {
   return ScriptedSession::remove(s.client("operator"), kName, {.force = true}).outcome();
 }
 
-TEST(ForcedRemoval, TakesASessionWhoseManifestIsDamaged) {
-  KNOWN_BUG("H9", "forced_removal.*\"unavailable\"");
-  EXPECT_EQ(forced_removal(true), "ok");
-}
+TEST(ForcedRemoval, TakesASessionWhoseManifestIsDamaged) { EXPECT_EQ(forced_removal(true), "ok"); }
 
 TEST(ForcedRemoval, ControlWithASoundManifest) { EXPECT_EQ(forced_removal(false), "ok"); }
 

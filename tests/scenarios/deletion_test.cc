@@ -1,4 +1,5 @@
 // Forced deletions of sessions whose owner is alive (R6).
+#include "core/store/storage.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -77,6 +78,63 @@ TEST_F(Deletion, ByForceThatCouldChooseNoMarkLetsNoResumeOpenTheOldSession) {
   EXPECT_EQ(s.open("reader").outcome(), "not_found");
   expect_fenced();
 }
+
+// The parameter is the damaged value: one has a sound envelope, and the other does not.
+class DamagedDeletion : public Deletion, public testing::WithParamInterface<std::string> {
+ protected:
+  void SetUp() override {
+    Deletion::SetUp();
+    const KeySpace& keys = s.etcd().keys();
+    for (const KvEntry& entry : keys.range({"shardkeep/", "shardkeep0"}, keys.revision()).entries) {
+      if (entry.key.ends_with("/sessions/" + kName)) good = {entry.key, entry.value};
+    }
+    s.etcd().commit({.writes = {{good.key, GetParam()}}});
+  }
+
+  KvWrite good;
+};
+
+TEST_P(DamagedDeletion, NeedsForceAndFencesTheOwner) {
+  EXPECT_EQ(ScriptedSession::remove(s.client("operator"), kName).outcome(), "unavailable");
+  ASSERT_TRUE(owner.append("new").ok());
+  holders[0]->power_off();
+  ASSERT_EQ(remove_by_force().outcome(), "ok");
+  expect_fenced();
+}
+
+TEST_P(DamagedDeletion, FreesTheMemoryAndTheNameThoughTheNodesHaveForgottenTheManifest) {
+  for (Node& node : s.nodes()) node.crash();
+  for (Node& node : s.nodes()) node.start();
+  s.wait(10s);
+  ASSERT_EQ(remove_by_force().outcome(), "ok");
+  EXPECT_EQ(s.resume("next").outcome(), "not_found");
+  s.wait(1min);
+  for (Node& node : s.nodes()) {
+    EXPECT_TRUE(node.server().store().sessions().empty());
+    EXPECT_TRUE(node.is_caught_up());
+  }
+  EXPECT_TRUE(s.create("next").append("new").ok());
+}
+
+TEST_P(DamagedDeletion, ThatComesLateSparesAValueThatWasPutBack) {
+  GatePtr late = s.hold(requests(Request::kRemove));
+  const Future<Ok> removed = remove_by_force();
+  ASSERT_TRUE(s.until_held(late));
+  s.etcd().commit({.writes = {good}});
+  late.reset();
+  EXPECT_EQ(removed.outcome(), "in_doubt");
+  EXPECT_TRUE(owner.append("new").ok());
+  EXPECT_THAT((*s.resume("next")).blocks(), ElementsAre("old", "new"));
+}
+
+TEST_P(DamagedDeletion, WaitsWhileTheHoldersAreUpButDoNotNameTheirSlots) {
+  GatePtr silence = s.hold(requests(Request::kFindSlots) & to(hosts_of(holders)));
+  EXPECT_EQ(remove_by_force().outcome(), "unavailable");
+  silence.reset();
+  EXPECT_EQ(remove_by_force().outcome(), "ok");
+}
+
+INSTANTIATE_TEST_SUITE_P(Values, DamagedDeletion, testing::Values("\x0a\x01\xff", "\xff"));
 
 }  // namespace
 }  // namespace shardkeep::sim

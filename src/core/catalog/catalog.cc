@@ -369,6 +369,29 @@ Pending Catalog::update(std::string key, Edit edit, Urgency urgency, Callback<Ou
   return urgency == Urgency::kBackground ? in_turn(urgency, begin) : begin();
 }
 
+Pending Catalog::get_even_if_damaged(std::string key, Callback<Item> done) {
+  KvTxn txn = reading(Consistency::kLogged);
+  txn.reads.push_back({.key = std::move(key)});
+  return read(std::move(txn), [done](const Result<KvReply>& reply) {
+    if (!reply) return done(reply.error());
+    wire::Stored stored;
+    const Result<Item> item = item_in(reply->pages[0], reply->revision, stored);
+    if (item) return done(*item);
+    const KvEntry& entry = reply->pages[0].entries.front();
+    done(Item{entry.key, "", entry.revision, reply->revision});
+  });
+}
+
+Pending Catalog::erase_unread(const std::string& key, Revision changed_at, KvWrite also_write,
+                              Callback<bool> done) {
+  KvTxn txn{.conditions = {{.key = key, .revision = changed_at}},
+            .writes = {std::move(also_write), {key, std::nullopt}},
+            .reads = {{.key = key}}};
+  return run(std::move(txn), Urgency::kForeground, [done](const Result<KvReply>& reply) {
+    reply ? done(reply->pages[0].entries.empty()) : done(reply.error());
+  });
+}
+
 Pending Catalog::in_turn(Urgency urgency, std::function<Pending()> begin) {
   return client_.pacer().in_turn(urgency, std::move(begin));
 }

@@ -107,6 +107,12 @@ class Catalog {
   // later. The first edit may see a stale value, but the last one never does.
   [[nodiscard]] Pending update(std::string key, Edit edit, Urgency urgency, Callback<Outcome> done);
 
+  // For a value that may be damaged, which then reads as empty. The read passes through etcd's log.
+  [[nodiscard]] Pending get_even_if_damaged(std::string key, Callback<Item> done);
+  // Deletes the key if it last changed at that revision. Ends with whether the key is gone.
+  [[nodiscard]] Pending erase_unread(const std::string& key, Revision changed_at,
+                                     KvWrite also_write, Callback<bool> done);
+
   // See WritePacer. Background updates, proofs and `try_a_write` wait for a turn by themselves.
   [[nodiscard]] Pending in_turn(Urgency urgency, std::function<Pending()> begin);
   bool is_cut_off() const { return client_.is_cut_off(); }

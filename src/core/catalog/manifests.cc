@@ -184,6 +184,18 @@ Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgenc
   return swap(std::string(name), attempt, std::move(edit_item), urgency, std::move(done));
 }
 
+Pending Manifests::find_damage(std::string_view name, Callback<Revision> done) {
+  return catalog_.get_even_if_damaged(key_of(name), [done](const Result<Catalog::Item>& item) {
+    if (!item) return done(item.error());
+    done(parse(*item, ErrorCode::kLost).is(ErrorCode::kLost) ? item->changed_at : 0);
+  });
+}
+
+Pending Manifests::erase_damaged(std::string_view name, Revision damaged_at, Callback<bool> done) {
+  return catalog_.erase_unread(key_of(name), damaged_at, {tombstone_of(name), tombstone_value()},
+                               std::move(done));
+}
+
 Pending Manifests::swap(std::string name, std::shared_ptr<Attempt> attempt, Catalog::Edit edit,
                         Urgency urgency, Callback<ManifestOutcome> done) {
   auto on_outcome = [this, name, attempt, done](const Result<Catalog::Outcome>& outcome) {

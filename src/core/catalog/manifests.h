@@ -74,6 +74,13 @@ class Manifests {
                                Callback<ManifestOutcome> done,
                                std::vector<KvCondition> only_if = {});
 
+  // The revision of the name's value if that is damaged, or else 0. One in a later release's format
+  // is not damaged.
+  [[nodiscard]] Pending find_damage(std::string_view name, Callback<Revision> done);
+  // Deletes the value of that revision, and no later one. Ends with whether the name is free.
+  [[nodiscard]] Pending erase_damaged(std::string_view name, Revision damaged_at,
+                                      Callback<bool> done);
+
   // Tells some nodes of a change that was made quietly.
   void announce(const std::string& name, const ManifestRead& read, const std::set<NodeId>& nodes) {
     announcer_.announce(hint_of(name, read), nodes);

@@ -156,6 +156,10 @@ inline constexpr size_t kMaxGatewayRequests = 4096;
 inline constexpr size_t kMaxPlacementsAtOnce = 2;
 // The most nodes or extents that one request may name, which bounds the work that it causes.
 inline constexpr int kMaxIdsInRequest = 4096;
+// How long members have to name their slots of a session whose manifest is damaged, and how many
+// each names: enough for the open extent, and for the reserved successors of two.
+inline constexpr Duration kFindSlotsTimeout = 3s;
+inline constexpr size_t kMaxSlotsFound = 16;
 // Placement probes this many racks beyond the code's width, so that a failed one costs no time.
 inline constexpr size_t kSpareRacks = 3;
 // For a session that could fill its racks, it looks at this many racks for emptier ones. That is

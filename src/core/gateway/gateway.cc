@@ -6,6 +6,7 @@
 #include "base/printable.h"
 #include "core/catalog/registrar.h"
 #include "core/catalog/tuning.h"
+#include "core/gateway/damaged_session.h"
 #include "core/gateway/new_extent.h"
 #include "core/paxos/roll.h"
 #include "core/paxos/rounds.h"
@@ -184,7 +185,7 @@ void Gateway::start(Job& job) {
     case Request::kDrop:
       return drop(job);
     case Request::kRemove:
-      return remove(job);
+      return job.request.remove().damaged_at() > 0 ? remove_damaged(job) : remove(job);
     case Request::kListSessions:
       return list_sessions(job);
     default:
@@ -197,6 +198,12 @@ void Gateway::lookup(Job& job, Consistency consistency) {
     if (read && read->manifest) return answer(job, with_view(Reply::OK, *read));
     // A member's own copy may be older than the session.
     if (consistency == Consistency::kAnyCopy) return lookup(job, Consistency::kLogged);
+    if (!read && job.request.lookup().even_if_damaged()) {
+      job.step = find_remains(peers_, manifests_, membership_, job.request.lookup().session(),
+                              refusal_for(read.error()),
+                              [this, &job](const Reply& reply) { answer(job, reply); });
+      return;
+    }
     job.has_read_surely |= consistency != Consistency::kLinearizable;
     answer(job, read ? reply_of(Reply::NOT_FOUND) : refusal_for(read.error()));
   };
@@ -388,6 +395,21 @@ void Gateway::remove(Job& job) {
   };
   job.step = manifests_.update(remove.session(), SessionId{remove.session_id()}, edit,
                                Urgency::kForeground, on_outcome);
+}
+
+// The value is checked first, or a tenant could delete a sound manifest without the usual steps.
+void Gateway::remove_damaged(Job& job) {
+  const wire::Delete& remove = job.request.remove();
+  const auto on_erased = [this, &job](const Result<bool>& is_free) {
+    answer(job, is_free ? reply_of(*is_free ? Reply::OK : Reply::CONFLICT)
+                        : refusal_for(is_free.error()));
+  };
+  job.step = manifests_.find_damage(remove.session(), [=, this, &job, &remove](const auto& at) {
+    if (!at) return answer(job, refusal_for(at.error()));
+    // No key has a revision below 0, so that only finds out whether the name is free.
+    job.step = manifests_.erase_damaged(remove.session(), *at == remove.damaged_at() ? *at : -1,
+                                        on_erased);
+  });
 }
 
 void Gateway::list_sessions(Job& job) {

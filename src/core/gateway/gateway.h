@@ -57,6 +57,7 @@ class Gateway {
   void seal(Job& job);
   void drop(Job& job);
   void remove(Job& job);
+  void remove_damaged(Job& job);
   void list_sessions(Job& job);
   void list_members(Job& job);
 

@@ -71,6 +71,23 @@ int racks_lacking(const Membership& membership) {
   return needed - static_cast<int>(racks.size());
 }
 
+wire::Remains latest_slots_of(const std::string& session, const Storage& store) {
+  wire::Remains remains;
+  const auto held = store.sessions().find(session);
+  if (held == store.sessions().end()) return remains;
+  std::vector<HoldingKey> keys(held->second.begin(), held->second.end());
+  std::ranges::stable_sort(keys, std::greater(),
+                           [&](HoldingKey key) { return store.find(key)->state.position(); });
+  keys.resize(std::min(keys.size(), kMaxSlotsFound));
+  for (const HoldingKey key : keys) {
+    wire::SlotRef& slot = *remains.add_voters()->mutable_slot();
+    slot.set_extent(raw(key.extent));
+    slot.set_slot(key.slot);
+    slot.set_incarnation(store.find(key)->state.incarnation());
+  }
+  return remains;
+}
+
 Status check_input(const ServerSettings& settings, const NodeIdentity& identity,
                    const IdentityStore& disk) {
   if (!(settings.repair_reserve >= 0 && settings.repair_reserve <= 0.5)) {
@@ -384,6 +401,8 @@ void Server::route(const wire::Request& request, const Bytes& payload, Responder
     if (!heard.empty()) roles_->membership.vouch_for(heard);
     reply.set_free_bytes(store_->free_bytes());
     reply.set_largest_free_bytes(store_->largest_free_bytes());
+  } else if (request.has_find_slots()) {
+    *reply.mutable_remains() = latest_slots_of(request.find_slots().session(), *store_);
   } else if (request.has_manifest_changed()) {
     const auto& hint = request.manifest_changed();
     if (!roles_->cache.hear(hint)) roles_->collector.suspect(hint.session());

@@ -6,6 +6,7 @@
 
 #include "core/paxos/roll.h"
 #include "core/paxos/rounds.h"
+#include "core/session/damaged_manifest.h"
 #include "core/session/multi_step_call.h"
 #include "core/session/tuning.h"
 
@@ -127,10 +128,20 @@ class Delete : public MultiStepCall<Ok> {
   Delete(Context& context, const std::string& name, bool force, Duration timeout, Callback<Ok> done)
       : MultiStepCall(context, timeout, std::move(done)), force_(force) {
     if (!accepts_name(name)) return;
-    step_ = context.catalog_client.lookup(name, Freshness::kWritable, [this](auto view) {
-      if (!view) return end(view.error());
-      view_ = *std::move(view);
+    wire::Request request;
+    request.mutable_lookup()->set_session(name);
+    request.mutable_lookup()->set_linearizable(true);
+    request.mutable_lookup()->set_writable(true);
+    request.mutable_lookup()->set_even_if_damaged(force);
+    step_ = context.catalog_client.ask(std::move(request), [this, name](const wire::Reply& reply) {
       on_timeout_ = in_doubt();
+      if (force_ && reply.has_remains()) {
+        step_ = erase_damaged(context_, name, reply.remains(),
+                              [this](const Status& status) { end(status); });
+        return;
+      }
+      if (reply.status() != wire::Reply::OK || !reply.has_view()) return end(error_of(reply));
+      view_ = reply.view();
       step_ = find_log_end(context_, view_, log_end::Delete{}, [this](const auto& left) {
         const bool has_no_majority = left.is(ErrorCode::kLost) || left.is(ErrorCode::kInDoubt);
         force_&& has_no_majority ? erase() : conclude(left ? unexpected() : left.error());

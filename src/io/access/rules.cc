@@ -69,6 +69,7 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kLoss:
     case Request::kEvict:
     case Request::kMakeRoom:
+    case Request::kFindSlots:
     case Request::kPenalty:
       break;
   }

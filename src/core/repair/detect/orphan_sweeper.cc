@@ -21,7 +21,7 @@ constexpr const char* kAllDown =
     "that are down, or `shardkeep forget` them";
 constexpr const char* kDamaged =
     "its manifest is damaged in etcd, so it can be neither opened nor repaired: put the key's last "
-    "good value back, from etcd's history or a snapshot";
+    "good value back, from etcd's history or a snapshot, or give it up with `shardkeep rm --force`";
 
 }  // namespace
 

@@ -23,7 +23,7 @@ constexpr const char* kOrphaned =
     "no node that has its vote is up: bring them back, or `shardkeep forget` them";
 constexpr const char* kDamagedManifest =
     "its manifest is damaged in etcd, so nothing repairs it: put the key's last good value back, "
-    "or delete the key to give the session up";
+    "or give the session up with `shardkeep rm --force`";
 constexpr const char* kUnderRepair = "it is being repaired: wait";
 
 uint64_t digest_of(const wire::Member& member) { return mix(member.node(), member.incarnation()); }
