@@ -15,11 +15,16 @@ presumes them dead. The client must still find each holder silent itself.
 count, and vouches and refutations hold the verdict back as they do in gossip. The verdict stays on the node and changes no member's state, so
 it moves and frees nothing. Racks that reach neither the caller nor etcd for 9 s count as out, as they would with two racks left.
 
+**What a review of the first version found.** Four things could keep living racks from signing, and so give a false *lost*. Nodes of an older release never
+sign, so a member's record now says whether it does. An etcd that became full, or stalled only its writes, took no signatures while it answered reads. So
+the caller now reads through etcd's log, and concludes only once it has started the next round. Small racks of a large fleet probe seldom, so they get more time.
+Also, all callers competed to sign at the same instant. Now they begin at random times, and one that loses the race shares the winner's round.
+
 **Options that lost.** Accusing at the usual pace while etcd answers would give a false *lost* in a rack that has only lost its links to the other
 nodes, and would spread false accusations. A deletion without the verdict would bring back L11.
 
-**Tests.** `test_lone_rack.py`, `FewSurvivors.*`, and `LoneRack.*` for the rack that is only cut off.
+**Tests.** `test_lone_rack.py` and `FewSurvivors.*` show the verdict, `LoneRack.*` the rack that is only cut off, and `RollCall.*` large fleets.
 
-**The cost** (reasoned). There is one more key in etcd, and a probe now reads it. While a node misses most of its sources it reads that key
-every second, and each round costs up to 16 writes. A full etcd takes no roll call, so the verdict is then as late as before. Nodes of an older
-release do not sign. During an upgrade, a new node that reaches etcd and no other rack may therefore report *lost* (with `may_return`) after 12 s.
+**The cost** (reasoned). There is one more key in etcd, which a probe now reads, and one more field in a member's record. A node that misses most of its
+sources makes about one swap and two reads, and rests for as long as between two probes if enough racks have signed. Otherwise it reads every second, or every 5 s
+among 10,000 nodes, and each round takes up to 16 signatures. A full etcd takes no roll call, so the verdict is then as late as before. The same goes for nodes of an older release.

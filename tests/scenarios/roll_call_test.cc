@@ -1,4 +1,7 @@
 // A node that hears few others learns through etcd whether they are out, or it is cut off (R11).
+#include "core/catalog/roll_call.h"
+
+#include "sim/etcd/exchange.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -87,6 +90,46 @@ TEST_P(LoneRack, DoesNotTakeAStallOfEtcdForTheOthersAbsence) {
   EXPECT_EQ(s.world().count("roll_call.most_absent"), 0);
 }
 
+TEST_P(LoneRack, DoesNotTakeAFullEtcdForTheOthersAbsence) {
+  GatePtr stall = s.hold(from(others) & to(etcd));
+  s.wait(4s);
+  s.etcd().fill();
+  stall.reset();
+  s.wait(30s);
+  EXPECT_EQ(s.world().count("roll_call.most_absent"), 0);
+}
+
+TEST_P(LoneRack, DoesNotTakeAStallOfOnlyEtcdsWritesForTheOthersAbsence) {
+  GatePtr stall = s.hold(from(others) & to(etcd));
+  s.wait(4s);
+  GatePtr no_writes = s.hold(etcd_writes());
+  s.wait(7500ms);
+  no_writes.reset();
+  s.wait(1s);
+  stall.reset();
+  s.wait(30s);
+  EXPECT_EQ(s.world().count("roll_call.most_absent"), 0);
+}
+
+TEST_P(LoneRack, DoesNotGiveUpNodesOfAnOlderRelease) {
+  const GatePtr no_signatures = s.hold(from(others) & to(etcd));
+  const KeySpace& keys = s.etcd().keys();
+  for (const KvEntry& entry : keys.range({"shardkeep/", "shardkeep0"}, keys.revision()).entries) {
+    wire::Stored stored;
+    wire::Member member;
+    if (entry.key.find("/members/") == std::string::npos || !stored.ParseFromString(entry.value) ||
+        !member.ParseFromString(stored.value()) || member.name() == s.holders()[0]->name()) {
+      continue;
+    }
+    member.clear_signs_roll_calls();
+    stored.set_value(member.SerializeAsString());
+    s.etcd().commit({.writes = {{entry.key, stored.SerializeAsString()}}});
+  }
+  s.wait(20s);
+  EXPECT_EQ(s.open("inside").outcome(), "unavailable");
+  EXPECT_GT(s.world().count("roll_call.most_absent"), 0);
+}
+
 TEST_P(LoneRack, ForcesADeletionOnceTheOthersHaveReallyFailed) {
   s.wait(20s);
   for (Node& node : s.nodes()) {
@@ -97,6 +140,42 @@ TEST_P(LoneRack, ForcesADeletionOnceTheOthersHaveReallyFailed) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Racks, LoneRack, testing::Values(3, 5, 18, 40));
+
+// Each node of this fleet may let 15 s pass between two probes of etcd.
+TEST(RollCall, WaitsLongerForRacksThatHaveFewOfTheNodes) {
+  Shape shape = shape_of(3);
+  shape.nodes_per_rack = 70;
+  Scenario s(shape);
+  std::vector<Host*> small;
+  for (int i = 0; i < 4; ++i) small.push_back(&s.add_node("small-" + std::to_string(i)).host());
+  s.wait(1min);
+  std::vector<Host*> all;
+  for (Node& node : s.nodes()) all.push_back(&node.host());
+  const GatePtr cut = s.network().cut({all[0]}, {all.begin() + 1, all.end()});
+  GatePtr no_probes = s.hold(from(small) & etcd_writes());
+  s.wait(13s);
+  no_probes.reset();
+  s.wait(20s);
+  EXPECT_GT(s.world().count("roll_call.answered"), 0);
+  EXPECT_EQ(s.world().count("roll_call.most_absent"), 0);
+}
+
+TEST(RollCall, CostsEtcdNoSwapsInACalmFleetAndFewIfAllItsNodesDoubtAtOnce) {
+  Scenario s({.racks = 100, .nodes_per_rack = 2});
+  size_t swaps = 0;
+  const GatePtr counter = s.hold(etcd_writes() & [&](const Packet& packet) {
+    const KvTxn& txn = dynamic_cast<const EtcdExchange&>(packet).txn();
+    swaps += txn.writes.back().key.ends_with(kRollCallKey) ? 1 : 0;
+    return false;
+  });
+  s.wait(30s);
+  EXPECT_EQ(swaps, 0);
+  const GatePtr silence = s.hold(requests(Request::kGossip));
+  s.wait(8s);
+  EXPECT_GT(s.world().count("roll_call.answered"), 0);
+  EXPECT_EQ(s.world().count("roll_call.most_absent"), 0);
+  EXPECT_LE(swaps, 2 * s.nodes().size());
+}
 
 }  // namespace
 }  // namespace shardkeep::sim

@@ -256,8 +256,11 @@ bool Membership::is_up(NodeId node) const {
 }
 
 bool Membership::is_given_up(const KnownMember& peer) const {
-  return member_list_.is_given_up(peer) ||
-         (roll_call_ && roll_call_->is_absent(peer.member().rack()) && member_list_.is_quiet(peer));
+  if (member_list_.is_given_up(peer)) return true;
+  if (!roll_call_ || !roll_call_->is_absent(peer.member())) return false;
+  const Peer* met = peers_.find(peer.member());
+  return member_list_.is_quiet(peer) &&
+         (!met || met->last_heard() <= runtime_.clock.now() - kVouchLifetime);
 }
 
 bool Membership::is_drained(NodeId node) const {

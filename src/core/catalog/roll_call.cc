@@ -1,6 +1,7 @@
 #include "core/catalog/roll_call.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/catalog/fleet_pace.h"
 #include "core/catalog/tuning.h"
@@ -44,8 +45,9 @@ void RollCall::answer(const Catalog::Item& item) {
                              [this](const auto&) { const Pending finished = std::move(signing_); });
 }
 
-bool RollCall::is_absent(const std::string& rack) const {
-  return present_ && !present_->contains(rack) && poller_.has_lately_missed_most() &&
+bool RollCall::is_absent(const wire::Member& member) const {
+  return present_ && !present_->contains(member.rack()) && member.signs_roll_calls() &&
+         poller_.has_lately_missed_most() &&
          runtime_.clock.now() - read_at_ <= 2 * (pause() + kPromptRollCallRead);
 }
 
@@ -55,9 +57,13 @@ void RollCall::tick_after(Duration pause) {
 
 void RollCall::tick() {
   if (!poller_.has_lately_missed_most()) {
+    doubts_ = false;
     forget();
     return tick_after(kGossipTick);
   }
+  // One event can make a whole fleet doubt at the same instant.
+  if (!std::exchange(doubts_, true))
+    return tick_after(runtime_.random.around(failure_batch_delay(member_list_.size())));
   const auto on_items = [this, began = runtime_.clock.now()](const auto& items) {
     const Time now = runtime_.clock.now();
     const bool has_stalled = round_ && now - read_at_ > 2 * (pause() + kPromptRollCallRead);
@@ -66,15 +72,20 @@ void RollCall::tick() {
       return tick_after(pause());
     }
     read_at_ = now;
-    on_read(attendance_in(items->front()));
+    on_read(items->front());
   };
-  step_ = catalog_.get({std::string(kRollCallKey)}, Consistency::kLinearizable, on_items);
+  // A read that counts goes the way of the signatures, through etcd's log. So it misses none of
+  // them, and is slow whenever they are.
+  step_ = catalog_.get({std::string(kRollCallKey)},
+                       round_ ? Consistency::kLogged : Consistency::kLinearizable, on_items);
 }
 
-void RollCall::on_read(const wire::Attendance& attendance) {
+void RollCall::on_read(const Catalog::Item& item) {
+  const wire::Attendance attendance = attendance_in(item);
   // Nobody would sign a round that somebody has deleted.
   if (!round_ || attendance.round() < *round_) return call(attendance.round());
-  const std::set<std::string> signers = signers_since(*round_, attendance);
+  std::set<std::string> signers = signers_since(*round_, attendance);
+  signers.insert(rack_);
   if (present_) present_->insert(signers.begin(), signers.end());
   if (!are_few(present_.value_or(signers))) {
     runtime_.counters.add("roll_call.answered");
@@ -82,22 +93,29 @@ void RollCall::on_read(const wire::Attendance& attendance) {
     return tick_after(write_probe_pause(member_list_.size()));
   }
   waited_ += pause();
-  if (waited_ < kRollCallDuration) return tick_after(pause());
-  runtime_.counters.add("roll_call.most_absent");
-  present_ = signers;
-  present_->insert(rack_);
-  call(attendance.round());  // Those that have signed may fail too.
+  if (waited_ >= time_to_sign(signers)) return call(attendance.round(), /*concludes=*/true);
+  answer(item);
+  tick_after(pause());
 }
 
-// Of the nodes that doubt at the same time, one starts the round and the others share it.
-void RollCall::call(uint64_t after_round) {
+// Of the nodes that doubt at the same time, one starts the round. The others share it, and do not
+// compete for the key. A verdict waits for the next round to start, which shows that etcd is not
+// too full to take signatures. That round is needed because those that have signed may fail too.
+void RollCall::call(uint64_t after_round, bool concludes) {
   const auto edit = [this, after_round](const auto& item) -> std::optional<Catalog::Change> {
     wire::Attendance attendance = attendance_in(item);
-    attendance.set_round(std::max(attendance.round(), after_round + 1));
+    if (attendance.round() > after_round) return std::nullopt;
+    attendance.set_round(after_round + 1);
     if (!sign(attendance)) return std::nullopt;
     return Catalog::Change{attendance.SerializeAsString()};
   };
-  const auto on_outcome = [this, after_round](const Result<Catalog::Outcome>& outcome) {
+  const auto on_outcome = [=, this](const Result<Catalog::Outcome>& outcome) {
+    if (outcome && concludes) {
+      runtime_.counters.add("roll_call.most_absent");
+      present_ = signers_since(*round_, attendance_in(outcome->item));
+      present_->insert(rack_);
+      if (!are_few(*present_)) present_.reset();
+    }
     waited_ = {};
     round_ = after_round + 1;
     if (!outcome) forget();
@@ -134,6 +152,17 @@ bool RollCall::are_few(const std::set<std::string>& racks) const {
     if (all.size() > 2 * racks.size()) return true;
   }
   return false;
+}
+
+// Absent racks that have most of the nodes would have made most of the probes. Smaller ones get the
+// time in which each of their nodes makes one.
+Duration RollCall::time_to_sign(const std::set<std::string>& signers) const {
+  const size_t present = std::ranges::count_if(member_list_.by_name(), [&](const auto& entry) {
+    return !entry.second.replaced && signers.contains(entry.second.member().rack());
+  });
+  if (2 * present < member_list_.size()) return kRollCallDuration;
+  const Duration longest_probe_pause = write_probe_pause(catalog_.fleet_size()) * 3 / 2;
+  return std::max(kRollCallDuration, longest_probe_pause + kPromptRollCallRead);
 }
 
 Duration RollCall::pause() const {

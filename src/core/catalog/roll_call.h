@@ -26,17 +26,18 @@ class RollCall {
 
   // Signs the round in this value of the key, unless that is no longer needed.
   void answer(const Catalog::Item& item);
-  // Whether most racks are absent, and this is one of them.
-  bool is_absent(const std::string& rack) const;
+  // Whether most racks are absent, and this member would have signed for one of them.
+  bool is_absent(const wire::Member& member) const;
 
  private:
   void tick_after(Duration pause);
   void tick();
-  void on_read(const wire::Attendance& attendance);
-  void call(uint64_t after_round);
+  void on_read(const Catalog::Item& item);
+  void call(uint64_t after_round, bool concludes = false);
   void forget();
   bool sign(wire::Attendance& attendance) const;
   bool are_few(const std::set<std::string>& racks) const;
+  Duration time_to_sign(const std::set<std::string>& signers) const;
   Duration pause() const;
 
   Runtime runtime_;
@@ -44,6 +45,7 @@ class RollCall {
   const MemberList& member_list_;
   const GossipPoller& poller_;
   const std::string rack_;
+  bool doubts_ = false;
   std::optional<uint64_t> round_;  // It began after this node had begun to doubt.
   // Counted in pauses between prompt reads, so that neither a stall of etcd nor one of this process
   // is taken for the others' absence.

@@ -45,6 +45,7 @@ wire::Member member_of(const NodeIdentity& identity, size_t capacity_bytes) {
   member.set_rack(identity.rack);
   member.set_zone(identity.zone);
   member.set_capacity_bytes(capacity_bytes);
+  member.set_signs_roll_calls(true);
   return member;
 }
 
