@@ -22,6 +22,6 @@ least idle time is checked as before, and any other deletion without a mark is s
 **Machines that never return.** At first, a session that was lost with them was not evicted even once they were forgotten. With seven of 14
 replaced, its remains filled the other seven (simulated). Now a vote also counts as lost if its node is in neither the member list nor etcd's
 member records, which is the proof that expiry already used. That is safe because the list must have shown the loss for the least idle time,
-so nobody has used the session since. The deletion also fails in etcd if one of those nodes has registered again. Only a forgotten node that serves
-clients, and reaches neither etcd nor the evicting node, escapes this, and operators are told not to forget such nodes. The campaign's watch
+so nobody has used the session since. The deletion also fails in etcd if one of those nodes has registered again, unless a successor had taken its name. A forgotten node that serves
+clients without the evicting node's knowledge escapes this, as it does for expiry, and operators are told not to forget such nodes. The campaign's watch
 counts those votes too. It costs each evicting node one read of the member records for each change among the members (reasoned).

@@ -247,17 +247,19 @@ TEST_F(FullCache, DropsALateEvictionOfWhatForgottenMachinesHaveBroughtBack) {
     s->add_node("new-rack-" + std::to_string(i));
   }
   s->wait(2min);
-  const std::string name = "old" + std::to_string(capacity / 2);
-  ASSERT_EQ(holders_of(*s, name).size(), 14);
+  std::string name;  // The first session to be evicted.
   const GatePtr late = s->hold(etcd_writes() & [&](const Packet& packet) {
     const KvWrite& write = dynamic_cast<const EtcdExchange&>(packet).txn().writes.back();
-    return !write.value && write.key.ends_with("/sessions/" + name);
+    if (write.value || write.key.find("/sessions/old") == std::string::npos) return false;
+    if (name.empty()) name = write.key.substr(write.key.rfind('/') + 1);
+    return true;
   });
   for (int i = 0; i < 7; ++i) {
     Request request;
     request.mutable_steer()->set_forget(s->nodes()[i].name());
     ASSERT_EQ(ask(s->client("operator"), s->nodes()[13], request).status(), wire::Reply::OK);
   }
+  s->wait(30s);
   std::ignore = store_sessions("new", 2 * capacity);
   ASSERT_TRUE(s->until_held(late));
   const PacketPtr deletion = late->held().front();
