@@ -127,6 +127,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L37](bug-L37-demoted-outside-the-window.md): a late promotion passed over blocks that were demoted outside the window.
 - [L38](bug-L38-reboots-beside-a-damaged-manifest.md): allowed reboots destroyed a session whose manifest was damaged.
 - [L39](bug-L39-node-that-is-shut-in.md): repair preferred the one node that nobody could call.
+- [L60](bug-L60-partial-firewall.md): a firewall that spared one neighbour hid a node that was shut in.
 
 ### Wrong answers
 
@@ -167,6 +168,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W76](bug-W76-prune-beside-a-run.md): a prune beside a run erased writes to a `DeltaChannel`.
 - [W77](bug-W77-overtaken-question.md): an overtaken run that ended in an interrupt was not fenced.
 - [W78](bug-W78-fenced-after-a-doubt.md): `update_state` failed as *fenced*, and had taken effect.
+- [W60](bug-W60-deletion-across-a-partition.md): a session that was deleted by force could be resumed behind a partition.
 
 ### Security
 
@@ -190,14 +192,14 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H6](bug-H6-lost-session-in-the-way.md): a lost session held up a healthy one.
 - [H7](bug-H7-others-latency.md): other sessions' reads slow down when racks lose power. **Open, at least in part.**
 - [H8](bug-H8-growing-votes.md): a cluster full of small sessions could not resume them.
-- [H9](bug-H9-damaged-manifest.md): one damaged manifest stopped the repair of other sessions. **Open, at least in part.**
+- [H9](bug-H9-damaged-manifest.md): one damaged manifest stopped the repair of other sessions.
 - [H10](bug-H10-ghost-member.md): a replaced member came back as a ghost. **Open, at least in part.**
 - [H11](bug-H11-tensor-without-memory.md): a tensor without memory of its own crashed Python.
 - [H12](bug-H12-cpp-crashes.md): three ways to crash or hang the C++ client.
 - [H13](bug-H13-forgotten-holders.md): after `forget`, an open handle never got its verdict.
 - [H14](bug-H14-recovery-after-a-restore.md): after a restore of etcd, `recover` never ended.
 - [H15](bug-H15-drain-beside-a-lost-block.md): a drain never ended if a session had a lost block.
-- [H16](bug-H16-full-cache.md): a full cache did not evict after failures. **Open, at least in part.**
+- [H16](bug-H16-full-cache.md): a full cache did not evict after failures.
 - [H17](bug-H17-quotas-and-former-members.md): former members shrank every quota.
 - [H18](bug-H18-flapping-rack-of-three.md): one flapping rack of three was rebuilt at every flap.
 - [H19](bug-H19-revoked-token.md): a read with a revoked token waited for its deadline.
@@ -213,10 +215,12 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H30](bug-H30-forgotten-extents.md): extents that a restored etcd had forgotten were never freed. **Open, at least in part.**
 - [H31](bug-H31-drain-at-the-fewest-racks.md): a drain at the fewest racks does not end. **Open, at least in part.**
 - [H32](bug-H32-early-answer.md): an interrupt that is answered at once fences a lone worker.
+- [H31](bug-H31-drain-at-the-fewest-racks.md): a drain at the fewest racks waits for a new rack, and has to.
+- [H32](bug-H32-early-answer.md): an interrupt that is answered at once fences a lone worker. **Open, at least in part.**
 - [H33 and H34](bug-H33-H34-silent-gateways.md): a client timed out before it came to a living node.
 - [H35](bug-H35-promotion-in-a-full-cluster.md): a late promotion in a full cluster held up truncations, eviction and expiry.
-- [H36](bug-H36-lone-rack.md): with one rack left, *lost* comes minutes late, and a forced deletion waits for it. **Open, at least in part.**
-- [H39](bug-H39-lone-survivor.md): no verdict while only one rack answers. **Open, at least in part.**
+- [H36](bug-H36-lone-rack.md): with one rack left, *lost* came minutes late, and a forced deletion waited for it.
+- [H39](bug-H39-lone-survivor.md): no verdict while only one rack answered.
 - [H40](bug-H40-clients-of-a-lost-cluster.md): clients do not follow a cluster that is founded anew. **Open, at least in part.**
 - [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks takes no large ones. **Open, at least in part.**
 - [H43](bug-H43-python-read-timeout.md): Python's `read` can take twice its timeout.
@@ -234,6 +238,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [T7](bug-T7-blocks-behind-a-gap.md): `status` called readable blocks behind a gap lost.
 - [T8](bug-T8-alerts-for-outages.md): no alert fired for two outages.
 - [T9](bug-T9-margin-of-headers.md): the margin in `status` ignored headers.
+- [T60](bug-T60-stale-token-keys.md): `ok-to-stop` counted on a node that lacked the newest token key.
 
 ### The project's own tests
 

@@ -15,7 +15,7 @@ that the session is gone. Half of the slots are enough to leave the owner no maj
 
 **What remains.** If more than half of the slots are silent, nobody can tell them anything. Should they return, they serve
 the owner until they have read the manifest. A slot that asked etcd before each vote would close that gap, but sessions
-would then stop whenever etcd does ([W60](bug-W60-deletion-across-a-partition.md)). On this last way, the manifest also goes one round trip before the notices arrive.
+would then stop whenever etcd does. That they could also serve a new resume was [W60](bug-W60-deletion-across-a-partition.md). On this last way, the manifest also goes one round trip before the notices arrive.
 
 **Tests.** The `ForcedDeletion` and `Deletion` suites. The campaign now leaves its handles open, deletes half of its
 sessions by force, and then tries every handle. It must catch the planted bug `AForcedDeletionFencesNobody`.

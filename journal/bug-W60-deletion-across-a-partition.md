@@ -1,15 +1,28 @@
-# W60 (open): a session that is deleted by force lives on behind a partition
+# W60: a session that was deleted by force could be resumed behind a partition
 
-**How it shows.** Most of a session's nodes are cut off, together with a client and one member of etcd. A forced deletion on the other side
-returns. The client can still resume the session, and its writes are acknowledged. They are gone once the partition heals. That breaks P12. It is what
-[L11](bug-L11-forced-deletion.md) left over, and was reproduced in the simulator. An ordinary deletion is not affected: it refuses as *lost*.
+**How it showed.** Most of a session's nodes were cut off, together with a client and one member of etcd. A forced deletion on the other side
+returned. The client could still resume the session, and its writes were acknowledged. They were gone once the partition healed. That breaks P12.
+It is what [L11](bug-L11-forced-deletion.md) left over, and was reproduced in the simulator. An ordinary deletion was not affected, because it refuses as *lost*.
 
-**The cause.** Nobody can tell those nodes of the deletion, and their member of etcd still has the manifest. Nodes that merely restart also
-serve the owner until they have read the manifest, which they do within seconds.
+**The cause.** Nobody could tell those nodes of the deletion, and their member of etcd still had the manifest. A resume needs nothing else.
 
-**Why no fix is possible.** Behind the partition, this looks exactly like an etcd that has lost its majority, and P37 promises that
-sessions can then be written and resumed for any length of time. So that side cannot stop, and leases are ruled out. On the other side, it looks exactly like nodes that
-have died, which is the case that `force` exists for. The deletion could only refuse for ever. Demanding `shardkeep forget` first would move the same
-decision to another command, since forgotten nodes behind a partition go on serving too.
+**The fix.** The side behind the partition cannot stop, because it looks exactly like an etcd that has lost its majority, and P37 promises that
+sessions can then be resumed. But the deleting side can see that a member of etcd is missing. So a forced deletion now returns only once it has
+fenced the slots, or every member of etcd has said that its own copy includes the deletion. If most of the slots are silent, it checks that all members
+answer before it removes the manifest, so that it normally leaves the session whole. Otherwise it ends *in doubt*, with a message that says what to do.
+A deletion of a damaged manifest waits in the same way.
 
-**Tests.** `DeletionAcrossAPartition.LetsNobodyResumeTheSession` is expected to fail.
+**Why it is safe.** Every resume begins with a read from some member of etcd, and a member's copy never goes back.
+
+**Options that lost.** Leases would break P37. Demanding `shardkeep forget` before every such deletion would take away the case that `force` exists for,
+although etcd is whole. It remains the way out when a member of etcd is gone too, and operators are told not to forget nodes that clients can reach.
+
+**What no fix can reach.** A handle that was already open behind the partition needs no etcd, and goes on until its nodes have read the manifest. To them the
+partition looks like an outage of etcd, and to the deletion they look dead. P20 states this exception, and `force` tells its caller to stop the owner first.
+
+**Tests.** `DeletionAcrossAPartition.*`, of which three show that the deletion succeeds where it may.
+
+**The cost** (reasoned). While most of a session's nodes and a member of etcd are both out, a forced deletion fails. It works again once either is back,
+those nodes are forgotten, or that member has been taken out of the nodes' `etcd` setting. Each forced deletion that chooses no mark reads once or twice more
+from every member. A gateway checks the members that its setting lists, so a load balancer in front of etcd defeats the check. So does a gateway of an older release,
+which ignores the new field of the request.

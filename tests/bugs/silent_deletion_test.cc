@@ -1,35 +1,106 @@
-// A forced deletion of a session whose nodes are alive behind a partition.
-#include "tests/bugs/known_bug.h"
+// A forced deletion of a session whose nodes may be alive behind a partition (R6).
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
 namespace {
 
-// The session's nodes, a client and one of etcd's three members are cut off together.
-std::string resume_after_a_forced_deletion(bool heals) {
-  Scenario s;
-  EXPECT_TRUE(s.create("a").append("a0").ok());
-  std::vector<Host*> behind = hosts_of(s.holders());
-  behind.insert(behind.end(), {&s.client("behind").host(), &s.etcd().host(2)});
-  Pending stale = s.etcd().hold_back_copy(2);
-  GatePtr partition = s.network().isolate(behind);
-  s.wait(30s);
-  EXPECT_TRUE(ScriptedSession::remove(s.client("operator"), kName, {.force = true}).ok());
-  if (heals) {
-    stale = nullptr;
-    partition.reset();
+class DeletionAcrossAPartition : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(s.create("a").append("a0").ok());
+    holders = s.holders();
   }
+
+  // The session's nodes and a client are cut off together, with one of etcd's members if asked.
+  void cut_off(bool with_a_member_of_etcd) {
+    std::vector<Host*> behind = hosts_of(holders);
+    behind.push_back(&s.client("behind").host());
+    if (with_a_member_of_etcd) behind.push_back(&s.etcd().host(2));
+    partition = s.network().isolate(behind);
+    s.wait(30s);
+  }
+
+  Future<Ok> remove_by_force() {
+    return ScriptedSession::remove(s.client("operator"), kName, {.force = true});
+  }
+
+  void damage_the_manifest() {
+    const KeySpace& keys = s.etcd().keys();
+    for (const KvEntry& entry : keys.range({"shardkeep/", "shardkeep0"}, keys.revision()).entries) {
+      if (entry.key.ends_with("/sessions/" + kName))
+        s.etcd().commit({.writes = {{entry.key, "?"}}});
+    }
+  }
+
+  Scenario s;
+  std::vector<Node*> holders;
+  GatePtr partition;
+};
+
+TEST_F(DeletionAcrossAPartition, LeavesAloneASessionThatCanBeResumedBehindIt) {
+  cut_off(/*with_a_member_of_etcd=*/true);
+  const Status removed = remove_by_force().wait();
+  ASSERT_FALSE(removed);
+  EXPECT_THAT(removed.error().message, testing::HasSubstr("a member of etcd is silent"));
+  ASSERT_TRUE((*s.resume("behind")).append("a1").ok());
+  partition.reset();
   s.wait(30s);
-  return s.resume("behind").outcome();
+  EXPECT_THAT((*s.resume("next")).blocks(), ElementsAre("a0", "a1"));
+  EXPECT_TRUE(remove_by_force().ok());
 }
 
-TEST(DeletionAcrossAPartition, LetsNobodyResumeTheSession) {
-  KNOWN_BUG("W60", "resume_after_a_forced_deletion.*actual: .ok");
-  EXPECT_NE(resume_after_a_forced_deletion(false), "ok");
+TEST_F(DeletionAcrossAPartition, WaitsForItToHealIfTheManifestIsDamagedOnOneSide) {
+  cut_off(/*with_a_member_of_etcd=*/true);
+  damage_the_manifest();
+  EXPECT_EQ(remove_by_force().outcome(), "unavailable");
+  partition.reset();
+  EXPECT_TRUE(remove_by_force().ok());
 }
 
-TEST(DeletionAcrossAPartition, ControlThatHasHealed) {
-  EXPECT_EQ(resume_after_a_forced_deletion(true), "not_found");
+TEST_F(DeletionAcrossAPartition, SucceedsIfAllOfEtcdIsOnItsSide) {
+  cut_off(/*with_a_member_of_etcd=*/false);
+  EXPECT_TRUE(remove_by_force().ok());
+  EXPECT_EQ(s.resume("behind").outcome(), "unavailable");
+  partition.reset();
+  EXPECT_EQ(s.resume("behind").outcome(), "not_found");
+}
+
+TEST_F(DeletionAcrossAPartition, DoesNotReturnWhileAMemberOfEtcdThatFellBehindHasTheManifest) {
+  cut_off(/*with_a_member_of_etcd=*/false);
+  GatePtr late = s.hold(requests(Request::kRemove));
+  bool has_returned = false;
+  s.client("operator").remove(kName, {.force = true}, 2min, [&](const Status& status) {
+    has_returned = true;
+    EXPECT_TRUE(status);
+  });
+  ASSERT_TRUE(s.until_held(late));
+  Pending stale = s.etcd().hold_back_copy(2);
+  late.reset();
+  s.wait(30s);
+  EXPECT_FALSE(s.manifest(kName));
+  EXPECT_FALSE(has_returned);
+  stale = nullptr;
+  EXPECT_TRUE(s.world().run_until([&] { return has_returned; }));
+}
+
+TEST_F(DeletionAcrossAPartition, NeedsOnlyAMajorityOfEtcdOnceTheNodesHaveBeenForgotten) {
+  for (Node* node : holders) node->power_off();
+  s.etcd().freeze(2);
+  s.wait(30s);
+  Node& survivor = *std::ranges::find_if(s.nodes(), &Node::is_up);
+  for (Node* node : holders) {
+    Request request;
+    request.mutable_steer()->set_forget(node->name());
+    ASSERT_EQ(ask(s.client("operator"), survivor, request).status(), wire::Reply::OK);
+  }
+  EXPECT_TRUE(remove_by_force().ok());
+}
+
+TEST_F(DeletionAcrossAPartition, NeedsOnlyAMajorityOfEtcdIfItCanFence) {
+  s.etcd().freeze(2);
+  const GatePtr no_promises =
+      s.hold(requests(Request::kPromise) & from(s.client("operator").host()));
+  EXPECT_TRUE(remove_by_force().ok());
 }
 
 }  // namespace

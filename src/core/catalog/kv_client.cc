@@ -252,6 +252,42 @@ class KvClient::LeaderCall : public Operation {
   Pending deadline_;
 };
 
+class KvClient::EveryCopy : public Operation {
+ public:
+  EveryCopy(KvClient& client, Revision revision, Callback<Ok> done)
+      : client_(client), revision_(revision), done_(std::move(done)) {
+    deadline_ = client_.runtime_.clock.after(kEtcdDeadline, [this] {
+      end(Error{ErrorCode::kUnavailable, "a member of etcd is silent or behind"});
+    });
+    for (size_t member = 0; member < client_.members_.size(); ++member) ask(member, 0);
+  }
+
+ private:
+  void ask(size_t member, int retries) {
+    awaited_[member] = client_.members_[member]->txn(cheap_read(), [=, this](const auto& reply) {
+      if (!reply || reply->revision < revision_) {
+        awaited_[member] = client_.runtime_.clock.after(kEveryCopyBackoff.delay(retries),
+                                                        [=, this] { ask(member, retries + 1); });
+        return;
+      }
+      const auto answered = awaited_.extract(member);
+      if (awaited_.empty()) end(Ok{});
+    });
+  }
+
+  void end(Status status) {
+    awaited_.clear();
+    deadline_ = nullptr;
+    finish(done_, std::move(status));
+  }
+
+  KvClient& client_;
+  const Revision revision_;
+  Callback<Ok> done_;
+  std::map<size_t, Pending> awaited_;  // By member.
+  Pending deadline_;
+};
+
 KvClient::KvClient(Runtime runtime, std::vector<Kv*> members)
     : runtime_(runtime), members_(std::move(members)) {
   check(!members_.empty(), "etcd has a member");
@@ -269,6 +305,10 @@ Pending KvClient::txn(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
     });
   }
   return std::make_unique<LeaderCall>(*this, std::move(txn), urgency, std::move(done));
+}
+
+Pending KvClient::await_every_copy(Revision revision, Callback<Ok> done) {
+  return std::make_unique<EveryCopy>(*this, revision, std::move(done));
 }
 
 Pending KvClient::compact(Revision before, Callback<Ok> done) {

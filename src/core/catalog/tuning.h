@@ -35,6 +35,8 @@ inline constexpr int kReadTimesPerEtcdProbe = 24;
 inline constexpr Duration kEtcdResendPeriod = 1s;
 // How often probes may move a call within that period. Each move may make etcd do the work again.
 inline constexpr int kMaxMovesPerResend = 2;
+// The pause before a member whose copy is behind is asked again. A healthy one needs a moment only.
+inline constexpr Backoff kEveryCopyBackoff{.first = 2ms, .longest = 500ms};
 
 // The catalog (catalog.cc, recent_values.h, write_probe.cc, announcer.cc).
 

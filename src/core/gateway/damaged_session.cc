@@ -32,7 +32,11 @@ class FindRemains : public Operation {
     wire::Request request;
     request.mutable_find_slots()->set_session(session_);
     for (const auto& [name, known] : membership_.member_list().by_name()) {
-      if (known.replaced || membership_.is_given_up(known)) continue;
+      if (known.replaced) continue;
+      if (membership_.is_given_up(known)) {
+        silent_racks_.insert(known.member().rack());
+        continue;
+      }
       unheard_[known.id()] = known.member().rack();
       calls_[known.id()] =
           peers_.at(known.member()).call(request, [this, member = known.member()](auto& reply) {
@@ -54,7 +58,7 @@ class FindRemains : public Operation {
   }
 
   // Silent nodes may be serving the owner, but not without others while they are in no more racks
-  // than the tolerance. The second read shows that no slot is of a later session of that name.
+  // than the tolerance. If more are presumed dead, no member of etcd may have the last good value.
   void confirm() {
     calls_.clear();
     std::set<std::string> racks;
@@ -66,6 +70,16 @@ class FindRemains : public Operation {
                              "the manifest is damaged in etcd, and too many nodes do not say "
                              "whether they hold the session: see `shardkeep status`"));
     }
+    silent_racks_.merge(racks);
+    if (silent_racks_.size() <= tolerance_of(membership_.settings())) return read_again();
+    step_ = manifests_.await_every_copy(remains_.damaged_at(), [this](const Status& status) {
+      if (status) return read_again();
+      finish(done_, reply_of(wire::Reply::UNAVAILABLE, kMayLiveOnElsewhere));
+    });
+  }
+
+  // This shows that no slot is of a later session of that name.
+  void read_again() {
     step_ = manifests_.find_damage(session_, [this](const Result<Revision>& damaged_at) {
       if (!damaged_at || *damaged_at != remains_.damaged_at())
         return finish(done_, std::move(otherwise_));
@@ -83,6 +97,7 @@ class FindRemains : public Operation {
   std::function<void(wire::Reply)> done_;
   wire::Remains remains_;
   std::map<NodeId, std::string> unheard_;  // With their racks.
+  std::set<std::string> silent_racks_;
   std::map<NodeId, Pending> calls_;
   Pending step_;
 };

@@ -6,6 +6,11 @@
 
 namespace shardkeep {
 
+// Why a forced deletion waits, whether or not the manifest is damaged.
+inline constexpr const char* kMayLiveOnElsewhere =
+    "a member of etcd is silent or behind, and so are most of the session's nodes, so it could "
+    "live on behind a partition: bring that member back, or `shardkeep forget` those nodes";
+
 // Ends with CORRUPT and the remains, or with `otherwise` if the manifest is not damaged.
 [[nodiscard]] Pending find_remains(Peers& peers, Manifests& manifests, const Membership& membership,
                                    const std::string& session, wire::Reply otherwise,

@@ -173,6 +173,7 @@ void Gateway::refuse_once_cut_off(Job& job) {
 void Gateway::start(Job& job) {
   switch (job.request.body_case()) {
     case Request::kLookup:
+      if (job.request.lookup().in_every_copy()) return lookup_in_every_copy(job);
       if (job.request.lookup().writable()) return lookup(job, Consistency::kProven);
       return lookup(job, job.request.lookup().linearizable() ? Consistency::kLinearizable
                                                              : Consistency::kAnyCopy);
@@ -208,6 +209,18 @@ void Gateway::lookup(Job& job, Consistency consistency) {
     answer(job, read ? reply_of(Reply::NOT_FOUND) : refusal_for(read.error()));
   };
   job.step = manifests_.get(job.request.lookup().session(), consistency, on_read);
+}
+
+void Gateway::lookup_in_every_copy(Job& job) {
+  const auto on_read = [this, &job](const Result<ManifestRead>& read) {
+    if (!read) return answer(job, refusal_for(read.error()));
+    job.has_read_surely = true;
+    job.step = manifests_.await_every_copy(read->as_of, [this, &job, now = *read](Status status) {
+      if (!status) return answer(job, reply_of(Reply::UNAVAILABLE, kMayLiveOnElsewhere));
+      answer(job, now.manifest ? with_view(Reply::OK, now) : reply_of(Reply::NOT_FOUND));
+    });
+  };
+  job.step = manifests_.get(job.request.lookup().session(), Consistency::kLogged, on_read);
 }
 
 // etcd 3.4 can serve a stale "linearizable" read, and *not found* is final for its caller. So the

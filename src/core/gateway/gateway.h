@@ -45,6 +45,7 @@ class Gateway {
   void refuse_once_cut_off(Job& job);
   void start(Job& job);
   void lookup(Job& job, Consistency consistency);
+  void lookup_in_every_copy(Job& job);
   void prove_absence(Job& job);
   void prepare(Job& job);
   void prepare_once_writable(Job& job);

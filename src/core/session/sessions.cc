@@ -9,6 +9,8 @@
 #include "core/session/damaged_manifest.h"
 #include "core/session/multi_step_call.h"
 #include "core/session/tuning.h"
+#include "wire/extent.h"
+#include "wire/reply.h"
 
 namespace shardkeep {
 namespace {
@@ -123,6 +125,8 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
 
 // The closed mark decides the deletion and fences the owner, and etcd is told afterwards (R6). If
 // no mark can be chosen, a forced deletion lets etcd decide, and then fences as far as it can.
+// Slots that it cannot fence would let a client resume the session from any member of etcd that
+// still has the manifest. So it then returns only once no member has.
 class Delete : public MultiStepCall<Ok> {
  public:
   Delete(Context& context, const std::string& name, bool force, Duration timeout, Callback<Ok> done)
@@ -179,21 +183,38 @@ class Delete : public MultiStepCall<Ok> {
   }
 
   // The manifest is read again, because the owner may be in a successor that was reserved since.
-  void erase() {
+  void erase(Freshness freshness = Freshness::kLinearizable) {
     stop_other_work();
-    context_.runtime.counters.add("delete.forced");
     CatalogClient& catalog = context_.catalog_client;
-    step_ = catalog.reload(view_.manifest(), Freshness::kLinearizable, [this, &catalog](auto view) {
+    step_ = catalog.reload(view_.manifest(), freshness, [this, &catalog, freshness](auto view) {
       if (!view) return on_erased(view.error());
       view_ = *std::move(view);
+      // It is better to leave the session alone than to delete it for only some clients.
+      if (freshness != Freshness::kInEveryCopy && are_most_presumed_dead())
+        return erase(Freshness::kInEveryCopy);
+      context_.runtime.counters.add("delete.forced");
       step_ = catalog.erase(view_.manifest(), ExtentId{}, [this](const auto& left) {
         on_erased(left ? unexpected() : left.error());
       });
     });
   }
 
+  bool are_most_presumed_dead() const {
+    const wire::Extent& open = open_extent(view_.manifest());
+    const auto is_presumed_dead = [&](const wire::Slot& slot) {
+      const Address& address = address_of(view_, NodeId{slot.holder().node()});
+      return !address.empty() && !may_be_alive(view_, address);
+    };
+    return std::ranges::count_if(open.slots(), is_presumed_dead) >= majority_of(open);
+  }
+
   void on_erased(const Error& outcome) {
     if (outcome.code != ErrorCode::kNotFound) return end(outcome);
+    const auto on_read = [this](const Result<wire::SessionView>& view) {
+      is_gone_from_every_copy_ = view.is(ErrorCode::kNotFound);
+      end_if_final();
+    };
+    step_ = context_.catalog_client.reload(view_.manifest(), Freshness::kInEveryCopy, on_read);
     notify_slots(view_);
     for (int index = 0; index < view_.manifest().successors_size(); ++index) {
       wire::Mark closed;
@@ -204,10 +225,21 @@ class Delete : public MultiStepCall<Ok> {
 
   void notify_slots(const wire::SessionView& view) {
     const auto voters = voters_.insert(voters_.end(), Voters{Slots(context_.peers, view)});
-    voters->round = deletion_notice_round(voters->slots, [this, voters](const Tally&) {
+    // A node without an address was forgotten or replaced, which says that its slot is gone.
+    for (int slot = 0; slot < voters->slots.size(); ++slot) {
+      const NodeId node{voters->slots.extent().slots(slot).holder().node()};
+      if (address_of(view, node).empty()) voters->slots.note(slot, reply_of(wire::Reply::NO_SLOT));
+    }
+    voters->round = deletion_notice_round(voters->slots, [this, voters](const Tally& tally) {
+      has_fenced_all_ &= tally.outcome == Tally::Outcome::kMajority ||
+                         tally.outcome == Tally::Outcome::kImpossible;
       voters_.erase(voters);
-      if (voters_.empty()) end(Ok{});
+      end_if_final();
     });
+  }
+
+  void end_if_final() {
+    if (voters_.empty() && (has_fenced_all_ || is_gone_from_every_copy_)) end(Ok{});
   }
 
   // A deletion reports success as kNotFound.
@@ -227,6 +259,8 @@ class Delete : public MultiStepCall<Ok> {
   wire::SessionView view_;
   Pending timer_;
   std::list<Voters> voters_;
+  bool has_fenced_all_ = true;
+  bool is_gone_from_every_copy_ = false;
 };
 
 class List : public MultiStepCall<std::vector<std::string>> {

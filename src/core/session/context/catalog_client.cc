@@ -27,6 +27,7 @@ wire::Request lookup_request(const std::string& name, Freshness freshness) {
   request.mutable_lookup()->set_session(name);
   request.mutable_lookup()->set_linearizable(freshness != Freshness::kMaybeStale);
   request.mutable_lookup()->set_writable(freshness == Freshness::kWritable);
+  request.mutable_lookup()->set_in_every_copy(freshness == Freshness::kInEveryCopy);
   return request;
 }
 

@@ -15,7 +15,8 @@ namespace shardkeep {
 enum class Freshness : uint8_t {
   kMaybeStale,
   kLinearizable,
-  kWritable,  // Linearizable, from an etcd that has just taken a write.
+  kWritable,     // Linearizable, from an etcd that has just taken a write.
+  kInEveryCopy,  // Linearizable, and no member of etcd has an older state any more.
 };
 
 struct Refreshed {
