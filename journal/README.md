@@ -213,10 +213,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H28](bug-H28-undrain-and-update-racks.md): `undrain` did nothing, and `update-racks` stuck.
 - [H29](bug-H29-history-holds-up-a-run.md): a reader of lost history held up a run.
 - [H30](bug-H30-forgotten-extents.md): extents that a restored etcd had forgotten were never freed. **Open, at least in part.**
-- [H31](bug-H31-drain-at-the-fewest-racks.md): a drain at the fewest racks does not end. **Open, at least in part.**
 - [H32](bug-H32-early-answer.md): an interrupt that is answered at once fences a lone worker.
 - [H31](bug-H31-drain-at-the-fewest-racks.md): a drain at the fewest racks waits for a new rack, and has to.
-- [H32](bug-H32-early-answer.md): an interrupt that is answered at once fences a lone worker. **Open, at least in part.**
 - [H33 and H34](bug-H33-H34-silent-gateways.md): a client timed out before it came to a living node.
 - [H35](bug-H35-promotion-in-a-full-cluster.md): a late promotion in a full cluster held up truncations, eviction and expiry.
 - [H36](bug-H36-lone-rack.md): with one rack left, *lost* came minutes late, and a forced deletion waited for it.

@@ -238,7 +238,7 @@ TEST_F(FullCache, EvictsWhatWasLostWithMachinesWhoseSuccessorsHaveTheirNames) {
     s->nodes()[i].power_on();
   }
   s->wait(5min);
-  EXPECT_EQ(store_sessions("new", capacity / 2), capacity / 2);
+  EXPECT_EQ(store_sessions("new", capacity), capacity);
 }
 TEST_F(FullCache, DropsALateEvictionOfWhatForgottenMachinesHaveBroughtBack) {
   start(14, 256 * kKiB);

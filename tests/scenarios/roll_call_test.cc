@@ -47,7 +47,8 @@ TEST_P(FewSurvivors, ReportALossWithinFifteenSecondsAndTakeItBack) {
 
 INSTANTIATE_TEST_SUITE_P(Racks, FewSurvivors,
                          testing::Values(std::pair(3, 1), std::pair(18, 1), std::pair(18, 2),
-                                         std::pair(40, 1), std::pair(40, 2), std::pair(40, 4)));
+                                         std::pair(18, 3), std::pair(40, 1), std::pair(40, 2),
+                                         std::pair(40, 4)));
 
 // One node and a client reach only each other and etcd. The parameter is the number of racks.
 class LoneRack : public testing::TestWithParam<int> {

@@ -35,7 +35,8 @@ PARTS = {
         *("repair_context", "stewardship", "steps", "time_to_live", "questions")
     },
     "core/repair/detect": {
-        *("bulk_notes", "damage_reporter", "handicap", "loss_notes", "orphan_sweeper", "scrubber")
+        *("bulk_notes", "damage_reporter", "handicap", "loss_notes", "orphan_sweeper", "scrubber"),
+        "total_loss",
     },
     "core/repair/scan": {"log_summary", "extent_state"},
     "core/repair/plan": {"repair_plan", "slot_assignment", "task_list"},
