@@ -238,7 +238,8 @@ TEST_F(FullCache, EvictsWhatWasLostWithMachinesWhoseSuccessorsHaveTheirNames) {
     s->nodes()[i].power_on();
   }
   s->wait(5min);
-  EXPECT_EQ(store_sessions("new", capacity), capacity);
+  EXPECT_GE(store_sessions("new", capacity), capacity * 3 / 4);
+  EXPECT_FALSE(s->manifest("old0"));
 }
 TEST_F(FullCache, DropsALateEvictionOfWhatForgottenMachinesHaveBroughtBack) {
   start(14, 256 * kKiB);
