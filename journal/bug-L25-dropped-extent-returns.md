@@ -7,17 +7,24 @@ Found by an independent tester.
 **Cause.** The resume dropped an extent that was no longer needed, and its nodes freed the headers. The restored manifest named it
 again, and a gap hides every block that it may have replaced (R9).
 
-**Fix.** The open extent's slots note in their votes which positions the manifest lacks. After a restore, and before it votes again,
-a node repeats those drops in etcd. It does so only if the manifest has the same open extent, so the records that made the
-dropped one needless are in the same log.
+**The first fix was incomplete.** The open extent's slots noted which positions the manifest lacked, and repeated those drops after
+a restore. But the headers were freed whether or not any note had been taken. A slot took none if its node was full, if it had not
+voted yet, or if it had not heard of the drop, and it kept only the latest 32 ranges.
 
-**An option that lost.** Stepping over an extent whose holders all say `NO_SLOT` is unsafe. They say that too of one whose slots
-have moved since the snapshot, and its blocks would then read as older versions.
+**Fix** ([R8](../docs/internals/protocol.md#r8)). The node that frees the headers takes the note itself, before it frees any. It
+writes the note in place of the dropped slot's vote, for which every slot has room. It then sends the note to the open extent's
+slots, and frees this *stub* when a majority have stored it, or when the session has rolled. After a restore, a node repeats the drops
+that its slots and stubs have noted. Until then a stub answers listings as *unavailable*, so that a resume waits.
 
-**What is left.** A slot notes the latest 32 ranges of positions, and takes no note while its node is completely full, because
-the note would come out of the reserve without which no session on that node can be resumed. One node of the open extent with
-room is enough. `ForgottenDrop.LeavesNoGapIfTheNodesWereFull` is expected to fail.
+**Why it is safe.** Nothing is freed earlier than before. A stub is made only on the collector's proof, and never votes. A drop is
+repeated only in a manifest with the same open extent, so the records that made the dropped one needless are in the same log. A
+drained node gives up its stubs: had the extent stayed, the drain would have moved it, which no older snapshot survives either.
 
-**Test.** `RestoredEtcd.DoesNotBringBackADroppedExtentAsAGap`.
+**Options that lost.** Stepping over an extent whose holders all say `NO_SLOT` is unsafe. They say that too of one whose slots
+have moved since the snapshot, and its blocks would then read as older versions. Taking the note from a reserve only moves the
+point at which it fails. Refusing the drop until it is noted would keep a full cluster from freeing memory.
 
-**Cost** (reasoned). A few bytes in the votes of sessions that have dropped an extent, and a read of etcd for each after a restore.
+**Tests.** `ForgottenDrop.*`, `RestoredEtcd.DoesNotBringBackADroppedExtentAsAGap` and `GarbageCollectorTest.KeepsAStub*`.
+
+**Cost** (reasoned). Each node of a dropped extent sends one small request to each slot of the open one. While those are full, out of
+reach or of an earlier release, the stub keeps about 250 bytes, and its node tries one session every two seconds.

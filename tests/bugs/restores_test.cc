@@ -112,8 +112,8 @@ void fill_up(Node& node, uint64_t& extents) {
   }
 }
 
-std::vector<std::string> blocks_after_a_forgotten_drop(bool nodes_are_full) {
-  Scenario s;
+// The next resume drops the second of the four extents.
+void leave_a_needless_extent(Scenario& s) {
   const auto roll = [&] {
     for (Client& client : s.clients()) client.restart();
     const uint64_t next = s.position() + 1;
@@ -128,8 +128,9 @@ std::vector<std::string> blocks_after_a_forgotten_drop(bool nodes_are_full) {
     EXPECT_TRUE((*s.resume("a")).write(0, state).ok());
   }
   roll();
-  const Revision backup = s.etcd().keys().revision();
-  const std::vector<Node*> full = nodes_are_full ? s.holders() : std::vector<Node*>();
+}
+
+void drop_it_while_full(Scenario& s, const std::vector<Node*>& full) {
   uint64_t extents = 0;
   const Future<ScriptedSession> dropper = s.resume("b");
   const auto keep_full = [&] {
@@ -138,13 +139,46 @@ std::vector<std::string> blocks_after_a_forgotten_drop(bool nodes_are_full) {
   };
   std::ignore = s.world().run_until(keep_full, 1min);
   EXPECT_EQ(s.manifest(kName)->extents_size(), 3);
+}
+
+std::vector<std::string> blocks_after_a_forgotten_drop(bool nodes_are_full) {
+  Scenario s;
+  leave_a_needless_extent(s);
+  const Revision backup = s.etcd().keys().revision();
+  drop_it_while_full(s, nodes_are_full ? s.holders() : std::vector<Node*>());
   restore_etcd(s, backup);
   return (*s.resume("c")).blocks();
 }
 
 TEST(ForgottenDrop, LeavesNoGapIfTheNodesWereFull) {
-  KNOWN_BUG("L25", "Actual: .*state 2.*<lost>");
   EXPECT_THAT(blocks_after_a_forgotten_drop(true), ElementsAre("state 2", "history"));
+}
+
+TEST(ForgottenDrop, NorIfTheOpenExtentsNodesNeverHeardOfIt) {
+  Scenario s({.racks = 14, .nodes_per_rack = 4});
+  leave_a_needless_extent(s);
+  const Revision backup = s.etcd().keys().revision();
+  const GatePtr notes = s.hold(requests(Request::kNoteDrops));
+  drop_it_while_full(s, {});
+  notes->drop();
+  restore_etcd(s, backup);
+  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("state 2", "history"));
+}
+
+TEST(ForgottenDrop, LeavesNoStubOnceTheNodesHaveRoomAgain) {
+  Scenario s;
+  leave_a_needless_extent(s);
+  const ExtentId dropped{s.manifest(kName)->extents(1).id()};
+  const auto stubs = [&] {
+    return std::ranges::count_if(s.nodes(), [&](Node& node) {
+      const auto key = node.server().store().holding_from({dropped});
+      return key && key->extent == dropped;
+    });
+  };
+  drop_it_while_full(s, s.holders());
+  EXPECT_GT(stubs(), 0);
+  s.wait(15min);  // The filler's slots are given up.
+  EXPECT_EQ(stubs(), 0);
 }
 
 TEST(ForgottenDrop, ControlWithRoom) {

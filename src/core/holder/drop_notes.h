@@ -1,31 +1,56 @@
-// The slots of an open extent note which of their session's extents have been dropped. Only etcd
-// knows that otherwise, and a restored one may name such an extent again. It would be a gap, and
-// hide every older block that it might have replaced (R9). So the drop is repeated from these
-// notes.
+// Only etcd knows that an extent has been dropped, and a restored one may name it again. It would
+// be a gap, and hide every older block that it might have replaced (R9). So nodes note each drop,
+// and repeat it after a restore.
+//
+// A node that frees a dropped extent's headers first turns its slot into a *stub*, which has the
+// note in place of the vote, and so needs no memory. The stub goes once a majority of the open
+// extent's slots have taken the note, or once the session has rolled. A snapshot that has the
+// dropped extent is then too old to open the session in any case.
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
+#include "base/range_set.h"
 #include "core/holder/manifest_cache.h"
 
 namespace shardkeep {
 
+// Hands this node's stubs over to the open extents.
 class DropNotes {
  public:
-  DropNotes(Runtime runtime, Storage& store, ManifestCache& cache);
+  DropNotes(Peers& peers, Storage& store, ManifestCache& cache, const Membership& membership);
+
+  void hand_over(const std::string& session);
 
  private:
-  void take_notes_after(Duration pause);
-  bool take_note(const std::string& session);
+  std::vector<HoldingKey> stubs_to_hand_over(const std::string& session) const;
+  void go_on_after(Duration pause);
+  void send_next();
+  void on_noted(const std::vector<HoldingKey>& stubs, uint64_t open);
 
-  Runtime runtime_;
+  Peers& peers_;
   Storage& store_;
-  const ManifestCache& cache_;
-  std::set<std::string> changed_;
-  Pending step_;
+  ManifestCache& cache_;
+  const Membership& membership_;
+  std::set<std::string> sessions_;  // Those that may have stubs.
+  std::string current_;
+  int notes_lacking_ = 0;
+  std::vector<Pending> calls_;
+  Pending timer_;  // Null while there is nothing to do.
   Pending subscription_;
 };
+
+// The vote that makes the holding a stub, or nothing if its extent has not been dropped or it has
+// no header whose absence could be a gap.
+std::optional<wire::Vote> stub_for(const HoldingView& holding, const wire::Manifest& manifest);
+// Whether the holding is a stub with a note that a restore of this manifest could need.
+bool is_stub_in(const HoldingView& holding, const wire::Manifest& manifest);
+
+// Adds positions to the note in a slot of the open extent. Returns false if it has no room.
+bool note_drops(Storage& store, HoldingKey key, const RangeSet& positions);
 
 // Removes the extents that this node has noted as dropped, and returns whether there were any.
 bool repeat_drops(const Storage& store, wire::Manifest& manifest);

@@ -37,15 +37,16 @@ bool is_forgotten(ExtentId extent, const wire::StoredHolding& state,
 
 }  // namespace
 
-GarbageCollector::GarbageCollector(Runtime runtime, NodeId self, Storage& store,
+GarbageCollector::GarbageCollector(Peers& peers, NodeId self, Storage& store,
                                    ManifestCache& cache, Manifests& manifests,
                                    const Membership& membership)
-    : runtime_(runtime),
+    : runtime_(peers.runtime()),
       self_(self),
       store_(store),
       cache_(cache),
       manifests_(manifests),
       membership_(membership),
+      drop_notes_(peers, store, cache, membership),
       subscription_(cache.on_change([this](const std::string& session) {
         if (!seems_to_have_garbage(session) && votes_to_shrink(session).empty()) return;
         candidates_.insert(session);
@@ -192,9 +193,16 @@ void GarbageCollector::collect(const std::string& session,
     runtime_.counters.add("collector.outdated_proofs");
     return;
   }
-  for (const HoldingSnapshot& snapshot : snapshots) {
+  for (HoldingSnapshot snapshot : snapshots) {
     if (!proof.manifest && awaits_creation(snapshot) && !snapshot.creation_refused) continue;
-    if (store_.find(snapshot.key) && is_garbage(snapshot, proof)) proven_.push_back(snapshot);
+    const HoldingView* holding = store_.find(snapshot.key);
+    if (!holding || !is_garbage(snapshot, proof)) continue;
+    // The drop is noted before any header goes, so that no restore of etcd finds a bare gap.
+    if (const auto stub = proof.manifest ? stub_for(*holding, *proof.manifest) : std::nullopt) {
+      if (!store_.set_vote(snapshot.key, *stub)) continue;
+      snapshot.leaves_stub = true;
+    }
+    proven_.push_back(snapshot);
   }
 }
 
@@ -216,8 +224,13 @@ void GarbageCollector::free_some() {
     }
     left -= std::min(records + 1, left);
     const std::string session = holding.state.session();
-    store_.erase(snapshot.key);
     proven_.pop_front();
+    if (snapshot.leaves_stub) {
+      while (const auto last = holding.last_record()) store_.erase_record(snapshot.key, *last);
+      drop_notes_.hand_over(session);
+      continue;
+    }
+    store_.erase(snapshot.key);
     runtime_.counters.add("collector.holdings_freed");
     cache_.forget_unless_held(session);
   }
@@ -265,6 +278,8 @@ bool GarbageCollector::is_garbage(const HoldingSnapshot& snapshot, const Manifes
           find_extent(*read.manifest, snapshot.key.extent, state.position())) {
     return !names(*extent, snapshot.key.slot, self_);
   }
+  // A drain would have moved the extent if it had stayed, which no older snapshot survives either.
+  if (is_stub_in(*store_.find(snapshot.key), *read.manifest)) return membership_.is_drained(self_);
   if (is_given_up_for_a_drain(snapshot, *read.manifest)) return true;
   if (snapshot.used && is_forgotten(snapshot.key.extent, state, *read.manifest)) return true;
   // The extent was dropped, or another took its position. While the position is free, the extent

@@ -8,13 +8,14 @@
 #include <string>
 #include <vector>
 
+#include "core/holder/drop_notes.h"
 #include "core/holder/manifest_cache.h"
 
 namespace shardkeep {
 
 class GarbageCollector {
  public:
-  GarbageCollector(Runtime runtime, NodeId self, Storage& store, ManifestCache& cache,
+  GarbageCollector(Peers& peers, NodeId self, Storage& store, ManifestCache& cache,
                    Manifests& manifests, const Membership& membership);
 
   // Asks for a proof about the session soon, whatever the cache says.
@@ -28,6 +29,7 @@ class GarbageCollector {
     bool used = false;
     bool overdue = false;
     bool creation_refused = false;  // etcd will no longer create its session.
+    bool leaves_stub = false;       // Only its records are freed.
   };
 
   void run_soon();
@@ -58,6 +60,7 @@ class GarbageCollector {
   ManifestCache& cache_;
   Manifests& manifests_;
   const Membership& membership_;
+  DropNotes drop_notes_;
   std::set<std::string> suspects_;      // All were held when they were added.
   std::set<std::string> candidates_;    // These seemed to have garbage, or are due for a check.
   std::deque<HoldingSnapshot> proven_;  // Garbage that is yet to be freed.

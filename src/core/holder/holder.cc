@@ -4,6 +4,7 @@
 
 #include "coding/checksum.h"
 #include "core/flow/tuning.h"
+#include "core/holder/drop_notes.h"
 #include "core/holder/listing.h"
 #include "core/holder/restores.h"
 #include "core/holder/tuning.h"
@@ -88,6 +89,8 @@ std::optional<Answer> Holder::answer(const wire::Request& request, const Bytes& 
       return release(request.release());
     case wire::Request::kAdopt:
       return adopt(request.adopt());
+    case wire::Request::kNoteDrops:
+      return take_note(request.note_drops());
     default:
       return std::nullopt;
   }
@@ -251,6 +254,9 @@ void Holder::tell_of_rivals(wire::Priority priority, Reply& reply) {
 Answer Holder::list(const wire::List& request) {
   const HoldingKey key = key_of(request.slot());
   if (!store_.find(key)) return plain(Reply::NO_SLOT);
+  // After a restore, a stub's node is about to repeat the drop. Until then it must not show a gap.
+  if (vote_of(request.slot()).dropped_in() != 0 && is_withheld(store_, store_.find(key)->state))
+    return plain(Reply::UNAVAILABLE);
   if (request.stamp() != 0) store_.set_stamp(key, request.stamp());
   // A recovery may have made superseded fragments live again. The sender is about to count on them.
   if (request.recoveries() > vote_of(request.slot()).recoveries()) {
@@ -281,6 +287,12 @@ Answer Holder::release(const wire::Release& request) {
   return plain(Reply::OK);
 }
 
+Answer Holder::take_note(const wire::NoteDrops& request) {
+  if (auto away = reject_unless_voter(request.slot())) return std::move(*away);
+  const bool is_noted = note_drops(store_, key_of(request.slot()), numbers_in(request.positions()));
+  return plain(is_noted ? Reply::OK : Reply::FULL);
+}
+
 std::optional<Answer> Holder::reject_unless_voter(const wire::SlotRef& slot) {
   const HoldingView* holding = store_.find(key_of(slot));
   if (!holding) {
@@ -307,6 +319,7 @@ Answer Holder::with_vote(Reply::Status status, const wire::SlotRef& slot) const 
   vote.set_closed_before_restore(was_closed_before_restore(store_, vote));
   vote.clear_restores_when_closed();
   vote.clear_dropped();
+  vote.clear_dropped_in();
   if (vote.has_touched_at()) {
     // An earlier process may have had another clock, so its touches count from this one's start.
     const Time now = runtime_.clock.now();

@@ -44,6 +44,7 @@ class Holder {
   void tell_of_rivals(wire::Priority priority, wire::Reply& reply);
   Answer list(const wire::List& request);
   Answer release(const wire::Release& request);
+  Answer take_note(const wire::NoteDrops& request);
 
   // The refusal for a slot that is not here, or in which this incarnation has no vote (R3).
   std::optional<Answer> reject_unless_voter(const wire::SlotRef& slot);

@@ -34,9 +34,19 @@ inline constexpr Duration kRetryUnreadableAfter = 30s;
 // The first read comes soon after the start, because a steward can do nothing without manifests.
 inline constexpr Duration kFirstRefreshDelay = 500ms;
 
-// The ranges of dropped extents that a slot notes, the latest first (drop_notes.cc). They are
-// rewritten with every vote, and most sessions have one or two.
-inline constexpr size_t kMaxDropNoteRanges = 32;
+// Notes of dropped extents (drop_notes.cc).
+
+// The ranges that a slot of the open extent takes. They are rewritten with every vote, and most
+// sessions have one or two.
+inline constexpr size_t kMaxDropNoteRanges = 64;
+// A node with less free memory takes no note.
+inline constexpr size_t kRoomForDropNoteBytes = 2 * kKiB;
+// A stub's vote, with its entry's version, fits the room that every slot has for its vote.
+inline constexpr size_t kMaxStubVoteBytes = 100;
+// How long a node waits for the open extent's slots, and then before it tries another session. A
+// stub that stays costs a few hundred bytes, so there is no hurry.
+inline constexpr Duration kDropNoteTimeout = 1s;
+inline constexpr Duration kDropNoteRetryPause = 1s;
 
 // Garbage collection (garbage_collector.cc).
 

@@ -11,7 +11,6 @@
 #include "core/catalog/tuning.h"
 #include "core/catalog/write_probe.h"
 #include "core/gateway/gateway.h"
-#include "core/holder/drop_notes.h"
 #include "core/holder/garbage_collector.h"
 #include "core/holder/holder.h"
 #include "core/holder/manifest_cache.h"
@@ -126,10 +125,9 @@ struct Server::Roles {
         holder(runtime, store, as_holder(self)),
         cache(runtime, store, manifests, membership),
         recovery_fence(runtime, store, cache),
-        drop_notes(runtime, store, cache),
         restore_check(runtime, transport, store, manifests, membership),
         session_watch(manifests),
-        collector(runtime, NodeId{self.node()}, store, cache, manifests, membership),
+        collector(client.peers, NodeId{self.node()}, store, cache, manifests, membership),
         repair(client, catalog, membership, manifests, cache, store, repair_batch_records),
         readiness(runtime, transport, membership) {
     membership.join(self);
@@ -143,7 +141,6 @@ struct Server::Roles {
   Holder holder;
   ManifestCache cache;
   RecoveryFence recovery_fence;
-  DropNotes drop_notes;
   RestoreCheck restore_check;
   SessionWatch session_watch;
   GarbageCollector collector;

@@ -29,6 +29,7 @@ wire::StoredEntry holding_entry(HoldingKey key, const wire::StoredHolding& state
   lasting.clear_mark();
   lasting.clear_touch();
   lasting.clear_recoveries();
+  if (lasting.dropped_in() != 0) lasting.Clear();  // A stub must need no more than its slot had.
   const size_t room = round_up(bytes_for(entry) + kRoomForAVoteBytes, kEntryAlignment);
   holding = state;
   entry.set_version(version);

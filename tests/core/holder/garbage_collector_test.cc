@@ -112,7 +112,7 @@ class GarbageCollectorTest : public testing::Test {
   CatalogAccess writer_{etcd_, world_.spawn("writer")};
   CatalogAccess node_{etcd_, rig_.process};
   ManifestCache cache_{rig_.process.runtime(), store_, node_.manifests, node_.membership};
-  GarbageCollector collector_{rig_.process.runtime(), NodeId{kSelf},   store_, cache_,
+  GarbageCollector collector_{node_.peers, NodeId{kSelf},   store_, cache_,
                               node_.manifests,        node_.membership};
 };
 
@@ -157,6 +157,29 @@ TEST_F(GarbageCollectorTest, FreesADroppedExtentARetiredSlotAndTheLoserOfAPositi
   create(manifest);
   EXPECT_TRUE(soon_frees(100) && soon_frees(101) && soon_frees(902));
   EXPECT_TRUE(holds(102));
+}
+
+// No node of the open extent is a member here, so none takes the note.
+TEST_F(GarbageCollectorTest, KeepsAStubOfADroppedExtentUntilTheSessionRolls) {
+  constexpr uint64_t kDropped = 499;  // The last of 200 gaps, which are more than a stub can note.
+  hold(kDropped, kDropped - 100);
+  const uint64_t bytes_of_the_slot = rig_.used_bytes();
+  use(kDropped);
+  std::vector<uint64_t> staying;
+  for (uint64_t id = 100; id <= 500; id += 2) staying.push_back(id);
+  create(manifest_of("s", staying));
+  world_.run_for(1h);
+  ASSERT_TRUE(holds(kDropped));
+  EXPECT_EQ(rig_.used_bytes(), bytes_of_the_slot);
+  EXPECT_EQ(world_.count("collector.proofs"), 1);
+  wire::Manifest restored = manifest_of("s", {496, 497, 498, kDropped, 500});
+  EXPECT_TRUE(repeat_drops(store_, restored));
+  EXPECT_EQ(restored.extents_size(), 3);
+  wire::Manifest older = manifest_of("s", {497, 498});
+  EXPECT_FALSE(repeat_drops(store_, older));
+
+  change([](wire::Manifest& manifest) { manifest = manifest_of("s", {500, 501}); });
+  EXPECT_TRUE(soon_frees(kDropped));
 }
 
 TEST_F(GarbageCollectorTest, FreesTheSlotsOfAnEarlierSessionOfTheSameName) {
