@@ -45,7 +45,12 @@ class Node {
   Etcd& etcd_;
   const NodeIdentity identity_;
   const ServerSettings settings_;
-  IdentityStore disk_;
+  // Thousands of copies of the member list would take gigabytes, and etcd is never restored here.
+  struct : IdentityStore {
+    Status write_note(const std::string& /*name*/, const std::string& /*bytes*/) override {
+      return Ok{};
+    }
+  } disk_;
   Memory memory_;
   Witness witness_;
   std::optional<Memory> copy_;

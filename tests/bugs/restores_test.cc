@@ -63,7 +63,6 @@ TEST_F(ForgottenRecovery, IsNotUndoneOnceTheNodesThatJoinedAfterTheSnapshotHaveS
 }
 
 TEST_F(ForgottenRecovery, IsNotUndoneBeforeTheyHaveStarted) {
-  KNOWN_BUG("L31", "outcome.*\"ok\".*\"lost\"");
   recover_and_restore(false);
   start(first);
   EXPECT_EQ(s.resume("c").outcome(), "lost");

@@ -84,6 +84,16 @@ IdentityFile::IdentityFile(const std::filesystem::path& folder, Random& random)
   if (record_.cluster_id != ClusterId{}) record_.etcd_id = read_etcd_id(folder / "etcd-id");
 }
 
+std::string IdentityFile::read_note(const std::string& name) const {
+  std::stringstream bytes;
+  bytes << std::ifstream(path_.parent_path() / name, std::ios::binary).rdbuf();
+  return bytes.str();
+}
+
+Status IdentityFile::write_note(const std::string& name, const std::string& bytes) {
+  return write_whole(path_.parent_path() / name, bytes);
+}
+
 Status IdentityFile::write(const IdentityRecord& record) {
   if (record.etcd_id != record_.etcd_id) {
     const auto path = path_.parent_path() / "etcd-id";

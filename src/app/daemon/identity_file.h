@@ -1,7 +1,7 @@
 // All that a node keeps on disk: the record of its identity, in the file `node-id` of its folder.
 // The first line is the id, which is drawn at the first start. The name, the rack, the cluster's
 // name, the cluster's id and a checksum follow, one on each line. That file has no room for
-// additions, so etcd's own id is in the file `etcd-id` beside it.
+// additions, so etcd's own id is in the file `etcd-id` beside it. Each note has a file of its name.
 #pragma once
 
 #include <filesystem>
@@ -18,6 +18,9 @@ class IdentityFile : public IdentityStore {
   IdentityFile(const std::filesystem::path& folder, Random& random);
 
   const std::filesystem::path& path() const { return path_; }
+
+  std::string read_note(const std::string& name) const override;
+  Status write_note(const std::string& name, const std::string& bytes) override;
 
  private:
   Status write(const IdentityRecord& record) override;

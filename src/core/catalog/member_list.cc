@@ -55,6 +55,9 @@ bool MemberList::merge(const wire::Rumour& rumour) {
   KnownMember& peer = peers_[rumour.member().name()];
   if (!supersedes(rumour, peer.rumour)) return false;
 
+  if (peer.sequence == 0) names_digest_ ^= hash_of(rumour.member().name());
+  recalled_ -= peer.rumour.registered_at() == kRecalledRevision ? 1 : 0;
+  recalled_ += rumour.registered_at() == kRecalledRevision ? 1 : 0;
   digest_ ^= digest_of(peer.rumour) ^ digest_of(rumour);
   by_sequence_.erase(peer.sequence);
   peer.sequence = ++sequence_;

@@ -14,6 +14,10 @@
 
 namespace shardkeep {
 
+// The revision of a record that a node remembers, and that a restored etcd lacks. Every write to
+// etcd has a later one, so any registration takes its name or its address.
+inline constexpr int64_t kRecalledRevision = 1;
+
 struct KnownMember {
   wire::Rumour rumour;
   bool up = true;                 // A hint. Confirm it with a probe before acting on it.
@@ -48,6 +52,9 @@ class MemberList {
   const std::map<std::string, KnownMember>& by_name() const { return peers_; }
   // How many members there are, up or down, without those that are replaced.
   size_t size() const { return by_id_.size(); }
+  // How many names come from etcd, and not from a node's memory.
+  size_t registered_names() const { return peers_.size() - recalled_; }
+  uint64_t names_digest() const { return names_digest_; }  // Of all that `by_name` has.
 
   // Whether a member's silence may well mean overload: this node blames itself, or a suspicion has
   // lately proved wrong. Accusations and suspicions then take longer.
@@ -87,6 +94,8 @@ class MemberList {
   Time last_false_alarm_ = Time::min();  // When a suspicion of any member proved wrong.
   uint64_t sequence_ = 0;
   uint64_t digest_ = 0;
+  uint64_t names_digest_ = 0;
+  size_t recalled_ = 0;
   uint64_t members_version_ = 0;
 };
 

@@ -119,6 +119,15 @@ void Membership::announce_self(Revision registered_at, uint64_t epoch) {
   if (member_list_.merge(own_)) send_updates();
 }
 
+void Membership::recall(const wire::Member& member) {
+  if (member_list_.find_name(member.name())) return;
+  runtime_.counters.add("membership.recalled");
+  wire::Rumour rumour;
+  *rumour.mutable_member() = member;
+  rumour.set_registered_at(kRecalledRevision);
+  hear(rumour);
+}
+
 void Membership::set_handicap(uint32_t handicap, const std::vector<uint64_t>& missed) {
   if (handicap == own_.handicap() && std::ranges::equal(missed, own_.missed())) return;
   if (handicap != own_.handicap()) runtime_.counters.add("membership.handicap_changed");
@@ -302,11 +311,12 @@ Pending Membership::forget(const wire::Member& member, Callback<Ok> done,
 Pending Membership::forget_if(const wire::Member& member,
                               std::function<bool(const wire::Member&)> still_applies,
                               Callback<Ok> done, std::optional<Revision> unless_changed_after) {
-  auto mark = [node = member.node(), still_applies = std::move(still_applies),
+  auto mark = [member, still_applies = std::move(still_applies),
                unless_changed_after](const Catalog::Item& item) -> std::optional<Catalog::Change> {
     if (is_newer(item, unless_changed_after)) return std::nullopt;
-    wire::Member registered;
-    if (!item.value || !registered.ParseFromString(*item.value) || registered.node() != node) {
+    wire::Member registered = member;  // A restored etcd may have no record of it.
+    if ((item.value && !registered.ParseFromString(*item.value)) ||
+        registered.node() != member.node()) {
       return std::nullopt;  // A new node has taken the name, which has the same effect.
     }
     if (!still_applies(registered)) return std::nullopt;

@@ -67,6 +67,9 @@ class Membership : LocalMember {
   [[nodiscard]] Pending forget(const wire::Member& member, Callback<Ok> done,
                                std::optional<Revision> unless_changed_after = {});
 
+  // Lists a member that a restored etcd may lack, until it registers or is forgotten.
+  void recall(const wire::Member& member);
+
   // Tells the others how badly this node is kept from a steward's work, and whom it cannot call.
   void set_handicap(uint32_t handicap, const std::vector<uint64_t>& missed = {});
 

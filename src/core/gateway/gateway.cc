@@ -395,7 +395,8 @@ void Gateway::drop(Job& job) {
 
 void Gateway::remove(Job& job) {
   const wire::Delete& remove = job.request.remove();
-  const auto edit = [&remove](const wire::Manifest& manifest) {
+  const auto edit = [&job, &remove](const wire::Manifest& manifest) {
+    job.recoveries = manifest.recoveries();
     const uint64_t closed = remove.closed_extent();
     return closed == 0 || closed == open_extent(manifest).id() ? EditAction::kDelete
                                                                : EditAction::kLeave;
@@ -441,9 +442,31 @@ void Gateway::list_members(Job& job) {
   answer(job, reply);
 }
 
+// Far above what counting one by one reaches, and far from the end of the range.
+uint32_t Gateway::count_by_the_clock() const {
+  return std::clamp<int64_t>(runtime_.clock.wall_time() / 1s, 1, UINT32_MAX - UINT32_MAX / 16);
+}
+
+// A request that finds its change made tells of it too, since the gateway that made it may have died.
+void Gateway::tell_if_forced(const Job& job, const Reply& reply) const {
+  if (!on_forced_) return;
+  const wire::Manifest& manifest = reply.view().manifest();
+  if ((job.request.prepare().has_recovery() || job.request.seal().recovers()) &&
+      manifest.recoveries() > 0) {
+    on_forced_(manifest.name(), SessionId{manifest.id()}, manifest.recoveries());
+  }
+  const wire::Delete& remove = job.request.remove();
+  if (job.request.has_remove() && remove.closed_extent() == 0 &&
+      (reply.status() == Reply::OK || reply.status() == Reply::NOT_FOUND)) {
+    on_forced_(remove.session(), SessionId{remove.session_id()},
+               std::max(job.recoveries + 1, count_by_the_clock()));
+  }
+}
+
 void Gateway::answer(Job& job, const Reply& reply) {
   end_placing(job);
   if (reply.status() == Reply::NOT_FOUND && !job.has_read_surely) return prove_absence(job);
+  tell_if_forced(job, reply);
   const auto ended = jobs_.extract(job.number);
   ended.mapped().respond(reply, {});
 }

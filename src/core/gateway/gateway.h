@@ -27,6 +27,11 @@ class Gateway {
           FitnessOf fitness_of = nullptr, OnReserved on_reserved = nullptr,
           MakeRoom make_room = nullptr);
 
+  // Runs when etcd has recovered a session or deleted it by force, with a count of recoveries that
+  // is above that of every earlier manifest. It may run several times for one such change.
+  using OnForced = std::function<void(const std::string& session, SessionId, uint32_t recoveries)>;
+  void on_forced(OnForced forced) { on_forced_ = std::move(forced); }
+
   static bool serves(const wire::Request& request);
   void handle(const wire::Request& request, Responder respond);
 
@@ -38,6 +43,7 @@ class Gateway {
     Responder respond;
     std::unique_ptr<Slots> slots;  // Those that the step is asking.
     bool has_read_surely = false;  // See prove_absence().
+    uint32_t recoveries = 0;  // Of the manifest that a deletion has found.
     Pending turn;
     Pending step;
   };
@@ -62,6 +68,8 @@ class Gateway {
   void list_sessions(Job& job);
   void list_members(Job& job);
 
+  uint32_t count_by_the_clock() const;
+  void tell_if_forced(const Job& job, const wire::Reply& reply) const;
   void answer(Job& job, const wire::Reply& reply);
   wire::SessionView view_of(const wire::Manifest& manifest) const;
   wire::Reply with_view(wire::Reply::Status status, const ManifestRead& read) const;
@@ -74,6 +82,7 @@ class Gateway {
   FitnessOf fitness_of_;
   OnReserved on_reserved_;
   MakeRoom make_room_;
+  OnForced on_forced_;
   TopologyCache topology_;
   bool reservation_failed_ = false;
   uint64_t jobs_started_ = 0;

@@ -24,8 +24,12 @@ bool is_withheld(const Storage& store, const wire::StoredHolding& state) {
 }
 
 // A tenant chooses its sessions' ids, but not all of their names.
+uint64_t key_of_session(const std::string& name, SessionId id) {
+  return mix(hash_of(name), raw(id));
+}
+
 uint64_t key_of_session(const wire::StoredHolding& state) {
-  return mix(hash_of(state.session()), state.session_id());
+  return key_of_session(state.session(), SessionId{state.session_id()});
 }
 
 void add_recovered_sessions(const Storage& store, wire::Safety& safety) {

@@ -18,6 +18,7 @@ uint32_t restores_known(const Storage& store);
 bool is_withheld(const Storage& store, const wire::StoredHolding& state);
 
 // The session's key in wire::Safety::Recovered.
+uint64_t key_of_session(const std::string& name, SessionId id);
 uint64_t key_of_session(const wire::StoredHolding& state);
 // Adds this node's part of a survey's answer, if it knows of a restore.
 void add_recovered_sessions(const Storage& store, wire::Safety& safety);

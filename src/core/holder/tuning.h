@@ -48,6 +48,11 @@ inline constexpr size_t kMaxStubVoteBytes = 100;
 inline constexpr Duration kDropNoteTimeout = 1s;
 inline constexpr Duration kDropNoteRetryPause = 1s;
 
+// The notes of recoveries and forced deletions that a node keeps (server/forced_notes.cc). It
+// rewrites them all for each new one, and those of all nodes must fit into one reply.
+inline constexpr size_t kMaxForcedNotes = 4096;
+inline constexpr size_t kMaxForcedNotesOfAll = 131'072;
+
 // Garbage collection (garbage_collector.cc).
 
 // The sessions that one round examines for garbage, and that one request to etcd asks about.

@@ -32,4 +32,14 @@ Status IdentityStore::save(const IdentityRecord& record) {
   return Ok{};
 }
 
+std::string IdentityStore::read_note(const std::string& name) const {
+  const auto found = notes_.find(name);
+  return found == notes_.end() ? "" : found->second;
+}
+
+Status IdentityStore::write_note(const std::string& name, const std::string& bytes) {
+  notes_[name] = bytes;
+  return Ok{};
+}
+
 }  // namespace shardkeep

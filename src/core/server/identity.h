@@ -5,6 +5,7 @@
 // A machine gets another name, rack or cluster by joining as a new node.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "base/ids.h"
@@ -43,7 +44,8 @@ struct IdentityRecord {
 // Fails, and says what to do, unless the record is blank or is this node's.
 Status check_identity(const IdentityRecord& record, const NodeIdentity& identity);
 
-// Keeps the record. This class keeps it in memory, which stands for a simulated machine's disk.
+// Keeps the record, and notes of what a restored etcd may forget. This class keeps them in memory,
+// which stands for a simulated machine's disk.
 class IdentityStore {
  public:
   virtual ~IdentityStore() = default;
@@ -52,10 +54,18 @@ class IdentityStore {
   // Once this has succeeded, the record outlives a power cut.
   Status save(const IdentityRecord& record);
 
+  // Empty if there is none. A note outlives the process at once, and a power cut once the kernel
+  // has written it out, because a node's thread must not wait for a disk while it serves.
+  virtual std::string read_note(const std::string& name) const;
+  virtual Status write_note(const std::string& name, const std::string& bytes);
+
  protected:
   virtual Status write(const IdentityRecord& /*record*/) { return Ok{}; }
 
   IdentityRecord record_;
+
+ private:
+  std::map<std::string, std::string> notes_;
 };
 
 }  // namespace shardkeep

@@ -10,12 +10,12 @@
 namespace shardkeep {
 
 RestoreCheck::RestoreCheck(Runtime runtime, Transport& transport, Storage& store,
-                           Manifests& manifests, Membership& membership)
+                           Manifests& manifests, Membership& membership, Roster& roster)
     : runtime_(runtime),
       transport_(transport),
       store_(store),
       manifests_(manifests),
-      membership_(membership) {
+      membership_(membership), roster_(roster) {
   if (store.anchor().unchecked()) ask_later();
 }
 
@@ -34,6 +34,7 @@ void RestoreCheck::ask_later() {
 
 // All nodes ask the first member, so that one survey serves them all, and the next if it fails.
 void RestoreCheck::ask() {
+  roster_.recall();
   members_asked_ = membership_.member_list().by_name().size();
   std::vector<const KnownMember*> up;
   for (const auto& [name, known] : membership_.member_list().by_name()) {
@@ -42,7 +43,7 @@ void RestoreCheck::ask() {
   if (!membership_.ready() || up.empty()) return ask_later();
   const KnownMember& surveyor = *up[failed_surveyors_ % up.size()];
   wire::Request request;
-  request.mutable_ok_to_stop();
+  request.mutable_ok_to_stop()->set_after_restore(true);
   step_ = transport_.call_node(surveyor.member().address(), surveyor.id(), membership_.cluster(),
                                request, {},
                                [this](const wire::Reply& reply) { on_survey(reply.safety()); });
@@ -54,7 +55,9 @@ void RestoreCheck::on_survey(const wire::Safety& sum) {
   step_ = nullptr;
   const uint32_t least_majority = fewest_racks(membership_.settings()) / 2 + 1;
   lacks_racks_ = sum.unheard_racks() >= least_majority;
-  if (!sum.has_unheard_racks() || lacks_racks_) {
+  const bool has_other_members =
+      sum.has_names() && sum.names() != membership_.member_list().names_digest();
+  if (!sum.has_unheard_racks() || lacks_racks_ || has_other_members) {
     ++failed_surveyors_;
     return ask_later();
   }

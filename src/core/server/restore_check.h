@@ -2,10 +2,11 @@
 //
 // That etcd may have forgotten a forced recovery, of which most of the old extent's nodes have
 // never heard. But every write after the recovery has left the count of recoveries on a majority of
-// some later extent. So the node withholds its votes until a survey has heard so many racks that no
-// such majority is left out. It then ends its votes in each session that some slot knows to have
-// been recovered more often than the manifest says. It also repeats the drops that etcd has
-// forgotten. All but the withholding is repeated whenever another member has joined.
+// some later extent, and other nodes have noted it as they do a forced deletion (forced_notes.h). So
+// the node withholds its votes until a survey has heard so many racks that no such majority is left
+// out, even among members that etcd has forgotten (roster.h). It then ends its votes in each session
+// that somebody knows to have been recovered more often than the manifest says. It also repeats the
+// drops that etcd has forgotten. All but the withholding is repeated whenever another member has joined.
 #pragma once
 
 #include <map>
@@ -13,6 +14,7 @@
 #include <vector>
 
 #include "core/catalog/manifests.h"
+#include "core/server/roster.h"
 #include "core/store/storage.h"
 
 namespace shardkeep {
@@ -20,7 +22,7 @@ namespace shardkeep {
 class RestoreCheck {
  public:
   RestoreCheck(Runtime runtime, Transport& transport, Storage& store, Manifests& manifests,
-               Membership& membership);
+               Membership& membership, Roster& roster);
 
   std::string alarm() const;  // Empty, or what an operator should do.
 
@@ -40,6 +42,7 @@ class RestoreCheck {
   Storage& store_;
   Manifests& manifests_;
   Membership& membership_;
+  Roster& roster_;
   size_t failed_surveyors_ = 0;
   size_t members_asked_ = 0;
   bool lacks_racks_ = false;

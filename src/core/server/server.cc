@@ -19,7 +19,9 @@
 #include "core/repair/repair.h"
 #include "core/repair/steward/readiness.h"
 #include "core/repair/steward/safety.h"
+#include "core/server/forced_notes.h"
 #include "core/server/restore_check.h"
+#include "core/server/roster.h"
 #include "core/server/session_watch.h"
 #include "core/store/store.h"
 #include "wire/batch.h"
@@ -108,7 +110,7 @@ Status check_input(const ServerSettings& settings, const NodeIdentity& identity,
 // What runs in a node while it serves.
 struct Server::Roles {
   // The catalog is open, and `self` carries the incarnation.
-  Roles(Runtime& runtime, Transport& transport, Catalog& catalog, Storage& store,
+  Roles(Runtime& runtime, Transport& transport, Catalog& catalog, Storage& store, IdentityStore& disk,
         const wire::Member& self, uint32_t repair_batch_records)
       : client(runtime, transport, {self.address()}),
         membership(client.peers, catalog),
@@ -125,11 +127,14 @@ struct Server::Roles {
         holder(runtime, store, as_holder(self)),
         cache(runtime, store, manifests, membership),
         recovery_fence(runtime, store, cache),
-        restore_check(runtime, transport, store, manifests, membership),
+        roster(disk, store, membership),
+        forced_notes(client.peers, disk, membership),
+        restore_check(runtime, transport, store, manifests, membership, roster),
         session_watch(manifests),
         collector(client.peers, NodeId{self.node()}, store, cache, manifests, membership),
         repair(client, catalog, membership, manifests, cache, store, repair_batch_records),
         readiness(runtime, transport, membership) {
+    gateway.on_forced(std::bind_front(&ForcedNotes::spread, &forced_notes));
     membership.join(self);
   }
 
@@ -141,6 +146,8 @@ struct Server::Roles {
   Holder holder;
   ManifestCache cache;
   RecoveryFence recovery_fence;
+  Roster roster;
+  ForcedNotes forced_notes;
   RestoreCheck restore_check;
   SessionWatch session_watch;
   GarbageCollector collector;
@@ -200,7 +207,7 @@ Server::~Server() = default;
 
 void Server::serve() {
   keep_saving_anchor();
-  roles_ = std::make_unique<Roles>(runtime_, transport_, catalog_, *store_, self_,
+  roles_ = std::make_unique<Roles>(runtime_, transport_, catalog_, *store_, disk_, self_,
                                    repair_batch_records_);
 }
 
@@ -215,7 +222,9 @@ void Server::record_cluster() {
   IdentityRecord record = disk_.record();
   if (record.cluster_id == ClusterId{}) record.cluster_id = catalog_.stamp().cluster;
   record.etcd_id = catalog_.stamp().etcd;
-  const Status saved = disk_.save(record);
+  Status saved = disk_.save(record);
+  if (saved && serving()) saved = roles_->roster.save();
+  if (saved && serving()) saved = roles_->forced_notes.save();
   disk_alarm_ = saved ? "" : "this node cannot record its cluster: " + saved.error().message;
 }
 
@@ -380,9 +389,20 @@ void Server::list_when_idle(const wire::Request& request, Responder respond) {
   });
 }
 
+// Adds what the node's folder has to its part of a survey.
+Responder Server::adding_notes(Responder respond) {
+  roles_->roster.recall();
+  return [this, respond = std::move(respond)](wire::Reply reply, Bytes payload) {
+    roles_->forced_notes.add_to(*reply.mutable_safety());
+    reply.mutable_safety()->set_names(roles_->membership.member_list().names_digest());
+    respond(reply, std::move(payload));
+  };
+}
+
 void Server::route(const wire::Request& request, const Bytes& payload, Responder respond) {
   const bool is_stewards_listing = request.list().stamp() != 0;
   if (is_stewards_listing) return list_when_idle(request, std::move(respond));
+  if (request.node_status().after_restore()) respond = adding_notes(std::move(respond));
   if (roles_->repair.handle(request, respond)) return;
   if (auto answer = roles_->holder.answer(request, payload)) {
     roles_->repair.observe(request, *answer);
@@ -401,6 +421,8 @@ void Server::route(const wire::Request& request, const Bytes& payload, Responder
     reply.set_largest_free_bytes(store_->largest_free_bytes());
   } else if (request.has_find_slots()) {
     *reply.mutable_remains() = latest_slots_of(request.find_slots().session(), *store_);
+  } else if (request.has_note_forced()) {
+    roles_->forced_notes.take(request.note_forced());
   } else if (request.has_manifest_changed()) {
     const auto& hint = request.manifest_changed();
     if (!roles_->cache.hear(hint)) roles_->collector.suspect(hint.session());

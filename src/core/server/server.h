@@ -99,6 +99,7 @@ class Server : public Service {
   std::optional<wire::Safety> held_up_by() const;
   int racks_to_come() const;
   void serve_newcomer(const wire::Request& request, Responder respond);
+  Responder adding_notes(Responder respond);
   void route(const wire::Request& request, const Bytes& payload, Responder respond);
   void list_when_idle(const wire::Request& request, Responder respond);
 

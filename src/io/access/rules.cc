@@ -63,6 +63,7 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kAgree:
     case Request::kManifestChanged:
     case Request::kNoteDrops:
+    case Request::kNoteForced:
     case Request::kGossip:
     case Request::kAdopt:
     case Request::kRestore:

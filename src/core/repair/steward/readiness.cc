@@ -69,6 +69,7 @@ void Readiness::handle(const wire::OkToStop& request, Responder respond) {
     return respond(reply_of(wire::Reply::UNAVAILABLE, "this node is busy; ask another"), {});
   }
   if (question == questions_.end()) question = questions_.insert(question, {name, {}});
+  question->after_restore |= request.after_restore();
   question->askers.push_back(std::move(respond));
   if (!survey_) survey_next();
 }
@@ -79,14 +80,15 @@ void Readiness::survey_next() {
   if (questions_.empty()) return;
   Question question = std::move(questions_.front());
   questions_.pop_front();
-  survey_ = survey_safety(runtime_, transport_, membership_.list(), question.name,
-                          [this, askers = std::move(question.askers)](wire::Safety safety) {
-                            wire::Reply reply;
-                            *reply.mutable_safety() = std::move(safety);
-                            for (const Responder& respond : askers) respond(reply, {});
-                            survey_ =
-                                runtime_.clock.after(kReadinessPause, [this] { survey_next(); });
-                          });
+  const auto on_sum = [this, askers = std::move(question.askers)](wire::Safety safety) {
+    wire::Reply reply;
+    *reply.mutable_safety() = std::move(safety);
+    for (const Responder& respond : askers) respond(reply, {});
+    survey_ = runtime_.clock.after(kReadinessPause, [this] { survey_next(); });
+  };
+  std::optional<uint64_t> names;
+  if (question.after_restore) names = membership_.member_list().names_digest();
+  survey_ = survey_safety(runtime_, transport_, membership_.list(), question.name, on_sum, names);
 }
 
 }  // namespace shardkeep::repair

@@ -28,6 +28,7 @@ class Readiness {
   struct Question {
     std::string name;
     std::vector<Responder> askers;
+    bool after_restore = false;
   };
 
   void ask();

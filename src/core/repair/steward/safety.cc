@@ -71,8 +71,9 @@ wire::Safety from_older_version(const wire::NodeReport& report, uint64_t view) {
 class Survey : public Operation {
  public:
   Survey(Runtime runtime, Transport& transport, const wire::Members& members,
-         const std::string& name, std::function<void(wire::Safety)> done)
-      : runtime_(runtime), transport_(transport), done_(std::move(done)) {
+         const std::string& name, std::function<void(wire::Safety)> done, std::optional<uint64_t> names)
+      : runtime_(runtime), transport_(transport), done_(std::move(done)), names_(names) {
+    request_.mutable_node_status()->set_after_restore(names.has_value());
     request_.mutable_node_status()->set_stopping(name);
     request_.set_to_cluster(members.cluster());
     for (const auto& entry : members.entries()) {
@@ -152,10 +153,14 @@ class Survey : public Operation {
         unheard.insert(members_[i].rack());
         continue;
       }
+      // It may remember members that this survey does not miss.
+      if (answers_[i]->has_names() && answers_[i]->names() != names_)
+        unheard.insert(members_[i].rack());
       for (const auto& entry : answers_[i]->recovered())
         highest[entry.session()] = std::max(highest[entry.session()], entry.recoveries());
     }
     sum.set_unheard_racks(unheard.size());
+    if (names_) sum.set_names(*names_);
     for (const auto& [session, recoveries] : highest) {
       wire::Safety::Recovered& entry = *sum.add_recovered();
       entry.set_session(session);
@@ -227,6 +232,7 @@ class Survey : public Operation {
   Runtime runtime_;
   Transport& transport_;
   std::function<void(wire::Safety)> done_;
+  const std::optional<uint64_t> names_;
   wire::Request request_;
   std::set<std::string> racks_down_;   // Those with a member that is down.
   std::vector<wire::Member> members_;  // Those that are up. The others' sessions have new stewards.
@@ -246,8 +252,8 @@ class Survey : public Operation {
 }  // namespace
 
 Pending survey_safety(Runtime runtime, Transport& transport, const wire::Members& members,
-                      const std::string& name, std::function<void(wire::Safety)> done) {
-  return std::make_unique<Survey>(runtime, transport, members, name, std::move(done));
+                      const std::string& name, std::function<void(wire::Safety)> done, std::optional<uint64_t> names) {
+  return std::make_unique<Survey>(runtime, transport, members, name, std::move(done), names);
 }
 
 bool is_certain(const wire::Safety& safety) {

@@ -1,0 +1,35 @@
+// A recovery or a forced deletion is decided by etcd alone, while most of the session's slots may
+// be silent. A restored etcd would open the session on those slots again (R8). So the gateway has
+// nodes in other racks note it in their folders, where the survey after a restore finds it.
+#pragma once
+
+#include <string>
+
+#include "core/catalog/membership.h"
+#include "core/server/identity.h"
+#include "wire/status.pb.h"
+
+namespace shardkeep {
+
+class ForcedNotes {
+ public:
+  ForcedNotes(Peers& peers, IdentityStore& disk, const Membership& membership);
+
+  // Tells one node in each of more racks than a survey may leave out, if so many are up.
+  void spread(const std::string& session, SessionId id, uint32_t recoveries);
+  // Keeps a note that has been spread to this node, and forgets the oldest if there are too many.
+  void take(const wire::NoteForced& note);
+  // Writes the notes down, unless that has succeeded since the last was taken.
+  Status save();
+
+  void add_to(wire::Safety& safety) const;
+
+ private:
+  Peers& peers_;
+  IdentityStore& disk_;
+  const Membership& membership_;
+  wire::StoredForcedNotes stored_;
+  bool is_saved_ = true;
+};
+
+}  // namespace shardkeep
