@@ -161,7 +161,6 @@ int slots_left_of_forgotten_extents(bool forgets_a_recovery) {
 // The collector's `is_forgotten` wants the manifest to count more recoveries than the slot has
 // heard of. Here each counts one, though not the same one.
 TEST(ForgottenExtents, AreFreedIfTheRestoreAlsoForgotARecovery) {
-  KNOWN_BUG("H30", "slots_left_of_forgotten_extents.true. Which is: [1-9]");
   EXPECT_EQ(slots_left_of_forgotten_extents(true), 0);
 }
 TEST(ForgottenExtents, ControlWithOnlyRolls) {

@@ -135,7 +135,7 @@ plant(AnEmptySuccessorIsTakenForProof
 plant(AnAbandonedSuccessorSetsTheLength ASealThatOvertakesTheRecoveryKeepsTheSessionsLength
   core/session/log/log_end.cc [[if (length_of(mark) > 0) return;]] [[if (true) return;]])
 plant(AReaderOutlivesARecovery EndsEveryHandleThatMayHaveSeenAMissingWrite core/gateway/gateway.cc
-  [[  manifest.set_recoveries(manifest.recoveries() + 1);]] [[]])
+  [[  count_a_recovery(manifest, least_count);]] [[]])
 plant(ARecoveryIntoASuccessorIsNotCounted
   TheSuccessorIsKeptAndItsOwnerFencedIfNothingWasWrittenBetweenThem core/gateway/gateway.cc
   [[if (seal.recovers())]] [[if (false)]])

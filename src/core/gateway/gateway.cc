@@ -93,22 +93,26 @@ std::vector<KvCondition> registrations_unchanged(const Membership& membership,
   return conditions;
 }
 
+void count_a_recovery(wire::Manifest& manifest, uint32_t least_count) {
+  manifest.set_recoveries(std::max(manifest.recoveries() + 1, least_count));
+}
+
 // A recovery's extent is opened at once, so nobody can have entered it and it needs no reservation.
 EditAction add_to(wire::Manifest& manifest, const wire::Prepare& prepare,
-                  const wire::Extent& successor) {
+                  const wire::Extent& successor, uint32_t least_count) {
   if (!lacks_successor(manifest, prepare)) return EditAction::kLeave;
   if (prepare.has_recovery()) {
     apply_roll(manifest, prepare.recovery().final_mark(), successor);
-    manifest.set_recoveries(manifest.recoveries() + 1);
+    count_a_recovery(manifest, least_count);
     return EditAction::kSwap;
   }
   *manifest.add_successors() = successor;
   return EditAction::kSwapQuietly;  // The seal follows, and is announced.
 }
 
-EditAction seal_in(wire::Manifest& manifest, const wire::Seal& seal) {
+EditAction seal_in(wire::Manifest& manifest, const wire::Seal& seal, uint32_t least_count) {
   if (!seal_reserved(manifest, seal.roll())) return EditAction::kLeave;
-  if (seal.recovers()) manifest.set_recoveries(manifest.recoveries() + 1);
+  if (seal.recovers()) count_a_recovery(manifest, least_count);
   return EditAction::kSwap;
 }
 
@@ -309,8 +313,8 @@ void Gateway::end_placing(const Job& job) {
 
 void Gateway::reserve(Job& job, const wire::Extent& successor, Revision placed_after) {
   const wire::Prepare& prepare = job.request.prepare();
-  const auto edit = [&prepare, successor](wire::Manifest& manifest) {
-    return add_to(manifest, prepare, successor);
+  const auto edit = [this, &prepare, successor](wire::Manifest& manifest) {
+    return add_to(manifest, prepare, successor, least_count_of_recoveries());
   };
   const auto on_outcome = [this, &job, &prepare,
                            id = successor.id()](const Result<ManifestOutcome>& outcome) {
@@ -375,7 +379,7 @@ void Gateway::seal(Job& job) {
   };
   job.step = manifests_.update(
       seal.session(), SessionId{seal.session_id()},
-      [&seal](wire::Manifest& manifest) { return seal_in(manifest, seal); }, Urgency::kForeground,
+      [this, &seal](wire::Manifest& manifest) { return seal_in(manifest, seal, least_count_of_recoveries()); }, Urgency::kForeground,
       on_outcome);
 }
 
@@ -445,6 +449,13 @@ void Gateway::list_members(Job& job) {
 // Far above what counting one by one reaches, and far from the end of the range.
 uint32_t Gateway::count_by_the_clock() const {
   return std::clamp<int64_t>(runtime_.clock.wall_time() / 1s, 1, UINT32_MAX - UINT32_MAX / 16);
+}
+
+// A restored etcd may have forgotten recoveries, and slots may still have their counts. Those slots
+// are freed only once the manifest has a higher one (R13). Nobody knows them all, so the count jumps
+// to the time. With a wrong clock it still rises, and they only stay longer.
+uint32_t Gateway::least_count_of_recoveries() const {
+  return membership_.settings().was_restored() ? count_by_the_clock() : 0;
 }
 
 // A request that finds its change made tells of it too, since the gateway that made it may have died.

@@ -69,6 +69,7 @@ class Gateway {
   void list_members(Job& job);
 
   uint32_t count_by_the_clock() const;
+  uint32_t least_count_of_recoveries() const;
   void tell_if_forced(const Job& job, const wire::Reply& reply) const;
   void answer(Job& job, const wire::Reply& reply);
   wire::SessionView view_of(const wire::Manifest& manifest) const;

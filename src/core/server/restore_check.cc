@@ -41,6 +41,7 @@ void RestoreCheck::ask() {
     if (known.up) up.push_back(&known);
   }
   if (!membership_.ready() || up.empty()) return ask_later();
+  if (!publishing_) publish_restore();
   const KnownMember& surveyor = *up[failed_surveyors_ % up.size()];
   wire::Request request;
   request.mutable_ok_to_stop()->set_after_restore(true);
@@ -79,8 +80,7 @@ void RestoreCheck::check_next() {
     anchor.clear_unchecked();
     store_.set_anchor(anchor);
     recoveries_.clear();
-    watch_for_latecomers();
-    return publish_restore();
+    return watch_for_latecomers();
   }
   const auto on_read = [this](const auto& reads) {
     if (!reads) return go_on(false);
@@ -144,9 +144,9 @@ void RestoreCheck::publish_restore() {
   if (membership_.settings().was_restored()) return;
   const uint64_t members = membership_.member_list().by_name().size();
   const auto turn = static_cast<int64_t>(1 + runtime_.random.below(members));
-  timer_ = runtime_.clock.after(repair::kReadinessPause * turn, [this] {
+  publishing_ = runtime_.clock.after(repair::kReadinessPause * turn, [this] {
     if (membership_.settings().was_restored()) return;
-    step_ = membership_.change_settings([](auto& settings) { settings.set_was_restored(true); },
+    publishing_ = membership_.change_settings([](auto& settings) { settings.set_was_restored(true); },
                                         [this](const Status&) { publish_restore(); });
   });
 }

@@ -51,6 +51,7 @@ class RestoreCheck {
   Pending step_;
   Pending timer_;
   Pending watch_;
+  Pending publishing_;
 };
 
 }  // namespace shardkeep
