@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/runtime.h"
 #include "wire/message.pb.h"
+#include "wire/reply.h"
 #include "wire/traffic_class.h"
 
 namespace shardkeep {
@@ -75,6 +76,9 @@ class Service {
 
   // Whether the request names another node or cluster. `handle` then only refuses it (R15).
   virtual bool is_for_another(const wire::Request& /*request*/) const { return false; }
+  virtual wire::Reply refusal_as_another(const wire::Request& /*request*/) const {
+    return not_the_addressee();
+  }
 
   // Returns the memory into which the transport should read a request's payload of `size` bytes, so
   // that it reaches the arena without a copy. If this returns no memory, the transport skips the

@@ -89,7 +89,6 @@ std::string create_after_etcd_was_lost(const std::string& client) {
 }
 
 TEST(EtcdWithoutASnapshot, LetsAnOldClientWorkAgain) {
-  KNOWN_BUG("H40", "create_after.*\"unavailable\"");
   EXPECT_EQ(create_after_etcd_was_lost("old"), "ok");
 }
 

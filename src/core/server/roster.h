@@ -1,6 +1,8 @@
 // A copy of the member list in the node's folder. A snapshot of etcd lacks the nodes that joined
 // after it, and only those may know of a forced recovery (R8). So after a restore a node lists the
 // members that it remembers, and they count as down until they start or are forgotten.
+//
+// The copy also shows whether a new cluster is the old one, founded anew in an empty etcd (R15).
 #pragma once
 
 #include "core/catalog/membership.h"
@@ -18,7 +20,12 @@ class Roster {
   // Does that too, and then writes the present members down if they have changed.
   Status save();
 
+  // Whether most members of that cluster have come here. No other cluster can then say the same.
+  bool succeeds(ClusterId cluster) const;
+
  private:
+  void succeed_last_cluster();
+
   IdentityStore& disk_;
   const Storage& store_;
   Membership& membership_;

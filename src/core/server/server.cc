@@ -181,6 +181,8 @@ Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transpo
     wire::CatalogAnchor anchor;
     anchor.set_restores(store->anchor().restores() + 1);
     anchor.set_unchecked(true);
+    const wire::CatalogAnchor& last = store->anchor();
+    anchor.set_last_cluster(last.cluster() != 0 ? last.cluster() : last.last_cluster());
     // A vote that forgot the restore could make a session silently shorter, so it must not count.
     if (!store->set_anchor(anchor)) witness.renew(runtime.random.id<Incarnation>());
   }
@@ -190,11 +192,12 @@ Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transpo
 
 Server::Server(Runtime runtime, Transport& transport, std::vector<Kv*> etcd,
                const ServerSettings& settings, const NodeIdentity& identity, IdentityStore& disk,
-               std::unique_ptr<Storage> store, const Witness& witness)
+               std::unique_ptr<Storage> store, Witness& witness)
     : runtime_(runtime),
       transport_(transport),
       repair_batch_records_(settings.repair_batch_records),
       disk_(disk),
+      witness_(witness),
       self_(member_of(identity, store->memory_use().capacity_bytes())),
       store_(std::move(store)),
       catalog_(runtime, std::move(etcd), identity.cluster, known_stamp(*store_, disk.record())) {
@@ -205,7 +208,17 @@ Server::Server(Runtime runtime, Transport& transport, std::vector<Kv*> etcd,
 
 Server::~Server() = default;
 
+// Clients follow a cluster that is founded anew (R15). Their open handles must not go on writing to
+// slots that are about to be freed.
+void Server::end_votes_of_another_cluster() {
+  const uint64_t last = store_->anchor().last_cluster();
+  if (last == 0 || last == raw(catalog_.stamp().cluster)) return;
+  witness_.renew(runtime_.random.id<Incarnation>());
+  self_.set_incarnation(raw(witness_.incarnation()));
+}
+
 void Server::serve() {
+  end_votes_of_another_cluster();
   keep_saving_anchor();
   roles_ = std::make_unique<Roles>(runtime_, transport_, catalog_, *store_, disk_, self_,
                                    repair_batch_records_);
@@ -234,6 +247,7 @@ void Server::save_anchor() {
   if (stamp == stamp_of(store_->anchor())) return;
   wire::CatalogAnchor anchor = store_->anchor();
   anchor.set_cluster(raw(stamp.cluster));
+  anchor.clear_last_cluster();
   anchor.set_revision(stamp.revision);
   anchor.set_went_back(stamp.went_back);
   store_->set_anchor(anchor);
@@ -329,6 +343,16 @@ bool Server::is_for_another(const wire::Request& request) const {
          differ(request.to_cluster(), raw(catalog_.stamp().cluster));
 }
 
+wire::Reply Server::refusal_as_another(const wire::Request& request) const {
+  wire::Reply reply = not_the_addressee();
+  if (serving() && roles_->roster.succeeds(ClusterId{request.to_cluster()})) {
+    reply.mutable_cluster()->set_id(raw(catalog_.stamp().cluster));
+    reply.mutable_cluster()->set_name(disk_.record().cluster);
+    reply.mutable_cluster()->set_succeeds(request.to_cluster());
+  }
+  return reply;
+}
+
 Bytes Server::receive_buffer_for(const wire::Request& request, size_t size) {
   if (is_for_another(request)) return {};
   if (request.has_batch()) return receive_buffer_for_batch(runtime_.buffers, size);
@@ -339,7 +363,7 @@ void Server::handle(const wire::Request& request, Bytes payload, Responder respo
   // Membership refuses such a poll itself, and learns from it that its address is contested.
   if (is_for_another(request) && !(request.has_gossip() && serving())) {
     runtime_.counters.add("server.requests_for_another");
-    return respond(not_the_addressee(), {});
+    return respond(refusal_as_another(request), {});
   }
   if (request.has_batch()) return serve_batch(*this, runtime_.buffers, request, payload, respond);
   if (request.has_node_status() && !request.node_status().has_stopping()) {

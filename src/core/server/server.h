@@ -81,6 +81,7 @@ class Server : public Service {
   const Storage& store() const { return *store_; }
 
   bool is_for_another(const wire::Request& request) const override;
+  wire::Reply refusal_as_another(const wire::Request& request) const override;
   Bytes receive_buffer_for(const wire::Request& request, size_t size) override;
   void handle(const wire::Request& request, Bytes payload, Responder respond) override;
 
@@ -89,9 +90,10 @@ class Server : public Service {
 
   Server(Runtime runtime, Transport& transport, std::vector<Kv*> etcd,
          const ServerSettings& settings, const NodeIdentity& identity, IdentityStore& disk,
-         std::unique_ptr<Storage> store, const Witness& witness);
+         std::unique_ptr<Storage> store, Witness& witness);
 
   void serve();
+  void end_votes_of_another_cluster();
   void keep_saving_anchor();
   void record_cluster();
   void save_anchor();
@@ -107,6 +109,7 @@ class Server : public Service {
   Transport& transport_;
   const uint32_t repair_batch_records_;
   IdentityStore& disk_;
+  Witness& witness_;
   std::string disk_alarm_;
   std::string host_alarm_;
   wire::Member self_;

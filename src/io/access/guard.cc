@@ -66,7 +66,8 @@ class Guard::GuardedService final : public ConnectionService {
     // This comes first, because a refusal would be taken for the word of the node that was meant.
     if (guard_.node_.is_for_another(request)) {
       if (role() == Role::kNode) return guard_.node_.handle(request, {}, std::move(respond));
-      return respond(not_the_addressee(), {});
+      if (role() == Role::kAnonymous) return respond(not_the_addressee(), {});
+      return respond(guard_.node_.refusal_as_another(request), {});
     }
     if (const auto refusal = refusal_of(request)) return refuse(*refusal, respond);
     if (request.has_batch()) {

@@ -130,6 +130,7 @@ class CatalogClient::HedgedRequest : public Operation {
     SeedPoll& poll = catalog_client_.poll_;
     const Address& seed = catalog_client_.gateways_[attempt->gateway].address;
     poll.hear(seed, reply);
+    poll.follow(reply.cluster());
     if (poll.is_decided() && poll.accepts(reply.cluster())) return true;
     catalog_client_.last_failure_ = {poll.objection_to(reply.cluster()), request_.body_case(),
                                      clock_.now()};

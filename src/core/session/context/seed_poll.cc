@@ -55,6 +55,11 @@ void SeedPoll::hear(const Address& seed, const wire::Reply& reply) {
   count_votes(/*is_final=*/has_begun_ && answered_ == std::min(seeds_.size(), kMostSeedsPolled));
 }
 
+void SeedPoll::follow(const wire::ClusterLabel& cluster) {
+  if (has_chosen_ && cluster.id() != 0 && ClusterId{cluster.succeeds()} == peers_.cluster())
+    peers_.set_cluster(ClusterId{cluster.id()});
+}
+
 // A cluster wins at once with most of the seeds or with a clear lead. Otherwise more seeds are
 // asked, and in the end any lead will do, because the rest may be dead.
 void SeedPoll::count_votes(bool is_final) {
@@ -69,6 +74,7 @@ void SeedPoll::count_votes(bool is_final) {
   const size_t others = votes_.size() - most;
   if (2 * most > seeds_.size() || most >= others + (is_final ? 1 : kClearLeadOfSeeds)) {
     peers_.set_cluster(leader);
+    has_chosen_ = true;
     return end_round();
   }
   if (is_final) return end_round();

@@ -28,6 +28,8 @@ class SeedPoll {
   void begin();
   // Counts a seed's reply to any request.
   void hear(const Address& seed, const wire::Reply& reply);
+  // Moves on to a cluster that has been founded anew in the place of the one that the poll chose.
+  void follow(const wire::ClusterLabel& cluster);
   // Keeps the poll going until it is decided. `done` never runs inside another call of this class.
   [[nodiscard]] Pending await(std::function<void()> done);
 
@@ -50,6 +52,7 @@ class SeedPoll {
   std::string name_;
   std::map<Address, ClusterId> votes_;
   bool has_begun_ = false;
+  bool has_chosen_ = false;  // A node is told its cluster, and never follows another.
   std::vector<Pending> pings_;  // Of this round, in the order of the seeds.
   size_t answered_ = 0;
   Pending timer_;
