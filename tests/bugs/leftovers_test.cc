@@ -38,7 +38,6 @@ bool knows_a_replaced_member(bool write_is_lost) {
 }
 
 TEST(ReplacedMember, StaysGoneIfItsSuccessorMovesBeforeEtcdHasTakenTheWrite) {
-  KNOWN_BUG("H10", "knows_a_replaced_member.*Actual: true");
   EXPECT_FALSE(knows_a_replaced_member(true));
 }
 

@@ -155,6 +155,7 @@ void MemberList::take_over(KnownMember& peer, const wire::Rumour& rumour) {
   const uint64_t before = peer.member().incarnation();
   if (before != 0 && before != rumour.member().incarnation()) peer.emptied_at = clock_.now();
   peer.rumour = rumour;
+  peer.rumour.mutable_member()->clear_vacated();  // Only that member needs them.
   peer.replaced = rumour.member().forgotten();
   peer.up = false;
   peer.presumed_dead = false;

@@ -49,7 +49,8 @@ void Membership::hear(const wire::Rumour& rumour) {
       rumour.member().node() == self().node() && rumour.member().name() == self().name();
   if (!about_us) {
     if (!member_list_.merge(rumour)) return;
-    may_have_predecessor_ |= rumour.member().address() == self().address();
+    const Address& address = rumour.member().address();
+    may_have_predecessor_ |= address == self().address() || vacated_at(address) > 0;
     send_updates();
   } else if (supersedes(rumour, own_)) {
     // This is a suspicion, or a record from an earlier run of this node. Refute it.
@@ -114,6 +115,7 @@ void Membership::answer_roll_call(const Catalog::Item& item) {
 
 void Membership::announce_self(Revision registered_at, uint64_t epoch) {
   if (std::pair(registered_at, epoch) <= std::pair(own_.registered_at(), own_.epoch())) return;
+  may_have_predecessor_ |= registered_at > own_.registered_at();
   own_.set_registered_at(registered_at);
   own_.set_epoch(epoch);
   if (member_list_.merge(own_)) send_updates();
@@ -150,29 +152,36 @@ void Membership::reclaim_address_from(NodeId rival) {
 
 // That a member was replaced at its address follows only from its successor's record. Once that had
 // moved on, a node that restarts would take the old member for a present one. So the successor has
-// it forgotten, when a poll has just proved whose address it is.
+// it forgotten, when a poll has just proved whose address it is. If it has moved on before etcd took
+// that write, it makes up for it, unless the old member has registered since.
 void Membership::forget_a_predecessor() {
   if (!may_have_predecessor_ || forgetting_predecessor_ || !find(NodeId{self().node()})) return;
   for (const auto& [name, known] : member_list_.by_name()) {
     const wire::Member& member = known.member();
-    if (!known.replaced || member.forgotten() || member.address() != self().address() ||
+    const bool is_here = known.replaced && member.address() == self().address();
+    const Revision taken_at = vacated_at(member.address());
+    if ((!is_here && known.rumour.registered_at() >= taken_at) || member.forgotten() ||
         member.node() == self().node() || !predecessors_tried_.insert(known.sequence).second) {
       continue;
     }
     // It may only be restarting at another address.
-    const auto is_here = [this](const wire::Member& now) {
-      return now.address() == self().address();
+    const auto has_stayed = [address = member.address()](const wire::Member& now) {
+      return now.address() == address;
     };
-    forgetting_predecessor_ =
-        forget_if(member, is_here, [this, tried = known.sequence](const Status& status) {
-          if (!status) predecessors_tried_.erase(tried);
-          forgetting_predecessor_ = runtime_.clock.after(
-              status ? 0s : kEtcdDeadline, [this] { forgetting_predecessor_ = nullptr; });
-        });
+    const auto on_done = [this, tried = known.sequence](const Status& status) {
+      const bool is_settled = status || status.is(ErrorCode::kFenced);
+      if (!is_settled) predecessors_tried_.erase(tried);
+      forgetting_predecessor_ = runtime_.clock.after(is_settled ? 0s : kEtcdDeadline, [this] { forgetting_predecessor_ = nullptr; });
+    };
+    forgetting_predecessor_ = forget_if(member, has_stayed, on_done, is_here ? std::nullopt : std::optional(taken_at));
     return;
   }
   may_have_predecessor_ = false;
   predecessors_tried_.clear();
+}
+
+Revision Membership::vacated_at(const Address& address) const {
+  return registrar_ ? registrar_->has_vacated(address) : 0;
 }
 
 void Membership::on_change(const KnownMember& peer) {

@@ -93,6 +93,7 @@ class Membership : LocalMember {
   void announce_self(Revision registered_at, uint64_t epoch) override;
   void reclaim_address_from(NodeId rival);
   void forget_a_predecessor();
+  Revision vacated_at(const Address& address) const;
   void on_change(const KnownMember& peer);
   Pending forget_if(const wire::Member& member,
                     std::function<bool(const wire::Member&)> still_applies, Callback<Ok> done,

@@ -18,6 +18,17 @@ std::string key_at(uint64_t hash) { return fmt::format("{}{:016x}/", kPrefix, ha
 
 std::string key_of(NodeId node) { return fmt::format("stops/{:016x}", raw(node)); }
 
+// A member that was replaced at an address is known to be so only from its successor's record. So
+// a record that moves keeps the address, until that member has been forgotten.
+void keep_addresses_of(const wire::Rumour& last, wire::Member& record) {
+  auto& vacated = *record.mutable_vacated() = last.member().vacated();
+  if (last.member().address() == record.address() || last.member().forgotten()) return;
+  if (vacated.size() >= kMaxVacatedAddresses) vacated.DeleteSubrange(0, 1);
+  wire::Member::Vacated& entry = *vacated.Add();
+  entry.set_address(last.member().address());
+  entry.set_taken_at(last.registered_at());
+}
+
 }  // namespace
 
 std::string member_key(const std::string& name) { return key_at(hash_of(name)) + name; }
@@ -53,6 +64,14 @@ bool Registrar::register_again() {
   return true;
 }
 
+Revision Registrar::has_vacated(const Address& address) const {
+  Revision latest = 0;
+  for (const wire::Member::Vacated& entry : record_.vacated()) {
+    if (entry.address() == address) latest = std::max(latest, entry.taken_at());
+  }
+  return latest;
+}
+
 void Registrar::register_self() {
   const auto edit = [this](const Catalog::Item& item) -> std::optional<Catalog::Change> {
     if (item.value) {
@@ -65,7 +84,9 @@ void Registrar::register_self() {
           other.node() == silent_namesake_.node() && other.address() == silent_namesake_.address();
       if (may_be_running && !is_silent) return std::nullopt;
     }
-    return Catalog::Change{node_.self().SerializeAsString()};
+    record_ = node_.self();
+    if (item.value) keep_addresses_of(*predecessor_, record_);
+    return Catalog::Change{record_.SerializeAsString()};
   };
   const auto on_outcome = [this](const Result<Catalog::Outcome>& outcome) {
     if (outcome && !outcome->applied && predecessor_) return ask_namesake(predecessor_->member());
@@ -77,7 +98,7 @@ void Registrar::register_self() {
         node_.hear(*predecessor_);
       }
       // Another node of the same name may already have overwritten this registration.
-      const bool ours = outcome->item.value == node_.self().SerializeAsString();
+      const bool ours = outcome->item.value == record_.SerializeAsString();
       node_.announce_self(outcome->item.changed_at - (ours ? 0 : 1), 0);
       return expected_ ? read_settings(Consistency::kLinearizable)
                        : count(Consistency::kLinearizable);

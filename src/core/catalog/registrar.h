@@ -39,6 +39,9 @@ class Registrar {
   // never registers, or it would take that member's place at the member's next restart.
   const Address& namesake() const { return namesake_; }
 
+  // The revision at which this node's name took an address that it has since left, or 0.
+  Revision has_vacated(const Address& address) const;
+
  private:
   void register_self();
   void ask_namesake(const wire::Member& member);
@@ -57,6 +60,7 @@ class Registrar {
   LocalMember& node_;
   std::optional<uint64_t> expected_;
   std::optional<wire::Rumour> predecessor_;  // The record that etcd had under this node's name.
+  wire::Member record_;  // As it was last sent to etcd.
   Address namesake_;
   wire::Member silent_namesake_;  // The one that has been asked, and has not answered.
   uint64_t next_page_;

@@ -70,6 +70,9 @@ inline constexpr int kProbesBeforeOutOfReach = 2;
 // How often a node saves etcd's revision in its arena, so that it notices a rollback of etcd even
 // after a restart.
 inline constexpr Duration kAnchorPeriod = 1s;
+// The addresses that a member's record keeps. One is needed until the node has once been polled
+// while etcd took writes.
+inline constexpr int kMaxVacatedAddresses = 4;
 // How often a cluster may be founded anew before a client that was idle all along cannot follow.
 inline constexpr int kMaxAncestorClusters = 8;
 // Hints about changed manifests go out in bursts. A long session has over a hundred holders, and
