@@ -117,16 +117,13 @@ class Catalog::Opening : public Operation {
   }
 
   void on_reply(const Result<KvReply>& reply) {
-    if (reply && cluster_in(reply->pages[0]) != ClusterId{}) {
-      catalog_.stamp_ = {.cluster = cluster_in(reply->pages[0]),
-                         .revision = reply->revision,
-                         .etcd = reply->cluster_id};
-      catalog_.alarm_.clear();
-      return finish(done_);
-    }
-    if (reply && reply->pages[0].entries.empty()) {
-      const bool is_alone = std::ranges::none_of(reply->pages, &KvPage::count);
-      return is_alone ? ask(founding_) : look_for_self(std::string(kRoot));
+    if (reply && (cluster_in(reply->pages[0]) != ClusterId{} || reply->pages[0].entries.empty())) {
+      found_ = {.cluster = cluster_in(reply->pages[0]),
+                .revision = reply->revision,
+                .etcd = reply->cluster_id};
+      const bool is_alone = std::none_of(reply->pages.begin() + 1, reply->pages.end(),
+                                         [](const KvPage& page) { return page.count > 0; });
+      return is_alone ? enter() : look_for_self(std::string(kRoot), "");
     }
     if (!std::exchange(warned_, true)) {
       spdlog::warn("waiting for etcd: {}",
@@ -135,24 +132,35 @@ class Catalog::Opening : public Operation {
     retry_after(kCatalogOpenRetryDelay);
   }
 
-  // A machine that was reinstalled has forgotten its cluster. With a wrong name it would found a
-  // new one and be ready at once, and the operator would go on to the next machine. So this looks
+  void enter() {
+    if (found_.cluster == ClusterId{}) return ask(founding_);
+    catalog_.stamp_ = found_;
+    catalog_.alarm_.clear();
+    finish(done_);
+  }
+
+  // A machine that was reinstalled has forgotten its cluster. With a wrong name it would found or
+  // join another and get ready, and the operator would go on to the next machine. So this looks
   // for the node's record in the cluster whose keys begin with `prefix`, and then in the next.
-  void look_for_self(const std::string& prefix) {
+  // `claimant` is empty, or the prefix of another cluster that has the node as a member.
+  void look_for_self(const std::string& prefix, std::string claimant) {
     const KvTxn txn{.reads = {{.key = prefix + member_key(self_.name())},
                               first_key(prefix == kRoot ? prefix : end_of(prefix))}};
-    step_ = catalog_.client_.txn(txn, Urgency::kForeground, [=, this](const auto& reply) {
+    step_ = catalog_.client_.txn(txn, Urgency::kForeground, [=, this](const auto& reply) mutable {
       if (!reply) return on_reply(reply);
       const auto own = own_record(reply->pages[0]);
-      if (own && !prefix.starts_with(catalog_.root_)) {
-        if (!own->forgotten()) return refuse(prefix);
+      if (own && prefix.starts_with(catalog_.root_)) {
+        if (!own->forgotten() && found_.cluster != ClusterId{}) return enter();
+      } else if (own && !own->forgotten()) {
+        claimant = prefix;
+      } else if (own) {
         settings_.set_founded_on_purpose(true);  // The operator has done what the refusal says.
         founding_.writes.back().value = stored_settings();
       }
-      if (reply->pages[1].entries.empty()) return ask(founding_);
+      if (reply->pages[1].entries.empty()) return claimant.empty() ? enter() : refuse(claimant);
       // A key is shardkeep/NAME/id, or else begins with shardkeep/NAME/ID/.
       const std::string key = reply->pages[1].entries.front().key + '/';
-      look_for_self(key.substr(0, key.find('/', key.find('/', kRoot.size()) + 1)) + '/');
+      look_for_self(key.substr(0, key.find('/', key.find('/', kRoot.size()) + 1)) + '/', claimant);
     });
   }
 
@@ -167,9 +175,10 @@ class Catalog::Opening : public Operation {
 
   void refuse(const std::string& prefix) {
     catalog_.alarm_ = fmt::format(
-        "this node does not found a new cluster, because its name and address belong to the "
+        "this node does not found or join a cluster, because its name and address belong to the "
         "cluster '{0}'. Delete its folder and its arena, and start it with --cluster={0}. If the "
-        "new cluster is meant, run `shardkeep forget {1}` in the old one",
+        "new cluster is meant, run `shardkeep forget {1}` in the old one. If the old one is gone, "
+        "delete its keys in etcd, which begin with shardkeep/{0}/",
         prefix.substr(kRoot.size(), prefix.find('/', kRoot.size()) - kRoot.size()), self_.name());
     retry_after(kRefusedFoundingRetryDelay);
   }
@@ -184,6 +193,7 @@ class Catalog::Opening : public Operation {
   const wire::Member self_;
   std::function<void()> done_;
   KvTxn founding_;
+  CatalogStamp found_;  // Its cluster is zero if there is none of this name yet.
   bool warned_ = false;
   Pending step_;
 };

@@ -78,7 +78,7 @@ class Catalog {
 
   // Learns the cluster's id, or founds the cluster with these settings, and retries until it has.
   // With a known id it finishes at once. Until then every other call fails.
-  // It founds none, and raises an alarm, while another cluster has `self`'s name and address.
+  // It enters none, and raises an alarm, while another cluster has `self`'s name and address.
   [[nodiscard]] Pending open(const wire::ClusterSettings& founding, std::function<void()> done,
                              const wire::Member& self = {});
 
