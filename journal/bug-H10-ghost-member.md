@@ -11,10 +11,14 @@ never got ready.
 elsewhere registers again, as any forgotten node does. The successor waits until a poll has reached it, so a node that merely
 advertises another's address forgets nobody.
 
-**What is left.** A successor that moves on before etcd has taken that write leaves the ghost.
-`ReplacedMember.StaysGone*` shows that, and is expected to fail. Forgetting the member in the write that registers the
-successor would close it, but would let a node that advertises a wrong address forget a live member.
+**A hole in that fix.** A successor that moved on before etcd had taken that write left the ghost. Now the write that moves a record
+keeps its old address in it, with the revision at which it took that address. The node later forgets whoever registered there before that
+revision, and not since. Those are exactly the members that the old record had replaced. A member that has taken its address back has a
+later revision, which the compare-and-swap checks. A record keeps four addresses, and gossip carries none.
 
-**Test.** `*does_not_come_back*`.
+**An option that lost.** Forgetting the member in the write that registers the successor would let a node that advertises a wrong address
+forget a live member at once.
 
-**Cost** (reasoned). One write to etcd for each address that changes hands.
+**Tests.** `*does_not_come_back*` and `ReplacedMember.*`.
+
+**Cost** (reasoned). One write to etcd for each address that changes hands, and up to 150 bytes in the record of a member that has moved.

@@ -14,10 +14,15 @@ forgotten, and only a reserved extent can enter the log. The count of recoveries
 operator has recovered the session, and keeps every slot that is the evidence of a forgotten recovery. A node that does not trust
 the restored etcd gets no proof at all.
 
-**Tests.** `test_forgotten_extents.py`.
+**A hole in that fix.** If the restore also forgot a recovery, the slots and the manifest each counted one, though not the same one. Then 30
+to 60 slots still held records 20 minutes after `recover` (simulated, eight seeds). Now a recovery in a cluster that has been restored
+raises the count to the time in seconds, which is above every forgotten count.
 
-**The cost.** None (reasoned). If the restore also forgot a recovery, the extents after that one can stay until the session has
-rolled past them or is deleted.
+The collector's rule is unchanged, and its safety does not rest on the clock. It frees only extents that the proven manifest can never name,
+and the count rises only when the operator recovers the session. A wrong clock only keeps the memory for longer.
 
-**Still open.** In that case 30 to 60 slots of forgotten extents still held records 20 minutes after `recover` (simulated, eight
-seeds). `ForgottenExtents.AreFreedIfTheRestoreAlsoForgotARecovery` is expected to fail.
+**An option that lost.** Taking the highest count from the survey would miss nodes that start after the recovery.
+
+**Tests.** `test_forgotten_extents.py`, `ForgottenExtents.*`, and `spec/forgetting.pml`.
+
+**The cost** (reasoned). Four more bytes in each Accept of a session that was recovered after a restore.

@@ -12,8 +12,8 @@ is told to trust a restored etcd withholds its older votes until a survey has le
 has. An acknowledged write is on a majority, so the survey meets its count. If that is above the manifest's, the node ends
 its votes, and the session answers *lost*. Nothing is freed, so `salvage` and `recover` still work.
 
-**What is left.** Nothing can tell once every surveyed node that took a later write has lost its memory. Nodes that joined after
-the snapshot and are down [are not known to be missing](bug-L31-late-nodes-after-a-restore.md).
+**What is left.** The count was lost when the nodes that took a later write rebooted, so recoveries are now
+[noted in nodes' folders](bug-L66-restore-undoes-a-deletion.md) too. The rest is [L31](bug-L31-late-nodes-after-a-restore.md).
 
 **Two holes in the fix,** found by an independent tester. A node that came back without `trust_catalog` raised the alarm, but
 voted. It now withholds its older votes from the alarm on. And the survey was never repeated for nodes that started late, as it

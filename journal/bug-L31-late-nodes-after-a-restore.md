@@ -1,17 +1,39 @@
-# L31: a restore undoes a recovery until the newer nodes have started (open)
+# L31: a restore undoes a recovery until the newer nodes have started (open in part)
 
 Found by an independent tester, as a hole in the fix of [L20](bug-L20-restore-undoes-a-recovery.md).
 
-**How it shows.** A session is recovered by force, and written on nodes that joined after the snapshot. After the restore, its
+**How it showed.** A session is recovered by force, and written on nodes that joined after the snapshot. After the restore, its
 first nodes start before those. A resume in between gets the session as it was before the recovery.
 
-**Why no fix can close it.** The first nodes were down ever since the snapshot. They and the restored etcd are therefore in exactly
-the state that they would have if no node had joined and nothing had been recovered, and then the session must open.
+**Cause.** The survey after a restore waits for missing members, but the snapshot does not have the newer ones.
 
-**What was done.** The nodes repeat their survey when a member joins, so the session becomes *lost* once a newer node has started.
-They stop watching for that at their next restart. The procedure now starts the newer nodes first, and the
-applications last.
+**A proof that was wrong.** This entry once argued that the first nodes cannot know of the newer ones. But in its own test, and in
+any ordinary expansion, they were up when those joined. They had only forgotten it by restarting.
 
-**Test.** `ForgottenRecovery.IsNotUndoneBeforeTheyHaveStarted` is expected to fail.
+**Fix** ([R8](../docs/internals/protocol.md#r8)). Every node keeps the member list in its folder. After a restore it lists the members
+that etcd lacks, with a revision below any real one, so that every registration takes precedence. They spread by gossip, `status` shows
+them, and they can be forgotten. A survey counts a node as heard only if it knows the same names as the surveyor. The survey is still
+repeated when a member joins. All this only makes nodes wait, so it frees and trusts nothing new.
 
-**Cost** (reasoned). A survey for each new member, until the nodes that were told to trust etcd have restarted.
+**What is left.** The session still opens if the nodes that have started are enough for a survey, and none of them has heard of the
+recovery, or of enough missing racks to wait for. The same holds for [a forced deletion](bug-L66-restore-undoes-a-deletion.md).
+`ForgottenRecovery.IsNotUndoneIfAllOlderNodesWereDownWhenTheyJoined` is expected to fail.
+
+**Why no fix can close that.** Take two histories. In both, a snapshot is taken, and then all nodes go down.
+
+1. Nothing else happens before etcd is lost.
+2. New nodes join, the session is recovered by force and written, and they go down too.
+
+Then etcd is restored, and the old nodes start. Their arenas, their folders and etcd are the same in both, byte for byte. They hear the
+same, since the new nodes are down, and no clock tells them what happened meanwhile. So they answer a resume in the same way. To
+refuse in 2, a design must give up one of these:
+
+- *An intact session opens after the documented restore.* It would have to wait in 1 as well, until the operator has declared that no
+  node is missing. That word is all that the nodes could go by, and the procedure has it already: start the newer nodes first.
+- *A session whose nodes are all down can be recovered by force.* Nodes that are down cannot be told from nodes that are gone, and
+  `force` is the operator's word that they are gone.
+
+**Tests.** `ForgottenRecovery.*`, with a twin in which the session opens once the newer nodes have started or are forgotten.
+
+**Cost** (reasoned). After a restore, sessions also wait for members that joined after the snapshot. A node rewrites a file of about 80
+bytes for each member, at most once a second while members change, and without waiting for the disk.

@@ -15,11 +15,7 @@ cluster's id, and names it in every request. `SHARDKEEP_CLUSTER` restricts the p
 **Options that lost.** A flag for founding would stay in the configuration from which new machines are made, and then protects
 nothing. A default name for clients fails when the stray node is the one that lacks its `cluster`.
 
-**What is left.** A client without a name that hears only from seeds of another working cluster follows that one, since it
-has nothing else to go by. A node is ready if it names another cluster that exists. So is a founder whose name and address
-an operator has had the old cluster forget, since that is the documented way to move a machine. No fix can exist
-for these three: the node or client has the same settings, and hears the same answers, as one whose operator meant it.
-[The limits](../docs/limits.md#data-can-be-lost) say so.
+**What is left** is [L65](bug-L65-move-or-mistake.md): mistakes that look exactly like a move that is meant.
 
 **What the fix broke.** An independent tester found these. The tests are in `Identity.*`.
 
@@ -35,4 +31,4 @@ missed it because its misconfigured machines kept their folders.
 
 **Cost** (reasoned). A new client sends up to six more pings, beside its first request, so it needs no further round trip.
 It waits half a second once if half or more of up to five seeds are silent. The first nodes of a new cluster cannot be awaited one by one.
-If etcd is lost without a snapshot, the cluster gets a new id, so all clients must connect again.
+If etcd is lost without a snapshot, the cluster gets a new id, which caused [H40](bug-H40-clients-of-a-lost-cluster.md).

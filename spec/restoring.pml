@@ -1,6 +1,9 @@
 /* A forced recovery (R8), followed by a restore of etcd from before it. The recovery seals extent 0
    without its slots, which keep their open marks, and the session is then written in another extent.
-   Nodes read the manifest and restart at any time. A majority's promises are one step. */
+   Nodes read the manifest and restart at any time. A majority's promises are one step.
+
+   A forced deletion is the same without the later extent: `counted` is then a note in a node's folder.
+   Those nodes may have joined after the snapshot, while the first ones were up. */
 
 #define W 3
 bool cached[W];  /* The node's copy of the manifest has the recovery. */
@@ -35,6 +38,9 @@ proctype Node(byte s) {
 #ifdef BUG_SURVEY_MISSES_A_MAJORITY
        :: ended[s] = ended[s] || counted[2]
 #endif
+#ifdef BUG_NEWER_MEMBERS_ARE_NOT_MISSED
+       :: skip
+#endif
        fi;
        checked[s] = true
      }
@@ -46,7 +52,7 @@ active proctype Operator() {
   atomic { run Node(0); run Node(1); run Node(2) };
   recovered = true;
   if
-  :: counted[0] = true; counted[1] = true  /* A write is acknowledged. */
+  :: counted[0] = true; counted[1] = true  /* A write is acknowledged, or the notes are taken. */
   :: skip
   fi;
   restored = true;

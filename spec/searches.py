@@ -117,6 +117,7 @@ RECOVERY = Search("a session whose end is lost is recovered", "recovery.pml", {}
 TWO_ATTEMPTS = Search("a roll took two attempts", "recovery.pml", {"TWO_ATTEMPTS": 1})
 DROPS = Search("extents are dropped around a gap and a recovery", "dropping.pml", {})
 RESTORE = Search("etcd is restored after a forced recovery", "restoring.pml", {})
+FORGET = Search("nodes free around a restore of etcd", "forgetting.pml", {})
 PUBLISH = Search("an extent is published while its nodes reboot", "publishing.pml", {})
 
 QUICK = [
@@ -125,6 +126,7 @@ QUICK = [
     TWO_ATTEMPTS,
     DROPS,
     RESTORE,
+    FORGET,
     PUBLISH,
     ROLL,
     STEWARDED,
@@ -173,6 +175,11 @@ PLANTED = [
     RESTORE.planted("BUG_ONLY_THE_CACHE_ENDS_A_VOTE", "a restart forgets a forced recovery"),
     RESTORE.planted("BUG_VOTES_BEFORE_THE_SURVEY", "a node votes at once after a restore"),
     RESTORE.planted("BUG_SURVEY_MISSES_A_MAJORITY", "the survey after a restore hears too few"),
+    RESTORE.planted("BUG_NEWER_MEMBERS_ARE_NOT_MISSED", "a survey waits only for etcd's members"),
+    FORGET.planted("BUG_THE_ALARM_STOPS_NO_PROOF", "a node frees on a restored etcd's word"),
+    FORGET.planted("BUG_FORGOTTEN_EXTENTS_GO_AT_ONCE", "a forgotten extent goes before a salvage"),
+    FORGET.planted("BUG_A_RECOVERY_ONLY_COUNTS_ON", "a recovery repeats a forgotten one's count"),
+    FORGET.planted("BUG_HEADERS_GO_WITHOUT_A_STUB", "a drop is noted only by the open extent"),
     PUBLISH.planted("BUG_PUBLISHES_WITHOUT_COMPARING", "publishing compares no registrations"),
     PUBLISH.planted("BUG_REVISION_READ_AFTER_AGREEING", "publishing compares too late a revision"),
     PUBLISH.planted("BUG_LOOKS_BEFORE_REGISTERING", "publishing follows a node's last look"),

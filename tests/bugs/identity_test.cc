@@ -37,6 +37,57 @@ TEST_F(MistypedCluster, TheNodeDoesNotSayThatTheNextMayBeStopped) {
   EXPECT_FALSE(stray.is_caught_up());
 }
 
+// A machine is reinstalled with a wrong `cluster`, and the operator waits for it to get ready.
+class ReinstalledByMistake : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const char* rack : {"a", "b", "c"}) reinstall(s.add_node(rack), "other");
+  }
+
+  void reinstall(Node& node, const std::string& cluster) {
+    node.crash();
+    node.replace_identity();
+    node.flags().cluster = cluster;
+    node.settings().founding.set_tolerance(1);
+    node.start();
+    s.wait(1min);
+  }
+
+  void forget_it() {
+    Request request;
+    request.mutable_steer()->set_forget(machine.name());
+    ASSERT_EQ(ask(s.client("operator"), s.nodes()[1], request).status(), wire::Reply::OK);
+    s.wait(1min);
+  }
+
+  Scenario s;
+  Node& machine = s.nodes()[0];
+};
+
+TEST_F(ReinstalledByMistake, DoesNotJoinAnotherClusterUntilItsOwnHasForgottenIt) {
+  reinstall(machine, "other");
+  EXPECT_FALSE(machine.is_caught_up());
+  EXPECT_THAT(machine.server().report().alarms(),
+              ElementsAre(testing::HasSubstr("--cluster=shardkeep")));
+  forget_it();
+  EXPECT_TRUE(machine.is_caught_up());
+}
+
+// The machine is then just like one that is added to the other cluster on purpose.
+TEST_F(ReinstalledByMistake, IsNotReadyIfItWasForgottenFirst) {
+  KNOWN_BUG("L65", "is_caught_up.*Actual: true");
+  machine.crash();
+  s.wait(1min);
+  forget_it();
+  reinstall(machine, "other");
+  EXPECT_FALSE(machine.is_caught_up());
+}
+
+TEST_F(ReinstalledByMistake, ControlWithTheRightCluster) {
+  reinstall(machine, "shardkeep");
+  EXPECT_TRUE(machine.is_caught_up());
+}
+
 // "Its address may change at any restart", and "restarts lose nothing". The session's nodes restart
 // with their memory and their votes, each at the address that another had before, as containers do.
 // Clients' look-ups go to the other nodes, which hear of the new addresses a second late.

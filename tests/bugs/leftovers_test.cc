@@ -41,6 +41,28 @@ TEST(ReplacedMember, StaysGoneIfItsSuccessorMovesBeforeEtcdHasTakenTheWrite) {
   EXPECT_FALSE(knows_a_replaced_member(true));
 }
 
+TEST(ReplacedMember, IsNotForgottenIfItHasTakenItsAddressBackBeforeTheOtherMoves) {
+  Scenario s;
+  Node& member = s.nodes()[3];
+  const std::string address = member.host().name;
+  member.crash();
+  Node& other = s.add_node(member.rack());
+  other.crash();
+  other.change_host(address, other.rack());
+  other.start();
+  s.wait(1s);
+  other.crash();
+  member.start();
+  s.wait(10s);
+  member.crash();
+  other.change_host("elsewhere", other.rack());
+  other.start();
+  s.wait(1min);
+  Request request;
+  request.mutable_list_members();
+  EXPECT_EQ(ask(s.client("operator"), other, request).members().entries_size(), s.nodes().size());
+}
+
 TEST(ReplacedMember, ControlInWhichEtcdTakesIt) { EXPECT_FALSE(knows_a_replaced_member(false)); }
 
 std::string forced_removal(bool is_damaged) {

@@ -159,7 +159,7 @@ int slots_left_of_forgotten_extents(bool forgets_a_recovery) {
 }
 
 // The collector's `is_forgotten` wants the manifest to count more recoveries than the slot has
-// heard of. Here each counts one, though not the same one.
+// heard of. Here each has seen one, though not the same one.
 TEST(ForgottenExtents, AreFreedIfTheRestoreAlsoForgotARecovery) {
   EXPECT_EQ(slots_left_of_forgotten_extents(true), 0);
 }

@@ -1,5 +1,6 @@
-// What a restore of etcd makes the cluster forget: a forced recovery, or the drop of an extent.
+// What a restore of etcd makes the cluster forget: a forced recovery or deletion, or a drop.
 #include "core/store/storage.h"
+#include "sim/etcd/exchange.h"
 #include "tests/bugs/known_bug.h"
 #include "tests/bugs/procedures.h"
 
@@ -15,11 +16,12 @@ class ForgottenRecovery : public testing::Test {
     return shape;
   }
 
-  void recover_and_restore(bool snapshot_has_all_nodes) {
+  void recover_and_restore(bool snapshot_has_all_nodes, bool have_met = true) {
     ASSERT_TRUE(s.create("a").append("before", kCritical).ok());
     s.client("a").crash();
     Revision backup = s.etcd().keys().revision();
     first = s.holders();
+    for (Node* node : have_met ? std::vector<Node*>() : first) node->crash();
     for (const char* rack : {"x", "y", "z"}) later.push_back(&s.add_node(rack));
     s.wait(5s);
     if (snapshot_has_all_nodes) backup = s.etcd().keys().revision();
@@ -68,6 +70,41 @@ TEST_F(ForgottenRecovery, IsNotUndoneBeforeTheyHaveStarted) {
   EXPECT_EQ(s.resume("c").outcome(), "lost");
 }
 
+// The first nodes and the snapshot are then just as if nothing had happened since.
+TEST_F(ForgottenRecovery, IsNotUndoneIfAllOlderNodesWereDownWhenTheyJoined) {
+  KNOWN_BUG("L31", "outcome.*\"ok\".*\"lost\"");
+  recover_and_restore(false, /*have_met=*/false);
+  start(first);
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
+}
+
+TEST_F(ForgottenRecovery, IsNotUndoneIfTheNodesThatKnewOfItHaveRebooted) {
+  recover_and_restore(true);
+  for (Node* node : later) node->wipe();
+  start(later);
+  start(first);
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
+}
+
+TEST_F(ForgottenRecovery, ControlInWhichNoneTookPlaceAndTheNewerNodesStartOrAreForgotten) {
+  ASSERT_TRUE(s.create("a").append("before", kCritical).ok());
+  const Revision backup = s.etcd().keys().revision();
+  first = s.holders();
+  for (const char* rack : {"x", "y", "z"}) later.push_back(&s.add_node(rack));
+  s.wait(5s);
+  for (Node& node : s.nodes()) node.crash();
+  s.etcd().restore_backup(backup);
+  s.etcd().renew_id();
+  start(first);
+  EXPECT_TRUE(s.resume("b").wait().error().may_return);
+  start({later[0]});
+  Request request;
+  request.mutable_steer()->set_forget(later[1]->name());
+  s.wait(30s);
+  ASSERT_EQ(ask(s.client("operator"), *first[0], request).status(), wire::Reply::OK);
+  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("before"));
+}
+
 TEST_F(ForgottenRecovery, ControlInWhichTheyStartFirst) {
   recover_and_restore(false);
   start(later);
@@ -75,21 +112,112 @@ TEST_F(ForgottenRecovery, ControlInWhichTheyStartFirst) {
   EXPECT_EQ(s.resume("c").outcome(), "lost");
 }
 
-std::string create_after_etcd_was_lost(const std::string& client) {
-  Scenario s;
-  s.create("old").close();
+// Most of the session's nodes are down while it is deleted, and its name is used again.
+class ForgottenDeletion : public testing::Test {
+ protected:
+  void delete_and_restore(bool deletes) {
+    ASSERT_TRUE(s.create("a").append("deleted", kCritical).ok());
+    s.client("a").crash();
+    backup = s.etcd().keys().revision();
+    const std::vector<Node*> holders = s.holders();
+    for (int slot = 6; slot < 14; ++slot) holders[slot]->crash();
+    s.wait(1min);
+    if (deletes) {
+      ASSERT_TRUE(ScriptedSession::remove(s.client("operator"), kName, {.force = true}).ok());
+      ASSERT_TRUE(s.create("b").append("acknowledged", kCritical).ok());
+    }
+    restore_etcd(s, backup);
+  }
+
+  Scenario s{{.racks = 24}};
+  Revision backup = 0;
+};
+
+TEST_F(ForgottenDeletion, DoesNotBringTheSessionBack) {
+  delete_and_restore(true);
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
+  EXPECT_TRUE(ScriptedSession::remove(s.client("operator"), kName, {.force = true}).ok());
+  EXPECT_TRUE(s.create("d").append("new").ok());
+}
+
+TEST_F(ForgottenDeletion, DoesNotHarmTheSessionAtTheNextRestoreOnceItHasBeenRecovered) {
+  delete_and_restore(true);
+  ASSERT_TRUE(recover(s).ok());
+  s.wait(5min);
+  restore_etcd(s, s.etcd().keys().revision());
+  EXPECT_EQ(s.resume("c").outcome(), "ok");
+}
+
+TEST_F(ForgottenDeletion, ControlWithoutIt) {
+  delete_and_restore(false);
+  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("deleted"));
+}
+
+void lose_etcd(Scenario& s) {
   for (Node& node : s.nodes()) node.crash();
   s.etcd().replace_with_empty_cluster();
   for (Node& node : s.nodes()) {
     node.settings().trust_catalog = true;
     node.start();
   }
+}
+
+std::string create_after_etcd_was_lost(const std::string& client) {
+  Scenario s;
+  s.create("old").close();
+  lose_etcd(s);
   s.wait(1min);
   return ScriptedSession::create(s.client(client), "next").outcome();
 }
 
 TEST(EtcdWithoutASnapshot, LetsAnOldClientWorkAgain) {
   EXPECT_EQ(create_after_etcd_was_lost("old"), "ok");
+}
+
+TEST(EtcdWithoutASnapshot, LetsItWorkEvenIfItWasIdleThroughTwoSuchLosses) {
+  Scenario s;
+  s.create("old").close();
+  for (int i = 0; i < 2; ++i) {
+    s.wait(5s);
+    lose_etcd(s);
+  }
+  s.wait(5s);
+  EXPECT_EQ(s.resume("old").outcome(), "not_found");
+  EXPECT_TRUE(s.create("old").append("new").ok());
+}
+
+TEST(EtcdWithoutASnapshot, AcknowledgesNoWriteOfAnOldHandle) {
+  Scenario s;
+  ScriptedSession old = s.create("old");
+  s.wait(5s);
+  // The slots are not freed meanwhile.
+  const GatePtr proofs = s.hold(etcd_writes() & [](const Packet& packet) {
+    return dynamic_cast<const EtcdExchange&>(packet).txn().writes.back().key.ends_with("/proof") &&
+           dynamic_cast<const EtcdExchange&>(packet).txn().conditions.empty();
+  });
+  lose_etcd(s);
+  s.wait(3s);
+  ASSERT_EQ(s.resume("old").outcome(), "not_found");
+  EXPECT_FALSE(old.append("in no session").ok());
+}
+
+TEST(EtcdWithoutASnapshot, DoesNotLetAFewNodesDrawAClientIntoAnotherCluster) {
+  Scenario s;
+  Client client(s.world(), "old", {s.nodes()[0].host().address}, Limits());
+  ASSERT_EQ(ScriptedSession::resume(client, kName).outcome(), "not_found");
+  s.wait(5s);
+  for (Node& node : s.nodes()) node.crash();
+  s.etcd().replace_with_empty_cluster();
+  const auto start = [&](int i) {
+    s.nodes()[i].settings().trust_catalog = true;
+    s.nodes()[i].start();
+  };
+  for (int i = 0; i < 9; ++i) start(i);
+  s.wait(1min);
+  EXPECT_EQ(ScriptedSession::resume(client, kName).outcome(), "unavailable");
+  start(9);
+  s.wait(5s);
+  EXPECT_EQ(ScriptedSession::resume(client, kName).outcome(), "not_found");
 }
 
 TEST(EtcdWithoutASnapshot, ControlWithANewClient) {

@@ -152,8 +152,8 @@ void Membership::reclaim_address_from(NodeId rival) {
 
 // That a member was replaced at its address follows only from its successor's record. Once that had
 // moved on, a node that restarts would take the old member for a present one. So the successor has
-// it forgotten, when a poll has just proved whose address it is. If it has moved on before etcd took
-// that write, it makes up for it, unless the old member has registered since.
+// it forgotten, when a poll has just proved whose address it is. If it has moved on before etcd
+// took that write, it makes up for it, unless the old member has registered since.
 void Membership::forget_a_predecessor() {
   if (!may_have_predecessor_ || forgetting_predecessor_ || !find(NodeId{self().node()})) return;
   for (const auto& [name, known] : member_list_.by_name()) {
@@ -171,9 +171,11 @@ void Membership::forget_a_predecessor() {
     const auto on_done = [this, tried = known.sequence](const Status& status) {
       const bool is_settled = status || status.is(ErrorCode::kFenced);
       if (!is_settled) predecessors_tried_.erase(tried);
-      forgetting_predecessor_ = runtime_.clock.after(is_settled ? 0s : kEtcdDeadline, [this] { forgetting_predecessor_ = nullptr; });
+      forgetting_predecessor_ = runtime_.clock.after(is_settled ? 0s : kEtcdDeadline,
+                                                     [this] { forgetting_predecessor_ = nullptr; });
     };
-    forgetting_predecessor_ = forget_if(member, has_stayed, on_done, is_here ? std::nullopt : std::optional(taken_at));
+    forgetting_predecessor_ =
+        forget_if(member, has_stayed, on_done, is_here ? std::nullopt : std::optional(taken_at));
     return;
   }
   may_have_predecessor_ = false;

@@ -60,7 +60,7 @@ class Registrar {
   LocalMember& node_;
   std::optional<uint64_t> expected_;
   std::optional<wire::Rumour> predecessor_;  // The record that etcd had under this node's name.
-  wire::Member record_;  // As it was last sent to etcd.
+  wire::Member record_;                      // As it was last sent to etcd.
   Address namesake_;
   wire::Member silent_namesake_;  // The one that has been asked, and has not answered.
   uint64_t next_page_;

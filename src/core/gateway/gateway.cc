@@ -379,8 +379,10 @@ void Gateway::seal(Job& job) {
   };
   job.step = manifests_.update(
       seal.session(), SessionId{seal.session_id()},
-      [this, &seal](wire::Manifest& manifest) { return seal_in(manifest, seal, least_count_of_recoveries()); }, Urgency::kForeground,
-      on_outcome);
+      [this, &seal](wire::Manifest& manifest) {
+        return seal_in(manifest, seal, least_count_of_recoveries());
+      },
+      Urgency::kForeground, on_outcome);
 }
 
 void Gateway::drop(Job& job) {
@@ -452,13 +454,14 @@ uint32_t Gateway::count_by_the_clock() const {
 }
 
 // A restored etcd may have forgotten recoveries, and slots may still have their counts. Those slots
-// are freed only once the manifest has a higher one (R13). Nobody knows them all, so the count jumps
-// to the time. With a wrong clock it still rises, and they only stay longer.
+// are freed only once the manifest has a higher one (R13). Nobody knows them all, so the count
+// jumps to the time. With a wrong clock it still rises, and they only stay longer.
 uint32_t Gateway::least_count_of_recoveries() const {
   return membership_.settings().was_restored() ? count_by_the_clock() : 0;
 }
 
-// A request that finds its change made tells of it too, since the gateway that made it may have died.
+// A request that finds its change made tells of it too, since the gateway that made it may have
+// died.
 void Gateway::tell_if_forced(const Job& job, const Reply& reply) const {
   if (!on_forced_) return;
   const wire::Manifest& manifest = reply.view().manifest();

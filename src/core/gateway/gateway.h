@@ -43,7 +43,7 @@ class Gateway {
     Responder respond;
     std::unique_ptr<Slots> slots;  // Those that the step is asking.
     bool has_read_surely = false;  // See prove_absence().
-    uint32_t recoveries = 0;  // Of the manifest that a deletion has found.
+    uint32_t recoveries = 0;       // Of the manifest that a deletion has found.
     Pending turn;
     Pending step;
   };

@@ -131,7 +131,8 @@ bool note_drops(Storage& store, HoldingKey key, const RangeSet& positions) {
   RangeSet dropped = numbers_in(vote.dropped());
   if (positions.without(dropped).empty()) return true;
   dropped.add(positions);
-  if (store.free_bytes() < kRoomForDropNoteBytes || dropped.ranges().size() > kMaxDropNoteRanges) return false;
+  if (store.free_bytes() < kRoomForDropNoteBytes || dropped.ranges().size() > kMaxDropNoteRanges)
+    return false;
   *vote.mutable_dropped() = ranges_of(dropped);
   return store.set_vote(key, vote);
 }

@@ -37,9 +37,8 @@ bool is_forgotten(ExtentId extent, const wire::StoredHolding& state,
 
 }  // namespace
 
-GarbageCollector::GarbageCollector(Peers& peers, NodeId self, Storage& store,
-                                   ManifestCache& cache, Manifests& manifests,
-                                   const Membership& membership)
+GarbageCollector::GarbageCollector(Peers& peers, NodeId self, Storage& store, ManifestCache& cache,
+                                   Manifests& manifests, const Membership& membership)
     : runtime_(peers.runtime()),
       self_(self),
       store_(store),

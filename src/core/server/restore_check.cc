@@ -15,7 +15,8 @@ RestoreCheck::RestoreCheck(Runtime runtime, Transport& transport, Storage& store
       transport_(transport),
       store_(store),
       manifests_(manifests),
-      membership_(membership), roster_(roster) {
+      membership_(membership),
+      roster_(roster) {
   if (store.anchor().unchecked()) ask_later();
 }
 
@@ -146,8 +147,9 @@ void RestoreCheck::publish_restore() {
   const auto turn = static_cast<int64_t>(1 + runtime_.random.below(members));
   publishing_ = runtime_.clock.after(repair::kReadinessPause * turn, [this] {
     if (membership_.settings().was_restored()) return;
-    publishing_ = membership_.change_settings([](auto& settings) { settings.set_was_restored(true); },
-                                        [this](const Status&) { publish_restore(); });
+    publishing_ =
+        membership_.change_settings([](auto& settings) { settings.set_was_restored(true); },
+                                    [this](const Status&) { publish_restore(); });
   });
 }
 

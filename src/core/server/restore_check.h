@@ -2,11 +2,12 @@
 //
 // That etcd may have forgotten a forced recovery, of which most of the old extent's nodes have
 // never heard. But every write after the recovery has left the count of recoveries on a majority of
-// some later extent, and other nodes have noted it as they do a forced deletion (forced_notes.h). So
-// the node withholds its votes until a survey has heard so many racks that no such majority is left
-// out, even among members that etcd has forgotten (roster.h). It then ends its votes in each session
-// that somebody knows to have been recovered more often than the manifest says. It also repeats the
-// drops that etcd has forgotten. All but the withholding is repeated whenever another member has joined.
+// some later extent, and other nodes have noted it as they do a forced deletion (forced_notes.h).
+// So the node withholds its votes until a survey has heard so many racks that no such majority is
+// left out, even among members that etcd has forgotten (roster.h). It then ends its votes in each
+// session that somebody knows to have been recovered more often than the manifest says. It also
+// repeats the drops that etcd has forgotten. All but the withholding is repeated whenever another
+// member has joined.
 #pragma once
 
 #include <map>

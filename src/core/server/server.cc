@@ -110,8 +110,8 @@ Status check_input(const ServerSettings& settings, const NodeIdentity& identity,
 // What runs in a node while it serves.
 struct Server::Roles {
   // The catalog is open, and `self` carries the incarnation.
-  Roles(Runtime& runtime, Transport& transport, Catalog& catalog, Storage& store, IdentityStore& disk,
-        const wire::Member& self, uint32_t repair_batch_records)
+  Roles(Runtime& runtime, Transport& transport, Catalog& catalog, Storage& store,
+        IdentityStore& disk, const wire::Member& self, uint32_t repair_batch_records)
       : client(runtime, transport, {self.address()}),
         membership(client.peers, catalog),
         manifests(runtime, transport, catalog, membership),

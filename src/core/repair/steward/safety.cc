@@ -71,7 +71,8 @@ wire::Safety from_older_version(const wire::NodeReport& report, uint64_t view) {
 class Survey : public Operation {
  public:
   Survey(Runtime runtime, Transport& transport, const wire::Members& members,
-         const std::string& name, std::function<void(wire::Safety)> done, std::optional<uint64_t> names)
+         const std::string& name, std::function<void(wire::Safety)> done,
+         std::optional<uint64_t> names)
       : runtime_(runtime), transport_(transport), done_(std::move(done)), names_(names) {
     request_.mutable_node_status()->set_after_restore(names.has_value());
     request_.mutable_node_status()->set_stopping(name);
@@ -252,7 +253,8 @@ class Survey : public Operation {
 }  // namespace
 
 Pending survey_safety(Runtime runtime, Transport& transport, const wire::Members& members,
-                      const std::string& name, std::function<void(wire::Safety)> done, std::optional<uint64_t> names) {
+                      const std::string& name, std::function<void(wire::Safety)> done,
+                      std::optional<uint64_t> names) {
   return std::make_unique<Survey>(runtime, transport, members, name, std::move(done), names);
 }
 

@@ -33,7 +33,8 @@ inline constexpr const char* kOtherKeys =
 // digest of the member list from which `members` was taken, and the nodes add their notes (R8).
 [[nodiscard]] Pending survey_safety(Runtime runtime, Transport& transport,
                                     const wire::Members& members, const std::string& name,
-                                    std::function<void(wire::Safety)> done, std::optional<uint64_t> names = {});
+                                    std::function<void(wire::Safety)> done,
+                                    std::optional<uint64_t> names = {});
 
 bool is_safe(const wire::Safety& safety);
 // Whether all sessions are accounted for, so that the margin holds.

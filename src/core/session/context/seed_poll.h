@@ -52,7 +52,7 @@ class SeedPoll {
   std::string name_;
   std::map<Address, ClusterId> votes_;
   bool has_begun_ = false;
-  bool has_chosen_ = false;  // A node is told its cluster, and never follows another.
+  bool has_chosen_ = false;     // A node is told its cluster, and never follows another.
   std::vector<Pending> pings_;  // Of this round, in the order of the seeds.
   size_t answered_ = 0;
   Pending timer_;
