@@ -13,7 +13,8 @@ any ordinary expansion, they were up when those joined. They had only forgotten 
 **Fix** ([R8](../docs/internals/protocol.md#r8)). Every node keeps the member list in its folder. After a restore it lists the members
 that etcd lacks, with a revision below any real one, so that every registration takes precedence. They spread by gossip, `status` shows
 them, and they can be forgotten. A survey counts a node as heard only if it knows the same names as the surveyor. The survey is still
-repeated when a member joins. All this only makes nodes wait, so it frees and trusts nothing new.
+repeated when a member joins, or a remembered one starts. A node that votes already then acts on
+what it hears even if too many racks are missing. All this only makes nodes wait, so it frees and trusts nothing new.
 
 **What is left.** The session still opens if the nodes that have started are enough for a survey, and none of them has heard of the
 recovery, or of enough missing racks to wait for. The same holds for [a forced deletion](bug-L66-restore-undoes-a-deletion.md).
@@ -36,4 +37,4 @@ refuse in 2, a design must give up one of these:
 **Tests.** `ForgottenRecovery.*`, with a twin in which the session opens once the newer nodes have started or are forgotten.
 
 **Cost** (reasoned). After a restore, sessions also wait for members that joined after the snapshot. A node rewrites a file of about 80
-bytes for each member, at most once a second while members change, and without waiting for the disk.
+bytes for each member, at most once a second while members come, go or move, and from a thread of its own.

@@ -15,13 +15,23 @@ way. Recoveries are noted in the same way, so they are now found even after all 
 **Why it is safe.** A note is sent only once etcd has made the change, and it only ends votes. Nothing is freed, so the session can be
 salvaged. A later recovery counts higher than the note, which then has no more effect.
 
+**What a review of the first version found.** The node's own thread wrote the file, without a sync. So a disk that hung would have
+stopped the node, any tenant could cause such writes, and a power cut could empty the file. A thread of its own now writes it durably,
+at most five times a second, and with a checksum. It keeps trying while the disk fails, and the node raises an alarm and goes on serving.
+A tenant could also push out all other notes, by deleting 4,096 sessions that do not exist. Now a tenant that has more than an eighth of
+the notes makes room with its own, so it can displace at most the oldest eighth of the others'.
+
 **An option that lost.** Repeating the deletion in etcd would give *not found*, but would destroy data on the word of a hash.
 
-**What is left** belongs to [L31](bug-L31-late-nodes-after-a-restore.md): no node that has started may know. That takes one of these.
-Fewer racks were up at the deletion than a survey may leave out. Or the gateway died, or those nodes lost power, within seconds of it.
-Or thousands of later notes have pushed this one out: a node keeps 4,096, and fewer in a cluster of more than 32 nodes.
+**What is left** belongs to [L31](bug-L31-late-nodes-after-a-restore.md): no node that has started knows of the change. That takes one of these:
 
-**Tests.** `ForgottenDeletion.*`, `ForgottenRecovery.*HaveRebooted`, and `spec/restoring.pml`.
+- Fewer racks were up at the deletion than a survey may leave out.
+- The gateway died as it answered, or most of those nodes died before their disks had taken the note.
+- Thousands of later notes have pushed this one out. A node keeps 4,096, and fewer in a cluster of more than 32 nodes.
+- The manifest was damaged, so the deletion did not know the session's id, and most of its slots were out of reach.
+
+**Tests.** `ForgottenDeletion.*`, `ForgottenRecovery.*HaveRebooted`, `*ByAnotherTenant`, `*disk_that_takes_no_notes*`, and `spec/restoring.pml`.
 
 **Cost** (reasoned). Nine small requests for each recovery or forced deletion, for which no caller waits. Each rewrites a file of at
-most 70 KB. After a restore, a session that was recovered since the snapshot is *lost* even if nothing was written to it.
+most 110 KB. A node has one more thread, and its stop takes 3 s longer if its disk hangs. After a restore, a session that was recovered
+since the snapshot is *lost* even if nothing was written to it.

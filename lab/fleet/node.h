@@ -47,9 +47,7 @@ class Node {
   const ServerSettings settings_;
   // Thousands of copies of the member list would take gigabytes, and etcd is never restored here.
   struct : IdentityStore {
-    Status write_note(const std::string& /*name*/, const std::string& /*bytes*/) override {
-      return Ok{};
-    }
+    void write_note(const std::string& /*name*/, std::string /*bytes*/) override {}
   } disk_;
   Memory memory_;
   Witness witness_;

@@ -1,4 +1,5 @@
 // What a restore of etcd makes the cluster forget: a forced recovery or deletion, or a drop.
+#include "core/holder/tuning.h"
 #include "core/store/storage.h"
 #include "sim/etcd/exchange.h"
 #include "tests/bugs/known_bug.h"
@@ -31,6 +32,7 @@ class ForgottenRecovery : public testing::Test {
     ScriptedSession owner = *s.resume("b");
     ASSERT_TRUE(owner.truncate(0).ok() && owner.append("acknowledged", kCritical).ok());
     s.client("b").crash();
+    afterwards();
     for (Node* node : later) node->crash();
     s.wait(1min);
     s.etcd().restore_backup(backup);
@@ -48,6 +50,7 @@ class ForgottenRecovery : public testing::Test {
   Scenario s{three_racks()};
   std::vector<Node*> first;
   std::vector<Node*> later;
+  std::function<void()> afterwards = [] {};
 };
 
 TEST_F(ForgottenRecovery, IsNotUndoneByNodesThatHaveOnlyRaisedTheAlarm) {
@@ -83,6 +86,45 @@ TEST_F(ForgottenRecovery, IsNotUndoneIfTheNodesThatKnewOfItHaveRebooted) {
   for (Node* node : later) node->wipe();
   start(later);
   start(first);
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
+}
+
+TEST_F(ForgottenRecovery, IsNotPushedOutOfTheNotesByAnotherTenant) {
+  afterwards = [&] {
+    Request request;
+    request.mutable_remove()->set_session("other/absent");
+    for (uint64_t id = 1; id <= kMaxForcedNotes; ++id) {
+      request.mutable_remove()->set_session_id(id);
+      ASSERT_EQ(ask(s.client("other"), *later[0], request).status(), wire::Reply::NOT_FOUND);
+    }
+    s.wait(1s);
+  };
+  recover_and_restore(true);
+  for (Node* node : later) node->wipe();
+  start(later);
+  start(first);
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
+}
+
+// Only one of the newer nodes is remembered, which is too few to wait for.
+TEST_F(ForgottenRecovery, IsFoundWhenARememberedNodeStartsLate) {
+  ASSERT_TRUE(s.create("a").append("before", kCritical).ok());
+  s.client("a").crash();
+  const Revision backup = s.etcd().keys().revision();
+  first = s.holders();
+  later.push_back(&s.add_node("x"));
+  s.wait(5s);
+  for (Node* node : first) node->crash();
+  for (const char* rack : {"y", "z"}) later.push_back(&s.add_node(rack));
+  s.wait(1min);
+  ASSERT_TRUE(recover(s, {.force = true}).ok());
+  s.wait(1s);
+  for (Node* node : later) node->crash();
+  s.etcd().restore_backup(backup);
+  s.etcd().renew_id();
+  start(first);
+  s.wait(1min);
+  start({later[0]});
   EXPECT_EQ(s.resume("c").outcome(), "lost");
 }
 
@@ -201,23 +243,83 @@ TEST(EtcdWithoutASnapshot, AcknowledgesNoWriteOfAnOldHandle) {
   EXPECT_FALSE(old.append("in no session").ok());
 }
 
-TEST(EtcdWithoutASnapshot, DoesNotLetAFewNodesDrawAClientIntoAnotherCluster) {
+// Nodes start with `trust_catalog` in another etcd. For all that they can tell, those that do not
+// come are still running the old cluster. The client knows only the first node.
+class MoveToAnotherEtcd : public testing::Test {
+ protected:
+  void meet_and_change_etcd(const std::function<void()>& meanwhile = [] {}) {
+    ASSERT_EQ(outcome(), "not_found");
+    s.wait(5s);
+    meanwhile();
+    for (Node& node : s.nodes()) {
+      if (node.is_up()) node.crash();
+    }
+    s.etcd().replace_with_empty_cluster();
+  }
+
+  void move(int from, int to) {
+    for (int i = from; i < to; ++i) {
+      s.nodes()[i].settings().trust_catalog = true;
+      s.nodes()[i].start();
+    }
+    s.wait(1min);
+  }
+
+  void add_racks(int count) {
+    for (int i = 0; i < count; ++i) s.add_node("added-" + std::to_string(i));
+    s.wait(10s);
+  }
+
+  std::string outcome() { return ScriptedSession::resume(client, kName).outcome(); }
+
   Scenario s;
-  Client client(s.world(), "old", {s.nodes()[0].host().address}, Limits());
-  ASSERT_EQ(ScriptedSession::resume(client, kName).outcome(), "not_found");
+  Client client{s.world(), "old", {s.nodes()[0].host().address}, Limits()};
+};
+
+TEST_F(MoveToAnotherEtcd, DrawsNoClientWhileThoseLeftBehindCouldOpenASession) {
+  meet_and_change_etcd();
+  move(0, 13);
+  EXPECT_EQ(outcome(), "unavailable");
+  move(13, 14);
+  EXPECT_EQ(outcome(), "not_found");
+}
+
+TEST_F(MoveToAnotherEtcd, NorIntoAClusterThatWasThereBefore) {
+  meet_and_change_etcd();
+  add_racks(9);
+  ASSERT_TRUE(s.create("stranger").append("of another cluster").ok());
+  move(0, 18);
+  EXPECT_EQ(outcome(), "unavailable");
+}
+
+TEST_F(MoveToAnotherEtcd, NorIfNewMachinesHaveTakenOverTheOldCluster) {
+  meet_and_change_etcd([&] {
+    s.nodes()[0].crash();
+    add_racks(9);
+  });
+  move(0, 18);
+  EXPECT_EQ(outcome(), "unavailable");
+}
+
+TEST_F(MoveToAnotherEtcd, ControlWithAFewNewMachinesAndRestarts) {
+  meet_and_change_etcd();
+  add_racks(2);
+  move(0, 9);
+  for (int i = 0; i < 9; ++i) s.nodes()[i].crash();
+  move(0, 16);
+  EXPECT_EQ(outcome(), "not_found");
+}
+
+TEST(EtcdWithoutASnapshot, DeniesNoSessionUntilTheNewClusterHasEnoughRacks) {
+  Scenario s({.racks = 9});
+  s.create("old").close();
   s.wait(5s);
-  for (Node& node : s.nodes()) node.crash();
-  s.etcd().replace_with_empty_cluster();
-  const auto start = [&](int i) {
-    s.nodes()[i].settings().trust_catalog = true;
-    s.nodes()[i].start();
-  };
-  for (int i = 0; i < 9; ++i) start(i);
+  lose_etcd(s);
+  s.nodes()[8].crash();
   s.wait(1min);
-  EXPECT_EQ(ScriptedSession::resume(client, kName).outcome(), "unavailable");
-  start(9);
-  s.wait(5s);
-  EXPECT_EQ(ScriptedSession::resume(client, kName).outcome(), "not_found");
+  EXPECT_EQ(s.resume("old").outcome(), "unavailable");
+  s.nodes()[8].start();
+  EXPECT_EQ(s.resume("old").outcome(), "not_found");
 }
 
 TEST(EtcdWithoutASnapshot, ControlWithANewClient) {
@@ -225,12 +327,14 @@ TEST(EtcdWithoutASnapshot, ControlWithANewClient) {
 }
 
 // Takes all memory that new data could have, as busy writers would.
-void fill_up(Node& node, uint64_t& extents) {
+void fill_up(Node& node, uint64_t& extents, bool to_the_brim) {
+  const Storage& store = node.server().store();
+  const auto room = [&] { return to_the_brim ? store.free_bytes() : store.largest_free_bytes(); };
   Request request;
   wire::Agree& slot = *request.mutable_adopt()->mutable_slot();
   slot.set_session("filler");
   slot.set_session_id(1);
-  for (bool taken = true; taken && node.server().store().largest_free_bytes() > 0;) {
+  for (bool taken = true; taken && room() > 0;) {
     slot.set_extent(++extents);
     node.server().handle(request, {}, [&](const wire::Reply& reply, const Bytes&) {
       taken = reply.status() == wire::Reply::OK;
@@ -256,28 +360,34 @@ void leave_a_needless_extent(Scenario& s) {
   roll();
 }
 
-void drop_it_while_full(Scenario& s, const std::vector<Node*>& full) {
+void drop_it_while_full(Scenario& s, const std::vector<Node*>& full, bool to_the_brim = true) {
   uint64_t extents = 0;
   const Future<ScriptedSession> dropper = s.resume("b");
   const auto keep_full = [&] {
-    for (Node* node : full) fill_up(*node, extents);
+    for (Node* node : full) fill_up(*node, extents, to_the_brim);
     return false;
   };
   std::ignore = s.world().run_until(keep_full, 1min);
   EXPECT_EQ(s.manifest(kName)->extents_size(), 3);
 }
 
-std::vector<std::string> blocks_after_a_forgotten_drop(bool nodes_are_full) {
+std::vector<std::string> blocks_after_a_forgotten_drop(bool nodes_are_full,
+                                                       bool to_the_brim = false) {
   Scenario s;
   leave_a_needless_extent(s);
   const Revision backup = s.etcd().keys().revision();
-  drop_it_while_full(s, nodes_are_full ? s.holders() : std::vector<Node*>());
+  drop_it_while_full(s, nodes_are_full ? s.holders() : std::vector<Node*>(), to_the_brim);
   restore_etcd(s, backup);
   return (*s.resume("c")).blocks();
 }
 
 TEST(ForgottenDrop, LeavesNoGapIfTheNodesWereFull) {
   EXPECT_THAT(blocks_after_a_forgotten_drop(true), ElementsAre("state 2", "history"));
+}
+
+TEST(ForgottenDrop, NorIfTheyHadNoRoomEvenForANote) {
+  EXPECT_THAT(blocks_after_a_forgotten_drop(true, /*to_the_brim=*/true),
+              ElementsAre("state 2", "history"));
 }
 
 TEST(ForgottenDrop, NorIfTheOpenExtentsNodesNeverHeardOfIt) {
@@ -289,6 +399,16 @@ TEST(ForgottenDrop, NorIfTheOpenExtentsNodesNeverHeardOfIt) {
   notes->drop();
   restore_etcd(s, backup);
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("state 2", "history"));
+}
+
+TEST(ForgottenDrop, AStubHidesNothingFromAReaderWithAnOlderManifest) {
+  Scenario s;
+  leave_a_needless_extent(s);
+  const auto frozen = s.freeze_copies_of_the_manifest();
+  const GatePtr notes = s.hold(requests(Request::kNoteDrops));
+  drop_it_while_full(s, {});
+  ASSERT_TRUE(s.until_held(notes));
+  EXPECT_THAT((*s.open("c")).blocks(), ElementsAre("state 2", "history"));
 }
 
 TEST(ForgottenDrop, LeavesNoStubOnceTheNodesHaveRoomAgain) {

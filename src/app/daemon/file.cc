@@ -11,20 +11,6 @@
 #include "app/daemon/fatal_error.h"
 
 namespace shardkeep {
-namespace {
-
-Status replace(const std::filesystem::path& path, std::string_view text, bool syncs) {
-  const std::string draft = path.string() + ".new";
-  const auto file = File::open(draft, O_WRONLY | O_CREAT | O_TRUNC);
-  if (!file) return file.error();
-  if (write(file->descriptor(), text.data(), text.size()) != std::ssize(text) ||
-      (syncs && fsync(file->descriptor()) != 0) || rename(draft.c_str(), path.c_str()) != 0) {
-    return file_error("write", path);
-  }
-  return Ok{};
-}
-
-}  // namespace
 
 Result<File> File::open(const std::filesystem::path& path, int flags) {
   const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, 0600);
@@ -58,12 +44,14 @@ void make_directories(const std::filesystem::path& path) {
   throw FatalError(file_error("create", path));
 }
 
-Status write_whole(const std::filesystem::path& path, std::string_view text) {
-  return replace(path, text, /*syncs=*/false);
-}
-
 Status write_durably(const std::filesystem::path& path, std::string_view text) {
-  if (Status written = replace(path, text, /*syncs=*/true); !written) return written;
+  const std::string draft = path.string() + ".new";
+  const auto file = File::open(draft, O_WRONLY | O_CREAT | O_TRUNC);
+  if (!file) return file.error();
+  if (write(file->descriptor(), text.data(), text.size()) != std::ssize(text) ||
+      fsync(file->descriptor()) != 0 || rename(draft.c_str(), path.c_str()) != 0) {
+    return file_error("write", path);
+  }
   const auto folder = File::open(path.parent_path(), O_RDONLY | O_DIRECTORY);
   if (!folder) return folder.error();
   if (fsync(folder->descriptor()) != 0) return file_error("sync", path.parent_path());

@@ -36,9 +36,6 @@ Error file_error(std::string_view action, const std::filesystem::path& path);
 
 void make_directories(const std::filesystem::path& path);
 
-// After a crash of the process the file is as it was before, or has all of `text`.
-Status write_whole(const std::filesystem::path& path, std::string_view text);
-
 // After a power loss the file is as it was before, or has all of `text`.
 Status write_durably(const std::filesystem::path& path, std::string_view text);
 

@@ -75,23 +75,13 @@ File locked(const std::filesystem::path& folder) {
 }  // namespace
 
 IdentityFile::IdentityFile(const std::filesystem::path& folder, Random& random)
-    : lock_(locked(folder)), path_(folder / "node-id") {
+    : lock_(locked(folder)), path_(folder / "node-id"), notes_(folder) {
   // The id is stored before the arena is made, because the arena's default name contains it.
   if (access(path_.c_str(), F_OK) != 0 && errno == ENOENT)
     or_throw(save({.node = random.id<NodeId>()}));
   record_ = read_record(path_);
   // One that has outlived its node-id belongs to an earlier node.
   if (record_.cluster_id != ClusterId{}) record_.etcd_id = read_etcd_id(folder / "etcd-id");
-}
-
-std::string IdentityFile::read_note(const std::string& name) const {
-  std::stringstream bytes;
-  bytes << std::ifstream(path_.parent_path() / name, std::ios::binary).rdbuf();
-  return bytes.str();
-}
-
-Status IdentityFile::write_note(const std::string& name, const std::string& bytes) {
-  return write_whole(path_.parent_path() / name, bytes);
 }
 
 Status IdentityFile::write(const IdentityRecord& record) {

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "app/daemon/file.h"
+#include "app/daemon/note_files.h"
 #include "base/runtime.h"
 #include "core/server/identity.h"
 
@@ -19,14 +20,18 @@ class IdentityFile : public IdentityStore {
 
   const std::filesystem::path& path() const { return path_; }
 
-  std::string read_note(const std::string& name) const override;
-  Status write_note(const std::string& name, const std::string& bytes) override;
+  std::string read_note(const std::string& name) const override { return notes_.read(name); }
+  void write_note(const std::string& name, std::string bytes) override {
+    notes_.write(name, std::move(bytes));
+  }
+  Status state_of_notes() const override { return notes_.state(); }
 
  private:
   Status write(const IdentityRecord& record) override;
 
   File lock_;
   std::filesystem::path path_;
+  NoteFiles notes_;
 };
 
 }  // namespace shardkeep

@@ -470,7 +470,7 @@ void Gateway::tell_if_forced(const Job& job, const Reply& reply) const {
     on_forced_(manifest.name(), SessionId{manifest.id()}, manifest.recoveries());
   }
   const wire::Delete& remove = job.request.remove();
-  if (job.request.has_remove() && remove.closed_extent() == 0 &&
+  if (remove.session_id() != 0 && remove.closed_extent() == 0 &&
       (reply.status() == Reply::OK || reply.status() == Reply::NOT_FOUND)) {
     on_forced_(remove.session(), SessionId{remove.session_id()},
                std::max(job.recoveries + 1, count_by_the_clock()));

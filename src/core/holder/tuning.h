@@ -52,6 +52,8 @@ inline constexpr Duration kDropNoteRetryPause = 1s;
 // rewrites them all for each new one, and those of all nodes must fit into one reply.
 inline constexpr size_t kMaxForcedNotes = 4096;
 inline constexpr size_t kMaxForcedNotesOfAll = 131'072;
+// A tenant with more than one in this many of them makes room with its own.
+inline constexpr int kFairSharesOfForcedNotes = 8;
 
 // Garbage collection (garbage_collector.cc).
 

@@ -1,8 +1,10 @@
 #include "core/server/forced_notes.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
+#include "base/hash.h"
 #include "core/holder/restores.h"
 #include "core/holder/tuning.h"
 #include "core/placement/code.h"
@@ -11,6 +13,17 @@ namespace shardkeep {
 namespace {
 
 constexpr const char* kNote = "forced";
+
+// The oldest goes, unless a tenant has many. Otherwise that one could push out all others' notes.
+void forget_one(google::protobuf::RepeatedPtrField<wire::NoteForced>& notes) {
+  std::map<uint64_t, int> counts;
+  for (const wire::NoteForced& note : notes) ++counts[note.tenant()];
+  const auto most =
+      std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; });
+  const bool has_many = most->second > notes.size() / kFairSharesOfForcedNotes;
+  notes.erase(has_many ? std::ranges::find(notes, most->first, &wire::NoteForced::tenant)
+                       : notes.begin());
+}
 
 }  // namespace
 
@@ -22,8 +35,10 @@ ForcedNotes::ForcedNotes(Peers& peers, IdentityStore& disk, const Membership& me
 // Each session begins at another member, so that all share the notes.
 void ForcedNotes::spread(const std::string& session, SessionId id, uint32_t recoveries) {
   wire::Request request;
-  request.mutable_note_forced()->set_session(key_of_session(session, id));
+  request.mutable_note_forced()->set_key(key_of_session(session, id));
   request.mutable_note_forced()->set_recoveries(recoveries);
+  if (const size_t slash = session.find('/'); slash != std::string::npos)
+    request.mutable_note_forced()->set_tenant(hash_of(session.substr(0, slash)));
   std::vector<const wire::Member*> up;
   for (const auto& [name, known] : membership_.member_list().by_name()) {
     if (known.up) up.push_back(&known.member());
@@ -31,14 +46,14 @@ void ForcedNotes::spread(const std::string& session, SessionId id, uint32_t reco
   const int wanted = fewest_racks(membership_.settings());
   std::set<std::string_view> racks;
   for (size_t i = 0; i < up.size() && std::ssize(racks) < wanted; ++i) {
-    const wire::Member& member = *up[(request.note_forced().session() % up.size() + i) % up.size()];
+    const wire::Member& member = *up[(request.note_forced().key() % up.size() + i) % up.size()];
     if (racks.insert(member.rack()).second) peers_.at(member).tell(request);
   }
 }
 
 void ForcedNotes::take(const wire::NoteForced& note) {
   auto& notes = *stored_.mutable_notes();
-  const auto known = std::ranges::find(notes, note.session(), &wire::NoteForced::session);
+  const auto known = std::ranges::find(notes, note.key(), &wire::NoteForced::key);
   if (known != notes.end()) {
     if (known->recoveries() >= note.recoveries()) return;
     notes.erase(known);
@@ -46,22 +61,15 @@ void ForcedNotes::take(const wire::NoteForced& note) {
   *notes.Add() = note;
   const size_t members = std::max<size_t>(membership_.member_list().size(), 1);
   const auto most = static_cast<int>(std::min(kMaxForcedNotes, kMaxForcedNotesOfAll / members));
-  if (notes.size() > most) notes.DeleteSubrange(0, notes.size() - most);
-  is_saved_ = false;
-  std::ignore = save();  // The node tries again every second, and raises an alarm then.
-}
-
-Status ForcedNotes::save() {
-  if (is_saved_) return Ok{};
-  Status written = disk_.write_note(kNote, stored_.SerializeAsString());
-  is_saved_ = written.ok();
-  return written;
+  // The bound falls as the cluster grows, so a second note may have to go.
+  for (int i = 0; i < 2 && notes.size() > most; ++i) forget_one(notes);
+  disk_.write_note(kNote, stored_.SerializeAsString());
 }
 
 void ForcedNotes::add_to(wire::Safety& safety) const {
   for (const wire::NoteForced& note : stored_.notes()) {
     wire::Safety::Recovered& entry = *safety.add_recovered();
-    entry.set_session(note.session());
+    entry.set_session(note.key());
     entry.set_recoveries(note.recoveries());
   }
 }

@@ -17,10 +17,8 @@ class ForcedNotes {
 
   // Tells one node in each of more racks than a survey may leave out, if so many are up.
   void spread(const std::string& session, SessionId id, uint32_t recoveries);
-  // Keeps a note that has been spread to this node, and forgets the oldest if there are too many.
+  // Keeps a note that has been spread to this node, and forgets an old one if there are too many.
   void take(const wire::NoteForced& note);
-  // Writes the notes down, unless that has succeeded since the last was taken.
-  Status save();
 
   void add_to(wire::Safety& safety) const;
 
@@ -29,7 +27,6 @@ class ForcedNotes {
   IdentityStore& disk_;
   const Membership& membership_;
   wire::StoredForcedNotes stored_;
-  bool is_saved_ = true;
 };
 
 }  // namespace shardkeep

@@ -37,9 +37,8 @@ std::string IdentityStore::read_note(const std::string& name) const {
   return found == notes_.end() ? "" : found->second;
 }
 
-Status IdentityStore::write_note(const std::string& name, const std::string& bytes) {
-  notes_[name] = bytes;
-  return Ok{};
+void IdentityStore::write_note(const std::string& name, std::string bytes) {
+  notes_[name] = std::move(bytes);
 }
 
 }  // namespace shardkeep

@@ -54,10 +54,12 @@ class IdentityStore {
   // Once this has succeeded, the record outlives a power cut.
   Status save(const IdentityRecord& record);
 
-  // Empty if there is none. A note outlives the process at once, and a power cut once the kernel
-  // has written it out, because a node's thread must not wait for a disk while it serves.
+  // The note as the last run has left it. Empty if there is none, or if it is damaged.
   virtual std::string read_note(const std::string& name) const;
-  virtual Status write_note(const std::string& name, const std::string& bytes);
+  // Returns at once, because a node must not wait for a disk while it serves. The note replaces the
+  // last of its name as soon as the disk takes it. Until then, `state_of_notes` may say why not.
+  virtual void write_note(const std::string& name, std::string bytes);
+  virtual Status state_of_notes() const { return Ok{}; }
 
  protected:
   virtual Status write(const IdentityRecord& /*record*/) { return Ok{}; }

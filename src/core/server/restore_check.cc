@@ -2,12 +2,27 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "core/holder/drop_notes.h"
 #include "core/holder/restores.h"
 #include "core/placement/code.h"
 #include "core/repair/tuning.h"
 
 namespace shardkeep {
+namespace {
+
+// Rises when a member is remembered, and again when it registers.
+size_t arrivals_in(const MemberList& list) {
+  return list.by_name().size() + list.registered_names();
+}
+
+uint64_t digest_of_recoveries(const wire::Safety& sum) {
+  uint64_t digest = 0;
+  for (const auto& entry : sum.recovered()) digest ^= mix(entry.session(), entry.recoveries());
+  return digest;
+}
+
+}  // namespace
 
 RestoreCheck::RestoreCheck(Runtime runtime, Transport& transport, Storage& store,
                            Manifests& manifests, Membership& membership, Roster& roster)
@@ -36,7 +51,7 @@ void RestoreCheck::ask_later() {
 // All nodes ask the first member, so that one survey serves them all, and the next if it fails.
 void RestoreCheck::ask() {
   roster_.recall();
-  members_asked_ = membership_.member_list().by_name().size();
+  arrivals_asked_ = arrivals_in(membership_.member_list());
   std::vector<const KnownMember*> up;
   for (const auto& [name, known] : membership_.member_list().by_name()) {
     if (known.up) up.push_back(&known);
@@ -59,10 +74,14 @@ void RestoreCheck::on_survey(const wire::Safety& sum) {
   lacks_racks_ = sum.unheard_racks() >= least_majority;
   const bool has_other_members =
       sum.has_names() && sum.names() != membership_.member_list().names_digest();
-  if (!sum.has_unheard_racks() || lacks_racks_ || has_other_members) {
-    ++failed_surveyors_;
-    return ask_later();
-  }
+  is_complete_ = sum.has_unheard_racks() && !lacks_racks_ && !has_other_members;
+  if (!is_complete_) ++failed_surveyors_;
+  // A latecomer may bring both a recovery and the names of members that are missing. A node that
+  // votes already must not wait for those.
+  const uint64_t evidence = digest_of_recoveries(sum);
+  const bool has_news = !store_.anchor().unchecked() && evidence != 0 && evidence != evidence_seen_;
+  if (!is_complete_ && !has_news) return ask_later();
+  evidence_seen_ = evidence;
   for (const auto& entry : sum.recovered()) recoveries_[entry.session()] = entry.recoveries();
   to_check_.clear();
   for (const auto& [session, holdings] : store_.sessions()) {
@@ -77,10 +96,11 @@ void RestoreCheck::on_survey(const wire::Safety& sum) {
 
 void RestoreCheck::check_next() {
   if (to_check_.empty()) {
+    recoveries_.clear();
+    if (!is_complete_) return ask_later();
     wire::CatalogAnchor anchor = store_.anchor();
     anchor.clear_unchecked();
     store_.set_anchor(anchor);
-    recoveries_.clear();
     return watch_for_latecomers();
   }
   const auto on_read = [this](const auto& reads) {
@@ -96,7 +116,7 @@ void RestoreCheck::check_next() {
 // may be the only ones that know of a recovery.
 void RestoreCheck::watch_for_latecomers() {
   watch_ = runtime_.clock.after(repair::kReadinessPause, [this] {
-    if (membership_.member_list().by_name().size() == members_asked_) return watch_for_latecomers();
+    if (arrivals_in(membership_.member_list()) == arrivals_asked_) return watch_for_latecomers();
     step_ = nullptr;
     ask_later();
   });

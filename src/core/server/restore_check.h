@@ -45,8 +45,10 @@ class RestoreCheck {
   Membership& membership_;
   Roster& roster_;
   size_t failed_surveyors_ = 0;
-  size_t members_asked_ = 0;
+  size_t arrivals_asked_ = 0;
   bool lacks_racks_ = false;
+  bool is_complete_ = false;  // The last survey has heard enough racks.
+  uint64_t evidence_seen_ = 0;
   std::map<uint64_t, uint32_t> recoveries_;
   std::vector<std::string> to_check_;
   Pending step_;

@@ -15,22 +15,26 @@ class Roster {
  public:
   Roster(IdentityStore& disk, const Storage& store, Membership& membership);
 
+  uint64_t origin() const { return stored_.origin(); }  // See wire::Member.
+
   // Once the node is ready: lists what it remembers, if etcd has been restored.
   void recall();
   // Does that too, and then writes the present members down if they have changed.
-  Status save();
+  void save();
 
-  // Whether most members of that cluster have come here. No other cluster can then say the same.
+  // Whether this cluster has taken that one's place, which no other can then do.
   bool succeeds(ClusterId cluster) const;
 
  private:
+  bool has_last_cluster_come_here() const;
   void succeed_last_cluster();
 
   IdentityStore& disk_;
   const Storage& store_;
   Membership& membership_;
   wire::StoredRoster stored_;  // It has members only until they have been recalled.
-  uint64_t saved_version_ = 0;
+  uint64_t seen_version_ = 0;
+  uint64_t saved_digest_ = 0;
 };
 
 }  // namespace shardkeep

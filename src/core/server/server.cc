@@ -111,7 +111,7 @@ Status check_input(const ServerSettings& settings, const NodeIdentity& identity,
 struct Server::Roles {
   // The catalog is open, and `self` carries the incarnation.
   Roles(Runtime& runtime, Transport& transport, Catalog& catalog, Storage& store,
-        IdentityStore& disk, const wire::Member& self, uint32_t repair_batch_records)
+        IdentityStore& disk, wire::Member self, uint32_t repair_batch_records)
       : client(runtime, transport, {self.address()}),
         membership(client.peers, catalog),
         manifests(runtime, transport, catalog, membership),
@@ -135,6 +135,7 @@ struct Server::Roles {
         repair(client, catalog, membership, manifests, cache, store, repair_batch_records),
         readiness(runtime, transport, membership) {
     gateway.on_forced(std::bind_front(&ForcedNotes::spread, &forced_notes));
+    self.set_origin(roster.origin());
     membership.join(self);
   }
 
@@ -227,6 +228,7 @@ void Server::serve() {
 void Server::keep_saving_anchor() {
   record_cluster();
   save_anchor();
+  if (serving()) roles_->roster.save();
   if (racks_to_come() > 0) roles_->session_watch.look();
   step_ = runtime_.clock.after(kAnchorPeriod, [this] { keep_saving_anchor(); });
 }
@@ -236,8 +238,7 @@ void Server::record_cluster() {
   if (record.cluster_id == ClusterId{}) record.cluster_id = catalog_.stamp().cluster;
   record.etcd_id = catalog_.stamp().etcd;
   Status saved = disk_.save(record);
-  if (saved && serving()) saved = roles_->roster.save();
-  if (saved && serving()) saved = roles_->forced_notes.save();
+  if (saved) saved = disk_.state_of_notes();
   disk_alarm_ = saved ? "" : "this node cannot record its cluster: " + saved.error().message;
 }
 
@@ -345,7 +346,7 @@ bool Server::is_for_another(const wire::Request& request) const {
 
 wire::Reply Server::refusal_as_another(const wire::Request& request) const {
   wire::Reply reply = not_the_addressee();
-  if (serving() && roles_->roster.succeeds(ClusterId{request.to_cluster()})) {
+  if (ready() && roles_->roster.succeeds(ClusterId{request.to_cluster()}) && racks_to_come() == 0) {
     reply.mutable_cluster()->set_id(raw(catalog_.stamp().cluster));
     reply.mutable_cluster()->set_name(disk_.record().cluster);
     reply.mutable_cluster()->set_succeeds(request.to_cluster());
