@@ -116,7 +116,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L22](bug-L22-nohup.md): a hangup deleted a cluster that was started with `nohup`.
 - [L23](bug-L23-promotion-after-the-checkpoint.md): a latest checkpoint needed bulk blocks after a worker had died.
 - [L24](bug-L24-silent-survivors.md): a recovery without force erased what silent nodes had.
-- [L25](bug-L25-dropped-extent-returns.md): a restore of etcd brought back a dropped extent, as a gap. **Open, at least in part.**
+- [L25](bug-L25-dropped-extent-returns.md): a restore of etcd brought back a dropped extent, as a gap.
 - [L26](bug-L26-expiry-under-a-run.md): a thread expired under a run that was shorter than its time to live.
 - [L27](bug-L27-restore-of-full-nodes.md): a restore of etcd ended all votes of full nodes.
 - [L28](bug-L28-session-without-a-steward.md): `ok-to-stop` said yes for a session that had no steward.
@@ -128,6 +128,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L38](bug-L38-reboots-beside-a-damaged-manifest.md): allowed reboots destroyed a session whose manifest was damaged.
 - [L39](bug-L39-node-that-is-shut-in.md): repair preferred the one node that nobody could call.
 - [L60](bug-L60-partial-firewall.md): a firewall that spared one neighbour hid a node that was shut in.
+- [L65](bug-L65-move-or-mistake.md): a new machine in the wrong cluster reports ready. **Open, at least in part.**
+- [L66](bug-L66-restore-undoes-a-deletion.md): a restore of etcd undid a forced deletion.
 
 ### Wrong answers
 
@@ -194,6 +196,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H8](bug-H8-growing-votes.md): a cluster full of small sessions could not resume them.
 - [H9](bug-H9-damaged-manifest.md): one damaged manifest stopped the repair of other sessions.
 - [H10](bug-H10-ghost-member.md): a replaced member came back as a ghost. **Open, at least in part.**
+- [H9](bug-H9-damaged-manifest.md): one damaged manifest stopped the repair of other sessions. **Open, at least in part.**
+- [H10](bug-H10-ghost-member.md): a replaced member came back as a ghost.
 - [H11](bug-H11-tensor-without-memory.md): a tensor without memory of its own crashed Python.
 - [H12](bug-H12-cpp-crashes.md): three ways to crash or hang the C++ client.
 - [H13](bug-H13-forgotten-holders.md): after `forget`, an open handle never got its verdict.
@@ -213,6 +217,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H28](bug-H28-undrain-and-update-racks.md): `undrain` did nothing, and `update-racks` stuck.
 - [H29](bug-H29-history-holds-up-a-run.md): a reader of lost history held up a run.
 - [H30](bug-H30-forgotten-extents.md): extents that a restored etcd had forgotten were never freed. **Open, at least in part.**
+- [H30](bug-H30-forgotten-extents.md): extents that a restored etcd had forgotten were never freed.
+- [H31](bug-H31-drain-at-the-fewest-racks.md): a drain at the fewest racks does not end. **Open, at least in part.**
 - [H32](bug-H32-early-answer.md): an interrupt that is answered at once fences a lone worker.
 - [H31](bug-H31-drain-at-the-fewest-racks.md): a drain at the fewest racks waits for a new rack, and has to.
 - [H33 and H34](bug-H33-H34-silent-gateways.md): a client timed out before it came to a living node.
@@ -220,6 +226,9 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H36](bug-H36-lone-rack.md): with one rack left, *lost* came minutes late, and a forced deletion waited for it.
 - [H39](bug-H39-lone-survivor.md): no verdict while only one rack answered.
 - [H40](bug-H40-clients-of-a-lost-cluster.md): clients do not follow a cluster that is founded anew. **Open, at least in part.**
+- [H36](bug-H36-lone-rack.md): with one rack left, *lost* comes minutes late, and a forced deletion waits for it. **Open, at least in part.**
+- [H39](bug-H39-lone-survivor.md): no verdict while only one rack answers. **Open, at least in part.**
+- [H40](bug-H40-clients-of-a-lost-cluster.md): clients did not follow a cluster that was founded anew.
 - [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks takes no large ones. **Open, at least in part.**
 - [H43](bug-H43-python-read-timeout.md): Python's `read` can take twice its timeout.
 - [H49](bug-H49-full-after-a-reboot.md): after one reboot, a full cluster cannot resume or delete some sessions. **Open, at least in part.**
