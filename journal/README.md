@@ -195,8 +195,6 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H7](bug-H7-others-latency.md): other sessions' reads slow down when racks lose power. **Open, at least in part.**
 - [H8](bug-H8-growing-votes.md): a cluster full of small sessions could not resume them.
 - [H9](bug-H9-damaged-manifest.md): one damaged manifest stopped the repair of other sessions.
-- [H10](bug-H10-ghost-member.md): a replaced member came back as a ghost. **Open, at least in part.**
-- [H9](bug-H9-damaged-manifest.md): one damaged manifest stopped the repair of other sessions. **Open, at least in part.**
 - [H10](bug-H10-ghost-member.md): a replaced member came back as a ghost.
 - [H11](bug-H11-tensor-without-memory.md): a tensor without memory of its own crashed Python.
 - [H12](bug-H12-cpp-crashes.md): three ways to crash or hang the C++ client.
@@ -216,18 +214,13 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H27](bug-H27-many-former-members.md): former members delayed a start, or prevented it.
 - [H28](bug-H28-undrain-and-update-racks.md): `undrain` did nothing, and `update-racks` stuck.
 - [H29](bug-H29-history-holds-up-a-run.md): a reader of lost history held up a run.
-- [H30](bug-H30-forgotten-extents.md): extents that a restored etcd had forgotten were never freed. **Open, at least in part.**
 - [H30](bug-H30-forgotten-extents.md): extents that a restored etcd had forgotten were never freed.
-- [H31](bug-H31-drain-at-the-fewest-racks.md): a drain at the fewest racks does not end. **Open, at least in part.**
-- [H32](bug-H32-early-answer.md): an interrupt that is answered at once fences a lone worker.
 - [H31](bug-H31-drain-at-the-fewest-racks.md): a drain at the fewest racks waits for a new rack, and has to.
+- [H32](bug-H32-early-answer.md): an interrupt that is answered at once fences a lone worker.
 - [H33 and H34](bug-H33-H34-silent-gateways.md): a client timed out before it came to a living node.
 - [H35](bug-H35-promotion-in-a-full-cluster.md): a late promotion in a full cluster held up truncations, eviction and expiry.
 - [H36](bug-H36-lone-rack.md): with one rack left, *lost* came minutes late, and a forced deletion waited for it.
 - [H39](bug-H39-lone-survivor.md): no verdict while only one rack answered.
-- [H40](bug-H40-clients-of-a-lost-cluster.md): clients do not follow a cluster that is founded anew. **Open, at least in part.**
-- [H36](bug-H36-lone-rack.md): with one rack left, *lost* comes minutes late, and a forced deletion waits for it. **Open, at least in part.**
-- [H39](bug-H39-lone-survivor.md): no verdict while only one rack answers. **Open, at least in part.**
 - [H40](bug-H40-clients-of-a-lost-cluster.md): clients did not follow a cluster that was founded anew.
 - [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks takes no large ones. **Open, at least in part.**
 - [H43](bug-H43-python-read-timeout.md): Python's `read` can take twice its timeout.
