@@ -136,7 +136,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W1](bug-W1-values-of-the-next-step.md): a checkpoint got values of the step after it.
 - [W2](bug-W2-restore-on-a-reader.md): `restore` on a read-only handle left out the newest blocks.
 - [W3](bug-W3-view-while-catching-up.md): a read-only handle showed a half-updated view.
-- [W4](bug-W4-flooded-link.md): a flooded link made readable blocks *lost*. **Open, at least in part.**
+- [W4](bug-W4-flooded-link.md): a flooded link made readable blocks *lost*.
 - [W5](bug-W5-vllm-images.md): vLLM answered from another user's image.
 - [W6](bug-W6-vllm-several-machines.md): vLLM on several machines loaded another prompt's cache.
 - [W7](bug-W7-partial-put.md): `put` said that nothing had happened, with a part of the file stored.

@@ -24,8 +24,29 @@ lies. On real processes: `slow_link`, `third_is_slow`, and the audit's new scene
 budget. A suspected node that is alive causes up to two rumours a second. A dead node is given up as soon as before, unless
 a tenant lies about it. That can turn *lost* into *unavailable* for everybody, for the first two minutes after the death.
 
-**Still open.** On `8b15849`, on a busy machine, `test_a_truncation_at_such_a_time_fails_or_makes_the_window_critical` failed in four runs of
-13: truncations succeeded and left blocks of the window bulk. A truncation does that when its read of the block fails, so the cause
-may be a false *lost* that the vouching does not prevent. Nobody has traced it, or tried a further fix. That test and the two others with a flooded
-link on real processes are therefore marked as expected failures, although those two have not been seen to fail since the fix. The tests in the
-simulator must still pass.
+## The second fix
+
+**How it showed.** On a busy machine, `test_a_truncation_at_such_a_time_fails_or_makes_the_window_critical` still failed in four runs of 13.
+With every vouch and verdict logged, 6 runs of 46 showed the bug. Each block that stayed bulk had been called *lost*, after 5.1 to 8.2 s without a vouch.
+No read of a truncation failed in any other way.
+
+**The causes.**
+
+1. The link delivered nothing that a process could read for that long, although it was sending all the time. One packet of 64 KiB takes it 2.6 s,
+   and two or three in a row brought nothing new. TCP was retransmitting, and dials and connections were timing out.
+2. A client that did get bytes could not pay for the vouch, because its waiting reads had drained its budget. That was so for 81 vouches of 436.
+3. A vouch that came just before the suspicion was dropped. The next one often came after 4.6 s, and the holder was presumed dead from 4.4 s on.
+
+**The fix.** A vouch lasts four times the longest recent pause between vouches, from 5 s up to 20 s. It costs no budget. A node keeps an early
+one for 3 s. Replayed on the logs of 20 further runs, a fixed 5 s would have run out six times, and the new rule had at least 2 s to spare.
+
+A lifetime that grows with the flood's age did worse on the same logs, since long pauses come early too. A fixed 20 s would delay the verdict on every
+node that has stalled once. Bytes still do not count while a process's last call found the holder unreachable, because they may come from another node at its address.
+
+**What remains.** A first pause of over 5 s, or any of over 20 s, cannot be told from a frozen node in the time that a verdict may take.
+A gateway that has just started knows of no earlier pauses.
+
+**Tests.** Five more in `FloodedLink`, three of them with a planted bug. The other two show that the verdict still comes.
+
+**The cost** (simulated). A node that dies behind a flooded link, or soon after it has twice come back from a stall, is given up after up to 20 s in place of 5.
+A node for which nobody vouches is given up as soon as before.

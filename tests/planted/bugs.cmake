@@ -196,6 +196,12 @@ plant(FailedRoundsMeanALostEnd AResumerThatIsPausedAgainAndAgainDoesNotCallTheSe
   core/session/log/log_end.cc [[if (most_have_failed())]] [[if (true)]])
 plant(FalseAlarmsTeachNothing NoSilentHolderIsGivenUpWhileSuspicionsOfOthersKeepProvingWrong
   core/catalog/member_list.cc [[last_false_alarm_ = clock_.now();]] [[{}]])
+plant(AVouchIgnoresEarlierPauses AHolderWhosePausesGrowIsNotGivenUp
+  core/catalog/member_list.cc [[kVouchLifetimeInPauses * peer.longest_pause]] [[Duration{}]])
+plant(AVouchBeforeTheSuspicionIsDropped BytesThatCameJustBeforeTheSuspicionCountToo
+  core/catalog/membership.cc [[if (rumour.accused()) repeat_early_vouch(rumour.member());]] [[]])
+plant(VouchingNeedsTheBudget AClientWhoseBudgetIsSpentStillVouches
+  core/flow/peers.cc [[if (!listener) return;]] [[if (!listener || !peers_.may_react(1, {})) return;]])
 plant(AFreedVersionReadsLost campaign core/session/read/reader.cc
   [[is_still_wanted() ? make_sure_it_is_lost() : try_again();]] [[end(lost(false));]])
 

@@ -108,10 +108,14 @@ class FloodedLink : public Verdict {
 
   void serve_the_other_client_for(Duration span) {
     for (const Duration end = s.world().now() + span; s.world().now() < end;) {
-      const Future<std::string> read = other.read(0);
-      s.wait(2s);
-      queue->release(to(other.host()));
+      serve_the_other_client_after(2s);
     }
+  }
+
+  void serve_the_other_client_after(Duration pause) {
+    const Future<std::string> read = other.read(0);
+    s.wait(pause);
+    queue->release(to(other.host()));
   }
 
   ScriptedSession other = *s.open("other");
@@ -132,6 +136,61 @@ TEST_F(FloodedLink, AHolderThatThenDiesIsGivenUpAsSoonAsAnyOther) {
   const Duration last_answer = s.world().now();
   EXPECT_EQ(read.outcome(), "lost");
   EXPECT_LT(s.world().now() - last_answer, 10s);
+}
+
+// The link may spend seconds on packets that it has sent before, or whose connection has ended.
+TEST_F(FloodedLink, AHolderWhosePausesGrowIsNotGivenUp) {
+  const Future<std::string> read = a.read(0);
+  serve_the_other_client_for(6s);
+  serve_the_other_client_after(7s);
+  serve_the_other_client_after(14s);
+  queue.reset();
+  EXPECT_EQ(read.outcome(), "ok");
+}
+
+TEST_F(FloodedLink, AHolderThatDiesAfterLongPausesIsGivenUpInTime) {
+  serve_the_other_client_for(6s);
+  serve_the_other_client_after(14s);
+  const Duration last_answer = s.world().now();
+  EXPECT_EQ(a.read(0).outcome(), "lost");
+  EXPECT_LT(s.world().now() - last_answer, 24s);
+}
+
+TEST_F(FloodedLink, TheLongPausesOfAnEarlierFloodDoNotDelayAVerdict) {
+  serve_the_other_client_for(6s);
+  serve_the_other_client_after(14s);
+  queue.reset();
+  s.wait(30s);
+  queue = s.hold(from(holders[2]->host()));
+  serve_the_other_client_for(4s);
+  const Duration last_answer = s.world().now();
+  EXPECT_EQ(a.read(0).outcome(), "lost");
+  EXPECT_LT(s.world().now() - last_answer, 10s);
+}
+
+TEST_F(FloodedLink, BytesThatCameJustBeforeTheSuspicionCountToo) {
+  const Future<std::string> read = a.read(0);
+  serve_the_other_client_after(1100ms);
+  s.wait(4900ms);
+  queue.reset();
+  EXPECT_EQ(read.outcome(), "ok");
+}
+
+// Its many reads keep asking the other holders, whose slow answers do not refill its budget.
+TEST_F(FloodedLink, AClientWhoseBudgetIsSpentStillVouches) {
+  const Future<std::string> read = a.read(0);
+  GatePtr busy = s.hold(to(other.host()) & ~from(holders[2]->host()));
+  std::vector<Future<std::string>> reads;
+  for (int tick = 1; tick <= 100; ++tick) {
+    for (int i = 0; i < 10; ++i) reads.push_back(other.read(0));
+    s.wait(200ms);
+    if (tick % 10 == 0) queue->release(to(other.host()) & replies(Request::kPing));
+    s.wait(1ms);
+    busy->release();
+  }
+  busy.reset();
+  queue.reset();
+  EXPECT_EQ(read.outcome(), "ok");
 }
 
 TEST_F(FloodedLink, AClientThatLiesKeepsADeadHolderFromBeingGivenUpForOnlyTwoMinutes) {

@@ -32,6 +32,12 @@ bool is_same_run(const wire::Rumour& a, const wire::Rumour& b) {
          a.member().forgotten() == b.member().forgotten();
 }
 
+void note_vouch(KnownMember& peer, Time now) {
+  const bool goes_on = peer.vouched_at > now - kLongestVouchLifetime;
+  peer.longest_pause = goes_on ? std::max(peer.longest_pause, now - peer.vouched_at) : Duration{};
+  peer.vouched_at = now;
+}
+
 }  // namespace
 
 bool is_well_formed(const wire::Member& member) {
@@ -64,7 +70,7 @@ bool MemberList::merge(const wire::Rumour& rumour) {
   by_sequence_.emplace_hint(by_sequence_.end(), peer.sequence, &peer);
 
   bool changed = !is_same_run(rumour, peer.rumour);
-  if (rumour.vouches() > 0) peer.vouched_at = clock_.now();
+  if (rumour.vouches() > 0) note_vouch(peer, clock_.now());
   if (!changed && rumour.epoch() == peer.rumour.epoch() && peer.rumour.accused()) {
     peer.rumour.set_vouches(rumour.vouches());  // The suspicion takes its course.
     peer.rumour.set_handicap(rumour.handicap());
@@ -116,8 +122,10 @@ const KnownMember* MemberList::find_address(const Address& address) const {
 
 bool MemberList::is_given_up(const KnownMember& peer) const {
   const Time now = clock_.now();
+  const Duration lifetime = std::clamp(kVouchLifetimeInPauses * peer.longest_pause, kVouchLifetime,
+                                       kLongestVouchLifetime);
   return peer.presumed_dead &&
-         (peer.vouched_at <= now - kVouchLifetime || peer.accused_at <= now - kLongestVouching);
+         (peer.vouched_at <= now - lifetime || peer.accused_at <= now - kLongestVouching);
 }
 
 bool MemberList::is_quiet(const KnownMember& peer) const {

@@ -27,6 +27,7 @@ struct KnownMember {
   Time emptied_at = Time::min();  // When this copy saw its incarnation change.
   Time accused_at = Time::min();  // When this copy heard of the present suspicion.
   Time vouched_at = Time::min();  // When it last heard that somebody vouches for the member.
+  Duration longest_pause{};       // Between such news, since that last ended for good.
   Time alive_at = Time::min();    // When somebody last told this node itself of a sign of life.
 
   const wire::Member& member() const { return rumour.member(); }

@@ -52,6 +52,7 @@ void Membership::hear(const wire::Rumour& rumour) {
     const Address& address = rumour.member().address();
     may_have_predecessor_ |= address == self().address() || vacated_at(address) > 0;
     send_updates();
+    if (rumour.accused()) repeat_early_vouch(rumour.member());
   } else if (supersedes(rumour, own_)) {
     // This is a suspicion, or a record from an earlier run of this node. Refute it.
     if (rumour.accused()) {
@@ -97,6 +98,20 @@ void Membership::handle(const wire::Gossip& gossip, Responder respond) {
   waiting.timer =
       runtime_.clock.after(has_updates_for(waiting) ? kGossipBatchDelay : kGossipHeartbeat,
                            [this, number] { answer(number); });
+}
+
+void Membership::hear_vouch(const Address& address) {
+  const KnownMember* peer = member_list_.find_address(address);
+  if (peer && !peer->rumour.accused()) early_vouches_[peer->id()] = runtime_.clock.now();
+  vouch_for(address);
+}
+
+// Only a suspicion can carry a vouch to the others, and the next bytes may be seconds away.
+void Membership::repeat_early_vouch(const wire::Member& suspect) {
+  const auto early = early_vouches_.extract(NodeId{suspect.node()});
+  if (early && early.mapped() > runtime_.clock.now() - kEarlyVouchKept) {
+    vouch_for(suspect.address());
+  }
 }
 
 void Membership::vouch_for(const Address& address) {

@@ -74,10 +74,11 @@ class Membership : LocalMember {
   void set_handicap(uint32_t handicap, const std::vector<uint64_t>& missed = {});
 
   void handle(const wire::Gossip& gossip, Responder respond);
-  // Somebody has just heard from that address. If its member is suspected, all nodes are told.
-  void vouch_for(const Address& address);
   // For a value of kRollCallKey that has just been read.
   void answer_roll_call(const Catalog::Item& item);
+  // Somebody has just had late bytes from that address. If its member is suspected, now or very
+  // soon, all nodes are told.
+  void hear_vouch(const Address& address);
 
  private:
   struct Waiting {
@@ -91,6 +92,8 @@ class Membership : LocalMember {
   void hear(const wire::Rumour& rumour) override;
   void hear(const wire::ClusterSettings& settings, Revision revision) override;
   void announce_self(Revision registered_at, uint64_t epoch) override;
+  void vouch_for(const Address& address);
+  void repeat_early_vouch(const wire::Member& suspect);
   void reclaim_address_from(NodeId rival);
   void forget_a_predecessor();
   Revision vacated_at(const Address& address) const;
@@ -118,6 +121,7 @@ class Membership : LocalMember {
   std::map<uint64_t, Waiting> waiting_;
   uint64_t requests_ = 0;
   Pending spreading_;
+  std::map<NodeId, Time> early_vouches_;  // For members that were not suspected at the time.
   Address twin_;  // Empty, or where another process lately claimed to be this node.
   Pending forgetting_twin_;
   bool may_have_predecessor_ = true;       // A member whose record has this node's address.

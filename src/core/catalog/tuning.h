@@ -121,6 +121,14 @@ inline constexpr Duration kLongestDoubt = 15s;
 // spreads at most this often, which bounds the gossip that it causes.
 inline constexpr Duration kVouchLifetime = 5s;
 inline constexpr Duration kVouchPeriod = 500ms;
+// A flooded link also carries what nobody gets to read, such as packets that are sent twice, and
+// several of those may follow each other. So such news lasts this many times the longest pause that
+// it has lately had, up to a limit that leaves a call with the default timeout time for a verdict.
+inline constexpr int kVouchLifetimeInPauses = 4;
+inline constexpr Duration kLongestVouchLifetime = 20s;
+// Such news may come just before the suspicion, so a node keeps it for this long. A suspicion that
+// begins later takes long enough by itself.
+inline constexpr Duration kEarlyVouchKept = 3s;
 // Any tenant can vouch, so that counts for only this long after the suspicion began. A member that
 // is alive gets its own refutation through long before, and a new suspicion counts anew.
 inline constexpr Duration kLongestVouching = 2min;

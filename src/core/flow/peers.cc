@@ -252,7 +252,9 @@ void Peer::on_reply(const wire::Reply& reply, Time sent) {
 
 void Peer::on_prompt_reply(Time sent) {
   if (unreachable_) return;
-  last_heard_ - sent < kVouchAfter ? peers_.note_timely(*this) : vouch(last_heard_);
+  if (last_heard_ - sent < kVouchAfter) return peers_.note_timely(*this);
+  std::erase(peers_.timely_, this);
+  vouch(last_heard_);
 }
 
 // On a slow link one reply can take longer than a peer may be silent, and the answer to a ping
@@ -266,22 +268,24 @@ void Peer::note_partial_reply(Time now) {
 }
 
 // A flooded link serves its callers in turn, so the others and the gossip may hear nothing for many
-// seconds. Only whoever is getting the bytes can tell them that the peer is alive.
+// seconds. Only whoever is getting the bytes can tell them that the peer is alive. The budget has
+// no say, because reads that wait for such a link drain it. A process whose answers are all late
+// has nobody to tell.
 void Peer::vouch(Time now) {
   if (now < next_vouch_) return;
-  for (size_t left = peers_.timely_.size(); left > 0; --left) {
-    Peer* other = peers_.timely_[left - 1];
+  Peer* listener = nullptr;
+  for (Peer* other : peers_.timely_) {
     // Not by `health`, which would keep that peer watched, and a witness against this process.
-    if (other == this || other->unreachable_ || other->is_late(now)) continue;
-    if (!peers_.may_react(1, {})) return;
-    next_vouch_ = now + kVouchAfter;
-    peers_.runtime_.counters.add("peer.vouches");
-    wire::Request request = ping_request(wire::CONTROL);
-    request.mutable_ping()->set_vouches_for(address_);
-    // The call stays out although it is dropped, and shows it if that peer has failed since.
-    std::ignore = other->call(request, nullptr);
-    return;
+    if (other == this || other->unreachable_ || other->silence(now) >= kVouchAfter) continue;
+    if (!listener || listener->is_late(now) || !other->is_late(now)) listener = other;
   }
+  if (!listener) return;
+  next_vouch_ = now + kVouchAfter;
+  peers_.runtime_.counters.add("peer.vouches");
+  wire::Request request = ping_request(wire::CONTROL);
+  request.mutable_ping()->set_vouches_for(address_);
+  // The call stays out although it is dropped, and shows it if that peer has failed since.
+  std::ignore = listener->call(request, nullptr);
 }
 
 // A probe has drawn no sign of life, although another peer has answered a later request.

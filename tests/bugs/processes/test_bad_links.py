@@ -78,7 +78,6 @@ def answers(handles):
 # Bulk blocks survive any two racks, and a slow link gives no wrong answer.
 @pytest.mark.parametrize("rate", ["200kbit", "control_1gbit"])
 @pytest.mark.takes(40)
-@pytest.mark.known_bug("W4", 'assert "Lost" not in')
 def test_no_block_is_lost_while_two_racks_are_dead_and_a_third_is_slow(rate):
     with Wired() as site:
         handles = store(site, 24, 1 << 20)
@@ -91,7 +90,6 @@ def test_no_block_is_lost_while_two_racks_are_dead_and_a_third_is_slow(rate):
 # for good.
 @pytest.mark.parametrize("rate", ["200kbit", "control_1gbit"])
 @pytest.mark.takes(50)
-@pytest.mark.known_bug("W4", 'assert "bulk" not in')
 def test_a_truncation_at_such_a_time_fails_or_makes_the_window_critical(rate):
     def last_block_after_truncation(owner):
         try:
@@ -227,7 +225,6 @@ class RigWithALink(Rig):
 
 @pytest.mark.parametrize("rate", ["1mbit", "control_1gbit"])
 @pytest.mark.takes(40)
-@pytest.mark.known_bug("W4", 'assert "Lost" not in')
 def test_a_slow_link_makes_no_block_lost(rate):
     """Two racks are lost, which bulk blocks tolerate, and a third is slow and has many readers."""
     with RigWithALink(24100, memory="64MiB") as rig:
