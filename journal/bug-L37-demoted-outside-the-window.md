@@ -9,6 +9,4 @@ in a full cluster brought them into it. They stayed bulk after there was room, a
 
 **Tests.** `Demotion.OutsideTheWindowDoesNotStopALatePromotion`.
 
-**What remains (L36, open).** The note stays when such a block leaves the window. If a truncation brings it back at a time when it cannot be promoted,
-it stays bulk, and `info` says so. An overwrite cures it. `DemotedInTheWindow` shows this. No fix has been tried: the append that moves
-the window could void the note, and compaction would have to keep that fact.
+A block that was demoted inside the window and has left it since was still passed over. That is [L36](bug-L36-demoted-in-the-window.md).

@@ -50,7 +50,6 @@ bool is_critical_again(bool during_an_outage) {
 }
 
 TEST(DemotedInTheWindow, IsCriticalAgainAfterATruncationDuringAnOutage) {
-  KNOWN_BUG("L36", "is_critical_again.*Actual: false");
   EXPECT_TRUE(is_critical_again(true));
 }
 

@@ -64,6 +64,31 @@ TEST(Demotion, OutsideTheWindowDoesNotStopALatePromotion) {
   EXPECT_THAT(classes_of(a), ElementsAre(true));
 }
 
+TEST(Demotion, InsideTheWindowIsForgottenForGoodOnceTheBlockHasLeftIt) {
+  Scenario s({.limits = {.extent_records = 8, .sparse_extents = 0, .dead_record_slack = 0}});
+  ScriptedSession a = s.create("a", {.critical_last = 1});
+  ASSERT_TRUE(a.append("a0").ok() && a.demote(0).ok() && a.append("a1").ok());
+  for (int i = 0; i < 40; ++i) {
+    ASSERT_TRUE(a.write(1, "again").ok());
+    s.wait(1s);
+  }
+  ASSERT_GT(s.manifest(kName)->extents(0).position(), 0);
+  ScriptedSession b = *s.resume("b");
+  s.wait(1min);
+  const ExtentId extent = b.handle().log().table().version(0)->extent;
+  std::vector<Host*> out;
+  for (int slot = 0; slot < 3; ++slot) {
+    const wire::Holder& holder = find_extent(b.handle().log().manifest(), extent)->slots(slot).holder();
+    out.push_back(&s.find_node(NodeId{holder.node()})->host());
+  }
+  GatePtr outage = s.network().isolate(out);
+  ASSERT_TRUE(b.truncate(1).ok());
+  ASSERT_THAT(classes_of(b), ElementsAre(false));
+  outage.reset();
+  s.wait(1min);
+  EXPECT_THAT(classes_of(b), ElementsAre(true));
+}
+
 // The truncation frees too little for block 0, which is back in the window.
 class PromotionInAFullCluster : public testing::Test {
  protected:

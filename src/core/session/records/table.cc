@@ -92,7 +92,8 @@ std::optional<LogPlace> Table::demotion(uint32_t index) const {
 bool Table::is_bulk_on_request(uint32_t index) const {
   const Version* current = version(index);
   const auto last = last_requests_for_bulk_.find(index);
-  return current && last != last_requests_for_bulk_.end() && last->second >= current->place;
+  return current && last != last_requests_for_bulk_.end() &&
+         last->second >= demotion(index).value_or(current->place);
 }
 
 Table::Class Table::class_of(uint32_t index) const {

@@ -66,7 +66,8 @@ class Table {
   }
   // The record that demoted the block to bulk, unless a later write of it is known.
   std::optional<LogPlace> demotion(uint32_t index) const;
-  // Whether the caller has demoted it, and has not written it since.
+  // Whether the caller has demoted it inside the window, and it has neither been written nor left the
+  // window since.
   bool is_bulk_on_request(uint32_t index) const;
   Class class_of(uint32_t index) const;
   BlockInfo info(uint32_t index) const;

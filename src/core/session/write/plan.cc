@@ -54,8 +54,11 @@ WritePlanner::Class WritePlanner::class_of(uint32_t index) const {
 bool WritePlanner::is_bulk_on_request(uint32_t index) const {
   bool is_requested = log_.table().is_bulk_on_request(index);
   for (const Plan* plan : in_flight_) {
-    if (plan->index != index || is_truncation(plan->header)) continue;
-    is_requested = plan->header.bulk_on_request();
+    const wire::RecordHeader& header = plan->header;
+    if ((header.has_block() && plan->index == index) ||
+        (header.has_demotes() && header.demotes() == index)) {
+      is_requested = header.bulk_on_request();
+    }
   }
   return is_requested;
 }
@@ -163,7 +166,8 @@ Plan WritePlanner::plan_append(const Change& change) const {
   plan.blocks_after = index + 1;
   if (const uint32_t last = log_.manifest().critical_last(); last > 0 && index >= last) {
     const uint32_t leaving = index - last;
-    if (!in_window(leaving, index + 1) && is_certain(leaving) && class_of(leaving) == kWindow) {
+    // Also if it is bulk already, because this ends the caller's request that it stay so.
+    if (!in_window(leaving, index + 1) && is_certain(leaving) && class_of(leaving) != kPinned) {
       plan.header.set_demotes(leaving);
     }
   }
