@@ -12,7 +12,7 @@ the background. It tries again every 20 s at most, until they are critical, have
 A block that the caller has demoted must stay bulk, so such a record now says so, and compaction keeps that note. A late
 promotion is an ordinary write of the same bytes, and does nothing if the block has changed since it was read.
 
-**What remains.** Only owners write. While a session has none, its blocks stay bulk until the next resume
+**What it left.** Only owners write. While a session had none, its blocks stayed bulk until the next resume
 ([L35](bug-L35-window-without-an-owner.md)). [H35](bug-H35-promotion-in-a-full-cluster.md) and
 [L37](bug-L37-demoted-outside-the-window.md) were faults of this fix.
 

@@ -1,5 +1,4 @@
-// Blocks that a truncation brings into the critical window during an outage, and that stay bulk.
-#include "tests/bugs/known_bug.h"
+// Blocks that a truncation brings into the critical window during an outage, and that stayed bulk.
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -27,8 +26,32 @@ class WindowWithoutAnOwner : public testing::Test {
 };
 
 TEST_F(WindowWithoutAnOwner, BecomesCriticalOnceItsHoldersAreBack) {
-  KNOWN_BUG("L35", "is_the_last_block_critical_later.*Actual: false");
   EXPECT_TRUE(is_the_last_block_critical_later());
+}
+
+TEST_F(WindowWithoutAnOwner, SurvivesThreeRacksOnceItsHoldersAreBack) {
+  s.wait(10min);
+  const Log& log = (*s.open("before")).handle().log();
+  const wire::Extent extent = *find_extent(log.manifest(), log.table().version(2)->extent);
+  for (int slot = 3; slot < 6; ++slot) {
+    s.find_node(NodeId{extent.slots(slot).holder().node()})->power_off();
+  }
+  EXPECT_THAT((*s.open("reader")).blocks(), ElementsAre("<lost>", "a1", "a2"));
+}
+
+TEST_F(WindowWithoutAnOwner, IsNotCalledCriticalBeforeItHasTheFragments) {
+  const GatePtr no_repair = s.hold(requests(Request::kGet) & ~from(s.client("reader").host()));
+  EXPECT_FALSE(is_the_last_block_critical_later());
+}
+
+TEST_F(WindowWithoutAnOwner, IsCalledBulkAgainOnceAnOwnerHasDemotedIt) {
+  s.wait(10min);
+  ScriptedSession reader = *s.open("reader");
+  s.wait(1s);
+  ASSERT_TRUE(reader.handle().log().table().info(2).critical);
+  ASSERT_TRUE((*s.resume("b")).demote(2).ok());
+  ASSERT_TRUE(reader.read(0).ok());
+  EXPECT_FALSE(reader.handle().log().table().info(2).critical);
 }
 
 TEST_F(WindowWithoutAnOwner, ControlDoesSoAfterAResume) {

@@ -51,6 +51,24 @@ TEST_F(LatePromotion, SparesBlocksThatWereDemotedOrHaveLeftTheWindowMeanwhile) {
   EXPECT_THAT(classes_of(a), ElementsAre(false, false, false, true));
 }
 
+TEST_F(LatePromotion, BetweenACriticalAndABulkStreamLeavesNoBlockOut) {
+  std::vector<uint32_t> indexes;
+  const auto drain = [&](StreamId stream) {
+    while (true) {
+      const Future<std::optional<Block>> next(s.world());
+      a.handle().next(stream, kScriptTimeout, next.callback());
+      if (!*next) return;
+      indexes.push_back((*next)->info.index);
+    }
+  };
+  const StreamId critical = a.handle().open_stream(Blocks::kCritical, {});
+  outage.reset();
+  drain(critical);
+  s.wait(1min);
+  drain(a.handle().open_stream(Blocks::kBulk, {}));
+  EXPECT_THAT(indexes, ElementsAre(1, 2, 0));
+}
+
 TEST(Demotion, OutsideTheWindowDoesNotStopALatePromotion) {
   Scenario s;
   ScriptedSession a = s.create("a", {.critical_last = 1});

@@ -40,6 +40,7 @@ Pending Handle::start(const wire::SessionView& view, log_end::Action action, Hea
     } else if (std::holds_alternative<log_end::Salvage>(action)) {
       log_.freeze();
     } else {
+      log_.trust_fragments();
       observer_.emplace(context_.runtime.clock, [this](Callback<Ok> observed) {
         return catch_up(context_, log_, lister_, log_.view(), log_end::Observe{}, Headers::kAll,
                         std::move(observed));

@@ -64,6 +64,18 @@ TEST_F(Freeing, DemotingABlockThatHasNineFragmentsLeftFreesNone) {
   EXPECT_TRUE(owner.blocks() == Texts({text_of("first"), text_of("second")}));
 }
 
+TEST_F(Freeing, ABlockThatIsDemotedInsideTheWindowIsTrimmedAndStaysSo) {
+  start();
+  ScriptedSession owner = fill("s", 0, 0, {.critical_last = 2});
+  ASSERT_TRUE(owner.append(text_of("first")).ok() && owner.append(text_of("second")).ok());
+  run_for(5s);
+  ASSERT_TRUE(owner.demote(1).ok());
+  for (const Duration span : {Duration(10s), Duration(20min)}) {
+    run_for(span);
+    EXPECT_THAT(copies("s"), ElementsAre(kCriticalCopies, kBulkCopies));
+  }
+}
+
 TEST_F(Freeing, ATrimDoesNotCountOnACorruptFragment) {
   start();
   ScriptedSession owner = fill("s", 1, 0);

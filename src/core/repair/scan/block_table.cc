@@ -19,6 +19,7 @@ void BlockTable::resize(uint32_t blocks) {
 void BlockTable::learn_older(ExtentId extent, const wire::RecordHeader& header) {
   if (header.has_demotes() && header.demotes() < size_) {
     Entry& demoted = entries_[header.demotes()];
+    if (!demoted.has_record && !demoted.bulk) demoted.on_request = header.bulk_on_request();
     if (!demoted.has_record) demoted.bulk = true;
   }
   if (!header.has_block() || header.block().index() >= size_) return;
@@ -26,6 +27,7 @@ void BlockTable::learn_older(ExtentId extent, const wire::RecordHeader& header) 
   if (entry.has_record) return;
   set_record(entry, extent, header.number(),
              header.block().index() < hidden_from_.value_or(UINT32_MAX));
+  if (!entry.bulk) entry.on_request = header.bulk_on_request();
   if (header.block().tier() == wire::RecordHeader::BULK) entry.bulk = true;
 }
 
@@ -38,8 +40,13 @@ void BlockTable::learn_newer(ExtentId extent, const wire::RecordHeader& header) 
     Entry& entry = entries_[header.block().index()];
     set_record(entry, extent, header.number(), true);
     entry.bulk = header.block().tier() == wire::RecordHeader::BULK;
+    entry.on_request = header.bulk_on_request();
   }
-  if (header.has_demotes() && header.demotes() < size_) entries_[header.demotes()].bulk = true;
+  if (header.has_demotes() && header.demotes() < size_) {
+    Entry& demoted = entries_[header.demotes()];
+    demoted.bulk = true;
+    demoted.on_request = header.bulk_on_request();
+  }
 }
 
 // Records arrive extent by extent, so an extent is added to `extents_` once, or a few times if it
@@ -67,7 +74,8 @@ bool BlockTable::is_live(ExtentId extent, const wire::RecordHeader& header) cons
 
 bool BlockTable::is_critical(uint32_t index) const {
   const Entry* entry = entries_.find(index);
-  return entry && entry->has_record && !entry->bulk;
+  if (!entry || !entry->has_record) return false;
+  return !entry->bulk || (size_ - index <= critical_last_ && !entry->on_request);
 }
 
 void BlockTable::count(uint32_t index, int margin, bool degraded) {

@@ -30,6 +30,7 @@ class BlockTable {
   uint32_t size() const { return size_; }
   // Takes time in proportion to the number of blocks that are cut off.
   void resize(uint32_t blocks);
+  void set_window(uint32_t critical_last) { critical_last_ = critical_last; }
 
   // These take records that are in the log.
   void learn_older(ExtentId extent, const wire::RecordHeader& header);
@@ -44,6 +45,8 @@ class BlockTable {
   // The latest record known for the block.
   std::optional<Place> place_of(uint32_t index) const;
   bool is_live(ExtentId extent, const wire::RecordHeader& header) const;
+  // Also true of a block that a truncation has had to leave bulk inside the window. Only an owner
+  // can write it again, and the session may have none for a long time.
   bool is_critical(uint32_t index) const;
 
   // Counts a block that has a record. A margin below 0 means that it is lost.
@@ -60,6 +63,7 @@ class BlockTable {
     int8_t margin = 0;
     bool has_record : 1 = false;
     bool bulk : 1 = false;  // Without a record: a demotion has been seen.
+    bool on_request : 1 = false;  // The caller has asked for it to be bulk inside the window.
     bool certain : 1 = false;
     bool counted : 1 = false;
     bool degraded : 1 = false;
@@ -70,6 +74,7 @@ class BlockTable {
   void add_to_counts(const Entry& entry, int times);
 
   uint32_t size_ = 0;
+  uint32_t critical_last_ = 0;
   SparseArray<Entry, 512> entries_;
   std::vector<ExtentId> extents_;
   std::optional<uint32_t> hidden_from_;  // The lowest block that a gap may have written.

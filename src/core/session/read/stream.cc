@@ -20,7 +20,8 @@ Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions opt
 Stream::~Stream() { stop_reads(); }
 
 // Selects the stream's blocks, or during a listing those up to the first that it has yet to settle.
-// One that a lasting gap may have overwritten may be critical, so it counts as critical.
+// One that a lasting gap may have overwritten may be critical, so it counts as critical. So
+// does one that is about to be promoted, or it could be in neither of two successive streams.
 void Stream::choose() {
   const Log& log = reader_.log();
   const uint32_t certain_below = log.certain_below();
@@ -29,7 +30,8 @@ void Stream::choose() {
     const bool is_certain =
         index < certain_below ? log.table().version(index) : log.certain_version(index);
     if (!is_certain && table_ == TableState::kListing) return;
-    const bool critical = !is_certain || log.table().class_of(index) != wire::RecordHeader::BULK;
+    const bool critical = !is_certain || log.table().class_of(index) != wire::RecordHeader::BULK ||
+                          log.is_left_bulk(index);
     if (which_ == Blocks::kAll || critical == (which_ == Blocks::kCritical)) {
       chosen_.push_back(index);
     }

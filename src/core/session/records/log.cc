@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "core/paxos/mark.h"
 #include "core/stripe/scatter.h"
@@ -146,6 +147,7 @@ void Log::learn(ExtentId extent, int slot, const wire::Listing& listing) {
     if (!is_well_formed(entry.header())) continue;
     learn(*found, entry.header(), SlotMask().set(slot, entry.held()));
   }
+  count_fragments();
 }
 
 std::optional<Version> Log::learn(const wire::Extent& extent, const wire::RecordHeader& header,
@@ -168,6 +170,10 @@ std::optional<Version> Log::learn(const wire::Extent& extent, const wire::Record
 std::optional<Version> Log::take(const wire::Extent& extent, Seen& seen,
                                  const wire::RecordHeader& header, SlotMask held) {
   if (!seen.runs.includes(mark_of(extent), id_of(header))) return std::nullopt;
+  if (!seen.numbers.contains(header.number())) {
+    left_bulk_.clear();
+    table_.forget_kept_as_critical();
+  }
   seen.numbers.add(header.number(), header.number() + 1);
   if (header.has_block()) seen.blocks.add(header.block().index(), header.block().index() + 1);
   return table_.learn(extent, header, held);
@@ -247,6 +253,31 @@ const RangeSet& Log::blocks_written_in(ExtentId extent) const {
 RangeSet Log::blocks_maybe_written_in(const wire::Extent& extent) const {
   if (last_gap_in(extent)) return {mark_of(extent).unchanged_below(), UINT32_MAX};
   return blocks_written_in(ExtentId{extent.id()});
+}
+
+bool Log::is_left_bulk(uint32_t index) const {
+  return index < table_.size() && table_.size() - index <= manifest().critical_last() &&
+         table_.class_of(index) == wire::RecordHeader::BULK && !table_.is_bulk_on_request(index) &&
+         certain_version(index);
+}
+
+void Log::trust_fragments() {
+  if (manifest().critical_last() == 0) return;
+  table_.for_each_version([this](const Version& version) {
+    if (is_left_bulk(version.index)) left_bulk_.push_back(version.index);
+  });
+  count_fragments();
+}
+
+void Log::count_fragments() {
+  for (const uint32_t index : left_bulk_) {
+    const Version* version = table_.version(index);
+    const wire::Extent* extent = version ? find_extent(manifest(), version->extent) : nullptr;
+    if (extent && std::cmp_greater_equal(known_holders(*version).count(),
+                                         critical_spread(extent->code()).least)) {
+      table_.note_kept_as_critical(index);
+    }
+  }
 }
 
 SlotMask Log::known_holders(const Version& version) const {

@@ -90,6 +90,13 @@ class Log {
   // The same, and all that its missing records may have written.
   RangeSet blocks_maybe_written_in(const wire::Extent& extent) const;
 
+  // Whether a truncation has had to leave the block bulk inside the critical window.
+  bool is_left_bulk(uint32_t index) const;
+  // The steward gives such blocks a critical block's fragments. From now on `info` calls those
+  // critical that the listings show to have them, until the log grows. Only for a new read-only
+  // handle, because older listings may show fragments that have been trimmed since.
+  void trust_fragments();
+
   // The slots that were seen to hold it.
   SlotMask known_holders(const Version& version) const;
   // The slots to ask first. These are the slots seen to hold the version, and among those not
@@ -120,6 +127,7 @@ class Log {
                                SlotMask held);
   std::optional<Version> take(const wire::Extent& extent, Seen& seen,
                               const wire::RecordHeader& header, SlotMask held);
+  void count_fragments();
 
   wire::SessionView view_;
   wire::SessionView newest_view_;  // Kept so that an older view never brings old holders back.
@@ -129,6 +137,7 @@ class Log {
   Table table_;
   std::optional<Shown> shown_;
   std::map<ExtentId, Seen> seen_;
+  std::vector<uint32_t> left_bulk_;  // Those whose fragments are still being counted.
 };
 
 }  // namespace shardkeep

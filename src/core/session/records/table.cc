@@ -107,10 +107,17 @@ const std::string& Table::name_of(uint32_t index) const {
   return found == name_by_index_.end() ? kNone : found->second;
 }
 
+void Table::forget_kept_as_critical() {
+  for (const uint32_t index : kept_as_critical_) keep_shown(index);
+  kept_as_critical_.clear();
+}
+
 BlockInfo Table::info(uint32_t index) const {
   const Version* current = version(index);
   if (!current) return {.index = index};
-  return {index, current->size, class_of(index) != wire::RecordHeader::BULK, name_of(index)};
+  const bool is_critical =
+      class_of(index) != wire::RecordHeader::BULK || kept_as_critical_.contains(index);
+  return {index, current->size, is_critical, name_of(index)};
 }
 
 std::optional<uint32_t> Table::find(const std::string& name) const {

@@ -70,6 +70,9 @@ class Table {
   // window since.
   bool is_bulk_on_request(uint32_t index) const;
   Class class_of(uint32_t index) const;
+  // `info` calls these blocks critical although their records do not (Log::trust_fragments).
+  void note_kept_as_critical(uint32_t index) { kept_as_critical_.insert(index); }
+  void forget_kept_as_critical();
   BlockInfo info(uint32_t index) const;
   const std::string& name_of(uint32_t index) const;
   std::optional<uint32_t> find(const std::string& name) const;
@@ -98,6 +101,7 @@ class Table {
   SparseArray<Version> versions_;  // Without an extent where none is known.
   std::map<uint32_t, LogPlace> last_demotions_;
   std::map<uint32_t, LogPlace> last_requests_for_bulk_;
+  std::set<uint32_t> kept_as_critical_;
   std::map<uint32_t, std::string> name_by_index_;
   std::set<std::pair<std::string, uint32_t>> names_;
   std::optional<Shown> shown_;
