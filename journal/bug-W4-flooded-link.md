@@ -36,8 +36,9 @@ No read of a truncation failed in any other way.
    and two or three in a row brought nothing new. TCP was retransmitting, and dials and connections were timing out.
 2. A client that did get bytes could not pay for the vouch, because its waiting reads had drained its budget. That was so for 81 vouches of 436.
 3. A vouch that came just before the suspicion was dropped. The next one often came after 4.6 s, and the holder was presumed dead from 4.4 s on.
+4. A quick answer caused no vouch, even if the holder had owed other answers for seconds. The simulator showed this, with a client whose pings waited for its budget.
 
-**The fix.** A vouch lasts four times the longest recent pause between vouches, from 5 s up to 20 s. It costs no budget. A node keeps an early
+**The fix.** A vouch lasts four times the longest recent pause between vouches, from 5 s up to 20 s. It costs no budget, and any answer that ends a second of silence causes one. A node keeps an early
 one for 3 s. Replayed on the logs of 20 further runs, a fixed 5 s would have run out six times, and the new rule had at least 2 s to spare.
 
 A lifetime that grows with the flood's age did worse on the same logs, since long pauses come early too. A fixed 20 s would delay the verdict on every

@@ -38,6 +38,11 @@ void note_vouch(KnownMember& peer, Time now) {
   peer.vouched_at = now;
 }
 
+Duration vouch_lifetime(const KnownMember& peer) {
+  return std::clamp(kVouchLifetimeInPauses * peer.longest_pause, kVouchLifetime,
+                    kLongestVouchLifetime);
+}
+
 }  // namespace
 
 bool is_well_formed(const wire::Member& member) {
@@ -122,10 +127,8 @@ const KnownMember* MemberList::find_address(const Address& address) const {
 
 bool MemberList::is_given_up(const KnownMember& peer) const {
   const Time now = clock_.now();
-  const Duration lifetime = std::clamp(kVouchLifetimeInPauses * peer.longest_pause, kVouchLifetime,
-                                       kLongestVouchLifetime);
-  return peer.presumed_dead &&
-         (peer.vouched_at <= now - lifetime || peer.accused_at <= now - kLongestVouching);
+  return peer.presumed_dead && (peer.vouched_at <= now - vouch_lifetime(peer) ||
+                                peer.accused_at <= now - kLongestVouching);
 }
 
 bool MemberList::is_quiet(const KnownMember& peer) const {

@@ -238,7 +238,8 @@ void Peer::on_reply(const wire::Reply& reply, Time sent) {
   }
   const double earned = now - sent <= kLongestQueueing ? 1 : 1.0 / kStrainFactor;
   peers_.budget_ = std::min<double>(peers_.budget_ + earned, kBudgetMessages);
-  answered_late_ = silence(now) > peers_.silence_timeout();
+  const Duration was_silent = silence(now);
+  answered_late_ = was_silent > peers_.silence_timeout();
   last_heard_ = now;
   peers_.last_heard_peer_ = this;
   if (const auto probed = std::exchange(probed_at_, {})) peers_.probe_rtt_.add(now - *probed);
@@ -248,6 +249,8 @@ void Peer::on_reply(const wire::Reply& reply, Time sent) {
   }
   ignored_ = ignored_while_others_answered_ = {};
   waiting_since_ = prompt_calls_ > 0 ? std::optional(now) : std::nullopt;
+  // Even if this answer was quick, as that to a ping may be that had to wait for the budget.
+  if (was_silent >= kVouchAfter) vouch(now);
 }
 
 void Peer::on_prompt_reply(Time sent) {
