@@ -155,7 +155,7 @@ Pending Manifests::refuse_late_creates(std::string_view name, Callback<Ok> done)
 }
 
 Pending Manifests::deleted_since(std::string_view name, Revision revision, Callback<bool> done) {
-  return catalog_.get({tombstone_of(name)}, Consistency::kLinearizable,
+  return catalog_.get({tombstone_of(name)}, Consistency::kLogged,
                       [revision, done](const auto& items) {
                         if (!items) return done(items.error());
                         done(items->front().changed_at > revision);

@@ -239,13 +239,22 @@ void Gateway::prove_absence(Job& job) {
   job.step = manifests_.get(session_in(job.request), Consistency::kLogged, on_read);
 }
 
+// The same goes for *exists*, which a stale read would say of a session that has been deleted.
+void Gateway::prove_presence(Job& job) {
+  const auto on_read = [this, &job](const Result<ManifestRead>& read) {
+    if (read && !read->manifest) return prepare(job);
+    answer(job, read ? with_view(Reply::CONFLICT, *read) : refusal_for(read.error()));
+  };
+  job.step = manifests_.get(job.request.prepare().session(), Consistency::kLogged, on_read);
+}
+
 void Gateway::prepare(Job& job) {
   const auto on_read = [this, &job](Result<ManifestRead> read) {
     const wire::Prepare& prepare = job.request.prepare();
     if (!read) return answer(job, refusal_for(read.error()));
     wire::Manifest manifest = read->manifest ? *read->manifest : wire::Manifest();
     if (prepare.position() == 0) {
-      if (read->manifest) return answer(job, with_view(Reply::CONFLICT, *read));
+      if (read->manifest) return prove_presence(job);
       manifest.set_id(prepare.session_id());
     } else {
       if (!is_session(*read, prepare.session_id())) return answer(job, reply_of(Reply::NOT_FOUND));

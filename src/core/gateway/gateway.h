@@ -53,6 +53,7 @@ class Gateway {
   void lookup(Job& job, Consistency consistency);
   void lookup_in_every_copy(Job& job);
   void prove_absence(Job& job);
+  void prove_presence(Job& job);
   void prepare(Job& job);
   void prepare_once_writable(Job& job);
   void place(Job& job, wire::Manifest manifest, Revision as_of);
