@@ -1,4 +1,5 @@
 // Blocks that a truncation brings back into the critical window at a time when they cannot be read.
+#include "tests/scenarios/hidden_headers.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -43,6 +44,14 @@ TEST_F(LatePromotion, IsDoneByTheNextOwner) {
   EXPECT_THAT(classes_of(b), ElementsAre(false, true, true));
 }
 
+TEST_F(LatePromotion, IsDoneByAnOwnerThatResumedDuringTheOutage) {
+  const ScriptedSession b = *s.resume("b");
+  s.wait(5min);
+  outage.reset();
+  s.wait(1min);
+  EXPECT_THAT(classes_of(b), ElementsAre(false, true, true));
+}
+
 TEST_F(LatePromotion, SparesBlocksThatWereDemotedOrHaveLeftTheWindowMeanwhile) {
   ASSERT_TRUE(a.demote(2).ok());
   ASSERT_TRUE(a.append("a3").ok());
@@ -67,6 +76,45 @@ TEST_F(LatePromotion, BetweenACriticalAndABulkStreamLeavesNoBlockOut) {
   s.wait(1min);
   drain(a.handle().open_stream(Blocks::kBulk, {}));
   EXPECT_THAT(indexes, ElementsAre(1, 2, 0));
+}
+
+// The blocks are in a sealed extent, whose headers the new owner does not get at first.
+class WindowBehindAGap : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (int i = 0; i < 4; ++i) ASSERT_TRUE(a.append("a" + std::to_string(i)).ok());
+    ASSERT_TRUE(s.until_rolled_to(1));
+    s.wait(1min);
+  }
+
+  void expect_a_promotion_after_the_outage(const ScriptedSession& b) {
+    s.wait(5min);
+    ASSERT_FALSE(b.handle().log().certain_version(1));
+    unlisted.reset();
+    s.wait(1min);
+    ASSERT_TRUE(b.handle().log().certain_version(1));
+    EXPECT_THAT(classes_of(b), ElementsAre(false, true));
+  }
+
+  Scenario s{with_extents_of(4)};
+  ScriptedSession a = s.create("a", {.critical_last = 1});
+  GatePtr unlisted = hide_headers(s, "b");
+};
+
+TEST_F(WindowBehindAGap, IsPromotedByTheOwnerThatTruncatedMeanwhile) {
+  ScriptedSession b = *s.resume("b");
+  ASSERT_TRUE(b.truncate(2).ok());
+  expect_a_promotion_after_the_outage(b);
+}
+
+TEST_F(WindowBehindAGap, IsPromotedByAnOwnerThatResumedAfterTheTruncation) {
+  {
+    const GatePtr unlisted_too = hide_headers(s, "c");
+    ScriptedSession c = *s.resume("c");
+    ASSERT_TRUE(c.truncate(2).ok());
+    c.close();
+  }
+  expect_a_promotion_after_the_outage(*s.resume("b"));
 }
 
 TEST(Demotion, OutsideTheWindowDoesNotStopALatePromotion) {
@@ -96,7 +144,8 @@ TEST(Demotion, InsideTheWindowIsForgottenForGoodOnceTheBlockHasLeftIt) {
   const ExtentId extent = b.handle().log().table().version(0)->extent;
   std::vector<Host*> out;
   for (int slot = 0; slot < 3; ++slot) {
-    const wire::Holder& holder = find_extent(b.handle().log().manifest(), extent)->slots(slot).holder();
+    const wire::Holder& holder =
+        find_extent(b.handle().log().manifest(), extent)->slots(slot).holder();
     out.push_back(&s.find_node(NodeId{holder.node()})->host());
   }
   GatePtr outage = s.network().isolate(out);
@@ -127,6 +176,16 @@ TEST_F(PromotionInAFullCluster, HoldsUpNoTruncationWhileEtcdIsDown) {
   s.stop_etcd();
   s.wait(30s);
   EXPECT_EQ(a.truncate(0).outcome(), "ok");
+}
+
+TEST_F(PromotionInAFullCluster, IsMadeUpForByTheStewardIfTheOwnerHasGone) {
+  a.close();
+  s.wait(1min);
+  ASSERT_TRUE(ScriptedSession::remove(s.client("f"), "filler").ok());
+  s.wait(10min);
+  const std::vector<Node*> holders = holders_of(s, s.manifest(kName)->extents(0));
+  for (int slot = 0; slot < 4; ++slot) holders[slot]->power_off();
+  EXPECT_EQ((*s.open("reader")).read(0).outcome(), "ok");
 }
 
 // A new ballot would count as a use, and keep the session from expiring or being evicted.

@@ -62,7 +62,7 @@ class BlockTable {
     uint16_t extent = 0;  // An index into `extents_`.
     int8_t margin = 0;
     bool has_record : 1 = false;
-    bool bulk : 1 = false;  // Without a record: a demotion has been seen.
+    bool bulk : 1 = false;        // Without a record: a demotion has been seen.
     bool on_request : 1 = false;  // The caller has asked for it to be bulk inside the window.
     bool certain : 1 = false;
     bool counted : 1 = false;

@@ -66,8 +66,8 @@ class Table {
   }
   // The record that demoted the block to bulk, unless a later write of it is known.
   std::optional<LogPlace> demotion(uint32_t index) const;
-  // Whether the caller has demoted it inside the window, and it has neither been written nor left the
-  // window since.
+  // Whether the caller has demoted it inside the window, and it has neither been written nor left
+  // the window since.
   bool is_bulk_on_request(uint32_t index) const;
   Class class_of(uint32_t index) const;
   // `info` calls these blocks critical although their records do not (Log::trust_fragments).

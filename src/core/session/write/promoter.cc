@@ -38,10 +38,17 @@ void Promoter::promote_next() {
   const WritePlanner planner = writer_.planner();
   const uint32_t blocks = log_.table().size();
   const uint32_t first = blocks - std::min(blocks, log_.manifest().critical_last());
+  const uint32_t certain_below = log_.certain_below();
   for (next_below_ = std::min(next_below_, blocks); next_below_ > first;) {
     const uint32_t index = --next_below_;
-    const Version* version = log_.table().version(index);
-    if (!version || lost_for_good_.contains(version->place)) continue;
+    const Version* version =
+        index < certain_below ? log_.table().version(index) : log_.certain_version(index);
+    if (!version) {  // A gap hides its class, and nothing else may ever ask for those headers.
+      reader_.seek_missing_headers();
+      needs_another_pass_ = true;
+      continue;
+    }
+    if (lost_for_good_.contains(version->place)) continue;
     if (!planner.is_owed_a_promotion(index)) continue;
     const auto on_read = [this, place = version->place](const Result<Block>& block) {
       if (block) return submit(*block, place);
