@@ -131,6 +131,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L60](bug-L60-partial-firewall.md): a firewall that spared one neighbour hid a node that was shut in.
 - [L65](bug-L65-move-or-mistake.md): a new machine in the wrong cluster reports ready. **Open, at least in part.**
 - [L66](bug-L66-restore-undoes-a-deletion.md): a restore of etcd undid a forced deletion.
+- [L50](bug-L50-window-behind-a-gap.md): a window stayed bulk if its owner had resumed during the outage.
 
 ### Wrong answers
 
@@ -172,6 +173,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W77](bug-W77-overtaken-question.md): an overtaken run that ended in an interrupt was not fenced.
 - [W78](bug-W78-fenced-after-a-doubt.md): `update_state` failed as *fenced*, and had taken effect.
 - [W60](bug-W60-deletion-across-a-partition.md): a session that was deleted by force could be resumed behind a partition.
+- [W50](bug-W50-chains-of-callbacks.md): in C++, a chain of writes that went on in callbacks could leave a hole.
+- [W51](bug-W51-stale-exists.md): a stale read of etcd made a create say *exists*.
 
 ### Security
 
@@ -227,6 +230,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H43](bug-H43-python-read-timeout.md): Python's `read` can take twice its timeout.
 - [H49](bug-H49-full-after-a-reboot.md): after one reboot, a full cluster cannot resume or delete some sessions. **Open, at least in part.**
 - [H75](bug-H75-async-calls-wait-for-workers.md): an async graph's open threads waited behind new ones while etcd was away.
+- [H50](bug-H50-write-after-a-fork.md): in C++, a write in the child of a fork could hang.
+- [H51](bug-H51-restore-timeout.md): a `restore` could wait twice its timeout for the first block.
 
 ### What operators are told
 

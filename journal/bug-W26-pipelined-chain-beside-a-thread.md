@@ -11,5 +11,5 @@ independent tester of the clients, on `0f9f5e8`.
 
 **The cost.** See W22. No other attempt was made.
 
-**What a second tester found.** By reading, a chain that goes on in callbacks is not tied to the thread that began it, so it can
-still join another thread's pipeline. Nobody has reproduced that.
+**What a second tester found.** By reading, a chain that goes on in callbacks is not tied to the thread that began it, so it could
+still join another thread's pipeline. That is [W50](bug-W50-chains-of-callbacks.md).

@@ -94,11 +94,11 @@ struct WriteOptions {
   std::string name;
   Timeout timeout;
   // Makes this write part of the pipeline that began with this thread's last write without this
-  // flag, or with the handle's last if the thread has made none. It fails if any earlier write of
-  // the pipeline fails, even one whose callback has already run.
-  // So writes that do not wait for each other leave no hole. It is off because an independent write
-  // should not fail for an old error. Turn it on for all but the first write of such a series. The
-  // gain was not measured (journal/failed-calls.md).
+  // flag, or with the handle's last if the thread has made none. A callback of this handle starts
+  // in its caller's pipeline. The write fails if any earlier one of the pipeline fails, even one
+  // whose callback has already run, so there is no hole. It is off because an independent write
+  // should not fail for an old error. Turn it on for all but the first write of a series that does
+  // not wait for each answer. The gain was not measured (journal/failed-calls.md).
   bool pipelined = false;
 };
 

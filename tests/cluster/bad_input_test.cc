@@ -1,5 +1,6 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/write.hpp>
+#include <future>
 #include <thread>
 
 #include "io/net/address.h"
@@ -91,6 +92,83 @@ TEST_F(BadInput, APipelineLeavesNoHoleWhileAnotherThreadWrites) {
   std::thread([&] { must(session.write(0, small)); }).join();
   EXPECT_FALSE(session.append(small, {.pipelined = true}).ok());
   EXPECT_EQ(session.size(), 1);
+}
+
+// Each chain begins with a write that fails, and goes on after another thread has begun a pipeline.
+class ChainOfCallbacks : public ClusterTest {
+ protected:
+  void SetUp() override {
+    session = start();
+    must(session->append(small, {.name = "taken"}));
+  }
+
+  void write_on_another_thread() {
+    std::thread([this] { must(session->write(0, small)); }).join();
+  }
+
+  // This callback makes the chain's last write.
+  auto continuing() {
+    return [this](const auto& /*outcome*/) {
+      session->append_async(small, {.pipelined = true},
+                            [this](const Result<uint32_t>& index) { last.set_value(index.ok()); });
+    };
+  }
+
+  bool has_last_succeeded() { return last.get_future().get(); }
+
+  const Content small = Content(10);
+  std::optional<Session> session;
+  std::promise<bool> last;
+};
+
+TEST_F(ChainOfCallbacks, LeavesNoHoleWhileAnotherThreadWrites) {
+  EXPECT_THAT(session->append(small, {.name = "taken"}), FailsWith(kExists));
+  write_on_another_thread();
+  session->append_async(small, {.pipelined = true}, continuing());
+  EXPECT_FALSE(has_last_succeeded());
+  EXPECT_EQ(session->size(), 1);
+}
+
+TEST_F(ChainOfCallbacks, LeavesNoHoleIfItGoesThroughOtherCalls) {
+  EXPECT_THAT(session->append(small, {.name = "taken"}), FailsWith(kExists));
+  write_on_another_thread();
+  session->read_async(0, {},
+                      [this](const auto&) { session->await_listing_async({}, continuing()); });
+  EXPECT_FALSE(has_last_succeeded());
+}
+
+TEST_F(ChainOfCallbacks, LeavesNoHoleIfAnotherCallbackBeginsAPipeline) {
+  session->append_async(small, {.name = "taken"}, [this](const auto&) {
+    session->refresh_async({}, continuing());
+    session->write_async(0, small, {}, {});
+  });
+  EXPECT_FALSE(has_last_succeeded());
+}
+
+TEST_F(ChainOfCallbacks, DoesNotFailForTheErrorOfAnEarlierChain) {
+  std::promise<void> has_failed;
+  session->refresh_async({}, [&](const auto&) {
+    session->append_async(small, {.name = "taken"}, [&](const auto&) { has_failed.set_value(); });
+  });
+  has_failed.get_future().wait();
+  session->append_async(small, {}, continuing());
+  EXPECT_TRUE(has_last_succeeded());
+}
+
+TEST_F(ChainOfCallbacks, MayBeginAnewInTheCallbackOfAFailure) {
+  session->append_async(small, {.name = "taken"},
+                        [this](const auto&) { session->append_async(small, {}, continuing()); });
+  EXPECT_TRUE(has_last_succeeded());
+}
+
+// The system gives a new thread the id of one that has just ended.
+TEST_F(BadInput, ANewThreadDoesNotContinueThePipelineOfOneThatHasEnded) {
+  Session session = start();
+  const Content small(10);
+  must(session.append(small, {.name = "taken"}));
+  std::thread([&] { EXPECT_FALSE(session.append(small, {.name = "taken"}).ok()); }).join();
+  must(session.append(small));
+  std::thread([&] { EXPECT_TRUE(session.append(small, {.pipelined = true}).ok()); }).join();
 }
 
 TEST_F(BadInput, MalformedOversizedAndEmptyRequestsHarmNoNode) {

@@ -150,12 +150,12 @@ struct Session::Impl {
         handle(std::move(handle)) {
     this->client->adopt(this->handle);
   }
-  ~Impl() { client->release(std::move(handle)); }
+  ~Impl();
 
   const std::shared_ptr<Client::Impl> client;
   const std::string name;
   std::atomic<uint64_t> failures_reported = 0;  // The handle's, for callers on other threads.
-  Pipelines pipelines;
+  std::unique_ptr<Pipelines> pipelines = std::make_unique<Pipelines>();
   std::atomic<bool> closed = false;
   std::atomic<bool> is_known_listed;
   std::shared_ptr<Handle> handle;  // Used, and destroyed, only on the client's thread.

@@ -14,16 +14,17 @@ Error changed() {
 
 }  // namespace
 
-void Restore::start(Handle& handle, Duration timeout, Callback<size_t> done) {
+void Restore::start(Handle& handle, Clock& clock, Duration timeout, Callback<size_t> done) {
   handle_ = &handle;
   timeout_ = timeout;
   done_ = std::move(done);
   step_.first = handle.next_call();
-  const auto on_current = [this, self = shared_from_this()](const Status& current) {
+  const auto on_current = [this, self = shared_from_this(), &clock,
+                           deadline = clock.now() + timeout](const Status& current) {
     const Status laid_out = current ? lay_out() : current;
     if (!laid_out) return end(laid_out.error());
     open_stream();
-    next();
+    next(std::max(deadline - clock.now(), Duration{}));
   };
   // The layout decides which blocks are read, so it must have all that has been acknowledged.
   handle.is_read_only() ? handle.refresh(timeout, on_current)
@@ -65,10 +66,10 @@ void Restore::open_stream() {
       handle_->open_stream(Blocks::kAll, {.place = place, .first = options_.first, .end = end});
 }
 
-void Restore::next() {
+void Restore::next(Duration timeout) {
   if (is_cancelled_) return end(Error{ErrorCode::kUnavailable, "the call was cancelled"});
   step_.first = handle_->next_call();
-  handle_->next(stream_, timeout_, [this, self = shared_from_this()](auto block) {
+  handle_->next(stream_, timeout, [this, self = shared_from_this()](auto block) {
     if (block) return on_block(*block);
     // A stream says so if the handle is closed, or if a block has outgrown its place.
     const bool has_grown = block.is(ErrorCode::kInvalid) && !handle_->is_closed();
@@ -87,7 +88,7 @@ void Restore::on_block(const std::optional<Block>& block) {
     if (!accept(ready.info)) return end(changed());
   }
   handle_->skip_to(stream_, options_.first + arrived_);
-  next();
+  next(timeout_);
 }
 
 bool Restore::accept(const BlockInfo& block) {

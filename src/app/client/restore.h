@@ -13,14 +13,15 @@ class Restore : public std::enable_shared_from_this<Restore> {
  public:
   Restore(ByteSpan into, RestoreOptions options) : into_(into), options_(std::move(options)) {}
 
-  // `done` must keep the handle alive.
-  void start(Handle& handle, Duration timeout, Callback<size_t> done);
+  // `done` must keep the handle alive. The timeout is for each block, and the first block's begins
+  // now.
+  void start(Handle& handle, Clock& clock, Duration timeout, Callback<size_t> done);
   void cancel();
 
  private:
   Status lay_out();
   void open_stream();
-  void next();
+  void next(Duration timeout);
   void on_block(const std::optional<Block>& block);
   bool accept(const BlockInfo& block);
   void end(Result<size_t> result);

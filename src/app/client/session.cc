@@ -55,6 +55,17 @@ void fail_after_a_fork(const BatchCallback<T>& done, size_t blocks) {
   done(failed_batch<T>(blocks, inherited_error()));
 }
 
+// Makes the callback run in its caller's pipeline, so that a chain of writes can go on in it.
+template <typename Outcome>
+std::function<void(Outcome)> in_callers_pipeline(const Shared& session,
+                                                 std::function<void(Outcome)> done) {
+  return
+      [session, pipeline = session->pipelines->current(), done = std::move(done)](Outcome outcome) {
+        const Pipelines::Visit visit(*session->pipelines, pipeline);
+        done(std::move(outcome));
+      };
+}
+
 // Starts `start(handle, timeout, callback)` on the client's thread, and counts its outcome.
 template <typename Outcome, typename Start>
 Call launch(const Shared& session, const char* kind, Timeout timeout,
@@ -64,6 +75,7 @@ Call launch(const Shared& session, const char* kind, Timeout timeout,
     fail_after_a_fork(done, batch_blocks);
     return {};
   }
+  done = in_callers_pipeline(session, std::move(done));
   return post(session, [=, done = std::move(done), start = std::move(start)](Handle& handle) {
     start(handle, session->client->timeout_or_default(timeout),
           [session, kind, done, began = session->client->now()](Outcome outcome) {
@@ -78,7 +90,9 @@ Call launch(const Shared& session, const char* kind, Timeout timeout,
 // The count of failures that the caller knew of. A write goes ahead only if there has been no
 // other.
 uint64_t failures_known_to(Session::Impl& session, bool pipelined) {
-  return session.pipelines.failures_before(pipelined, session.failures_reported);
+  if (session.client->is_inherited()) return 0;  // The write fails in `launch`.
+  Pipelines& pipelines = *session.pipelines;
+  return pipelined ? pipelines.current() : pipelines.begin(session.failures_reported);
 }
 
 template <typename Options>
@@ -286,8 +300,8 @@ Call Session::restore_async(ByteSpan into, RestoreOptions options, Callback<size
   const Timeout timeout = options.timeout;
   const auto restore = std::make_shared<Restore>(into, std::move(options));
   launch(impl_, "restore", timeout, std::move(done),
-         [restore](Handle& handle, Duration limit, auto end) {
-           restore->start(handle, limit, std::move(end));
+         [restore, client = impl_->client](Handle& handle, Duration limit, auto end) {
+           restore->start(handle, client->context().runtime.clock, limit, std::move(end));
          });
   return Call([weak = std::weak_ptr(impl_->client), restore] {
     if (const auto client = weak.lock()) client->post([restore] { restore->cancel(); });
@@ -306,9 +320,9 @@ Call Session::await_listing_async(Timeout timeout, Callback<Ok> done) const {
     done(inherited_error());
     return {};
   }
+  done = in_callers_pipeline(impl_, std::move(done));
   return post(impl_, [session = impl_, timeout, done = std::move(done)](Handle& handle) {
-    handle.await_listing(session->client->timeout_or_default(timeout),
-                         [session, done](const Status& outcome) { done(outcome); });
+    handle.await_listing(session->client->timeout_or_default(timeout), done);
   });
 }
 
