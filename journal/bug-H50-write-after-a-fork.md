@@ -8,6 +8,7 @@ that held it did not exist in the child.
 
 **The fix.** The child neither uses nor destroys a handle's table of pipelines.
 
-**Tests.** `Api.AHandleThatAChildHasInheritedDoesNotHangIfOtherThreadsWereWriting`.
+**Tests.** `Fork`, which stops the writing thread at each of its allocations in turn, and forks there. A first test that forked 300 times beside
+busy writers never met the lock.
 
 **The cost** (reasoned). Each write asks for the process's id once more.

@@ -127,28 +127,6 @@ TEST_F(Api, AHandleThatAChildHasInheritedFailsAndDoesNotHang) {
   expect_whole(session);
 }
 
-TEST_F(Api, AHandleThatAChildHasInheritedDoesNotHangIfOtherThreadsWereWriting) {
-  Session session = start();
-  session.close();  // So the writes take no time, and the threads are mostly starting them.
-  std::vector<std::jthread> writers;
-  for (int i = 0; i < 3; ++i) {
-    writers.emplace_back([&](const std::stop_token& stop) {
-      while (!stop.stop_requested()) {
-        for (int call = 0; call < 1000; ++call) session.truncate_async(0, {}, {});
-        std::ignore = session.truncate(0);
-      }
-    });
-  }
-  for (int i = 0; i < 300; ++i) {
-    const int status = in_a_child([&] {
-      bool has_failed = false;
-      session.truncate_async(0, {}, [&](const Status& outcome) { has_failed = !outcome; });
-      return has_failed;
-    });
-    ASSERT_EQ(status, 0) << strsignal(WTERMSIG(status));
-  }
-}
-
 TEST_F(Api, AnEmptyCallbackDoesNotAbortTheProcess) {
   start();
   const std::string seeds = cluster->seeds();
