@@ -133,7 +133,7 @@ bool MemberList::is_given_up(const KnownMember& peer) const {
 
 bool MemberList::is_quiet(const KnownMember& peer) const {
   const Time now = clock_.now();
-  return std::max(peer.vouched_at, peer.alive_at) <= now - kVouchLifetime &&
+  return peer.vouched_at <= now - vouch_lifetime(peer) && peer.alive_at <= now - kVouchLifetime &&
          last_false_alarm_ <= now - 2 * kCalmBeforePresumedDead;
 }
 
