@@ -132,6 +132,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L65](bug-L65-move-or-mistake.md): a new machine in the wrong cluster reports ready. **Open, at least in part.**
 - [L66](bug-L66-restore-undoes-a-deletion.md): a restore of etcd undid a forced deletion.
 - [L50](bug-L50-window-behind-a-gap.md): a window stayed bulk if its owner had resumed during the outage.
+- [L75](bug-L75-channel-of-another-release.md): a turn by a graph without a `DeltaChannel` let a prune erase that channel.
 
 ### Wrong answers
 
@@ -175,6 +176,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W60](bug-W60-deletion-across-a-partition.md): a session that was deleted by force could be resumed behind a partition.
 - [W50](bug-W50-chains-of-callbacks.md): in C++, a chain of writes that went on in callbacks could leave a hole.
 - [W51](bug-W51-stale-exists.md): a stale read of etcd made a create say *exists*.
+- [W79](bug-W79-outage-between-steps.md): `bulk_update_state` failed as *unavailable* with its first steps stored.
+- [W80](bug-W80-shared-run-control.md): an overtaken run wrote into a subgraph if runs shared a `RunControl`.
 
 ### Security
 
@@ -232,6 +235,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H75](bug-H75-async-calls-wait-for-workers.md): an async graph's open threads waited behind new ones while etcd was away.
 - [H50](bug-H50-write-after-a-fork.md): in C++, a write in the child of a fork could hang.
 - [H51](bug-H51-restore-timeout.md): a `restore` could wait twice its timeout for the first block.
+- [H76](bug-H76-pruned-subgraph-state.md): a pruned state of a subgraph was *unavailable* for ever.
 
 ### What operators are told
 

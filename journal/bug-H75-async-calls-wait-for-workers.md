@@ -14,3 +14,7 @@ was rejected, because each waiting call has a file descriptor too.
 
 **The cost.** Up to 64 threads for each saver and event loop. `asyncio.run` no longer waits for a call that was cancelled, though
 the interpreter does at its exit (reasoned).
+
+**What the fix broke.** A second tester found that four reads of lost history took all of a session's workers, and held up its run
+for six seconds. Reads of history now have a third pool, which makes 96 threads at most. Test:
+`test_async_readers_of_history_do_not_hold_up_a_run`.

@@ -13,3 +13,8 @@ state. Writes that were stored before this fix have no `run_id`, and stay.
 **Tests.** `test_deleted_runs.py`.
 
 **The cost.** `delete_for_runs` also reads every record of writes under the prefix (reasoned).
+
+**What the fix broke.** A second tester deleted a failed run beside its retry. The retry had read the failed run's writes, and then
+stored a checkpoint that is rebuilt from them, so its `DeltaChannel` silently lacked them. A run now remembers which records of
+writes it has applied, and is fenced if a checkpoint would need one that is gone. A marker in the thread was rejected, because the
+worker that deletes can die between the erasure and the marker. Test: `test_deleting_a_failed_run_beside_its_retry_*`.

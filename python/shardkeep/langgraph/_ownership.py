@@ -17,7 +17,7 @@ from typing import TypeVar
 from .. import Client, Error, Exists, Fenced, InDoubt, Lost, NotFound, Session, Unavailable
 from .._arguments import Seconds
 from ._records import Records
-from ._thread import Thread
+from ._thread import Pruned, Thread
 
 T = TypeVar("T")
 U = TypeVar("U")
@@ -58,6 +58,8 @@ class Hold:
                 self._catch_up()
                 try:
                     return look(self._thread)
+                except Pruned:
+                    raise
                 except (Fenced, NotFound):
                     self._drop()
         raise Unavailable(f"'{self._name}' kept being pruned or deleted while it was read")

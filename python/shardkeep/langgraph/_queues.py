@@ -8,7 +8,6 @@ first read. If a later LangGraph hides it, nothing waits, which costs an error b
 """
 
 import asyncio
-import inspect
 import threading
 import time
 import weakref
@@ -18,20 +17,9 @@ from typing import Any
 
 from langchain_core.runnables import RunnableConfig
 
-from ._runs import CALLING_UPDATE, IN_A_RUN, IN_A_TASK, calling_update
+from ._runs import CALLING_UPDATE, IN_A_RUN, IN_A_TASK, calling_update, entering_loop
 
 _PAUSE_S = 0.002
-
-
-def _entering_loop() -> Any:
-    frame = inspect.currentframe()
-    while frame:
-        if frame.f_code.co_name in ("__enter__", "__aenter__"):
-            loop = frame.f_locals.get("self")
-            if hasattr(loop, "checkpoint_config"):
-                return loop
-        frame = frame.f_back
-    return None
 
 
 def _can_end(save: Any, is_blocking: bool) -> bool:
@@ -62,7 +50,7 @@ class Queues:
         """Yields the seconds to sleep before a read, until what is queued now has been stored."""
         keys = config["configurable"]
         thread_id = str(keys["thread_id"])
-        loop = _entering_loop() if IN_A_RUN in keys else None
+        loop = entering_loop() if IN_A_RUN in keys else None
         # An update that has moved to another thread has waited before it did.
         if loop is None and (CALLING_UPDATE.get() or not calling_update()):
             return

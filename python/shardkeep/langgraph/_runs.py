@@ -12,6 +12,7 @@ counts as one. Its config looks like that of any direct call, so it is known by 
 import inspect
 import secrets
 import weakref
+from collections import defaultdict
 from contextvars import ContextVar
 from typing import Any
 
@@ -43,6 +44,25 @@ def calling_update() -> object:
     return CALLING_UPDATE.get()
 
 
+def entering_loop() -> Any:
+    """LangGraph's loop for the run whose first read this call is, or None."""
+    frame = inspect.currentframe()
+    while frame:
+        if frame.f_code.co_name in ("__enter__", "__aenter__"):
+            loop = frame.f_locals.get("self")
+            if hasattr(loop, "checkpoint_config"):
+                return loop
+        frame = frame.f_back
+    return None
+
+
+def pass_on_to_subgraphs(config: RunnableConfig) -> None:
+    """LangGraph may have read with a copy of the config from which subgraphs get theirs."""
+    keys = config["configurable"]
+    if _RUN in keys and IN_A_TASK not in keys and (loop := entering_loop()):
+        loop.config["configurable"][_RUN] = keys[_RUN]
+
+
 class Run:
     def __init__(self, runtime: Any, thread_id: str, thread: Thread | None):
         self.id = secrets.token_hex(8)
@@ -51,6 +71,8 @@ class Run:
         self.has_written = False
         self.left_behind: set[str | None] = set()  # The parents of its checkpoints.
         self.may_show = False  # A later run may have acted on what this one has written.
+        # The records of writes that it has read or stored, by the space and id of their checkpoint.
+        self.applies: defaultdict[tuple[str, str | None], set[range]] = defaultdict(set)
         self._blocks_seen = thread.records.blocks() if thread else 0
 
     @property
@@ -102,7 +124,7 @@ class Runs:
         run: Run | None = keys.get(_RUN)
         if run and run in self._all and run.thread_id == str(keys["thread_id"]):
             return run
-        # LangGraph may have read with a copy of the config from which subgraphs get theirs.
+        # This is for a LangGraph whose loop `pass_on_to_subgraphs` does not find.
         return self._by_control.get(_control_of(keys))
 
 

@@ -31,8 +31,8 @@ from ._lineage import HEAD_WHEN_READ, Lineage, Writer
 from ._ownership import Hold, Holds
 from ._queues import Queues
 from ._records import UnfinishedCopy, digest
-from ._runs import CALLING_UPDATE, IN_A_RUN, Run, Runs, calling_update
-from ._thread import Author, Stored, Thread, from_ancestors, only_asks
+from ._runs import CALLING_UPDATE, IN_A_RUN, Run, Runs, calling_update, pass_on_to_subgraphs
+from ._thread import Author, Stored, Thread, only_asks
 from ._workers import Workers
 
 P = ParamSpec("P")
@@ -94,8 +94,10 @@ def _in_a_thread(
         config: Any = arguments[0] if arguments else options.get("config")
         keys = config.get("configurable", {}) if isinstance(config, Mapping) else {}
         session = f"{self._prefix}{keys['thread_id']}" if "thread_id" in keys else None
+        is_named_read = method.__name__.startswith("get_") and bool(keys.get("checkpoint_id"))
+        is_history = is_named_read and IN_A_RUN not in keys and not update
         workers: Workers = self._workers
-        return await workers.run(call, session)
+        return await workers.run(call, session, is_history=is_history)
 
     return run
 
@@ -161,18 +163,29 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         def look(thread: Thread | None) -> CheckpointTuple | None:
             loaded = load(found) if (found := find(thread)) else None
             self._runs.note_read(config, thread)
+            if found and (run := self._runs.of(config)):
+                run.applies[space, found[0]].update(found[2].writes)
             return loaded
 
         if named and not is_in_a_run and not calling_update():
             return hold.read_unlocked(find, load)  # It may be history that is lost.
         if is_in_a_run and self._ttl and not _namespace(config) and not self._runs.of(config):
             hold.touch()  # The run may store nothing until its end.
-        return hold.read(look)
+        with self._as_part_of_an_update(config):
+            latest = hold.read(look)
+        pass_on_to_subgraphs(config)
+        return latest
 
     def get_delta_channel_history(
         self, *, config: RunnableConfig, channels: Sequence[str]
     ) -> Mapping[str, DeltaChannelHistory]:
         """The inherited walk takes a missing ancestor for the thread's start, and loses data."""
+        with self._as_part_of_an_update(config):
+            return self._delta_histories(config, channels)
+
+    def _delta_histories(
+        self, config: RunnableConfig, channels: Sequence[str]
+    ) -> Mapping[str, DeltaChannelHistory]:
         histories: dict[str, DeltaChannelHistory] = {name: {"writes": []} for name in channels}
         unfinished = set(channels)
         parent = self._get_ancestor(config).parent_config if channels else None
@@ -240,11 +253,16 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         def is_allowed(thread: Thread | None) -> bool:
             if not lineage.allows_checkpoint(thread, checkpoint["id"], metadata):
                 return False
-            # Pruning keeps what the head needs, but not what a run that has gone back does.
-            if not thread or parent == thread.head(space) or thread.has(space, checkpoint["id"]):
+            if not thread or thread.has(space, checkpoint["id"]):
                 return True
-            deltas = set(from_ancestors(checkpoint, metadata))
-            return not thread.lacks_ancestors(self.serde, space, parent, deltas)
+            deltas = set(thread.from_ancestors(space, parent, checkpoint, metadata))
+            # `delete_for_runs` may have erased writes that this checkpoint would be rebuilt from.
+            applied = run.applies[space, parent] if run and thread.has(space, parent) else ()
+            if deltas and any(record not in thread.records.key_of for record in applied):
+                return False
+            # Pruning keeps what the head needs, but not what a run that has gone back does.
+            is_on_head = parent == thread.head(space)
+            return is_on_head or not thread.lacks_ancestors(self.serde, space, parent, deltas)
 
         def store(thread: Thread) -> None:
             nonlocal may_be_stored
@@ -258,6 +276,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
                 if run:
                     run.note_write(thread)
                     run.left_behind.add(parent)
+                    run.applies.pop((space, parent), None)
             self._writer.meet(thread_id, space, checkpoint["id"])
             try:
                 thread.set_classes(space)
@@ -289,8 +308,11 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         def store(thread: Thread) -> None:
             may_show = _stands_for_a_task(base, task_id)
             with _noting_doubt(run if may_show else None):
-                thread.put_writes(self.serde, space, base, (task_path, task_id), writes, author)
+                at = thread.put_writes(
+                    self.serde, space, base, (task_path, task_id), writes, author
+                )
             if run:
+                run.applies[space, base].add(at)
                 run.note_write(thread, may_show=may_show)
 
         hold = self._hold(config["configurable"]["thread_id"])
@@ -392,7 +414,9 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         # Waiting in a worker thread could take the very threads that the queued saves need.
         for pause in self._queues.pauses(config, is_blocking=False):
             await asyncio.sleep(pause)
-        return await self._aget_tuple(config)
+        found = await self._aget_tuple(config)
+        pass_on_to_subgraphs(config)
+        return found
 
     _aget_tuple = _in_a_thread(get_tuple)
     aget_delta_channel_history = _in_a_thread(get_delta_channel_history)
@@ -412,8 +436,17 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         limit: int | None = None,
     ) -> AsyncIterator[CheckpointTuple]:
         found = self.list(config, filter=filter, before=before, limit=limit)
-        while item := await self._workers.run(lambda: next(found, None)):
+        while item := await self._workers.run(lambda: next(found, None), is_history=True):
             yield item
+
+    @contextmanager
+    def _as_part_of_an_update(self, config: RunnableConfig) -> Iterator[None]:
+        """An update of several steps reads again after it has stored the first."""
+        try:
+            yield
+        except Error as error:
+            _doubt_a_partial_update(self._runs.of(config), error)
+            raise
 
     def _author(self, config: RunnableConfig, run: Run | None) -> Author:
         is_in_a_run = IN_A_RUN in config["configurable"]

@@ -86,10 +86,8 @@ def _value_at(records: Records, record: range) -> _Typed:
     return kind, blob
 
 
-def from_ancestors(checkpoint: Checkpoint, metadata: CheckpointMetadata) -> list[str]:
-    """The DeltaChannels that have no value in the checkpoint itself."""
-    deltas = metadata.get("counters_since_delta_snapshot") or ()
-    return [channel for channel in deltas if channel not in checkpoint["channel_values"]]
+class Pruned(NotFound):
+    """Unlike a record that is erased during a read, this stays so however often one looks."""
 
 
 def only_asks(writes: Sequence[tuple[str, Any]]) -> bool:
@@ -196,7 +194,7 @@ class Thread:
         # A namespace with a task's id lasts for one call, so it has nothing from before the bound.
         parent = self._header(space, next_one)["parent"] if next_one else None
         if ":" not in namespace and self.was_pruned(space, parent):
-            raise NotFound(
+            raise Pruned(
                 f"the state that '{namespace}' had at checkpoint {bound} has been pruned: invoke "
                 "the graph without a checkpoint_id to go on from its latest state"
             )
@@ -264,12 +262,26 @@ class Thread:
             "types": [kind for kind, _ in typed],
             "inline": list(inline),
             "apart": {channel: [at.start, at.stop] for channel, at in apart.items()},
-            "from_ancestors": from_ancestors(checkpoint, metadata),
+            "from_ancestors": self.from_ancestors(space, parent, checkpoint, metadata),
+            "snapshots": [it for it in values if type(values[it]).__name__ == "_DeltaSnapshot"],
         }
         if parent != self.head(space):  # It must be safe from the moment that it is the latest.
             self._promote(space, self._ancestors_needed(space, header))
         record = self._add(f"c {space} {checkpoint['id']}", header, [blob for _, blob in typed])
         self._headers[record] = header
+
+    def from_ancestors(
+        self, space: str, parent: str | None, checkpoint: Checkpoint, metadata: CheckpointMetadata
+    ) -> list[str]:
+        """The DeltaChannels that have no value in the checkpoint itself."""
+        deltas = set(metadata.get("counters_since_delta_snapshot") or ())
+        # The counters are only of this graph's channels, and another release of it may have more.
+        if parent and self.has(space, parent):
+            with suppress(Lost):  # Nothing can be rebuilt from it then.
+                header = self._header(space, parent)
+                inherited = {*header["from_ancestors"], *header.get("snapshots", ())}
+                deltas |= inherited.intersection(checkpoint["channel_versions"])
+        return sorted(deltas.difference(checkpoint["channel_values"]))
 
     def _values_by_version(
         self, serde: SerializerProtocol, space: str, checkpoint_id: str | None
@@ -292,7 +304,7 @@ class Thread:
         task: tuple[str, str],
         writes: Sequence[tuple[str, Any]],
         author: Author,
-    ) -> None:
+    ) -> range:
         """One record, so that a task is either complete or absent. `task` is its path and id."""
         typed = [(channel, *serde.dumps_typed(value)) for channel, value in writes]
         header = {
@@ -302,7 +314,7 @@ class Thread:
             "run_id": author.run_id,
             "inert": only_asks(writes) or self._has_gone_past(author.run, space, checkpoint_id),
         }
-        self._add(f"w {space} {checkpoint_id}", header, [blob for _, _, blob in typed])
+        return self._add(f"w {space} {checkpoint_id}", header, [blob for _, _, blob in typed])
 
     def _has_gone_past(self, run: str, space: str, checkpoint_id: str) -> bool:
         """If so, the run's next checkpoint has these writes in it, and they change nothing."""

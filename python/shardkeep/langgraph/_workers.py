@@ -2,6 +2,7 @@
 
 A call keeps its worker while it waits. So calls that may wait for etcd have other workers than
 those for sessions that are owned already, and no one session gets more than a few of either.
+Reads of history may wait long for a lost block, so they have a pool of their own.
 """
 
 import asyncio
@@ -22,6 +23,7 @@ class _OfOneLoop:
     def __init__(self) -> None:
         self.for_owned = ThreadPoolExecutor(_PER_POOL, "shardkeep-saver")
         self.for_others = ThreadPoolExecutor(_PER_POOL, "shardkeep-saver")
+        self.for_history = ThreadPoolExecutor(_PER_POOL, "shardkeep-saver")
         self.shares: weakref.WeakValueDictionary[str, asyncio.Semaphore]
         self.shares = weakref.WeakValueDictionary()
 
@@ -35,11 +37,15 @@ class Workers:
         self._by_loop: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _OfOneLoop]
         self._by_loop = weakref.WeakKeyDictionary()
 
-    async def run(self, call: Callable[[], T], session: str | None = None) -> T:
+    async def run(
+        self, call: Callable[[], T], session: str | None = None, *, is_history: bool = False
+    ) -> T:
         """Runs the call in a copy of the caller's context."""
         loop, context = asyncio.get_running_loop(), contextvars.copy_context()
         with self._lock:
             own = self._by_loop.get(loop) or self._by_loop.setdefault(loop, _OfOneLoop())
+        if is_history:
+            return await loop.run_in_executor(own.for_history, context.run, call)
         if session is None:
             return await loop.run_in_executor(own.for_others, context.run, call)
         async with own.shares.setdefault(session, asyncio.Semaphore(_PER_SESSION)):
