@@ -193,7 +193,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 
 ### Hangs, crashes and other broken promises
 
-- [H1](bug-H1-starved-readers.md): some threads of a pool of readers were never served. **Open, at least in part.**
+- [H1](bug-H1-starved-readers.md): some threads of a pool of readers were never served.
 - [H2](bug-H2-etcds-members.md): nodes lost etcd as its members were replaced.
 - [H3](bug-H3-renewed-certificates.md): renewing certificates dropped etcd's hosts.
 - [H4](bug-H4-reaching-etcd-by-name.md): a dead name server or address kept nodes from etcd.

@@ -6,20 +6,42 @@
 **The cause.** A standing backlog serves the newest call, and the thread that has just been served is the newest. A pool
 of critical readers starved bulk reads in the same way.
 
-**The fix.** Once a call of either class has waited for half a second, every fourth turn goes to the oldest.
+**The fix.** Serving the newest first helps only while a backlog grows or shrinks. A pool's does neither, so such a steady
+backlog is served in order. So is one that has no new call left, as when the pool ends its work. [The internals](../docs/internals/lateness.md#too-many-calls)
+have the rules. They change only the order of reads that have not begun, so no answer depends on them.
 
-**Tests.** `PoolOfReaders.*`, `test_no_thread_of_a_pool_of_readers_is_starved`, and `Flood.APoolOfCriticalReaders*`.
+**What failed.** The first fix gave every fourth turn to the oldest call. That rule remains, but alone it still failed one read in
+seven when a round took half of the timeout. Serving always in order would keep new calls late for a whole timeout after every overload.
 
-**The cost** (reasoned). While there is an old backlog, new calls get three quarters of the turns, and not all.
+**Tests.** `PoolOfReaders.*`, `test_no_thread_of_a_pool_of_readers_is_starved` and `Flood.APoolOfCriticalReaders*`. Their twins
+`OpenLoop.*` and `Flood.LateCriticalReads*` show that goodput holds, and that new calls are soon timely again.
 
-**What remains** (reasoned). A read waits up to four times as long as it would in order. So a pool that needs more than
-about a quarter of the timeout to give each thread one block can still be told *overloaded*. Serving strictly in order
-would keep new calls late for a whole timeout after every overload.
+**The cost** (reasoned). Beside a pool, a new bulk read waits for a round like everybody else. A backlog that shrinks by less than one
+call in eight turns counts as steady too. So a process that is still seven eighths busy after an overload stays late until that backlog
+is gone. Critical reads that are late already share the turns with new bulk ones. A pool whose round takes nearly the whole timeout is
+overloaded, and is told so.
 
-**Still open.** That remainder shows in the simulator. With 256 readers that would each wait 16 s in order, and a timeout of 30 s,
-about one read in seven fails. `PoolOfReaders.HasNoneThatStarvesIfARoundTakesHalfOfTheTimeout` is expected to fail.
+## Goodput and recovery under overload
 
-**Measured afterwards: less goodput under overload.** One machine of a cluster with TLS got up to eight times its usual calls. Its worst
-goodput was 65% and 73% on `8b15849`, against 76% and 88% on `0f9f5e8`, and the aim is 70%. All four runs were timely again within 2 s, and
-no call failed. The turns of the oldest calls are the likely cause, but nobody has separated this fix from the others. In one more run on
-`8b15849`, whose cores were busy with a compiler, the goodput fell to 14% and 64 calls failed.
+The first fix was suspected of lowering goodput, since it had measured 65% and 73% against 76% and 88% on `0f9f5e8`. A comparison with
+single fixes switched off does not bear that out. It ran six clusters with TLS side by side, each on four cores of an otherwise idle
+machine. Either one machine with its clients got up to eight times its usual calls, or all nodes shared one core and got them.
+
+| | One machine: worst goodput (the aim is 70%) | The nodes: timely again after (the aim is 10 s) |
+|---|---|---|
+| `0f9f5e8` | 64%, 63%, 63% | 15 s |
+| Every fourth turn for the oldest | 57%, 72%, 65% | 20 s |
+| The same code without those turns | 63%, 60%, 68% | 20 s |
+| Without those turns and without the fix of H6 | 70%, 68%, 66% | 20 s |
+| A steady backlog in order | 66%, 56%, 66% | 20 s |
+
+So on these cores every version missed both aims. The slow recovery had two causes, which are now removed. New bulk reads waited behind
+all the critical reads that the overload had left. And writes gave way to any waiting read, however late, so their own backlog hardly shrank.
+`OpenLoop.GoodputHoldsAsTheLoadRises*` and `FlowTest.AtSlowHoldersWrites*` show the two.
+
+With both removed, one run on a busy machine was timely again after 10 s, where the run before the change had not recovered in 25 s. Its
+goodput was 88%. What remains is the time that the backlog of writes needs, which depends on the speed of the core.
+
+**The goodput of one overloaded machine is not improved,** and still lies around its aim. Its worst five seconds are the first of the highest
+load, when its tunnel drops one packet in seven. Fewer pieces in flight for reads or for writes, and no hedges while calls wait, brought no gain
+that stood out from the noise.

@@ -9,39 +9,118 @@ namespace {
 using Outcomes = std::map<std::string, int>;
 using testing::Key;
 
-// A fixed pool of workers, each of which asks for its next block as soon as it has the last one.
-// By default the link carries 64 blocks a second. The timeout is 30 s.
-Outcomes outcomes_of_a_pool(int workers, size_t link_bytes_per_s = 8 * kMiB) {
-  Scenario s({.racks = 14, .arena_bytes = kMiB});
-  ScriptedSession session = s.create("reader");
-  EXPECT_TRUE(session.append(std::string(128 * kKiB, 'x')).ok());
-  session.host().in.set_rate(link_bytes_per_s);
-  Outcomes outcomes;
-  const Duration end = s.world().now() + 40s;
-  std::function<void()> work = [&] {
-    session.handle().read(0, std::nullopt, kScriptTimeout, [&](const Result<Block>& block) {
+// Pools of workers, each of which asks for its next blocks as soon as it has the last ones. The
+// link carries 16 blocks a second, and the timeout is 30 s.
+class PoolOfReaders : public testing::Test {
+ protected:
+  static constexpr uint32_t kBulkBlock = 0;
+  static constexpr uint32_t kCriticalBlock = 1;
+
+  void SetUp() override {
+    const std::string block(128 * kKiB, 'x');
+    ASSERT_TRUE(session.append(block).ok() && session.append(block, kCritical).ok());
+    set_blocks_per_s(16);
+  }
+
+  void set_blocks_per_s(size_t blocks) { session.host().in.set_rate(blocks * 128 * kKiB); }
+
+  void start(int workers, uint32_t index = kBulkBlock, int at_once = 1) {
+    for (int i = 0; i < workers; ++i) work(index, at_once);
+  }
+
+  void work(uint32_t index, int at_once) {
+    const auto left = std::make_shared<int>(at_once);
+    const auto on_block = [=, this](const Result<Block>& block) {
       ++outcomes[block ? "ok" : block.error().message];
-      if (s.world().now() < end) work();
-    });
-  };
-  for (int i = 0; i < workers; ++i) work();
-  s.wait(80s);
-  return outcomes;
+      if (--*left > 0 || !goes_on) return;
+      if (longest_thought_ms == 0) return work(index, at_once);
+      thoughts.push_back(session.client().context().runtime.clock.after(
+          1ms * s.world().random().below(longest_thought_ms), [=, this] { work(index, at_once); }));
+    };
+    for (int i = 0; i < at_once; ++i) {
+      session.handle().read(index, std::nullopt, kScriptTimeout, on_block);
+    }
+  }
+
+  void expect_that_none_starves() {
+    s.wait(60s);
+    goes_on = false;
+    s.wait(kScriptTimeout);
+    EXPECT_THAT(outcomes, ElementsAre(Key("ok")));
+  }
+
+  Outcomes outcomes;
+  bool goes_on = true;
+  Scenario s{{.racks = 14, .arena_bytes = kMiB}};
+  ScriptedSession session = s.create("reader");
+  uint64_t longest_thought_ms = 0;  // Between a worker's reads.
+  std::vector<Pending> thoughts;
+};
+
+// A long backlog prefers the newest, and the worker that has just been served is the newest.
+TEST_F(PoolOfReaders, HasNoneThatStarves) {
+  set_blocks_per_s(64);
+  start(32);
+  expect_that_none_starves();
 }
 
-// A backlog prefers the newest, and the worker that has just been served is the newest.
-TEST(PoolOfReaders, HasNoneThatStarves) {
-  EXPECT_THAT(outcomes_of_a_pool(32), ElementsAre(Key("ok")));
+TEST_F(PoolOfReaders, ControlWithFew) {
+  set_blocks_per_s(64);
+  start(4);
+  expect_that_none_starves();
 }
-TEST(PoolOfReaders, ControlWithFew) { EXPECT_THAT(outcomes_of_a_pool(4), ElementsAre(Key("ok"))); }
 
-// In order, each read would wait for 16 s. But only every fourth turn goes to the oldest.
-TEST(PoolOfReaders, HasNoneThatStarvesIfARoundTakesHalfOfTheTimeout) {
-  KNOWN_BUG("H1", "outcomes_of_a_pool.*Actual: .*overloaded");
-  EXPECT_THAT(outcomes_of_a_pool(256, 2 * kMiB), ElementsAre(Key("ok")));
+TEST_F(PoolOfReaders, ControlWithARoundOfFourSeconds) {
+  start(64);
+  expect_that_none_starves();
 }
-TEST(PoolOfReaders, ControlWithARoundOfFourSeconds) {
-  EXPECT_THAT(outcomes_of_a_pool(64, 2 * kMiB), ElementsAre(Key("ok")));
+
+TEST_F(PoolOfReaders, HasNoneThatStarvesIfARoundTakesHalfOfTheTimeout) {
+  start(256);
+  expect_that_none_starves();
+}
+
+TEST_F(PoolOfReaders, HasNoneThatStarvesIfARoundTakesFourFifthsOfTheTimeout) {
+  start(384);
+  expect_that_none_starves();
+}
+
+TEST_F(PoolOfReaders, HasNoneThatStarvesIfEachAsksForSeveralBlocks) {
+  start(32, kBulkBlock, /*at_once=*/8);
+  expect_that_none_starves();
+}
+
+TEST_F(PoolOfReaders, HasNoneThatStarvesIfEachThinksBetweenItsReads) {
+  longest_thought_ms = 2000;
+  start(256);
+  expect_that_none_starves();
+}
+
+TEST_F(PoolOfReaders, HasNoneThatStarvesBesideAPoolOfCriticalReaders) {
+  start(16, kCriticalBlock);
+  start(240);
+  expect_that_none_starves();
+}
+
+TEST_F(PoolOfReaders, DoesNotMakeACriticalReadWaitForARound) {
+  start(256);
+  s.wait(20s);
+  const Future<std::string> critical = session.read(kCriticalBlock);
+  s.wait(1s);
+  EXPECT_TRUE(critical.is_ready());
+  expect_that_none_starves();
+}
+
+TEST_F(PoolOfReaders, IsRefusedOnlyForAsLongAsItsLinkIsTooSlow) {
+  start(256);
+  s.wait(20s);
+  set_blocks_per_s(6);
+  s.wait(90s);
+  EXPECT_THAT(outcomes, testing::Contains(Key(testing::HasSubstr("overloaded"))));
+  set_blocks_per_s(16);
+  s.wait(kScriptTimeout);
+  outcomes.clear();
+  expect_that_none_starves();
 }
 
 // One process reads a session whose nodes have stopped answering, and another that is healthy.

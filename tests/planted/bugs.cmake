@@ -338,9 +338,9 @@ plant(AProcessNeverBlamesItself AClientThatIsCutOffBlamesItselfAndGoesOnWhenTheP
 plant(ARestartedReadLosesItsPlace ABatchKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten
   core/session/read/reader.cc [[.waiting_since = waiting_since_,]] [[.waiting_since = fetching_since_,]])
 plant(APromotionWaitsItsTurn ATruncationUnderAWindowDoesNotWaitBehindQueuedReads
-  core/session/write/writer.cc [[request{.index = index}]] [[request{.index = index, .longest_wait = 1h}]])
+  core/session/write/writer.cc [[request{.index = index}]] [[request{.index = index, .timeout = 1h}]])
 plant(ABacklogIsServedInOrder ALargeBatchIsServedAndANewCallDoesNotWaitForIt
-  core/flow/backlog.cc [[queue.back() : queue.front()]] [[queue.front() : queue.front()]])
+  core/flow/backlog.cc [[lately)) return queue.back();]] [[lately)) return queue.front();]])
 
 # What the operator finds
 plant(ANodeThatIsMerelyDownIsNoReasonToWait campaign core/repair/steward/safety.cc

@@ -256,6 +256,84 @@ TEST_F(Flood, APoolOfCriticalReadersDoesNotStarveABulkRead) {
   s.wait(kScriptTimeout);
 }
 
+// Reads arrive at random, whatever becomes of the earlier ones.
+class OpenLoop : public Flood {
+ protected:
+  struct Counts {
+    int offered = 0;
+    int served = 0;
+    int timely = 0;  // Served within a second.
+  };
+
+  void SetUp() override {
+    Flood::SetUp();
+    a.host().in.set_rate(kCapacityPerS * block.size());
+  }
+  void TearDown() override { s.wait(kScriptTimeout); }
+
+  Counts offer(double load, Duration span, Duration timeout = kScriptTimeout) {
+    counts = {};
+    const auto per_million = static_cast<uint64_t>(load * kCapacityPerS * 1000);
+    for (const Duration end = s.world().now() + span; s.world().now() < end; s.wait(1ms)) {
+      if (s.world().random().below(1'000'000) >= per_million) continue;
+      const auto index = static_cast<uint32_t>(++counts.offered % 3 == 0);
+      a.handle().read(index, std::nullopt, timeout, [this, began = s.world().now()](auto read) {
+        counts.served += read.ok();
+        counts.timely += read.ok() && s.world().now() - began < 1s;
+      });
+    }
+    return counts;
+  }
+
+  void expect_goodput(double load, Duration span, Duration timeout = kScriptTimeout) {
+    for (Duration at{}; at < span; at += 5s) {
+      EXPECT_GE(offer(load, 5s, timeout).served, 0.9 * 5 * kCapacityPerS)
+          << "at " << at / 1s << " s of load " << load;
+    }
+  }
+
+  static constexpr int kCapacityPerS = 20;
+  Counts counts;
+};
+
+TEST_F(OpenLoop, GoodputHoldsAsTheLoadRisesAndReadsAreSoonTimelyAfterIt) {
+  offer(0.5, 5s);
+  for (const double load : {1.5, 2.0, 4.0}) expect_goodput(load, 10s);
+  offer(0.3, 5s);
+  const Counts after = offer(0.3, 20s);
+  EXPECT_GE(after.timely, 0.95 * after.offered);
+}
+
+TEST_F(OpenLoop, GoodputHoldsWhenTheOverloadOutlastsTheTimeout) {
+  offer(2, 5s);
+  expect_goodput(1.5, 60s);
+  offer(0.3, 5s);
+  const Counts after = offer(0.3, 20s);
+  EXPECT_GE(after.timely, 0.95 * after.offered);
+}
+
+// The oldest read is then always about to time out.
+TEST_F(OpenLoop, NoTurnIsWastedOnAReadThatCannotEndInTime) {
+  offer(2, 5s, 1s);
+  for (const double load : {1.5, 4.0}) expect_goodput(load, 15s, 1s);
+}
+
+TEST_F(Flood, LateCriticalReadsKeepAShareOfTheTurnsBesideAPoolOfBulkReaders) {
+  int served = 0;
+  for (int i = 0; i < 40; ++i) {
+    a.handle().read(1, std::nullopt, kScriptTimeout, [&](auto read) { served += read.ok(); });
+  }
+  std::function<void()> work = [&] {
+    a.handle().read(0, std::nullopt, kScriptTimeout, [&](const auto&) {
+      if (served < 40) work();
+    });
+  };
+  for (int i = 0; i < 8; ++i) work();
+  s.wait(9s);
+  EXPECT_EQ(served, 40);
+  s.wait(kScriptTimeout);
+}
+
 TEST_F(Flood, AStreamDoesNotTimeOutBehindAnother) {
   const auto ignore = [](const auto&) {};
   for (int i = 0; i < 8; ++i) ASSERT_TRUE(a.append(block, kCritical).ok());

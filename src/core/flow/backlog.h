@@ -1,12 +1,13 @@
 // Calls that wait for their turn in a flow. Until then they hold no buffer and send no message.
 //
-// They are served in order while the queue moves. Once it stands, the newest go first, as in
+// They are served in order while the queue is short. Once it is long, the newest go first, as in
 // Facebook's adaptive LIFO: in order, every call would be late until the whole backlog was gone.
-// But a caller that asks again as soon as it is served is always the newest. So a share of the
-// turns goes to the call that has waited longest, whatever its class.
+// But a caller that asks again as soon as it is served is always the newest. A pool of such callers
+// shows as a backlog that neither grows nor shrinks, and that is served in order again.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
+#include <optional>
 
 #include "base/runtime.h"
 
@@ -30,31 +31,51 @@ class Backlog {
     friend class Backlog;
     boost::intrusive::list<Call>* queue_ = nullptr;
     Backlog* started_in_ = nullptr;
-    Time since_;
+    Time since_;  // Of its wait, and then of its turn.
+    Duration timeout_{};
   };
 
-  explicit Backlog(std::function<void()> on_call_ended)
-      : on_call_ended_(std::move(on_call_ended)) {}
+  Backlog(const Clock& clock, std::function<void()> on_call_ended)
+      : clock_(clock), on_call_ended_(std::move(on_call_ended)) {}
 
   size_t size() const { return critical_.size() + bulk_.size(); }
   bool empty() const { return size() == 0; }
-  // Whether even the call that is next has waited too long to be timely.
-  bool is_all_late(Time now) const;
+  // Whether a call that came at that time or later is waiting.
+  bool has_call_since(Time time) const;
   size_t in_progress() const { return in_progress_; }
 
   // Each class has its own bound, so that bulk calls cannot crowd out critical ones.
-  [[nodiscard]] bool add(Call& call, bool is_critical, Time now);
+  [[nodiscard]] bool add(Call& call, bool is_critical, Duration timeout);
   // There must be one.
   void start_next(Time now);
 
  private:
+  using Queue = boost::intrusive::list<Call>;
+
+  // The backlog is judged by its low points, because callers may ask for several blocks at once.
+  struct Period {
+    Time began{};
+    size_t turns = 0;
+    size_t fewest_calls = SIZE_MAX;
+    std::optional<size_t> fewest_before;
+  };
+
+  void note_turn(const Call& oldest, Time now);
+  static bool has_call_since(const Queue& queue, Time time);
+  bool is_turn_of(const Call& oldest, Time now);
+  bool can_end_in_time(const Call& call, Time now) const;
   Call& choose(Time now);
 
+  const Clock& clock_;
   std::function<void()> on_call_ended_;
-  boost::intrusive::list<Call> critical_;
-  boost::intrusive::list<Call> bulk_;
+  Queue critical_;
+  Queue bulk_;
   size_t in_progress_ = 0;
   size_t turns_ = 0;
+  Duration usual_call_{};  // From its turn to its end.
+  Period period_;
+  bool is_steady_ = false;
+  bool has_bulk_overtaken_ = false;  // It does so in every other turn at most.
 };
 
 }  // namespace shardkeep

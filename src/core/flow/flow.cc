@@ -76,9 +76,9 @@ void Flow::withdraw(Ticket ticket) {
   parked_.erase(ticket);
 }
 
-bool Flow::enqueue(Backlog::Call& call, bool critical) {
+bool Flow::enqueue(Backlog::Call& call, bool critical, Duration timeout) {
   const bool is_first = backlog_.empty();
-  if (!backlog_.add(call, critical, now())) return false;
+  if (!backlog_.add(call, critical, timeout)) return false;
   if (is_first && has_room() && takes_a_call()) backlog_.start_next(now());
   pump_soon();
   return true;
@@ -86,7 +86,7 @@ bool Flow::enqueue(Backlog::Call& call, bool critical) {
 
 // The window does not see a queue in the holders themselves, which the second bound keeps short.
 bool Flow::has_room() const {
-  const bool has_rival = sibling_ && !sibling_->backlog_.empty();
+  const bool has_rival = sibling_ && sibling_->backlog_.has_call_since(now() - kStarvingAfter);
   return due_bytes_ < window_.bytes() &&
          (due_.size() < (has_rival ? kPiecesBesideBacklog : kPiecesPerWindow) ||
           due_bytes_ < window_.bytes_moved_in(path_ + longest_wait_));
@@ -95,9 +95,8 @@ bool Flow::has_room() const {
 bool Flow::takes_a_call() {
   if (!wanting_.empty()) return false;
   // Calls that are late already get only what new calls and writes leave of the holders' time.
-  if (backlog_.is_all_late(now()) && !due_.empty() && rtt_.mean() > path_ + longest_wait_) {
-    return false;
-  }
+  const bool is_all_late = !backlog_.has_call_since(now() - kLongestQueueing);
+  if (is_all_late && !due_.empty() && rtt_.mean() > path_ + longest_wait_) return false;
   // A call that waits for silent holders takes no room. If the fault is ours, more would join it.
   // So they go one at a time, which still lets through those whose holders are well.
   return backlog_.in_progress() < kPiecesPerWindow || due_.empty() || !peers_.blames_itself();

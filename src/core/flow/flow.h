@@ -81,7 +81,7 @@ class Flow {
   // It keeps no more in flight than makes its pieces wait for `longest_wait`, wherever they do.
   Flow(Peers& peers, Direction direction, double weight, Duration longest_wait);
 
-  // While that flow has a backlog and the holders are slow, this one keeps less in flight.
+  // While new calls wait in that flow and the holders are slow, this one keeps less in flight.
   void share_holders_with(const Flow& sibling) { sibling_ = &sibling; }
 
   Peers& peers() { return peers_; }
@@ -96,7 +96,7 @@ class Flow {
 
   // Gives the call its turn once those in progress leave room, which may be before this returns.
   // Returns false, and does not, if too many are waiting.
-  [[nodiscard]] bool enqueue(Backlog::Call& call, bool critical);
+  [[nodiscard]] bool enqueue(Backlog::Call& call, bool critical, Duration timeout);
 
  private:
   Time now() const { return peers_.runtime().clock.now(); }
@@ -148,7 +148,7 @@ class Flow {
   uint64_t next_ticket_ = 0;
   std::map<Ticket, Consumer*> wanting_;
   std::map<Ticket, Consumer*> parked_;
-  Backlog backlog_{[this] { pump_soon(); }};
+  Backlog backlog_{peers_.runtime().clock, [this] { pump_soon(); }};
   Duration paused_{};
   Pending pause_;
   Pending pump_;

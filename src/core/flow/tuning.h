@@ -62,8 +62,8 @@ inline constexpr size_t kLargestWindowBytes = 64 * kMiB;
 inline constexpr size_t kPiecesPerWindow = 16;
 inline constexpr size_t kSmallestPieceBytes = 16 * kKiB;
 inline constexpr size_t kLargestPieceBytes = 512 * kKiB;
-// A write costs the holders about three reads. So while reads are waiting for slow holders, writes
-// keep only this many pieces in flight, or they would take most of the holders' time.
+// A write costs the holders about three reads. So while new reads are waiting for slow holders,
+// writes keep only this many pieces in flight, or they would take most of the holders' time.
 inline constexpr size_t kPiecesBesideBacklog = kPiecesPerWindow / 4;
 // A small window on a fast link would make messages cost more of the hosts' time than their bytes.
 // So pieces are at least what the flow moves in this time, up to 64 KiB except for repair's.
@@ -79,7 +79,15 @@ inline constexpr size_t kMaxWaitingCalls = size_t{1} << 18;
 // While a call has waited for this long, one turn in so many goes to the oldest. A larger share
 // would leave less for new calls after an overload, and so they would be late for longer.
 inline constexpr Duration kStarvingAfter = 500ms;
-inline constexpr size_t kTurnsPerStarvingCall = 4;
+inline constexpr int kTurnsPerStarvingCall = 4;
+// A backlog's trend is judged over periods of at least this length and this many turns. It is
+// steady if it has changed by at most one call for so many turns.
+inline constexpr Duration kLeastTimeOfTrend = 1s;
+inline constexpr size_t kLeastTurnsOfTrend = 16;
+inline constexpr size_t kTurnsPerSteadyChange = 8;
+// In a steady backlog, the oldest call gets most turns once it has waited for this part of its
+// timeout.
+inline constexpr int kTimeoutOverLongWait = 8;
 
 // An answer is late when it takes longer than answers usually take, within these bounds. A busy
 // host can keep a thread waiting for a core for about as long as the first.

@@ -127,7 +127,7 @@ uint64_t Handle::failures_reported() const { return writer_ ? writer_->failures_
 
 void Handle::read(uint32_t index, std::optional<ByteSpan> into, Duration timeout,
                   Callback<Block> done) {
-  ReadRequest request{.index = index, .longest_wait = timeout * 15 / 16};
+  ReadRequest request{.index = index, .timeout = timeout};
   if (into) {
     request.place = [memory = *into](const BlockInfo&) { return memory; };
     // A failed read may leave unverified or unconfirmed bytes, so the buffer is zeroed.

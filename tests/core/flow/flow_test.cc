@@ -250,6 +250,25 @@ TEST_F(FlowTest, FillsTheLinkAgainSoonAfterThePathHasBecomeLonger) {
   EXPECT_GT(rates({&download}, 1s)[0], 950 * kMbit);
 }
 
+TEST_F(FlowTest, AtSlowHoldersWritesGiveWayToANewReadButNotToALateOne) {
+  Link link(process_, 10'000 * kMbit);
+  for (int holder = 0; holder < kHolders; ++holder)
+    link.piece_stalls[std::to_string(holder)] = 50ms;
+  Download reads(process_.runtime(), link, wire::PACED);
+  Download writes(process_.runtime(), link, wire::WRITE);
+  writes.flow.share_holders_with(reads.flow);
+  world_.run_for(5s);
+  const double usual = rates({&writes}, 1s)[0];
+  struct : Backlog::Call {
+    void on_turn() override {}
+  } read;
+  ASSERT_TRUE(reads.flow.enqueue(read, true, 30s));
+  world_.run_for(100ms);
+  EXPECT_LT(rates({&writes}, 300ms)[0], 0.6 * usual);
+  world_.run_for(2s);
+  EXPECT_GT(rates({&writes}, 1s)[0], 0.8 * usual);
+}
+
 TEST_F(FlowTest, ReadsThatAreBackingUpDoNotWaitForTheOldDelayToBeForgotten) {
   Link link(process_, 1000 * kMbit);
   Download download(process_.runtime(), link, wire::PACED);
@@ -257,7 +276,7 @@ TEST_F(FlowTest, ReadsThatAreBackingUpDoNotWaitForTheOldDelayToBeForgotten) {
   struct : Backlog::Call {
     void on_turn() override {}
   } reads[2];
-  for (auto& read : reads) ASSERT_TRUE(download.flow.enqueue(read, true));
+  for (auto& read : reads) ASSERT_TRUE(download.flow.enqueue(read, true, 30s));
   link.way_there = link.way_back = 10ms;
   world_.run_for(500ms);
   EXPECT_GT(rates({&download}, 500ms)[0], 900 * kMbit);

@@ -18,16 +18,17 @@ class Reader::Read : public Fetch, Backlog::Call {
         request_(std::move(request)),
         waiting_since_(reader.context_.runtime.clock.now()),
         done_(std::move(done)) {
-    if (!request_.longest_wait) {
+    if (!request_.timeout) {
       begin();
       return;
     }
     const Table& table = log_.table();
     const bool is_critical =
         request_.index < table.size() && table.class_of(request_.index) != wire::RecordHeader::BULK;
-    const bool is_taken = reader.context_.flows.of(request_.priority).enqueue(*this, is_critical);
+    const bool is_taken =
+        reader.context_.flows.of(request_.priority).enqueue(*this, is_critical, *request_.timeout);
     if (is_taken && !is_waiting()) return;
-    step_ = reader.context_.runtime.clock.after(is_taken ? *request_.longest_wait : Duration{},
+    step_ = reader.context_.runtime.clock.after(is_taken ? *request_.timeout / 16 * 15 : Duration{},
                                                 [this] { refuse(); });
   }
 

@@ -16,9 +16,9 @@ struct ReadRequest {
   std::function<ByteSpan(const BlockInfo&)> place;
   // The log has been confirmed since the caller's own call began, so the read skips that round.
   bool confirmed = false;
-  // If set, the read waits in its flow's backlog, and is refused if its turn has not come by then.
+  // If set, the read waits in its flow's backlog, and is refused shortly before this time is up.
   // An overloaded reader that began every block just before its deadline would finish none.
-  std::optional<Duration> longest_wait;
+  std::optional<Duration> timeout;
 };
 
 class Reader {
