@@ -1,19 +1,35 @@
-# L30: the loss of one of eight unequal zones lost every session
+# L30: the loss of one of eight unequal zones lost sessions
 
 **How it showed.** With zones of 7, 1, 1, 1, 1, 1, 1 and 1 racks, all 60 sessions were lost with the large one. Found by an
 independent tester, on real processes.
 
 **The cause.** The code was chosen by the number of racks alone. An extent of 14 slots then had to crowd the large zone.
 
-**The fix.** With eight zones or more, the code is narrowed until the usable racks can hold it with no more slots in a zone than a
-bulk block can lose (`code_for_zones`). `status` shows that code.
+**The first fix was half of one.** It narrowed the code until the usable racks could hold it with no more slots in a zone than a
+bulk block can lose, but crowded the large zone as before if no code was narrow enough. With four small zones full, the loss of
+the large one made 24 of 40 sessions unreadable, and `status` had raised no alarm (simulated).
 
-**Tests.** `test_unequal_zones.py`, `Code.IsNarrowedUntilEightZonesCanHoldItAndNoFurther`.
+**The fix.** With eight zones or more, the limit is a rule and no longer a preference.
 
-**The cost.** Memory: that cluster gets k = 3, so a bulk byte takes 1.67 and not 1.25 (reasoned). Eight zones of two racks or more
-pay nothing at the default tolerance. If the small zones are down or full, writes go on with the narrowest code and crowd the
-large zone until repair can spread them. An extent that is older than the labels keeps its width.
+- A new extent that cannot keep it is refused, as *full* or for too few racks, with advice. A rack that is late or has just failed is
+  now better than a crowded zone. It used to be worse, so one restart of a small zone crowded the large one.
+- A steward's roll may break the limit only if its session already lacks the votes to lose a zone. Without that exception, a session
+  would die with its small zones while seven racks stood idle.
+- Repair and drains still give a sealed extent's slot to a zone at its limit, but they add fragments on spare slots until each block
+  outlasts that zone. A drain waits if the slots would be too few. Refusing all such moves lost: the usual 15 slots in eight
+  zones of three racks would be stuck after the loss of any zone.
+- A crowded open extent is rolled even if the narrower one needs no new rack.
+- The estimate of room, the message of `drain` and eviction count zones in the same way, and `status` raises an alarm for sessions
+  that a crowded zone would take with it.
 
-**Still open.** That crowding can lose blocks. With four of the seven small zones full, writes are acknowledged and `status` raises
-no alarm, and five minutes later the loss of the large zone makes 24 of 40 sessions unreadable (simulated).
-`UnequalZones.LoseNothingWithTheLargeOneWhileSmallOnesAreFull` is expected to fail. No test has small zones that are down.
+**Why it is safe.** Repair only adds fragments, and frees fewer: a slot beyond the limit no longer counts among those that make
+another fragment a surplus. Clusters without zone labels, or with fewer than eight zones, place as before.
+
+**Tests.** `UnequalZones.*`, `OneLargeZone.*`, `test_unequal_zones.py`, `Code.IsNarrowedUntilEightZonesCanHoldItAndNoFurther`.
+
+**The cost** (reasoned). That cluster gets k = 3, so a bulk byte takes 1.67 and not 1.25, and most of the large zone stays empty.
+Like any cluster of nine racks, it creates no session while a small zone is down, and its open extents keep their dead slots until
+three are down. With a tolerance of 4, eight zones can be too unequal for any code. If a whole zone falls silent and an extent needs
+all zones, placement waits half a second before it narrows the code. A flapping zone gets new slots if the others have no place.
+
+**What cannot be mended.** Blocks that are older than the labels keep their code. If the zones cannot hold it, the alarm stays.

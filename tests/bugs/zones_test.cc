@@ -1,5 +1,6 @@
 // Zones of unequal size.
-#include "tests/bugs/known_bug.h"
+#include "io/monitor/cluster_report.h"
+#include "tests/core/repair/rig.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -32,12 +33,175 @@ int blocks_lost_with_the_large_zone(int racks_with_little_memory) {
   });
 }
 
-// If the racks with room cannot hold even the narrowest code, code_for_zones returns it anyway.
 TEST(UnequalZones, LoseNothingWithTheLargeOneWhileSmallOnesAreFull) {
-  KNOWN_BUG("L30", "blocks_lost_with_the_large_zone.4. Which is: [1-9]");
   EXPECT_EQ(blocks_lost_with_the_large_zone(4), 0);
 }
 TEST(UnequalZones, ControlWithRoomInAll) { EXPECT_EQ(blocks_lost_with_the_large_zone(0), 0); }
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Each rack has one node, and the last zone is the large one.
+class OneLargeZone : public RepairTest {
+ protected:
+  void start_with(const std::vector<int>& sizes, bool has_labels = true) {
+    start({.racks = 0});
+    for (size_t zone = 0; zone < sizes.size(); ++zone) {
+      large_zone_ = has_labels ? fmt::format("zone-{}", zone) : "";
+      for (int i = 0; i < sizes[zone]; ++i)
+        cluster().add_node(fmt::format("rack-{}-{}", zone, i), large_zone_);
+    }
+    run_for(30s);
+  }
+  Node& node(int index) { return cluster().nodes()[index]; }
+  void leave_sessions() {
+    for (int i = 0; i < 12; ++i) leave(fmt::format("s{}", written_.size()), 1, 2);
+  }
+  std::string why_no_session() {
+    const auto created = ScriptedSession::create(cluster().client("creator"), "new");
+    return created.ok() ? "" : created.wait().error().message;
+  }
+
+  std::vector<std::string> alarms() {
+    Request request;
+    request.mutable_list_members();
+    const wire::Members members = ask(cluster().nodes().back(), request).members();
+    Process& process = cluster().client("operator").process();
+    std::optional<ClusterReport> seen;
+    const Pending collecting = collect_report(process.runtime(), process.transport(), members,
+                                              [&](ClusterReport all) { seen = std::move(all); });
+    cluster().world().run_until([&] { return seen.has_value(); });
+    return seen->alarms;
+  }
+
+  void expect_no_loss_with_the_large_zone() {
+    for (Node& node : cluster().nodes()) {
+      if (node.zone() == large_zone_) node.power_off();
+    }
+    for (const auto& [session, texts] : written_) expect_intact(session);
+  }
+
+  std::string large_zone_;
+};
+
+TEST_F(OneLargeZone, NewSessionsAreRefusedWhileASmallOneIsDownAndNoLonger) {
+  start_with({1, 1, 1, 1, 1, 1, 1, 7});
+  node(0).crash();
+  run_for(10s);
+  EXPECT_THAT(why_no_session(), HasSubstr("too few zones"));
+  EXPECT_THAT(alarms(), Contains(HasSubstr("too few zones")));
+  node(0).start();
+  run_for(10s);
+  leave_sessions();  // The rack has just failed, which does not make the large zone a better place.
+  EXPECT_THAT(alarms(), IsEmpty());
+  expect_no_loss_with_the_large_zone();
+}
+
+TEST_F(OneLargeZone, NewSessionsAreTakenOnceADeadZoneIsForgotten) {
+  start_with({1, 1, 1, 1, 1, 1, 1, 7});
+  node(0).power_off();
+  run_for(1min);
+  steer([&](wire::Steer& s) { s.set_forget(node(0).name()); });
+  run_for(10s);
+  EXPECT_EQ(why_no_session(), "");
+}
+
+TEST_F(OneLargeZone, IsNotNeededAfterTwoSmallOnesHaveBeenRepaired) {
+  start_with({1, 1, 1, 1, 1, 1, 1, 7});
+  leave_sessions();
+  node(0).power_off();
+  node(1).power_off();
+  run_for(10min);
+  expect_no_loss_with_the_large_zone();
+}
+
+// Sealed extents of 14 slots have to crowd it, and their blocks then keep out of its third slot.
+TEST_F(OneLargeZone, IsNotNeededAfterRepairHasGivenItMoreSlots) {
+  start_with({2, 2, 2, 2, 2, 1, 1, 6});
+  leave_sessions();
+  for (const int rack : {0, 2, 4}) {
+    node(rack).power_off();
+    run_for(5min);
+  }
+  EXPECT_EQ(status().troubles_size(), 0);
+  EXPECT_THAT(alarms(), IsEmpty());
+  expect_no_loss_with_the_large_zone();
+}
+
+TEST_F(OneLargeZone, IsNotNeededAfterADrainHasGivenItMoreSlots) {
+  start_with({2, 2, 2, 2, 2, 1, 1, 6});
+  leave_sessions();
+  for (const int rack : {0, 2, 4}) steer([&](wire::Steer& s) { s.set_drain(node(rack).name()); });
+  run_for(10min);
+  for (const int rack : {0, 2, 4}) {
+    EXPECT_EQ(fragment_bytes(node(rack)), 0);
+    node(rack).power_off();
+  }
+  expect_no_loss_with_the_large_zone();
+}
+
+TEST_F(OneLargeZone, ADrainThatWouldLeaveBlocksDependingOnItWaitsForNewRacks) {
+  start_with({2, 2, 2, 2, 2, 1, 1, 8});
+  leave_sessions();
+  const std::vector<int> drained{0, 2, 4, 6, 8};
+  for (const int rack : drained) steer([&](wire::Steer& s) { s.set_drain(node(rack).name()); });
+  run_for(10min);
+  EXPECT_EQ(status().troubles_size(), 12);
+  EXPECT_THAT(alarms(), IsEmpty());
+  for (const int rack : drained) cluster().add_node(fmt::format("new-{}", rack), node(rack).zone());
+  run_for(10min);
+  for (const int rack : drained) {
+    EXPECT_EQ(fragment_bytes(node(rack)), 0);
+    node(rack).power_off();
+  }
+  expect_no_loss_with_the_large_zone();
+}
+
+// The session could not lose the zone in any case, so it takes the racks that there are.
+TEST_F(OneLargeZone, SavesASessionWhoseOtherZonesFailOneByOne) {
+  start_with({1, 1, 1, 1, 1, 1, 1, 7});
+  leave("s", 1, 2);
+  for (int rack = 0; rack < 5; ++rack) {
+    node(rack).power_off();
+    run_for(5min);
+  }
+  EXPECT_THAT(alarms(), Contains(HasSubstr("1 sessions have more in one zone")));
+  for (int rack = 0; rack < 5; ++rack) node(rack).power_on();
+  run_for(15min);
+  EXPECT_THAT(alarms(), IsEmpty());
+  expect_no_loss_with_the_large_zone();
+}
+
+TEST_F(OneLargeZone, TakesNoNewBlocksOfSessionsThatAreOlderThanItsLabel) {
+  start_with({1, 1, 1, 1, 1, 1, 1, 7}, /*has_labels=*/false);
+  leave("old", 1, 2);
+  ScriptedSession empty = fill("empty", 0, 0);
+  large_zone_ = "large";
+  for (int rack = 7; rack < 14; ++rack) {
+    node(rack).crash();
+    node(rack).flags().zone = large_zone_;
+    node(rack).start();
+    run_for(5s);
+  }
+  run_for(15min);
+  EXPECT_THAT(alarms(), Contains(HasSubstr("1 sessions have more in one zone")));
+  ASSERT_TRUE(empty.append("new").ok());
+  written_ = {{"empty", {"new"}}};
+  expect_no_loss_with_the_large_zone();
+}
+
+// The large zone has room all the time, which is of no use to new sessions.
+TEST_F(OneLargeZone, DoesNotKeepACacheFromEvicting) {
+  start_with({1, 1, 1, 1, 1, 1, 1, 30});
+  steer([](wire::Steer& s) { s.set_min_idle_ms(1000); });
+  for (int i = 0; i < 60; ++i) {
+    ScriptedSession session = fill(fmt::format("s{}", i), 0, 0, {.evictable = true});
+    ASSERT_EQ(session.append(text_of("x", 32 * kKiB)).outcome(), "ok") << i;
+    session.close();
+    run_for(1s);
+  }
+}
 
 }  // namespace
 }  // namespace shardkeep::sim

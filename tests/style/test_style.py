@@ -38,7 +38,7 @@ PARTS = {
         *("bulk_notes", "damage_reporter", "handicap", "loss_notes", "orphan_sweeper", "scrubber"),
         "total_loss",
     },
-    "core/repair/scan": {"log_summary", "extent_state"},
+    "core/repair/scan": {"log_summary", "extent_state", "slot_zones"},
     "core/repair/plan": {"repair_plan", "slot_assignment", "task_list"},
     "core/repair/rebuild": {
         *("rebuilder", "repair_tasks", "manifest_changes", "trim", "balance", "zones")

@@ -9,6 +9,7 @@
 #include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
 #include "core/placement/code.h"
+#include "core/placement/topology.h"
 #include "core/repair/steward/safety.h"
 #include "core/session/context/catalog_client.h"
 
@@ -92,15 +93,25 @@ bool is_drained(const std::string& name, const wire::Members& members) {
 // With too few racks for a new extent, no session can leave a drained node.
 void say_when_a_drain_ends(const wire::Members& members) {
   std::set<std::string> racks;
+  std::vector<const wire::Member*> all;
   for (const auto& entry : members.entries()) {
     const wire::Member& member = entry.member();
+    all.push_back(&member);
     if (!is_drained(member.name(), members) && !is_drained(member.rack(), members)) {
       racks.insert(member.rack());
     }
   }
   const int needed = fewest_racks(members.settings());
-  if (std::ssize(racks) >= needed) {
+  const Topology topology(all);
+  const auto is_left = [&](size_t rack) { return racks.contains(topology.racks()[rack].name); };
+  if (code_for_zones(members.settings(), topology.count_by_zone(is_left))) {
     return fmt::print("draining; `shardkeep status` says when it is empty\n");
+  }
+  if (std::ssize(racks) >= needed) {
+    return fmt::print(
+        "draining, but it cannot end before you start new nodes: {}. `shardkeep undrain` cancels "
+        "it\n",
+        kHowZonesCount);
   }
   fmt::print(
       "draining, but it cannot end before you start new nodes: a session needs {} racks, and {} "

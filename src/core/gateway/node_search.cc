@@ -10,24 +10,6 @@
 #include "wire/extent.h"
 
 namespace shardkeep {
-namespace {
-
-// Has an entry for every zone, even if none of its racks is usable.
-std::vector<int> usable_by_zone(const std::vector<Rack>& racks, std::span<const Fitness> fitness) {
-  std::vector<int> by_zone;
-  std::vector<size_t> entry_of(racks.size());
-  for (size_t rack = 0; rack < racks.size(); ++rack) {
-    const size_t zone = racks[rack].zone;
-    if (zone == rack) {  // A zone has the index of its first rack.
-      entry_of[zone] = by_zone.size();
-      by_zone.push_back(0);
-    }
-    if (fitness[rack] != Fitness::kOut) ++by_zone[entry_of[zone]];
-  }
-  return by_zone;
-}
-
-}  // namespace
 
 NodeSearch::NodeSearch(const PlacementContext& ctx, const wire::Manifest& manifest,
                        Constraints constraints, std::function<void(Outcome)> done)
@@ -61,6 +43,8 @@ void NodeSearch::keep_surviving_holders() {
       survivors.push_back(peer);
     }
   }
+  is_desperate_ = constraints_.even_if_full &&
+                  !could_lose_a_zone(open_extent(manifest_), static_cast<int>(survivors.size()));
   if (std::ssize(survivors) == open_extent(manifest_).slots_size()) return;
   for (const KnownMember* peer : survivors) {
     const auto rack = ctx_.topology->index_of(peer->member().rack());
@@ -80,8 +64,10 @@ void NodeSearch::step() {
   for (size_t rack = 0; rack < rack_fitness.size(); ++rack) rack_fitness[rack] = fitness_of(rack);
   const auto usable =
       static_cast<int>(std::ssize(rack_fitness) - std::ranges::count(rack_fitness, Fitness::kOut));
-  const auto code =
-      code_for_zones(ctx_.membership.settings(), usable_by_zone(racks(), rack_fitness));
+  const wire::ClusterSettings& settings = ctx_.membership.settings();
+  const auto is_usable = [&](size_t rack) { return rack_fitness[rack] != Fitness::kOut; };
+  auto code = code_for_zones(settings, ctx_.topology->count_by_zone(is_usable));
+  if (!code && crowds_a_zone_) code = code_for(settings, std::min(usable, fewest_racks(settings)));
   if (!code) {
     if (!std::exchange(last_resort_, true)) return step();
     if (constraints_.even_if_full && needs_room_) return fall_back_to_full_nodes();
@@ -90,6 +76,7 @@ void NodeSearch::step() {
     // full ones cannot, the steward would roll away from it again, and the drain would never end.
     if (reply.status() == wire::Reply::TOO_FEW_RACKS && !std::exchange(takes_drained_nodes_, true))
       return step();
+    if (is_desperate_ && !std::exchange(crowds_a_zone_, true)) return step();
     return end({.refusal = std::move(reply)});
   }
 
@@ -286,6 +273,7 @@ std::optional<NodeId> NodeSearch::choice_in(size_t rack) const {
 }
 
 wire::Reply NodeSearch::refusal(int usable_racks) const {
+  std::vector<bool> is_up(racks().size());
   int full_racks = 0;
   for (size_t rack = 0; rack < racks().size(); ++rack) {
     const auto is_full = [&](const Rack::Node& node) {
@@ -293,20 +281,28 @@ wire::Reply NodeSearch::refusal(int usable_racks) const {
       return constraints_.full.contains(node.id) ||
              (probe != probes_[rack].nodes.end() && probe->second.state == Probe::State::kFull);
     };
-    if (fitness_of(rack) == Fitness::kOut && std::ranges::any_of(racks()[rack].nodes, is_full)) {
-      ++full_racks;
-    }
+    const bool is_out = fitness_of(rack) == Fitness::kOut;
+    is_up[rack] = !is_out || std::ranges::any_of(racks()[rack].nodes, is_full);
+    if (is_out && is_up[rack]) ++full_racks;
   }
-  const int needed = fewest_racks(ctx_.membership.settings());
+  const wire::ClusterSettings& settings = ctx_.membership.settings();
+  const int needed = fewest_racks(settings);
+  const auto up_by_zone = ctx_.topology->count_by_zone([&](size_t rack) { return is_up[rack]; });
   wire::Reply reply;
-  if (usable_racks + full_racks >= needed) {
+  if (code_for_zones(settings, up_by_zone)) {
     reply.set_status(wire::Reply::FULL);
     reply.set_detail(fmt::format(
         "the cluster is full: new data needs room in {} racks, and {} have none; delete or "
         "truncate sessions, or add nodes",
         needed, full_racks));
+    if (usable_racks >= needed) *reply.mutable_detail() += fmt::format("; {}", kHowZonesCount);
     if (!why_full_.empty()) reply.set_detail(why_full_);
     reply.set_at_quota(!why_full_.empty());
+  } else if (usable_racks + full_racks >= needed) {
+    reply.set_status(wire::Reply::TOO_FEW_RACKS);
+    reply.set_detail(fmt::format(
+        "new data needs {} racks, and those that are up lie in too few zones; bring racks back: {}",
+        needed, kHowZonesCount));
   } else {
     reply.set_status(wire::Reply::TOO_FEW_RACKS);
     reply.set_detail(fmt::format(

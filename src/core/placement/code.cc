@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <numeric>
 
 #include "wire/extent.h"
@@ -82,8 +83,18 @@ std::optional<wire::Code> code_for_zones(const wire::ClusterSettings& settings,
   int racks = std::reduce(racks_by_zone.begin(), racks_by_zone.end());
   std::optional<wire::Code> code = code_for(settings, racks);
   if (!code || racks_by_zone.size() < kZonesThatTolerateOne) return code;
-  while (!fits(*code) && racks > fewest_racks(settings)) code = code_for(settings, --racks);
+  while (code && !fits(*code)) code = code_for(settings, --racks);
   return code;
+}
+
+int racks_counted_in_a_zone(const wire::ClusterSettings& settings, size_t zones) {
+  const auto narrowest = code_for(settings, fewest_racks(settings));
+  if (!narrowest || zones < kZonesThatTolerateOne) return std::numeric_limits<int>::max();
+  return static_cast<int>(zone_limit_of(*narrowest));
+}
+
+bool could_lose_a_zone(const wire::Extent& open, int votes) {
+  return votes - static_cast<int>(zone_limit_of(open.code())) >= majority_of(open);
 }
 
 }  // namespace shardkeep

@@ -2,6 +2,7 @@
 // but keeps the tolerance.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 
@@ -14,6 +15,11 @@ inline constexpr uint32_t kDefaultTolerance = 3;
 inline constexpr uint32_t kDefaultMaxK = 8;
 // From this many zones on, the loss of one must lose no block. They can hold the usual code.
 inline constexpr size_t kZonesThatTolerateOne = 8;
+// Added to a message about too few racks, if that rule is the reason.
+inline constexpr const char* kHowZonesCount =
+    "with eight zones or more, a zone counts only as many racks as a bulk block can lose. Add "
+    "racks "
+    "or memory to the smaller zones, or `shardkeep forget` the nodes of zones that are gone";
 
 // Checks settings that an operator gave. The error says what is allowed.
 Status validate(const wire::ClusterSettings& settings);
@@ -24,8 +30,16 @@ int fewest_racks(const wire::ClusterSettings& settings);
 // Returns nothing if there are fewer racks than `fewest_racks`, or if the settings are not valid.
 std::optional<wire::Code> code_for(const wire::ClusterSettings& settings, int racks);
 // The same, given the usable racks in each of the cluster's zones. With eight zones or more it is
-// narrow enough that no zone needs more slots than a bulk block can lose, if any code is.
+// narrow enough that no zone needs more slots than a bulk block can lose, or else there is none.
 std::optional<wire::Code> code_for_zones(const wire::ClusterSettings& settings,
                                          std::span<const int> racks_by_zone);
+// The most racks of one zone that count towards `fewest_racks`, in a cluster of so many zones.
+int racks_counted_in_a_zone(const wire::ClusterSettings& settings, size_t zones);
+
+// The most slots that one zone may have, which is what a bulk block can lose.
+inline uint32_t zone_limit_of(const wire::Code& code) { return std::max(code.bulk_parity(), 1U); }
+// Whether so many votes of an open extent still make a majority without those of one zone. If not,
+// a roll that crowds a zone leaves the session no worse off, and may be all that saves it.
+bool could_lose_a_zone(const wire::Extent& open, int votes);
 
 }  // namespace shardkeep

@@ -29,7 +29,8 @@ class RackPicker {
              const wire::Manifest& manifest, const wire::Code& code)
       : racks_(topology.racks()),
         rack_fitness_(rack_fitness),
-        zone_limit_(std::max(code.bulk_parity(), 1U)),
+        zones_come_first_(topology.must_tolerate_a_zone()),
+        zone_limit_(zone_limit_of(code)),
         first_extra_slot_(width_of(code) - code.extra_slots()),
         states_(racks_.size()),
         in_zone_(racks_.size()),
@@ -48,6 +49,9 @@ class RackPicker {
   bool is_flawless(size_t rack) const {
     return !states_[rack].taken && rack_fitness_[rack] == Fitness::kGood &&
            crowding(rack) == Crowding{};
+  }
+  bool breaks_the_zone_limit(size_t rack) const {
+    return zones_come_first_ && crowding(rack) != Crowding{};
   }
 
   void take(size_t rack, size_t slot) {
@@ -98,13 +102,17 @@ class RackPicker {
 
   // The rack with the lowest cost is chosen. The cost fills zones evenly, because losing a zone
   // with all of a block's parity would leave no margin, and no way to read around a slow holder.
-  std::tuple<Fitness, Crowding, Affinity, uint32_t, double> cost(size_t rack, size_t slot) const {
-    return {rack_fitness_[rack], crowding(rack), affinity(rack, slot), in_zone_[racks_[rack].zone],
-            states_[rack].draw};
+  // Where the limit is a promise, a rack that is late or has just failed is better than breaking
+  // it.
+  using Cost = std::tuple<bool, Fitness, Crowding, Affinity, uint32_t, double>;
+  Cost cost(size_t rack, size_t slot) const {
+    return {breaks_the_zone_limit(rack), rack_fitness_[rack],         crowding(rack),
+            affinity(rack, slot),        in_zone_[racks_[rack].zone], states_[rack].draw};
   }
 
   const std::vector<Rack>& racks_;
   std::span<const Fitness> rack_fitness_;
+  bool zones_come_first_;
   uint32_t zone_limit_;
   size_t first_extra_slot_;
   std::vector<State> states_;
@@ -162,7 +170,7 @@ void favour_emptier_racks(const Topology& topology, const wire::Code& code,
     if (other < width - code.extra_slots() || zone_at(slot) == zone_at(other)) return true;
     uint32_t in_zone = 0;
     for (size_t i = 0; i < width; ++i) in_zone += i != other && zone_at(i) == zone_at(other);
-    return in_zone < std::max(code.bulk_parity(), 1U);
+    return in_zone < zone_limit_of(code);
   };
   // First the slots of every block, and then those that only critical blocks use.
   size_t begin = 0;
@@ -206,7 +214,7 @@ double placement_score(uint64_t free_bytes, uint64_t capacity_bytes, Random& ran
 
 std::vector<NodeId> choose_replacement(const Topology& topology, const FitnessOf& fitness_of,
                                        const wire::Manifest& manifest, const wire::Extent& extent,
-                                       int slot, uint64_t salt) {
+                                       int slot, uint64_t salt, bool may_crowd) {
   const wire::Holder& holder = extent.slots(slot).holder();
   const FitnessOf but_the_holder = [&](const Rack& rack, NodeId node) {
     return names(extent.slots(slot), node) ? Fitness::kOut : fitness_of(rack, node);
@@ -227,6 +235,10 @@ std::vector<NodeId> choose_replacement(const Topology& topology, const FitnessOf
   auto rack = topology.index_of(holder.rack());
   if (!rack || !picker.is_flawless(*rack)) rack = picker.best_for(slot);
   if (!rack) return {};
+  const size_t zone = topology.racks()[*rack].zone;
+  const auto left = topology.index_of(holder.rack());
+  const bool stays_in_its_zone = left && topology.racks()[*left].zone == zone;
+  if (!may_crowd && !stays_in_its_zone && picker.breaks_the_zone_limit(*rack)) return {};
   return candidates_in(topology.racks()[*rack], but_the_holder, salt);
 }
 

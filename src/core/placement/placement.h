@@ -49,9 +49,10 @@ double placement_score(uint64_t free_bytes, uint64_t capacity_bytes, Random& ran
 // Returns candidates, ordered as above, to take over one slot from its holder. They are in the same
 // rack if that has a good node, and otherwise in a rack that the extent does not use. The result is
 // empty if there is none. If all candidates fail, report them as kOut and call again. To fill
-// several slots, name each choice as incoming before choosing for the next slot.
+// several slots, name each choice as incoming before choosing for the next slot. With eight
+// zones or more, a zone gets a slot beyond its limit only if no other can take it, and `may_crowd`.
 std::vector<NodeId> choose_replacement(const Topology& topology, const FitnessOf& fitness_of,
                                        const wire::Manifest& manifest, const wire::Extent& extent,
-                                       int slot, uint64_t salt);
+                                       int slot, uint64_t salt, bool may_crowd = true);
 
 }  // namespace shardkeep

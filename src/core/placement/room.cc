@@ -30,8 +30,15 @@ uint64_t room_for(bool critical, const wire::ClusterSettings& settings, std::vec
     if (!code) return bytes;
     std::ranges::sort(racks, std::greater(), &RackRoom::free_bytes);
     const size_t fragments = code->k() + (critical ? code->critical_parity() : code->bulk_parity());
-    const uint64_t fragment_bytes = std::min(step, racks[fragments - 1].free_bytes);
-    for (size_t rack = 0; rack < fragments; ++rack) racks[rack].free_bytes -= fragment_bytes;
+    std::vector<RackRoom*> chosen;
+    std::vector<uint32_t> in_zone(zones);
+    for (RackRoom& rack : racks) {
+      if (zones < kZonesThatTolerateOne || ++in_zone[rack.zone] <= zone_limit_of(*code))
+        chosen.push_back(&rack);
+    }
+    chosen.resize(fragments);
+    const uint64_t fragment_bytes = std::min(step, chosen.back()->free_bytes);
+    for (RackRoom* rack : chosen) rack->free_bytes -= fragment_bytes;
     bytes += fragment_bytes * code->k();
   }
 }

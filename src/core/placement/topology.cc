@@ -22,8 +22,23 @@ Topology::Topology(const std::vector<const wire::Member*>& members) {
       zone = std::max<std::string_view>(zone, node->zone());  // The nodes' labels may disagree.
     }
     if (!zone.empty()) rack.zone = zones.try_emplace(zone, rack.zone).first->second;
+    if (rack.zone == racks_.size()) ++zones_;
     racks_.push_back(std::move(rack));
   }
+}
+
+std::vector<int> Topology::count_by_zone(const std::function<bool(size_t)>& counts) const {
+  std::vector<int> by_zone;
+  std::vector<size_t> entry_of(racks_.size());
+  for (size_t rack = 0; rack < racks_.size(); ++rack) {
+    const size_t zone = racks_[rack].zone;
+    if (zone == rack) {
+      entry_of[zone] = by_zone.size();
+      by_zone.push_back(0);
+    }
+    if (counts(rack)) ++by_zone[entry_of[zone]];
+  }
+  return by_zone;
 }
 
 std::optional<size_t> Topology::index_of(std::string_view rack) const {

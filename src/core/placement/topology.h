@@ -1,6 +1,7 @@
 // The cluster's members, grouped by rack and zone, in the form that placement needs.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -8,6 +9,7 @@
 
 #include "base/ids.h"
 #include "core/catalog/member_list.h"
+#include "core/placement/code.h"
 
 namespace shardkeep {
 
@@ -31,9 +33,15 @@ class Topology {
 
   const std::vector<Rack>& racks() const { return racks_; }  // Sorted by name.
   std::optional<size_t> index_of(std::string_view rack) const;
+  size_t zones() const { return zones_; }
+  // Whether the loss of one zone must lose no block.
+  bool must_tolerate_a_zone() const { return zones_ >= kZonesThatTolerateOne; }
+  // Counts the racks that `counts` accepts, by their index. Every zone has an entry.
+  std::vector<int> count_by_zone(const std::function<bool(size_t)>& counts) const;
 
  private:
   std::vector<Rack> racks_;
+  size_t zones_ = 0;
 };
 
 // Caches the topology, and rebuilds it on demand when the members have changed.

@@ -97,6 +97,7 @@ Room room_of(const ClusterReport& cluster, const Zones& zones) {
 void sum_up(ClusterReport& cluster) {
   std::set<std::string> racks;
   std::set<std::string> racks_up;
+  uint64_t crowded_sessions = 0;
   for (const auto& [member, state, report] : cluster.nodes) {
     racks.insert(member.rack());
     if (state == "up") {
@@ -104,6 +105,7 @@ void sum_up(ClusterReport& cluster) {
       racks_up.insert(member.rack());
     }
     add(cluster.memory, report.memory());
+    crowded_sessions += report.repair().crowded_sessions();
   }
   cluster.alarms = alarms_of(cluster.nodes);
   cluster.racks = static_cast<int>(racks.size());
@@ -117,6 +119,17 @@ void sum_up(ClusterReport& cluster) {
   if (const int needed = fewest_racks(cluster.settings); cluster.racks_up < needed) {
     cluster.alarms.push_back(
         fmt::format("new data needs {} racks, and {} are up", needed, cluster.racks_up));
+  } else if (!code_for_zones(cluster.settings, cluster.racks_up_by_zone)) {
+    cluster.alarms.push_back(
+        fmt::format("new data needs {} racks, and those that are up lie in too few zones: {}",
+                    needed, kHowZonesCount));
+  }
+  if (crowded_sessions > 0) {
+    cluster.alarms.push_back(
+        fmt::format("{} sessions have more in one zone than they can lose: if this lasts, give the "
+                    "smaller zones "
+                    "more racks or memory, or write those sessions anew",
+                    crowded_sessions));
   }
   for (const std::string& name : cluster.safety.nodes_with_wrong_clocks()) {
     cluster.alarms.push_back(fmt::format("{}: {}", name, repair::kWrongClock));

@@ -24,7 +24,6 @@ def test_the_loss_of_one_of_eight_unequal_zones_loses_nothing(sizes):
 
 @pytest.mark.parametrize("share", [0.7, pytest.param(0.3, id="control_0.3")])
 @pytest.mark.takes(40)
-@pytest.mark.known_bug("L30", "assert outcomes.* -> AssertionError.*'Lost'")
 def test_the_large_zone_may_be_lost_when_the_small_ones_are_full(share):
     """The sessions take that share of the room that `status` says there is."""
     site, names, size = Site(21, memory="16MiB"), [], 1 << 18

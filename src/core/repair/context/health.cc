@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "core/catalog/fleet_pace.h"
 #include "core/catalog/registrar.h"
@@ -251,15 +252,16 @@ Fitness Health::fitness_for_repair(NodeId node) const {
   return fitness(node);
 }
 
-bool Health::has_racks_for_an_extent() {
+bool Health::has_racks_for_an_extent(bool may_crowd_a_zone) const {
   const FitnessOf fitness_of = [this](const Rack&, NodeId node) {
     return membership_.is_up(node) ? fitness(node) : Fitness::kOut;
   };
   const auto topology = topology_.get();
-  const auto usable = std::ranges::count_if(topology->racks(), [&](const Rack& rack) {
-    return best_fitness(rack, fitness_of) != Fitness::kOut;
+  const std::vector<int> usable = topology->count_by_zone([&](size_t rack) {
+    return best_fitness(topology->racks()[rack], fitness_of) != Fitness::kOut;
   });
-  return usable >= fewest_racks(membership_.settings());
+  if (!may_crowd_a_zone) return code_for_zones(membership_.settings(), usable).has_value();
+  return std::reduce(usable.begin(), usable.end()) >= fewest_racks(membership_.settings());
 }
 
 }  // namespace shardkeep::repair

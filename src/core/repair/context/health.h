@@ -52,8 +52,8 @@ class Health {
   // How suitable the node is as an incoming holder.
   Fitness fitness_for_repair(NodeId node) const;
 
-  std::shared_ptr<const Topology> topology() { return topology_.get(); }
-  bool has_racks_for_an_extent();
+  std::shared_ptr<const Topology> topology() const { return topology_.get(); }
+  bool has_racks_for_an_extent(bool may_crowd_a_zone) const;
 
  private:
   enum class Cause : uint8_t {
@@ -90,7 +90,7 @@ class Health {
   Catalog& catalog_;
   const Membership& membership_;
   std::function<void(const std::set<NodeId>&)> on_change_;
-  TopologyCache topology_;
+  mutable TopologyCache topology_;
   std::map<NodeId, Outage> outages_;
   std::map<NodeId, Penalty> penalties_;
   std::map<NodeId, Time> shut_in_since_;  // Of members that are up.

@@ -17,12 +17,15 @@ uint64_t bytes_lacking_at(const RepairContext& ctx, double free_share) {
 }
 
 // Nodes that are down or drained are left out, because their memory is of no use to new extents.
+// So are the racks of a zone beyond those that one extent may use.
 Sample draw_sample(RepairContext& ctx) {
   const auto topology = ctx.health.topology();
   std::vector<const Rack*> racks;
   for (const Rack& rack : topology->racks()) racks.push_back(&rack);
   std::ranges::shuffle(racks, ctx.runtime.random.engine());
   const size_t wanted = std::max<size_t>(kShortageRacks, fewest_racks(ctx.membership.settings()));
+  const int most_in_zone = racks_counted_in_a_zone(ctx.membership.settings(), topology->zones());
+  std::vector<int> in_zone(racks.size());
   Sample sample;
   for (const Rack* rack : racks) {
     std::vector<NodeId> nodes;
@@ -32,7 +35,7 @@ Sample draw_sample(RepairContext& ctx) {
     }
     std::ranges::shuffle(nodes, ctx.runtime.random.engine());
     nodes.resize(std::min(nodes.size(), kShortageNodesPerRack));
-    if (!nodes.empty()) sample.push_back(std::move(nodes));
+    if (!nodes.empty() && in_zone[rack->zone]++ < most_in_zone) sample.push_back(std::move(nodes));
     if (sample.size() == wanted) break;
   }
   return sample;

@@ -56,12 +56,25 @@ class RestorePlanner : Planning {
     const SlotMask given_up = assignment_.given_up;
     const int to_add = std::min(record.wanted, state.width() - static_cast<int>(given_up.count())) -
                        static_cast<int>((record.held & ~given_up).count());
-    if (record.margin < 0 || to_add <= 0) return;
+    if (record.margin < 0) return;
+    const bool is_exposed = !state.zones.outlast_a_zone(record.held);
+    plan.is_crowded |= is_exposed;
+    // A block that has its n gets more if that is what it takes to outlast a crowded zone.
+    if (to_add <= 0) return is_exposed ? plan_spread(record, index) : void();
     plan.bytes_left += to_add * size_of(record);
     // A spare slot seldom has a fragment, so only the others are worth waiting for.
     const SlotMask usual_slots = ~(SlotMask().set() << record.wanted);
     const SlotMask awaited = assignment_.awaited & usual_slots & ~record.held;
-    plan_rebuild(record, index, to_add - static_cast<int>(awaited.count()));
+    const int left = plan_rebuild(record, index, to_add - static_cast<int>(awaited.count()), {});
+    if (left > 0 && plan.blocked_reason.empty()) plan.blocked_reason = kNoSlots;
+  }
+
+  void plan_spread(const LiveRecord& record, size_t index) {
+    if (state.crowding.none()) return;
+    const int to_add = state.k() + static_cast<int>(zone_limit_of(state.extent.code())) -
+                       static_cast<int>((record.held & ~state.crowding).count());
+    const int left = plan_rebuild(record, index, to_add, state.crowding);
+    plan.bytes_left += (to_add - left) * size_of(record);
   }
 
   bool is_new(const NodeInventory& target) const {
@@ -99,11 +112,12 @@ class RestorePlanner : Planning {
     }
   }
 
-  void plan_rebuild(const LiveRecord& record, size_t index, int count) {
+  // Returns how many of the fragments have found no slot.
+  int plan_rebuild(const LiveRecord& record, size_t index, int count, SlotMask left_out) {
     RestoreTask* task = nullptr;
     for (const int slot : slots_to_fill()) {
-      if (count <= 0) return;
-      if (record.held[slot]) continue;
+      if (count <= 0) break;
+      if (record.held[slot] || left_out[slot]) continue;
       --count;
       loads_[slot] += {.records = 1,
                        .missing_bytes = size_of(record),
@@ -115,7 +129,7 @@ class RestorePlanner : Planning {
         task = &add_restore(index, slot, priority_of(record));
       }
     }
-    if (count > 0 && plan.blocked_reason.empty()) plan.blocked_reason = kNoSlots;
+    return count;
   }
 
   // Low slots come first, because reads from them need no decoding, and trimming keeps them.
@@ -127,7 +141,7 @@ class RestorePlanner : Planning {
     }
     std::ranges::stable_sort(slots, {}, [&](int slot) {
       const NodeId node = assignment_.targets[slot]->node;
-      return std::pair(ctx.health.is_slow(node), ctx.health.fitness(node));
+      return std::tuple(state.crowding[slot], ctx.health.is_slow(node), ctx.health.fitness(node));
     });
     return slots;
   }
@@ -174,6 +188,7 @@ Pending plan_batch(RepairContext& ctx, const ScanResult& scan, RepairPlan& plan,
   const auto work = [&, scan](const Step& step) {
     const Planning planning{ctx, scan, scan.extents[step.list], plan, task_list};
     if (step.begin == 0) task_list.assignments.push_back(assign_slots(planning));
+    plan.is_crowded |= planning.state.is_open && planning.state.zones.is_crowded();
     plan_gc(planning, step);
     RestorePlanner(planning).run(step);
     plan.has_work |= plan.roll || !plan.changes.empty() || task_list.has_tasks();

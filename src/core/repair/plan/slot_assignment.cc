@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/paxos/mark.h"
+#include "core/repair/context/stewardship.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -15,6 +16,10 @@ constexpr const char* kNoRack =
 constexpr const char* kNoRacksToRoll =
     "too few racks are up for a new extent, so the open one cannot be moved: add racks or bring "
     "nodes back";
+constexpr const char* kNoZones =
+    "moving it would put more into one zone than it can lose: add racks to the smaller zones, "
+    "bring "
+    "nodes back, or stop and `shardkeep forget` the nodes of zones that are to go";
 constexpr const char* kTooManyParked =
     "a slot cannot keep more silent nodes that might bring back a lost block: start them, "
     "`shardkeep forget` those that are gone, or overwrite or truncate the lost blocks";
@@ -122,8 +127,9 @@ class SlotAssigner : Planning {
     // extent were left for that reason, two stewards could undo each other's rolls without end.
     const bool should = length_of(state.mark) > 0 && ctx.health.is_flapping(holder.node);
     if (!must && !(should && has_replacement(slot, Fitness::kGood))) return false;
-    if (!ctx.health.has_racks_for_an_extent()) {
-      plan.blocked_reason = kNoRacksToRoll;
+    const int votes_left = votes_of(state.extent, ctx.membership);
+    if (!ctx.health.has_racks_for_an_extent(!could_lose_a_zone(state.extent, votes_left))) {
+      plan.blocked_reason = ctx.health.has_racks_for_an_extent(true) ? kNoZones : kNoRacksToRoll;
       return false;
     }
     if (!scan.may_roll) {
@@ -147,7 +153,27 @@ class SlotAssigner : Planning {
       if (must) plan.blocked_reason = kNoRack;
       return false;
     }
+    if (!holder.is_silent() && ctx.health.is_drained(holder.node) && needs_its_zone(slot)) {
+      plan.blocked_reason = kNoZones;
+      return false;
+    }
     return change({.kind = Kind::kBegin, .slot = slot, .worst = worst});
+  }
+
+  // Whether the drains would leave the extent's blocks too few slots to outlast a zone.
+  bool needs_its_zone(int slot) const {
+    SlotMask kept;
+    for (int i = 0; i < state.width(); ++i) {
+      const auto& [holder, incoming] = state.contents.slots[i];
+      kept[i] = state.answers[i] && !ctx.health.is_drained(incoming ? incoming->node : holder.node);
+    }
+    if (!state.zones.can_spread(state.answers) || state.zones.can_spread(kept)) return false;
+    const FitnessOf fitness_of = [&](const Rack&, NodeId node) {
+      return ctx.health.fitness_for_repair(node);
+    };
+    return choose_replacement(*ctx.health.topology(), fitness_of, scan.manifest, state.extent, slot,
+                              0, /*may_crowd=*/false)
+        .empty();
   }
 
   void assign_moving(int slot, const NodeInventory& holder, const NodeInventory& incoming) {
@@ -255,7 +281,9 @@ std::vector<NodeId> replacements_for(RepairContext& ctx, const wire::Manifest& m
     const Fitness fitness = ctx.health.fitness_for_repair(node);
     return fitness <= worst ? fitness : Fitness::kOut;
   };
-  return choose_replacement(*ctx.health.topology(), fitness_of, manifest, extent, slot, salt);
+  // A move that is not needed asks for a good node, and is not worth a crowded zone.
+  return choose_replacement(*ctx.health.topology(), fitness_of, manifest, extent, slot, salt,
+                            /*may_crowd=*/worst != Fitness::kGood);
 }
 
 }  // namespace shardkeep::repair

@@ -112,7 +112,7 @@ class Balance : public Operation {
           return false;
         if (rack != source.rack() && zone_of(rack) == zone_of(target.rack())) ++in_zone;
       }
-      return in_zone < std::max(extent.code().bulk_parity(), 1U);
+      return in_zone < zone_limit_of(extent.code());
     });
   }
 

@@ -5,6 +5,7 @@
 #include "core/placement/room.h"
 #include "core/repair/context/questions.h"
 #include "core/repair/rebuild/manifest_changes.h"
+#include "core/repair/scan/slot_zones.h"
 #include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
@@ -15,7 +16,7 @@ namespace {
 class ZoneUse {
  public:
   ZoneUse(const Topology& topology, const wire::Extent& extent)
-      : topology_(topology), extent_(extent), limit_(std::max(extent.code().bulk_parity(), 1U)) {
+      : topology_(topology), extent_(extent), limit_(zone_limit_of(extent.code())) {
     for (int slot = 0; slot < extent.slots_size(); ++slot) {
       if (const auto zone = zone_of(slot)) ++slots_in_[*zone];
     }
@@ -44,12 +45,8 @@ class ZoneUse {
   }
 
  private:
-  // Where the slot is, or is about to be.
   std::optional<size_t> zone_of(int slot) const {
-    const wire::Slot& named = extent_.slots(slot);
-    const bool moves = named.has_incoming() && !named.reversed();
-    const auto rack = topology_.index_of((moves ? named.incoming() : named.holder()).rack());
-    return rack ? std::optional(topology_.racks()[*rack].zone) : std::nullopt;
+    return repair::zone_of(topology_, extent_.slots(slot));
   }
 
   const Topology& topology_;
@@ -87,6 +84,12 @@ std::vector<Target> draw_targets(RepairContext& ctx, const Topology& topology,
   return targets;
 }
 
+// New writes must not go on into a crowded extent. A narrower one may fit on the very same racks.
+bool must_leave_open_extent(RepairContext& ctx, const wire::Manifest& manifest) {
+  return SlotZones(*ctx.health.topology(), open_extent(manifest)).is_crowded() &&
+         ctx.health.has_racks_for_an_extent(/*may_crowd_a_zone=*/false);
+}
+
 class SpreadOverZones : public Operation {
  public:
   SpreadOverZones(RepairContext& ctx, wire::SessionView view, const Loads& loads,
@@ -115,7 +118,8 @@ class SpreadOverZones : public Operation {
              !has_room(free->second.bytes - most_bytes, known->member().capacity_bytes());
     });
     const ZoneUse open(*topology_, open_extent(view_.manifest()));
-    if (!open.slot_to_move() || !target_for(open)) return begin_moves();
+    const bool could_move = open.slot_to_move() && target_for(open);
+    if (!could_move && !must_leave_open_extent(ctx_, view_.manifest())) return begin_moves();
     step_ = roll(ctx_, view_, {}, {}, [this](const Status& status) {
       const ManifestRead* read = ctx_.cache.find(view_.manifest().name());
       if (status && read && read->manifest && read->manifest->id() == view_.manifest().id())
@@ -163,7 +167,8 @@ class SpreadOverZones : public Operation {
 }  // namespace
 
 bool could_spread(RepairContext& ctx, const wire::Manifest& manifest) {
-  return !draw_targets(ctx, *ctx.health.topology(), manifest, 0).empty();
+  return !draw_targets(ctx, *ctx.health.topology(), manifest, 0).empty() ||
+         must_leave_open_extent(ctx, manifest);
 }
 
 Pending spread_over_zones(RepairContext& ctx, wire::SessionView view, const Loads& loads,

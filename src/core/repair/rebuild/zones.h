@@ -7,7 +7,7 @@
 namespace shardkeep::repair {
 
 // Whether some extent has more slots in one zone than its bulk blocks can lose, and a usable rack
-// in another zone could take one of them.
+// in another zone could take one of them, or a narrower open extent would not be crowded.
 bool could_spread(RepairContext& ctx, const wire::Manifest& manifest);
 
 // Rolls the open extent if it is such an extent, and begins moves in the sealed ones, as far as

@@ -14,7 +14,8 @@ ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
       blocks(blocks),
       id{extent.id()},
       is_open(!extent.mark().closed()),
-      mark(mark) {
+      mark(mark),
+      zones(*health.topology(), extent) {
   for (int slot = 0; slot < width(); ++slot) {
     const auto& [holder, incoming] = contents.slots[slot];
     silent[slot] = holder.is_silent() || (incoming && incoming->is_silent()) ||
@@ -24,7 +25,10 @@ ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
     disturbed[slot] = silent[slot] || incoming || !holder.is_listed() ||
                       raw(holder.incarnation) != extent.slots(slot).holder().incarnation();
     staying[slot] = !incoming && holder.is_listed() && !is_leaving(health, holder.node);
+    answers[slot] = !vacant[slot] && !(incoming ? *incoming : holder).is_silent();
   }
+  if (zones.can_spread(answers)) crowding = zones.beyond_the_limit(answers);
+  staying &= ~crowding;
   if (is_open) margin = width() - static_cast<int>(silent.count()) - majority_of(extent);
 }
 

@@ -4,6 +4,7 @@
 
 #include "core/repair/scan/block_table.h"
 #include "core/repair/scan/inventory.h"
+#include "core/repair/scan/slot_zones.h"
 
 namespace shardkeep::repair {
 
@@ -29,9 +30,14 @@ struct ExtentState {
   const ExtentId id;
   const bool is_open;
   const wire::Mark& mark;
+  const SlotZones zones;
 
+  SlotMask answers;  // The node that has the slot, or is taking it over, has answered.
+  // Beyond the limit of their zone, so that their fragments do not make another one a surplus. It
+  // is empty if the other slots are too few for a block.
+  SlotMask crowding;
   SlotMask silent;   // A node of the slot did not answer, or is parked and was not asked.
-  SlotMask staying;  // The holder has answered, and is neither drained nor flapping.
+  SlotMask staying;  // The holder has answered, and is not drained, flapping or crowding.
   SlotMask vacant;
   // Silent, moving, or on a node that has lost its memory or its votes since it was named.
   SlotMask disturbed;

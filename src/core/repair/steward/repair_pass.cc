@@ -213,6 +213,7 @@ void RepairPass::note_plan() {
         plan_.grace_ends || (!plan_.blocked_reason.empty() && table.counts().degraded > 0);
     if (!repair_state_.busy && !is_held_up) repair_state_.changes_repaired = changes_;
     if (!repair_state_.busy) schedule_.on_nothing_to_do(began_);
+    repair_state_.is_crowded = plan_.is_crowded;
     repair_state_.waiting = plan_.grace_ends.has_value();
     if (!plan_.has_work || !plan_.blocked_reason.empty())
       repair_state_.blocked_reason = plan_.blocked_reason;

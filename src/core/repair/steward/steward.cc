@@ -316,6 +316,7 @@ void Steward::report(wire::RepairReport& report) const {
     report.set_sessions(report.sessions() + 1);
     report.set_busy_sessions(report.busy_sessions() + (repair_state.busy ? 1 : 0));
     report.set_waiting_sessions(report.waiting_sessions() + (repair_state.waiting ? 1 : 0));
+    report.set_crowded_sessions(report.crowded_sessions() + (repair_state.is_crowded ? 1 : 0));
     report.set_lost_blocks(report.lost_blocks() + lost);
     report.set_bytes_left(report.bytes_left() + repair_state.bytes_left);
     if (lost == 0 && repair_state.blocked_reason.empty()) continue;

@@ -1,0 +1,48 @@
+#include "core/repair/scan/slot_zones.h"
+
+#include <algorithm>
+#include <map>
+
+namespace shardkeep::repair {
+
+SlotZones::SlotZones(const Topology& topology, const wire::Extent& extent)
+    : k_(extent.code().k()),
+      limit_(zone_limit_of(extent.code())),
+      is_promised_(topology.must_tolerate_a_zone() && topology.zones() < topology.racks().size()) {
+  if (!is_promised_) return;
+  std::map<size_t, SlotMask> by_zone;
+  for (int slot = 0; slot < extent.slots_size(); ++slot) {
+    if (const auto zone = zone_of(topology, extent.slots(slot))) by_zone[*zone].set(slot);
+  }
+  for (const auto& [zone, slots] : by_zone) {
+    if (slots.count() > limit_) crowded_.push_back(slots);
+  }
+}
+
+SlotMask SlotZones::beyond_the_limit(SlotMask slots) const {
+  SlotMask beyond;
+  for (const SlotMask& zone : crowded_) {
+    size_t seen = 0;
+    for (int slot = 0; slot < kMaxSlots; ++slot) {
+      if (zone[slot] && slots[slot] && ++seen > limit_) beyond.set(slot);
+    }
+  }
+  return beyond;
+}
+
+bool SlotZones::can_spread(SlotMask slots) const {
+  return is_promised_ && (slots & ~beyond_the_limit(slots)).count() >= k_ + limit_;
+}
+
+bool SlotZones::outlast_a_zone(SlotMask held) const {
+  return std::ranges::all_of(crowded_,
+                             [&](const SlotMask& zone) { return (held & ~zone).count() >= k_; });
+}
+
+std::optional<size_t> zone_of(const Topology& topology, const wire::Slot& slot) {
+  const bool moves = slot.has_incoming() && !slot.reversed();
+  const auto rack = topology.index_of((moves ? slot.incoming() : slot.holder()).rack());
+  return rack ? std::optional(topology.racks()[*rack].zone) : std::nullopt;
+}
+
+}  // namespace shardkeep::repair
