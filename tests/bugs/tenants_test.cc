@@ -175,7 +175,6 @@ TEST_F(ThinHeaders, RepairDoesNotMultiplyWhatATenantMayStore) {
 
 // A node that has lost its memory may have had any of those headers, so it gets them all.
 TEST_F(ThinHeaders, NorAfterItsHoldersHaveRebooted) {
-  KNOWN_BUG("S7", R"(\(stored\) <=)");
   fill_the_quota();
   for (Node* node : holders_of(cluster_, "mallory/s")) {
     power_cycle({node});

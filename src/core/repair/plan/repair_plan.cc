@@ -90,7 +90,7 @@ class RestorePlanner : Planning {
     }
     AdoptTask task{&assignment_, target.slot};
     for (const auto& [index, record] : logged_) {
-      if (target.has_header(record)) continue;
+      if (target.has_header(record) || !state.owed_header(record)[target.slot]) continue;
       const SlotMask copies = (record.headers() | coming) & ~assignment_.given_up;
       if (is_new(target) || (copies.count() < state.headers_wanted() && state.was_spread(record))) {
         task.records.push_back(index);
@@ -170,6 +170,12 @@ class RestorePlanner : Planning {
   std::array<Load, kMaxSlots> loads_;  // By slot.
 };
 
+void note_forgery(const Planning& planning) {
+  const ExtentState& state = planning.state;
+  if (state.has_a_forged_record && !state.extent.forged() && planning.scan.may_swap)
+    planning.plan.changes.push_back({.kind = SlotChange::Kind::kNoteForgery, .extent = state.id});
+}
+
 }  // namespace
 
 Load& Load::operator+=(const Load& other) {
@@ -187,7 +193,10 @@ Pending plan_batch(RepairContext& ctx, const ScanResult& scan, RepairPlan& plan,
   for (const ExtentState& state : scan.extents) sizes.push_back(state.contents.size());
   const auto work = [&, scan](const Step& step) {
     const Planning planning{ctx, scan, scan.extents[step.list], plan, task_list};
-    if (step.begin == 0) task_list.assignments.push_back(assign_slots(planning));
+    if (step.begin == 0) {
+      task_list.assignments.push_back(assign_slots(planning));
+      note_forgery(planning);
+    }
     plan.is_crowded |= planning.state.is_open && planning.state.zones.is_crowded();
     plan_gc(planning, step);
     RestorePlanner(planning).run(step);

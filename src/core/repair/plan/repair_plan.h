@@ -20,6 +20,7 @@ struct SlotChange {
     kVacate,   // The holder is removed, and none takes its place.
     kRecall,   // A parked node becomes the incoming holder.
     kUnpark,   // A parked node is removed, or all of them.
+    kNoteForgery,  // Concerns the whole extent, which may be the open one.
   };
 
   Kind kind = Kind::kBegin;

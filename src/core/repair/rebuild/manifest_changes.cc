@@ -64,7 +64,12 @@ class ChangeSlots : public Operation {
         changes_(std::move(changes)),
         done_(std::move(done)) {
     for (const SlotChange& change : changes_) {
-      if (change.kind != Kind::kBegin) end_move(slot_of(change), change);
+      if (change.kind == Kind::kNoteForgery) {
+        extent_in(after_, raw(change.extent))->set_forged(true);
+        ctx.runtime.counters.add("repair.forged_extents");
+      } else if (change.kind != Kind::kBegin) {
+        end_move(slot_of(change), change);
+      }
     }
     // Each nomination goes through the whole manifest, so each is a step of its own.
     step_ = in_steps(
@@ -230,6 +235,7 @@ Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire:
   std::set<NodeId> concerned;
   bool tells_all = unsealed.has_value();
   for (int i = 0; i < before.extents_size(); ++i) {
+    tells_all |= before.extents(i).forged() != after.extents(i).forged();
     for (int slot = 0; slot < before.extents(i).slots_size(); ++slot) {
       const wire::Slot& old = before.extents(i).slots(slot);
       if (is_same(old, after.extents(i).slots(slot))) continue;
@@ -243,8 +249,12 @@ Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire:
     bool has_changed = unsealed && seal_reserved(latest, *unsealed);
     for (int i = 0; i < before.extents_size(); ++i) {
       wire::Extent* extent = extent_in(latest, before.extents(i).id());
-      if (extent && extent->mark().closed() && have_same_slots(*extent, before.extents(i)) &&
-          !have_same_slots(*extent, after.extents(i))) {
+      if (!extent || !have_same_slots(*extent, before.extents(i))) continue;
+      if (after.extents(i).forged() && !extent->forged()) {
+        extent->set_forged(true);
+        has_changed = true;
+      }
+      if (extent->mark().closed() && !have_same_slots(*extent, after.extents(i))) {
         *extent->mutable_slots() = after.extents(i).slots();
         has_changed = true;
       }

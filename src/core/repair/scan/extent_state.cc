@@ -22,7 +22,7 @@ ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
                    !extent.slots(slot).parked().empty();
     vacant[slot] = is_vacant(extent.slots(slot));
     has_empty_holder |= !vacant[slot] && !holder.is_silent() && !holder.is_listed();
-    disturbed[slot] = silent[slot] || incoming || !holder.is_listed() ||
+    disturbed[slot] = silent[slot] || extent.slots(slot).reversed() || !holder.is_listed() ||
                       raw(holder.incarnation) != extent.slots(slot).holder().incarnation();
     staying[slot] = !incoming && holder.is_listed() && !is_leaving(health, holder.node);
     answers[slot] = !vacant[slot] && !(incoming ? *incoming : holder).is_silent();
@@ -39,8 +39,9 @@ void ExtentState::add(const ListedRecord& record) {
   if (record.headers().count() <= headers_wanted()) indispensable |= record.headers();
   if (record.headers().count() < headers_wanted() && was_spread(record))
     could_add |= ~record.headers();
-  holders_lack.header |= ~record.holders.header;
-  incoming_lack.header |= ~record.incoming.header;
+  has_a_forged_record |= is_forged(record);
+  holders_lack.header |= owed_header(record) & ~record.holders.header;
+  incoming_lack.header |= owed_header(record) & ~record.incoming.header;
 
   const std::optional<LiveRecord> live = if_live(record);
   if (!live) return;
@@ -70,7 +71,18 @@ size_t ExtentState::headers_wanted() const {
 }
 
 bool ExtentState::was_spread(const ListedRecord& record) const {
-  return static_cast<int>((record.headers() | disturbed).count()) >= k();
+  const SlotMask excused = extent.forged() ? SlotMask() : disturbed;
+  return static_cast<int>((record.headers() | excused).count()) >= k();
+}
+
+bool ExtentState::is_forged(const ListedRecord& record) const {
+  if (was_spread(record)) return false;
+  return extent.forged() ||
+         (record.headers() | disturbed).count() + extent.code().tolerance() < headers_wanted();
+}
+
+SlotMask ExtentState::owed_header(const ListedRecord& record) const {
+  return is_forged(record) ? record.headers() : SlotMask().set();
 }
 
 bool ExtentState::needs_silent_nodes() const {

@@ -39,7 +39,8 @@ struct ExtentState {
   SlotMask silent;   // A node of the slot did not answer, or is parked and was not asked.
   SlotMask staying;  // The holder has answered, and is not drained, flapping or crowding.
   SlotMask vacant;
-  // Silent, moving, or on a node that has lost its memory or its votes since it was named.
+  // Silent, or on a node that has lost its memory or its votes since it was named, or that has only
+  // just taken the slot over.
   SlotMask disturbed;
   bool has_empty_holder = false;  // It has answered that it does not have its slot.
   // How many more slots may fail before a block, a header or the vote is lost.
@@ -49,6 +50,7 @@ struct ExtentState {
   // extent dropped while the holders were being listed.
   bool may_have_met_a_release = false;
   bool silent_may_have_a_lost_block = false;
+  bool has_a_forged_record = false;
   int most_wanted = 0;  // The highest n of a block that can be read.
   // The slots in which a node lacks a header of the log, or lacks a needed fragment that the slot's
   // other node has.
@@ -68,6 +70,11 @@ struct ExtentState {
   // Whether the record can have been on k slots, as R2 demands. A tenant that puts each header on
   // one slot only would otherwise have repair store many times its quota.
   bool was_spread(const ListedRecord& record) const;
+  // Whether it has too few copies even if as many were corrupt as the cluster tolerates. Failures
+  // wear that evidence away, so once the manifest has noted it, they excuse no record of the extent.
+  bool is_forged(const ListedRecord& record) const;
+  // The slots whose new nodes must get the header: all, unless it is forged and only moves along.
+  SlotMask owed_header(const ListedRecord& record) const;
   // Whether something is lost of which silent nodes may still have enough to bring it back.
   bool needs_silent_nodes() const;
   // Empty unless the record, which is in the log, is the latest for its block.
