@@ -1,5 +1,6 @@
 // Zones of unequal size.
 #include "io/monitor/cluster_report.h"
+#include "tests/bugs/known_bug.h"
 #include "tests/core/repair/rig.h"
 #include "tests/scenarios/scenario.h"
 
@@ -53,6 +54,19 @@ class OneLargeZone : public RepairTest {
         cluster().add_node(fmt::format("rack-{}-{}", zone, i), large_zone_);
     }
     run_for(30s);
+  }
+  void label(const std::vector<int>& sizes) {
+    int next = 0;
+    for (size_t zone = 0; zone < sizes.size(); ++zone) {
+      large_zone_ = fmt::format("zone-{}", zone);
+      for (int i = 0; i < sizes[zone]; ++i, ++next) {
+        node(next).crash();
+        node(next).flags().zone = large_zone_;
+        node(next).start();
+        run_for(5s);
+      }
+    }
+    run_for(1min);
   }
   Node& node(int index) { return cluster().nodes()[index]; }
   void leave_sessions() {
@@ -177,17 +191,27 @@ TEST_F(OneLargeZone, TakesNoNewBlocksOfSessionsThatAreOlderThanItsLabel) {
   start_with({1, 1, 1, 1, 1, 1, 1, 7}, /*has_labels=*/false);
   leave("old", 1, 2);
   ScriptedSession empty = fill("empty", 0, 0);
-  large_zone_ = "large";
-  for (int rack = 7; rack < 14; ++rack) {
-    node(rack).crash();
-    node(rack).flags().zone = large_zone_;
-    node(rack).start();
-    run_for(5s);
-  }
-  run_for(15min);
+  label({1, 1, 1, 1, 1, 1, 1, 7});
   EXPECT_THAT(alarms(), Contains(HasSubstr("1 sessions have more in one zone")));
   ASSERT_TRUE(empty.append("new").ok());
   written_ = {{"empty", {"new"}}};
+  expect_no_loss_with_the_large_zone();
+}
+
+TEST_F(OneLargeZone, IsNotNeededByBlocksThatAreOlderThanItsLabel) {
+  start_with({14}, /*has_labels=*/false);
+  leave_sessions();
+  label({1, 1, 1, 1, 1, 1, 2, 6});
+  EXPECT_THAT(alarms(), IsEmpty());
+  expect_no_loss_with_the_large_zone();
+}
+
+// Only seven racks are outside it, and repair cannot give a block another code.
+TEST_F(OneLargeZone, NorIfTheOtherRacksAreFewerThanTheirCodeNeeds) {
+  KNOWN_BUG("L55", "<lost>");
+  start_with({14}, /*has_labels=*/false);
+  leave("s", 1, 2);
+  label({1, 1, 1, 1, 1, 1, 1, 7});
   expect_no_loss_with_the_large_zone();
 }
 

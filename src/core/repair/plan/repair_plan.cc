@@ -57,7 +57,7 @@ class RestorePlanner : Planning {
     const int to_add = std::min(record.wanted, state.width() - static_cast<int>(given_up.count())) -
                        static_cast<int>((record.held & ~given_up).count());
     if (record.margin < 0) return;
-    const bool is_exposed = !state.zones.outlast_a_zone(record.held);
+    const bool is_exposed = state.zones.shortfall(record.held) > 0;
     plan.is_crowded |= is_exposed;
     // A block that has its n gets more if that is what it takes to outlast a crowded zone.
     if (to_add <= 0) return is_exposed ? plan_spread(record, index) : void();
@@ -71,10 +71,14 @@ class RestorePlanner : Planning {
 
   void plan_spread(const LiveRecord& record, size_t index) {
     if (state.crowding.none()) return;
-    const int to_add = state.k() + static_cast<int>(zone_limit_of(state.extent.code())) -
-                       static_cast<int>((record.held & ~state.crowding).count());
-    const int left = plan_rebuild(record, index, to_add, state.crowding);
-    plan.bytes_left += (to_add - left) * size_of(record);
+    SlotMask held = record.held;
+    for (const int slot : slots_to_fill()) {
+      if (state.zones.shortfall(SlotMask(held).set(slot)) < state.zones.shortfall(held))
+        held.set(slot);
+    }
+    const auto to_add = static_cast<int>((held & ~record.held).count());
+    plan.bytes_left += to_add * size_of(record);
+    plan_rebuild(record, index, to_add, ~held);
   }
 
   bool is_new(const NodeInventory& target) const {

@@ -34,7 +34,7 @@ struct ExtentState {
 
   SlotMask answers;  // The node that has the slot, or is taking it over, has answered.
   // Beyond the limit of their zone, so that their fragments do not make another one a surplus. It
-  // is empty if the other slots are too few for a block.
+  // is empty if no choice of slots could keep a block safe.
   SlotMask crowding;
   SlotMask silent;   // A node of the slot did not answer, or is parked and was not asked.
   SlotMask staying;  // The holder has answered, and is not drained, flapping or crowding.
@@ -71,7 +71,8 @@ struct ExtentState {
   // one slot only would otherwise have repair store many times its quota.
   bool was_spread(const ListedRecord& record) const;
   // Whether it has too few copies even if as many were corrupt as the cluster tolerates. Failures
-  // wear that evidence away, so once the manifest has noted it, they excuse no record of the extent.
+  // wear that evidence away, so once the manifest has noted it, they excuse no record of the
+  // extent.
   bool is_forged(const ListedRecord& record) const;
   // The slots whose new nodes must get the header: all, unless it is forged and only moves along.
   SlotMask owed_header(const ListedRecord& record) const;

@@ -31,12 +31,13 @@ SlotMask SlotZones::beyond_the_limit(SlotMask slots) const {
 }
 
 bool SlotZones::can_spread(SlotMask slots) const {
-  return is_promised_ && (slots & ~beyond_the_limit(slots)).count() >= k_ + limit_;
+  return is_promised_ && slots.count() >= k_ + limit_ && shortfall(slots) == 0;
 }
 
-bool SlotZones::outlast_a_zone(SlotMask held) const {
-  return std::ranges::all_of(crowded_,
-                             [&](const SlotMask& zone) { return (held & ~zone).count() >= k_; });
+size_t SlotZones::shortfall(SlotMask held) const {
+  size_t sum = 0;
+  for (const SlotMask& zone : crowded_) sum += k_ - std::min(k_, (held & ~zone).count());
+  return sum;
 }
 
 std::optional<size_t> zone_of(const Topology& topology, const wire::Slot& slot) {

@@ -19,10 +19,10 @@ class SlotZones {
   bool is_crowded() const { return !crowded_.empty(); }
   // Those of `slots` that come after as many others of their zone as the limit allows.
   SlotMask beyond_the_limit(SlotMask slots) const;
-  // Whether a bulk block fits on `slots` within the limit of every zone.
+  // Whether a block that is on all of `slots` would outlast the loss of any zone.
   bool can_spread(SlotMask slots) const;
-  // Whether k of these fragments would remain without any one of the crowded zones.
-  bool outlast_a_zone(SlotMask held) const;
+  // How many fragments a block on these slots would lack without a crowded zone, summed over them.
+  size_t shortfall(SlotMask held) const;
 
  private:
   size_t k_;
