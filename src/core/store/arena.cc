@@ -205,13 +205,38 @@ std::optional<Place> Arena::copy_fragment(Place fragment, std::optional<uint64_t
   return copy;
 }
 
+std::optional<uint64_t> Arena::table_in_the_way(size_t size, Purpose purpose) const {
+  const uint64_t wanted = cell_bytes(size);
+  if (size == 0 || size > kMaxBlockBytes || wanted > free_bytes(purpose)) return std::nullopt;
+  const uint64_t most_end =
+      minus(shared_bytes_, fragments_->space.end() + wanted + kept_from_fragments(purpose));
+  if (most_end < entry_bytes() || most_end >= table_.end()) return std::nullopt;
+  return kTableStart + most_end;
+}
+
+// A start that finds both copies keeps one.
+bool Arena::move_entry(Place& place) {
+  const uint64_t rounded = round_up(place.size(), kEntryAlignment);
+  const auto entry = rounded <= table_.largest_hole() ? entry_at(place) : std::nullopt;
+  if (!entry || bytes_for(*entry) != place.size()) return false;
+  const auto start = table_.take(rounded, 0);
+  if (!start) return false;
+  const Place copy(kTableStart + *start, place.size());
+  write_entry(memory_, witness_, copy, *entry);
+  remove_entry(std::exchange(place, copy));
+  return true;
+}
+
+uint64_t Arena::first_table_hole() const {
+  const auto hole = table_.hole_from(0);
+  return hole ? kTableStart + hole->start : table_end();
+}
+
 uint64_t Arena::free_bytes(Purpose purpose) const {
   constexpr uint64_t kUsualEntryBytes = 64;
   constexpr uint64_t kEntriesOfARecordBytes = 256;
   if (table_room(kUsualEntryBytes, purpose) < kEntriesOfARecordBytes) return 0;
-  const uint64_t kept =
-      2 * table_reserve_bytes_ + (purpose == Purpose::kNewData ? repair_reserve_bytes_ : 0);
-  return minus(shared_bytes_, entry_bytes() + fragment_bytes() + kept);
+  return minus(shared_bytes_, entry_bytes() + fragment_bytes() + kept_from_fragments(purpose));
 }
 
 uint64_t Arena::largest_free_bytes(Purpose purpose) const {
@@ -233,9 +258,12 @@ bool Arena::is_receive_buffer(const Bytes& bytes) const {
 
 // Twice the reserve, so that the table has room for the entries of fragments that fill holes.
 // New data also stays out of the reserve for repair, which so remains in one piece.
+uint64_t Arena::kept_from_fragments(Purpose purpose) const {
+  return 2 * table_reserve_bytes_ + (purpose == Purpose::kNewData ? repair_reserve_bytes_ : 0);
+}
+
 uint64_t Arena::fragment_limit(Purpose purpose) const {
-  const uint64_t for_repair = purpose == Purpose::kNewData ? repair_reserve_bytes_ : 0;
-  return minus(shared_bytes_, table_.end() + 2 * table_reserve_bytes_ + for_repair);
+  return minus(shared_bytes_, table_.end() + kept_from_fragments(purpose));
 }
 
 // Holes that are too small for the entry count as used. Otherwise records would go on taking the

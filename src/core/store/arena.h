@@ -53,6 +53,14 @@ class Arena {
   // Adds a copy of a fragment, at the upper end of the hole that ends at `below`, or else anywhere.
   std::optional<Place> copy_fragment(Place fragment, std::optional<uint64_t> below);
 
+  // For when the table's holes are all that keeps a fragment from its place. The offset from which
+  // entries have to move into them.
+  std::optional<uint64_t> table_in_the_way(size_t size, Purpose purpose) const;
+  // Moves an entry into the smallest hole that it fits, unless there is none or it is damaged.
+  bool move_entry(Place& place);
+  uint64_t table_end() const { return kTableStart + table_.end(); }
+  uint64_t first_table_hole() const;  // Its offset, or else that of the table's end.
+
   uint64_t capacity_bytes() const { return memory_.size(); }
   uint64_t free_bytes(Purpose purpose) const;
   uint64_t largest_free_bytes(Purpose purpose) const;
@@ -65,6 +73,7 @@ class Arena {
   struct Return;
 
   bool is_receive_buffer(const Bytes& bytes) const;
+  uint64_t kept_from_fragments(Purpose purpose) const;
   uint64_t fragment_limit(Purpose purpose) const;  // How far the fragments may reach.
   // How many more bytes the table has for entries of this size.
   uint64_t table_room(uint64_t entry_size, Purpose purpose) const;

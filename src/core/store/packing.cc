@@ -1,5 +1,7 @@
 // Joins small holes into one that takes a new fragment, by moving the fragments between them.
+// Also moves the border between the table and the fragments, when one side has the other's memory.
 #include <algorithm>
+#include <queue>
 #include <vector>
 
 #include "core/store/store.h"
@@ -9,15 +11,67 @@ namespace {
 
 // Bounds the time for a stretch of tiny fragments. The next attempt profits from what was done.
 constexpr size_t kMostMovedFragments = 16'384;
+// Finding what to move takes a walk over the index, so the table is lowered by more than is needed.
+constexpr uint64_t kExtraTableBytesFreed = 128 * kKiB;
+// The same bound for entries, beyond those that the fragment's own size takes.
+constexpr uint64_t kMostTableBytesFreed = kMiB;
 
 }  // namespace
 
 Bytes Store::receive_buffer(size_t size, Purpose purpose) {
   if (Bytes buffer = arena_.receive_buffer(size, purpose); buffer.size() > 0) return buffer;
-  const auto stretch = arena_.find_stretch(size, purpose);
-  if (!stretch) return {};
-  pack(*stretch);
+  if (const auto stretch = arena_.find_stretch(size, purpose)) {
+    pack(*stretch);
+  } else if (const auto end = arena_.table_in_the_way(size, purpose)) {
+    lower_table(*end, size);
+  }
   return arena_.receive_buffer(size, purpose);
+}
+
+template <typename Visit>
+void Store::for_each_entry(Visit visit) {
+  if (!anchor_entry_.empty()) visit(anchor_entry_);
+  for (auto& [key, holding] : holdings_) {
+    visit(holding.entry);
+    for (auto& [id, record] : holding.records) {
+      visit(record.header_entry);
+      if (record.has_fragment()) visit(record.fragment_entry);
+    }
+  }
+}
+
+// Always moves the highest entry, so every move lowers the table by at least that entry's size. If
+// no hole fits it, the entries after the first hole are moved away, which makes that one grow.
+void Store::lower_table(uint64_t end, uint64_t least_bytes) {
+  const uint64_t bytes = least_bytes + kMostTableBytesFreed;
+  const uint64_t from = std::max(end - std::min(end, kExtraTableBytesFreed),
+                                 arena_.table_end() - std::min(arena_.table_end(), bytes));
+  const uint64_t first_hole = arena_.first_table_hole();
+  const auto is_lower = [](const Place* a, const Place* b) { return a->offset() < b->offset(); };
+  std::priority_queue<Place*, std::vector<Place*>, decltype(is_lower)> highest(is_lower);
+  std::vector<Place*> lowest;
+  for_each_entry([&](Place& entry) {
+    if (entry.offset() + entry.size() > from) {
+      highest.push(&entry);
+    } else if (first_hole < entry.offset() && entry.offset() < first_hole + bytes) {
+      lowest.push_back(&entry);
+    }
+  });
+  std::ranges::sort(lowest, is_lower);
+  const auto move = [&](Place* entry) {
+    if (!arena_.move_entry(*entry)) return false;
+    runtime_.counters.add("store.moved_entries");
+    if (entry->offset() + entry->size() > from) highest.push(entry);
+    return true;
+  };
+  for (auto next = lowest.begin(); !highest.empty();) {
+    Place* top = highest.top();
+    highest.pop();
+    if (move(top)) continue;
+    if (next == lowest.end()) return;
+    highest.push(top);
+    move(*next++);
+  }
 }
 
 // Slides the fragments to the upper end. One that would overlap its own copy goes by way of another

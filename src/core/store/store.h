@@ -95,6 +95,9 @@ class Store final : public Storage {
   void release_record(Holding& holding, HeldRecord& record);
   // In packing.cc.
   void pack(FreeSpace::Range stretch);
+  void lower_table(uint64_t end, uint64_t least_bytes);
+  template <typename Visit>
+  void for_each_entry(Visit visit);
   bool move_fragment(HeldRecord& record, std::optional<uint64_t> below);
 
   Runtime runtime_;

@@ -12,7 +12,6 @@ MiB = 1 << 20
 
 @pytest.mark.parametrize("kept", [3, pytest.param(0, id="control_with_none_kept")])
 @pytest.mark.takes(60)
-@pytest.mark.known_bug("H42", r"assert written > 0.7 \* room")
 def test_the_memory_of_deleted_tiny_blocks_takes_large_ones(kept):
     """Headers are never moved, and fragments stay above the highest. The last sessions have it."""
     with Site(14, memory="8MiB") as site:

@@ -178,6 +178,29 @@ TEST_F(Crash, WhileFragmentsAreMovedTogetherLosesNoneOfThem) {
   EXPECT_GT(states, 20);
 }
 
+TEST_F(Crash, WhileEntriesAreMovedDownLosesNoneOfThem) {
+  const auto store = *rig_.open(shared_->arena, shared_->witness);
+  ASSERT_TRUE(store->adopt(kOtherKey, state_of("t")));
+  for (uint32_t number = 0; number < 8; ++number) ASSERT_TRUE(put(*store, kOtherKey, number, 0));
+  ASSERT_TRUE(store->adopt(kKey, state_of("s")) && store->set_vote(kKey, promise_of(1)));
+  ASSERT_TRUE(put(*store, kKey, 0, 64) && store->set_anchor({}));
+  store->erase(kOtherKey);
+  const size_t size = store->largest_free_bytes() + 256;
+  const Contents expected = contents_of(*store);
+
+  int states = 0;
+  const auto work = [&] {
+    if (store->receive_buffer(size, Purpose::kNewData).size() == 0) std::abort();
+  };
+  const auto look = [&](std::vector<std::byte> arena) {
+    ++states;
+    EXPECT_TRUE(goes_on_as(shared_->witness.incarnation(), arena));
+    EXPECT_EQ(recover(std::move(arena)), expected);
+  };
+  if (!trace(work, look)) GTEST_SKIP() << "ptrace is not allowed here";
+  EXPECT_GT(states, 20);
+}
+
 TEST_F(Crash, WhileRecoveringFromAnotherChangesNothingThatTheNextStartFinds) {
   Store& store = *rig_.store;
   ASSERT_TRUE(store.adopt(kKey, state_of("s")) && store.adopt(kOtherKey, state_of("t")));

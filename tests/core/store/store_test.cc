@@ -249,6 +249,26 @@ TEST(Store, TakesOneHugeFragmentAfterItWasFullOfTinyOnes) {
   EXPECT_TRUE(put(*rig.store, kKey, 0, 900 * kKiB));
 }
 
+// The entries that remain are the highest, or lie between all the holes.
+TEST(Store, TakesLargeFragmentsWhereTheEntriesOfTinyOnesWere) {
+  for (const bool keeps_every_other : {false, true}) {
+    Rig rig(8 * kMiB);
+    const uint32_t tiny = rig.fill_up(1, Purpose::kNewData);
+    ASSERT_TRUE(rig.store->adopt(kOtherKey, state_of(std::string(200, 's'))));
+    std::set<RecordId> deleted;
+    for (uint32_t i = 0; i + 100 < tiny; i += keeps_every_other ? 2 : 1) deleted.insert(record(i));
+    rig.store->erase_records(kKey, deleted);
+    const Contents before = contents_of(*rig.store);
+    const uint64_t promised = rig.store->free_bytes();
+    EXPECT_GT(rig.fill_up(64 * kKiB, Purpose::kNewData) * 64 * kKiB, 0.85 * promised);
+    const Contents after = contents_of(*rig.store);
+    EXPECT_TRUE(std::ranges::includes(after, before));
+    EXPECT_TRUE(rig.would_keep_its_votes(rig.memory));
+    rig.restart();
+    EXPECT_EQ(contents_of(*rig.store), after);
+  }
+}
+
 // The code costs 1.285 bytes a byte, and all together may cost 1.32.
 
 TEST(Store, SpendsLittleOnHeadersAndIndexes) {
