@@ -7,8 +7,7 @@ namespace shardkeep {
 namespace {
 
 // If any slot does not agree, the round starts over under a new extent id. That is rare, since its
-// node has just answered a ping; the slots that did agree are collected like any unpublished
-// extent.
+// node has just answered a ping, except in a cluster that has no room left even for slots.
 class NewExtent : public Operation {
  public:
   NewExtent(PlacementContext ctx, const wire::Request& request, wire::Manifest manifest,
@@ -32,6 +31,7 @@ class NewExtent : public Operation {
  private:
   void start_round() {
     calls_.clear();
+    withdraw();
     round_began_ = ctx_.runtime.clock.now();
     if (++rounds_ > 1) ctx_.runtime.counters.add("gateway.agreement_failed");
     if (rounds_ > kMaxPlacementRounds) {
@@ -44,8 +44,22 @@ class NewExtent : public Operation {
         });
   }
 
-  void ask_to_agree(const NodeSearch::Outcome& found) {
+  // Only this gateway knows that the last round's extent will never be published. Its slots would
+  // otherwise stay until the session rolls, and each further attempt would leave more of them.
+  void withdraw() {
+    wire::Request request;
+    wire::Agree& agree = *request.mutable_agree() = request_.agree();
+    agree.set_withdraws(true);
+    for (int slot = 0; slot < extent_.slots_size(); ++slot) {
+      const wire::Holder& holder = extent_.slots(slot).holder();
+      const KnownMember* known = ctx_.membership.find(NodeId{holder.node()});
+      agree.set_slot(slot);
+      if (known && holder.incarnation() != 0) ctx_.peers.at(known->member()).tell(request);
+    }
     extent_.Clear();
+  }
+
+  void ask_to_agree(const NodeSearch::Outcome& found) {
     extent_.set_id(raw(ctx_.runtime.random.id<ExtentId>()));
     extent_.set_position(request_.agree().position());
     *extent_.mutable_code() = found.code;

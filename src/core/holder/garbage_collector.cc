@@ -52,6 +52,9 @@ GarbageCollector::GarbageCollector(Peers& peers, NodeId self, Storage& store, Ma
         run_soon();
       })) {
   run_after(kGcIdlePause);
+  for (const auto& [session, keys] : store.sessions()) {
+    if (has_a_vote_to_complete(session)) suspect(session);
+  }
 }
 
 void GarbageCollector::suspect(const std::string& session) {
@@ -133,6 +136,38 @@ void GarbageCollector::shrink_votes(const std::string& session) {
   }
 }
 
+bool GarbageCollector::has_a_vote_to_complete(const std::string& session) const {
+  const auto held = store_.sessions().find(session);
+  return held != store_.sessions().end() &&
+         std::ranges::any_of(held->second, [this](HoldingKey key) {
+           return store_.find(key)->lacks_its_successor();
+         });
+}
+
+// A successor is reserved before any mark names it, and the proof was read after that. If it is not
+// reserved any more, the extent has been sealed, or etcd was restored, or the mark was forged.
+void GarbageCollector::complete_vote(HoldingKey key, const wire::Manifest& proven) {
+  const HoldingView* holding = store_.find(key);
+  if (!holding || !holding->lacks_its_successor() || !membership_.ready()) return;
+  wire::Vote vote = holding->state.vote();
+  const auto& reserved = proven.successors();
+  const auto named =
+      std::ranges::find(reserved, vote.mark().successor().extent().id(), &wire::Extent::id);
+  vote.mutable_mark()->clear_successor();
+  if (named != reserved.end()) {
+    wire::Successor& successor = *vote.mutable_mark()->mutable_successor();
+    *successor.mutable_extent() = *named;
+    for (const wire::Slot& slot : named->slots()) {
+      const KnownMember* known = membership_.find(NodeId{slot.holder().node()});
+      if (!known) continue;
+      wire::Contact& contact = *successor.add_contacts();
+      contact.set_node(slot.holder().node());
+      contact.set_address(known->member().address());
+    }
+  }
+  if (store_.set_vote(key, vote)) runtime_.counters.add("collector.votes_completed");
+}
+
 bool GarbageCollector::seems_to_have_garbage(const std::string& session) const {
   const ManifestRead* known = cache_.find(session);
   return known && std::ranges::any_of(snapshots_of(session), [&](const HoldingSnapshot& snapshot) {
@@ -179,6 +214,7 @@ void GarbageCollector::prove(const std::vector<std::string>& sessions, const Sna
     }
     for (size_t i = 0; i < sessions.size(); ++i) {
       if (const auto& proof = (*proofs)[i]) collect(sessions[i], snapshots[i], *proof);
+      if (has_a_vote_to_complete(sessions[i])) suspects_.insert(sessions[i]);
     }
     free_some();
   });
@@ -188,6 +224,9 @@ void GarbageCollector::collect(const std::string& session,
                                const std::vector<HoldingSnapshot>& snapshots,
                                const ManifestRead& proof) {
   cache_.learn(session, proof);
+  for (const HoldingSnapshot& snapshot : snapshots) {
+    if (proof.manifest) complete_vote(snapshot.key, *proof.manifest);
+  }
   if (cache_.latest_change(session) > proof.as_of) {
     runtime_.counters.add("collector.outdated_proofs");
     return;

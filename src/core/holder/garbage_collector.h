@@ -39,6 +39,8 @@ class GarbageCollector {
   void sweep();
   std::vector<HoldingKey> votes_to_shrink(const std::string& session) const;
   void shrink_votes(const std::string& session);
+  bool has_a_vote_to_complete(const std::string& session) const;
+  void complete_vote(HoldingKey key, const wire::Manifest& proven);
   bool seems_to_have_garbage(const std::string& session) const;
   using Snapshots = std::vector<std::vector<HoldingSnapshot>>;  // By session.
   void refuse_late_creates(const std::vector<std::string>& sessions, Snapshots snapshots,

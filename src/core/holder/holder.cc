@@ -102,6 +102,14 @@ Answer Holder::agree(const wire::Agree& request) {
     return plain(Reply::INVALID, "an agreement needs an extent, a slot and a session");
   }
   const HoldingKey key{ExtentId{request.extent()}, request.slot()};
+  if (request.withdraws()) {
+    const HoldingView* holding = store_.find(key);
+    if (holding && !holding->state.has_vote() && !holding->last_record()) {
+      runtime_.counters.add("holder.slots_withdrawn");
+      store_.erase(key);
+    }
+    return plain(Reply::OK);
+  }
   if (store_.find(key)) return plain(Reply::EXISTS, "this node has agreed to that slot before");
 
   wire::StoredHolding state = state_of(request);
@@ -300,6 +308,8 @@ std::optional<Answer> Holder::reject_unless_voter(const wire::SlotRef& slot) {
     *answer.reply.mutable_agreed() = self_;
     return answer;
   }
+  if (holding->lacks_its_successor())
+    return plain(Reply::UNAVAILABLE, "this node has yet to read the session's manifest");
   if (holding->state.incarnation() != self_.incarnation() ||
       slot.incarnation() != self_.incarnation() || holding->state.vote().ended()) {
     runtime_.counters.add("holder.wrong_incarnation");

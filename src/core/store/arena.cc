@@ -9,9 +9,6 @@
 namespace shardkeep {
 namespace {
 
-// A vote is replaced by writing the new one first. This holds one that names a successor of 15
-// slots, under the longest session name.
-constexpr uint64_t kRoomForOneVoteBytes = 1536;
 // These matter only in arenas of less than 2 MiB.
 constexpr uint64_t kMinVoteReserveBytes = 4 * kKiB;
 constexpr uint64_t kMinTableReserveBytes = kMinVoteReserveBytes + 3 * kKiB;
@@ -232,6 +229,10 @@ uint64_t Arena::first_table_hole() const {
   return hole ? kTableStart + hole->start : table_end();
 }
 
+uint64_t Arena::lowest_fragment() const { return fragments_->top - fragments_->space.end(); }
+
+uint64_t Arena::largest_fragment_hole() const { return fragments_->space.largest_hole(); }
+
 uint64_t Arena::free_bytes(Purpose purpose) const {
   constexpr uint64_t kUsualEntryBytes = 64;
   constexpr uint64_t kEntriesOfARecordBytes = 256;
@@ -279,9 +280,10 @@ uint64_t Arena::table_room(uint64_t entry_size, Purpose purpose) const {
 uint64_t Arena::table_limit(Purpose purpose) const {
   const uint64_t below_fragments = shared_bytes_ - fragments_->space.end();
   if (purpose == Purpose::kVote) return below_fragments;
-  if (purpose == Purpose::kClosing) return minus(below_fragments, kRoomForOneVoteBytes);
-  if (purpose == Purpose::kControl)
-    return minus(below_fragments, std::max(table_reserve_bytes_ / 4, kMinVoteReserveBytes));
+  const uint64_t for_votes = std::max(table_reserve_bytes_ / 4, kMinVoteReserveBytes);
+  if (purpose == Purpose::kControl) return minus(below_fragments, for_votes);
+  if (purpose == Purpose::kRoll)
+    return minus(below_fragments, for_votes + (table_reserve_bytes_ - for_votes) / 3);
   return minus(below_fragments, table_reserve_bytes_);
 }
 

@@ -16,8 +16,8 @@ namespace shardkeep {
 enum class Purpose {
   kNewData,
   kRepair,
-  kControl,  // Slots and truncations: a full cluster can still roll and truncate.
-  kClosing,  // A vote that names a successor. It is large until the extent is sealed.
+  kRoll,     // New slots, and votes with the whole of a successor: a full cluster can still roll.
+  kControl,  // Truncations, which go on when rolls have taken all that they may.
   kVote,     // A full cluster can still be resumed.
 };
 
@@ -60,6 +60,9 @@ class Arena {
   bool move_entry(Place& place);
   uint64_t table_end() const { return kTableStart + table_.end(); }
   uint64_t first_table_hole() const;  // Its offset, or else that of the table's end.
+
+  uint64_t lowest_fragment() const;  // Its offset, or else that of the fragments' upper end.
+  uint64_t largest_fragment_hole() const;
 
   uint64_t capacity_bytes() const { return memory_.size(); }
   uint64_t free_bytes(Purpose purpose) const;

@@ -15,6 +15,8 @@ constexpr size_t kMostMovedFragments = 16'384;
 constexpr uint64_t kExtraTableBytesFreed = 128 * kKiB;
 // The same bound for entries, beyond those that the fragment's own size takes.
 constexpr uint64_t kMostTableBytesFreed = kMiB;
+// The fragments that begin within so many bytes of the lowest are raised together.
+constexpr uint64_t kRaisedBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -26,6 +28,30 @@ Bytes Store::receive_buffer(size_t size, Purpose purpose) {
     lower_table(*end, size);
   }
   return arena_.receive_buffer(size, purpose);
+}
+
+// A truncation takes an entry and frees fragments. If the table could not have their memory, a full
+// node would soon take no more truncations.
+std::optional<Place> Store::add_entry(const wire::StoredEntry& entry, Purpose purpose) {
+  if (const auto place = arena_.add_entry(entry, purpose)) return place;
+  if (purpose == Purpose::kNewData || !raise_fragments()) return std::nullopt;
+  return arena_.add_entry(entry, purpose);
+}
+
+// Moves the lowest fragments into holes. Returns whether that has made room for the table.
+bool Store::raise_fragments() {
+  const uint64_t lowest = arena_.lowest_fragment();
+  const auto fits = [this](Place place) { return place.size() <= arena_.largest_fragment_hole(); };
+  if (arena_.largest_fragment_hole() == 0 || (unraised_.offset() == lowest && !fits(unraised_)))
+    return false;
+  std::vector<HeldRecord*> records = records_within({lowest, lowest + kRaisedBytes});
+  std::ranges::reverse(records);
+  for (HeldRecord* record : records) {
+    if (record->fragment.offset() != arena_.lowest_fragment()) break;
+    if (!fits(record->fragment)) unraised_ = record->fragment;
+    if (!fits(record->fragment) || !move_fragment(*record, std::nullopt)) break;
+  }
+  return arena_.lowest_fragment() > lowest;
 }
 
 template <typename Visit>
@@ -74,9 +100,8 @@ void Store::lower_table(uint64_t end, uint64_t least_bytes) {
   }
 }
 
-// Slides the fragments to the upper end. One that would overlap its own copy goes by way of another
-// place, so that a crash always finds it whole. The reserve for repair has room for that.
-void Store::pack(FreeSpace::Range stretch) {
+// Those whose fragments begin there, the highest first.
+std::vector<HeldRecord*> Store::records_within(FreeSpace::Range stretch) {
   std::vector<HeldRecord*> records;
   for (auto& [key, holding] : holdings_) {
     for (auto& [id, record] : holding.records) {
@@ -87,6 +112,13 @@ void Store::pack(FreeSpace::Range stretch) {
   }
   std::ranges::sort(records, std::greater(),
                     [](const HeldRecord* record) { return record->fragment.offset(); });
+  return records;
+}
+
+// Slides the fragments to the upper end. One that would overlap its own copy goes by way of another
+// place, so that a crash always finds it whole. The reserve for repair has room for that.
+void Store::pack(FreeSpace::Range stretch) {
+  std::vector<HeldRecord*> records = records_within(stretch);
   records.resize(std::min(records.size(), kMostMovedFragments));
   uint64_t below = stretch.end;
   for (HeldRecord* record : records) {
@@ -99,12 +131,13 @@ void Store::pack(FreeSpace::Range stretch) {
 }
 
 // The checksum is carried over, so damage stays visible. A start that finds both entries keeps one.
+// As with a vote, the new entry only replaces another.
 bool Store::move_fragment(HeldRecord& record, std::optional<uint64_t> below) {
   auto entry = arena_.entry_at(record.fragment_entry);
   const auto copy = entry ? arena_.copy_fragment(record.fragment, below) : std::nullopt;
   if (!copy) return false;
   entry->mutable_fragment()->set_offset(copy->offset());
-  const auto added = arena_.add_entry(*entry, Purpose::kRepair);
+  const auto added = arena_.add_entry(*entry, Purpose::kVote);
   if (!added) {
     arena_.remove_fragment(*copy);
     return false;

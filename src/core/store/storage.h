@@ -40,6 +40,13 @@ class HoldingView {
   virtual std::optional<RecordId> last_record() const = 0;
   virtual Usage usage() const = 0;
 
+  // A full arena keeps only the id of the successor that a closed mark names, so a restart loses
+  // the rest. The slot then reports nothing until the garbage collector has had the rest from etcd.
+  bool lacks_its_successor() const {
+    const wire::Mark& mark = state.vote().mark();
+    return mark.has_successor() && mark.successor().extent().slots().empty();
+  }
+
   wire::StoredHolding state;
   // Changes whenever the holding is adopted, which voids every earlier proof that it is garbage.
   uint64_t generation = 0;

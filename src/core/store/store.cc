@@ -49,6 +49,12 @@ wire::StoredEntry fragment_entry(HoldingKey key, RecordId id, Place place, uint6
   return entry;
 }
 
+void abridge_successor(wire::Mark& mark) {
+  const uint64_t id = mark.successor().extent().id();
+  mark.clear_successor();
+  mark.mutable_successor()->mutable_extent()->set_id(id);
+}
+
 RecordInfo info_of(const std::pair<RecordId, HeldRecord>& entry) {
   return {entry.first, entry.second.has_fragment(), entry.second.fragment.size()};
 }
@@ -86,7 +92,7 @@ std::optional<HoldingKey> Store::holding_from(HoldingKey key) const {
 
 bool Store::adopt(HoldingKey key, const wire::StoredHolding& state) {
   if (!holdings_.contains(key)) {
-    const auto entry = arena_.add_entry(holding_entry(key, state, 0), Purpose::kControl);
+    const auto entry = add_entry(holding_entry(key, state, 0), Purpose::kRoll);
     if (!entry) return false;
     Holding& holding = holdings_[key];
     holding.state = state;
@@ -116,10 +122,16 @@ bool Store::set_vote(HoldingKey key, const wire::Vote& vote) {
   if (holding.state.vote().SerializeAsString() == vote.SerializeAsString()) return true;
   wire::StoredHolding state = holding.state;
   *state.mutable_vote() = vote;
-  wire::StoredEntry entry = holding_entry(key, state, holding.version + 1);
-  const bool grows = vote.mark().has_successor() && !holding.state.vote().mark().has_successor();
-  const Purpose purpose = grows ? Purpose::kClosing : Purpose::kVote;
-  if (!replace_entry(std::move(entry), holding.entry, holding.version, purpose)) return false;
+  const auto store = [&](Purpose purpose) {
+    return replace_entry(holding_entry(key, state, holding.version + 1), holding.entry,
+                         holding.version, purpose);
+  };
+  // A roll that some slots have accepted must be finished before the session can be used again. If
+  // it needed room for that, such rolls could take all there is, and wait for each other for ever.
+  if (!vote.mark().has_successor() || !store(Purpose::kRoll)) {
+    if (vote.mark().has_successor()) abridge_successor(*state.mutable_vote()->mutable_mark());
+    if (!store(Purpose::kVote)) return false;
+  }
   *holding.state.mutable_vote() = vote;
   return true;
 }
@@ -133,7 +145,7 @@ bool Store::put(HoldingKey key, const wire::RecordHeader& header, const Bytes& f
   if (!place) return false;
 
   const auto entry = put_header(key, header, purpose)
-                         ? arena_.add_entry(fragment_entry(key, id, *place, checksum), purpose)
+                         ? add_entry(fragment_entry(key, id, *place, checksum), purpose)
                          : std::nullopt;
   if (!entry) {
     arena_.remove_fragment(*place);
@@ -154,7 +166,7 @@ bool Store::put_header(HoldingKey key, const wire::RecordHeader& header, Purpose
   if (holding.records.contains(id_of(header))) return true;
   wire::StoredEntry entry = entry_of(key);
   *entry.mutable_header() = header;
-  const auto place = arena_.add_entry(entry, purpose);
+  const auto place = add_entry(entry, purpose);
   if (!place) return false;
   holding.records[id_of(header)] = {.header_entry = *place};
   holding.record_bytes += place->size();
@@ -266,7 +278,7 @@ void Store::begin_generation(HoldingKey key, Holding& holding) {
 bool Store::replace_entry(wire::StoredEntry entry, Place& place, uint64_t& version,
                           Purpose purpose) {
   entry.set_version(version + 1);
-  const auto added = arena_.add_entry(entry, purpose);
+  const auto added = add_entry(entry, purpose);
   if (!added) return false;
   arena_.remove_entry(std::exchange(place, *added));
   ++version;

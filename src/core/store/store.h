@@ -94,7 +94,10 @@ class Store final : public Storage {
   void release_fragment(Holding& holding, HeldRecord& record);
   void release_record(Holding& holding, HeldRecord& record);
   // In packing.cc.
+  std::vector<HeldRecord*> records_within(FreeSpace::Range stretch);
   void pack(FreeSpace::Range stretch);
+  std::optional<Place> add_entry(const wire::StoredEntry& entry, Purpose purpose);
+  bool raise_fragments();
   void lower_table(uint64_t end, uint64_t least_bytes);
   template <typename Visit>
   void for_each_entry(Visit visit);
@@ -110,6 +113,7 @@ class Store final : public Storage {
   wire::CatalogAnchor anchor_;
   Place anchor_entry_;
   uint64_t anchor_version_ = 0;
+  Place unraised_;  // The lowest fragment, when it last fitted no hole.
 };
 
 }  // namespace shardkeep

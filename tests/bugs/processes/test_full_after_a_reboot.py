@@ -28,7 +28,6 @@ def failures_of(call, names):
 
 @pytest.mark.parametrize("reboots", [True, False], ids=["one_reboot", "control"])
 @pytest.mark.takes(70)
-@pytest.mark.known_bug("H49", "assert not failures")
 def test_a_full_cluster_serves_resumes_and_deletions_after_a_reboot(reboots):
     with Site(memory="2MiB") as site:
         client, names, sizes = site.connect(30), [], random.Random(1)

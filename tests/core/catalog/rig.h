@@ -32,7 +32,7 @@ struct TestNode : Service {
     if (request.has_manifest_changed()) hints.push_back(request.manifest_changed());
     wire::Reply reply;
     reply.set_free_bytes(free_bytes);
-    if (request.has_agree()) {
+    if (request.has_agree() && !request.agree().withdraws()) {
       agreements.push_back(request.agree());
       reply.mutable_agreed()->set_node(self.node());
       reply.mutable_agreed()->set_incarnation(self.incarnation());
