@@ -20,5 +20,5 @@ excess of one zone and causes none in another, so they end.
 **The first fix was half of one,** as a run of the audit showed. It passed over racks that had failed in the last five
 minutes, and only the routine pass looked again. So after two zones had restarted, the loss of a third lost blocks for up
 to 20 minutes. Now such a rack will do unless it flaps or has a handicap, and a node's return brings a pass of each session
-that could then be spread. Placement still avoids those racks, so a crowded open extent may be rolled about five times in
-vain (reasoned). The tests are `CrowdedZones.ZonesThatReturn*` and `test_zones_that_return.py`.
+that could then be spread. With eight zones or more, placement takes those racks too, since
+[L30](bug-L30-unequal-zones.md). The tests are `CrowdedZones.ZonesThatReturn*` and `test_zones_that_return.py`.

@@ -12,7 +12,8 @@ the large one made 24 of 40 sessions unreadable, and `status` had raised no alar
 **The fix.** With eight zones or more, the limit is a rule and no longer a preference.
 
 - A new extent that cannot keep it is refused, as *full* or for too few racks, with advice. A rack that is late or has just failed is
-  now better than a crowded zone. It used to be worse, so one restart of a small zone crowded the large one.
+  now better than a crowded zone. It used to be worse, so for five minutes after three nodes had crashed and restarted, new sessions
+  were lost with the large zone. An independent tester found that on real processes, at `514e66c`.
 - A steward's roll may break the limit only if its session already lacks the votes to lose a zone. Without that exception, a session
   would die with its small zones while seven racks stood idle.
 - Repair and drains still give a sealed extent's slot to a zone at its limit, but they add fragments on spare slots until each block

@@ -1,20 +1,24 @@
 # S7: repair stored many times a tenant's quota
 
-Found by the outside review of `0f9f5e8`. **It is only partly fixed.**
+Found by the outside review of `0f9f5e8`.
 
 **Cause.** A tenant put each header on one slot only, and repair gave each ten copies, which no quota limits.
 
-**Fix.** An honest record was on more than k slots. So repair adds copies of a header, or of an empty block, only if the
-slots that have it, and those that are silent, moving or rebooted, are at least k. A tenant can therefore no longer
-multiply its data by itself. The steward counts its forged empty blocks as lost.
+**The first fix was half of one.** An honest record was on more than k slots. So repair adds copies of a header, or of an empty
+block, only if the slots that have it, and those that are silent or rebooted, are at least k. But a node that took over a slot, or had
+lost its memory, still got every header, and each reboot excused one more missing copy. After all 14 holders had rebooted, the tenant
+had 13 times its quota (simulated). Refusing those copies by quota lost, since an honest tenant at its quota would get no repair.
 
-**Why it is safe.** Nothing is freed. An honest header is passed over only if more of its copies were corrupt at once
-than its class tolerates, and it then keeps those that it has. A parked node now also stays while a header lacks copies
-and its slot has none, so that its slot goes on counting.
+**Fix.** A record is *forged* if it has too few copies even with those excuses, and with as many corrupt ones as the tolerance: fewer
+than seven with the usual code. Its header moves with its slot, and no other node gets it. Failures wear that evidence away, so the
+steward first notes in the manifest that the extent is forged. From then on, only records of that extent that are on k slots get copies.
 
-**What remains.** A node that takes over a slot, or has lost its memory, gets every header (R9), because it may have had
-any of them. So each such failure can add one more quota's worth, up to one for each slot.
-`ThinHeaders.NorAfterItsHoldersHaveRebooted` shows that, as an expected failure. To refuse those copies by quota would
-leave an honest tenant at its quota without repair. A cure needs a lasting record that the session was forged.
+**Why it is safe.** Nothing is freed, and an extent without such a record is repaired as before. An honest record looks forged only
+if four of its copies were corrupt on running nodes, or if all had been silent and their slots have since moved for good. Both are
+beyond the tolerance. The note is a compare-and-swap on the slots that were listed, so a steward with an old manifest cannot make it.
 
-**Tests.** `ThinHeaders.RepairDoesNotMultiplyWhatATenantMayStore`. The fix costs nothing (reasoned).
+**What a tenant can still gain.** It can put each header on seven slots, and reboots then bring it to all 14, as they do with honest
+headers. That doubles its quota at most. With k = 3 it is 2 and 9 slots. security.md lists this.
+
+**Tests.** `ThinHeaders.*`. The fix costs one write to etcd for each forged extent (reasoned). The note is a new field, which an
+earlier release ignores.

@@ -61,7 +61,7 @@ TEST_F(FullOfSessions, RollsThatFindNoRoomLeaveNothingOnTheRebootedNode) {
 TEST_F(FullOfSessions, RollsGoOnAfterAllNodesHaveRestartedBeforeTheSeal) {
   GatePtr closings = s.hold(closed_marks());
   power_cycle({&s.nodes()[0]});
-  s.wait(40s);
+  s.wait(3s);
   s.stop_etcd();
   closings = nullptr;
   s.wait(100ms);

@@ -107,8 +107,18 @@ TEST_F(OneLargeZone, NewSessionsAreRefusedWhileASmallOneIsDownAndNoLonger) {
   EXPECT_THAT(alarms(), Contains(HasSubstr("too few zones")));
   node(0).start();
   run_for(10s);
-  leave_sessions();  // The rack has just failed, which does not make the large zone a better place.
+  leave_sessions();
   EXPECT_THAT(alarms(), IsEmpty());
+  expect_no_loss_with_the_large_zone();
+}
+
+TEST_F(OneLargeZone, IsNoBetterPlaceThanRacksThatHaveJustCrashed) {
+  start_with({1, 1, 1, 1, 1, 1, 1, 7});
+  for (int rack = 0; rack < 3; ++rack) node(rack).crash();
+  run_for(10s);
+  for (int rack = 0; rack < 3; ++rack) node(rack).start();
+  run_for(30s);
+  leave_sessions();
   expect_no_loss_with_the_large_zone();
 }
 
@@ -208,7 +218,7 @@ TEST_F(OneLargeZone, IsNotNeededByBlocksThatAreOlderThanItsLabel) {
 
 // Only seven racks are outside it, and repair cannot give a block another code.
 TEST_F(OneLargeZone, NorIfTheOtherRacksAreFewerThanTheirCodeNeeds) {
-  KNOWN_BUG("L55", "<lost>");
+  KNOWN_BUG("L55", "resume_and_read.*Actual: false");
   start_with({14}, /*has_labels=*/false);
   leave("s", 1, 2);
   label({1, 1, 1, 1, 1, 1, 1, 7});

@@ -183,7 +183,7 @@ TEST_F(Crash, WhileEntriesAreMovedDownLosesNoneOfThem) {
   ASSERT_TRUE(store->adopt(kOtherKey, state_of("t")));
   for (uint32_t number = 0; number < 8; ++number) ASSERT_TRUE(put(*store, kOtherKey, number, 0));
   ASSERT_TRUE(store->adopt(kKey, state_of("s")) && store->set_vote(kKey, promise_of(1)));
-  ASSERT_TRUE(put(*store, kKey, 0, 64) && store->set_anchor({}));
+  ASSERT_TRUE(put(*store, kKey, 0, 64));
   store->erase(kOtherKey);
   const size_t size = store->largest_free_bytes() + 256;
   const Contents expected = contents_of(*store);
