@@ -121,7 +121,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L27](bug-L27-restore-of-full-nodes.md): a restore of etcd ended all votes of full nodes.
 - [L28](bug-L28-session-without-a-steward.md): `ok-to-stop` said yes for a session that had no steward.
 - [L29](bug-L29-small-holes.md): free memory in small holes took no usual block, and left repair without its reserve.
-- [L30](bug-L30-unequal-zones.md): the loss of one of eight unequal zones lost every session. **Open, at least in part.**
+- [L30](bug-L30-unequal-zones.md): the loss of one of eight unequal zones lost every session.
 - [L31](bug-L31-late-nodes-after-a-restore.md): a restore undoes a recovery until the newer nodes have started. **Open, at least in part.**
 - [L35](bug-L35-window-without-an-owner.md): a window that a truncation has left bulk stayed so while the session had no owner.
 - [L36](bug-L36-demoted-in-the-window.md): a block that was demoted inside the window stayed bulk after it had left and come back.
@@ -133,6 +133,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L66](bug-L66-restore-undoes-a-deletion.md): a restore of etcd undid a forced deletion.
 - [L50](bug-L50-window-behind-a-gap.md): a window stayed bulk if its owner had resumed during the outage.
 - [L75](bug-L75-channel-of-another-release.md): a turn by a graph without a `DeltaChannel` let a prune erase that channel.
+- [L55](bug-L55-older-than-the-zones.md): blocks that are older than the zones can be too wide for them. **Open, at least in part.**
 
 ### Wrong answers
 
@@ -186,7 +187,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [S4](bug-S4-heap-of-requests.md): one connection made a node take gigabytes of heap.
 - [S5](bug-S5-unread-replies.md): unread replies kept freed fragments outside the quota.
 - [S6](bug-S6-long-release.md): one Release froze a node.
-- [S7](bug-S7-multiplied-headers.md): repair stored many times a tenant's quota. **Open, at least in part.**
+- [S7](bug-S7-multiplied-headers.md): repair stored many times a tenant's quota.
 - [S8](bug-S8-private-draft.md): other users could read the draft of a `get`.
 - [S9](bug-S9-names-in-listings.md): a tenant's name could add lines to an administrator's listing.
 - [S75](bug-S75-table-of-pieces.md): one tenant's unfinished writes stopped others' large ones.
@@ -236,6 +237,9 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H50](bug-H50-write-after-a-fork.md): in C++, a write in the child of a fork could hang.
 - [H51](bug-H51-restore-timeout.md): a `restore` could wait twice its timeout for the first block.
 - [H76](bug-H76-pruned-subgraph-state.md): a pruned state of a subgraph was *unavailable* for ever.
+- [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks took no large ones.
+- [H43](bug-H43-python-read-timeout.md): Python's `read` can take twice its timeout. **Open, at least in part.**
+- [H49](bug-H49-full-after-a-reboot.md): after one reboot, a full cluster could not resume or delete some sessions.
 
 ### What operators are told
 

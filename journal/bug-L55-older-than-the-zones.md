@@ -9,9 +9,12 @@ new ones too, and `status` had raised no alarm.
 get further fragments until they outlast every zone. That works whenever k of their slots can lie outside each zone, as they did in
 the tester's cluster. `status` raises an alarm for all other sessions.
 
-**What remains.** With zones of 7, 1, 1, 1, 1, 1, 1 and 1 racks, only seven racks are outside the large one. No placement saves a block
-with k = 8, since a rack holds one fragment of it. The block has to be written again with a narrower code. Only a session's owner
-can write a record, so a steward would have to fence the owner to do that. It has not been tried. An operator can add one rack, or
-write the sessions anew.
+**What remains.** With zones of 7, 1, 1, 1, 1, 1, 1 and 1 racks, only seven racks are outside the large one. The attempt above cannot
+save a block with k = 8 there, and nor can any other repair. An operator can add one rack, or write the sessions anew.
+
+**Why repair cannot do it.** Eight fragments must lie outside the zone, so either two share a rack, or the block gets a narrower code.
+The first breaks the promise of distinct racks, on which every margin rests. The second needs a new record, since a fragment never changes
+([R1](../docs/internals/protocol.md#r1)). Only the owner writes records, and repair promises to fence no owner. A cure therefore needs a new
+format, in which a sealed extent has a second code that every reader knows. Even that would leave the time until the blocks are copied.
 
 **Tests.** `OneLargeZone.*OlderThanItsLabel` pass. `OneLargeZone.NorIfTheOtherRacksAreFewerThanTheirCodeNeeds` is expected to fail.

@@ -5,7 +5,6 @@
 #include "core/paxos/mark.h"
 #include "io/access/guard.h"
 #include "sim/cluster/script.h"
-#include "tests/bugs/known_bug.h"
 #include "tests/io/access/folder.h"
 #include "wire/extent.h"
 
@@ -173,7 +172,7 @@ TEST_F(ThinHeaders, RepairDoesNotMultiplyWhatATenantMayStore) {
   expect_within_the_quota();
 }
 
-// A node that has lost its memory may have had any of those headers, so it gets them all.
+// A node that has lost its memory may have had any honest header, but not all of these.
 TEST_F(ThinHeaders, NorAfterItsHoldersHaveRebooted) {
   fill_the_quota();
   for (Node* node : holders_of(cluster_, "mallory/s")) {

@@ -93,9 +93,9 @@ class NodeSearch : public Operation {
   bool last_resort_ = false;              // Hints and `avoid` no longer exclude a node.
   bool needs_room_ = true;
   bool takes_drained_nodes_ = false;  // The other racks are too few, even with the full ones.
-  bool is_desperate_ = false;  // The session needs this roll, and could not lose a zone as it is.
-  bool crowds_a_zone_ = false;
-  std::string why_full_;  // The message from a node that is at its slot limit.
+  bool is_desperate_ = false;   // The session needs this roll, and could not lose a zone as it is.
+  bool crowds_a_zone_ = false;  // It is desperate, and nothing else is left.
+  std::string why_full_;        // The message from a node that is at its slot limit.
   std::vector<RackProbes> probes_;
   Pending timer_;
 };

@@ -18,8 +18,7 @@ inline constexpr size_t kZonesThatTolerateOne = 8;
 // Added to a message about too few racks, if that rule is the reason.
 inline constexpr const char* kHowZonesCount =
     "with eight zones or more, a zone counts only as many racks as a bulk block can lose. Add "
-    "racks "
-    "or memory to the smaller zones, or `shardkeep forget` the nodes of zones that are gone";
+    "racks or memory to the smaller zones, or `shardkeep forget` the nodes of zones that are gone";
 
 // Checks settings that an operator gave. The error says what is allowed.
 Status validate(const wire::ClusterSettings& settings);

@@ -102,8 +102,7 @@ class RackPicker {
 
   // The rack with the lowest cost is chosen. The cost fills zones evenly, because losing a zone
   // with all of a block's parity would leave no margin, and no way to read around a slow holder.
-  // Where the limit is a promise, a rack that is late or has just failed is better than breaking
-  // it.
+  // Where the limit is a promise, it counts for more than that a rack is late or has just failed.
   using Cost = std::tuple<bool, Fitness, Crowding, Affinity, uint32_t, double>;
   Cost cost(size_t rack, size_t slot) const {
     return {breaks_the_zone_limit(rack), rack_fitness_[rack],         crowding(rack),

@@ -127,8 +127,7 @@ void sum_up(ClusterReport& cluster) {
   if (crowded_sessions > 0) {
     cluster.alarms.push_back(
         fmt::format("{} sessions have more in one zone than they can lose: if this lasts, give the "
-                    "smaller zones "
-                    "more racks or memory, or write those sessions anew",
+                    "smaller zones more racks or memory, or write those sessions anew",
                     crowded_sessions));
   }
   for (const std::string& name : cluster.safety.nodes_with_wrong_clocks()) {

@@ -13,7 +13,7 @@ MiB = 1 << 20
 @pytest.mark.parametrize("kept", [3, pytest.param(0, id="control_with_none_kept")])
 @pytest.mark.takes(60)
 def test_the_memory_of_deleted_tiny_blocks_takes_large_ones(kept):
-    """Headers are never moved, and fragments stay above the highest. The last sessions have it."""
+    """Fragments stay above the highest header, and the last sessions have that one."""
     with Site(14, memory="8MiB") as site:
         client, names, written = site.connect(60), [], 0
         with contextlib.suppress(shardkeep.Full):

@@ -51,10 +51,10 @@ TEST(Code, IsNarrowedUntilEightZonesCanHoldItAndNoFurther) {
   EXPECT_EQ(width_in({7, 1, 1, 1, 1, 1, 1, 1}), 9);
   EXPECT_EQ(width_in({9, 9, 9, 9, 1, 1, 1, 1}), 12);
   EXPECT_EQ(width_in({3, 3, 3, 3, 3, 3, 3, 3}), 15);
-  EXPECT_EQ(width_in({7, 2, 1, 1, 1, 1, 1, 0}), 9);  // Writes go on while a zone is down,
-  EXPECT_FALSE(
-      code_for_zones({}, std::vector{7, 1, 1, 1, 1, 1, 1, 0}));  // unless they would crowd one.
   EXPECT_EQ(width_in({7, 7, 7}), 15);  // No code would outlast one of these.
+  // Writes go on while a zone is down, unless they would crowd another.
+  EXPECT_EQ(width_in({7, 2, 1, 1, 1, 1, 1, 0}), 9);
+  EXPECT_FALSE(code_for_zones({}, std::vector{7, 1, 1, 1, 1, 1, 1, 0}));
 }
 
 TEST(Code, SettingsThatBreakThePromiseOrTheWidthAreInvalid) {

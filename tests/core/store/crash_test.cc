@@ -201,6 +201,34 @@ TEST_F(Crash, WhileEntriesAreMovedDownLosesNoneOfThem) {
   EXPECT_GT(states, 20);
 }
 
+TEST_F(Crash, WhileFragmentsMakeWayForTheTableLosesNoneOfThem) {
+  const auto store = *rig_.open(shared_->arena, shared_->witness);
+  ASSERT_TRUE(store->adopt(kKey, state_of("s")) && put(*store, kKey, 0, 256));
+  ASSERT_TRUE(put(*store, kKey, 1, store->largest_free_bytes() - kKiB));
+  ASSERT_TRUE(put(*store, kKey, 2, 256, Purpose::kRepair));
+  const std::string name(200, 't');
+  uint64_t slots = 100;
+  while (store->adopt({ExtentId{slots}, 0}, state_of(name))) ++slots;
+  store->drop_fragment(kKey, record(0));
+  const Contents expected = contents_of(*store);
+
+  int states = 0;
+  const auto work = [&] {
+    // No entry of this size fits even then, so nothing changes but the fragment's place.
+    if (store->adopt(kOtherKey, state_of(std::string(1000, 'u')))) std::abort();
+  };
+  const auto look = [&](std::vector<std::byte> arena) {
+    ++states;
+    Witness witness = shared_->witness;
+    const auto opened = rig_.open(arena, witness);
+    ASSERT_TRUE(opened);
+    EXPECT_EQ(witness.incarnation(), shared_->witness.incarnation());
+    EXPECT_EQ(contents_of(**opened), expected);
+  };
+  if (!trace(work, look)) GTEST_SKIP() << "ptrace is not allowed here";
+  EXPECT_GT(states, 10);
+}
+
 TEST_F(Crash, WhileRecoveringFromAnotherChangesNothingThatTheNextStartFinds) {
   Store& store = *rig_.store;
   ASSERT_TRUE(store.adopt(kKey, state_of("s")) && store.adopt(kOtherKey, state_of("t")));

@@ -269,6 +269,43 @@ TEST(Store, TakesLargeFragmentsWhereTheEntriesOfTinyOnesWere) {
   }
 }
 
+// Each round fills the arena with another kind of record, and frees a random part of it.
+TEST(Store, KeepsAllItHasWhileTheTableAndTheFragmentsTakeMemoryFromEachOther) {
+  Rig rig(256 * kKiB);
+  Random random(1);
+  for (int round = 0; round < 200; ++round) {
+    const Contents before = contents_of(*rig.store);
+    const uint32_t lent_number = rig.next - random.below(std::min(rig.next, 8U) + 1);
+    std::optional<Bytes> lent = rig.store->fragment(kKey, record(lent_number));
+    const size_t size = std::array<size_t, 4>{0, 1, 3000, 20'000}[random.below(4)];
+    rig.fill_up(size, size == 0 ? Purpose::kControl : Purpose::kNewData);
+    const Contents after = contents_of(*rig.store);
+    ASSERT_TRUE(std::ranges::includes(after, before)) << round;
+    ASSERT_TRUE(!lent || is_filled(lent->span, lent_number)) << round;
+    lent.reset();
+    ASSERT_TRUE(rig.would_keep_its_votes(rig.memory)) << round;
+    if (round % 3 == 0) rig.restart();
+    ASSERT_EQ(contents_of(*rig.store), after) << round;
+    ASSERT_TRUE(rig.store->set_vote(kKey, promise_of(round + 1))) << round;
+    std::set<RecordId> deleted;
+    const uint64_t kept_one_in = 2 + random.below(20);
+    for (const auto& [id, held] : rig.store->find(kKey)->records) {
+      if (random.below(kept_one_in) > 0) deleted.insert(id);
+    }
+    rig.store->erase_records(kKey, deleted);
+  }
+  EXPECT_GT(rig.world.count("store.moved_entries"), 0);
+}
+
+TEST(Store, TakesTruncationsInTheMemoryOfFreedFragments) {
+  Rig rig;
+  const uint32_t large = rig.fill_up(8 * kKiB, Purpose::kRepair);
+  rig.fill_up(0, Purpose::kControl);
+  for (uint32_t i = 0; i < large / 2; ++i) rig.store->drop_fragment(kKey, record(i));
+  EXPECT_GT(rig.fill_up(0, Purpose::kControl), 10 * large);
+  for (uint32_t i = large / 2; i < large; ++i) EXPECT_TRUE(rig.store->verify(kKey, record(i)));
+}
+
 // The code costs 1.285 bytes a byte, and all together may cost 1.32.
 
 TEST(Store, SpendsLittleOnHeadersAndIndexes) {

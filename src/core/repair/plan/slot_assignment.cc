@@ -18,8 +18,7 @@ constexpr const char* kNoRacksToRoll =
     "nodes back";
 constexpr const char* kNoZones =
     "moving it would put more into one zone than it can lose: add racks to the smaller zones, "
-    "bring "
-    "nodes back, or stop and `shardkeep forget` the nodes of zones that are to go";
+    "bring nodes back, or stop and `shardkeep forget` the nodes of zones that are to go";
 constexpr const char* kTooManyParked =
     "a slot cannot keep more silent nodes that might bring back a lost block: start them, "
     "`shardkeep forget` those that are gone, or overwrite or truncate the lost blocks";

@@ -71,8 +71,7 @@ struct ExtentState {
   // one slot only would otherwise have repair store many times its quota.
   bool was_spread(const ListedRecord& record) const;
   // Whether it has too few copies even if as many were corrupt as the cluster tolerates. Failures
-  // wear that evidence away, so once the manifest has noted it, they excuse no record of the
-  // extent.
+  // wear that evidence away, so they excuse nothing in an extent that is noted as forged.
   bool is_forged(const ListedRecord& record) const;
   // The slots whose new nodes must get the header: all, unless it is forged and only moves along.
   SlotMask owed_header(const ListedRecord& record) const;
