@@ -72,7 +72,7 @@ TEST_F(CrowdedZones, ZonesThatReturnFromAFailureAreUsedWithinAMinute) {
 TEST_F(CrowdedZones, NothingMovesToZonesThatHaveNoRoomUntilTheyHaveSome) {
   ScriptedSession large = fill("large", 0, 0);
   ASSERT_TRUE(large.append(text_of("x", 512 * kKiB)).ok());  // In fragments of 64 KiB.
-  const std::string placed = manifest("large").SerializeAsString();
+  const std::vector<Node*> placed = holders("large");
   const std::vector<Node*> added = add_four_zones();
   const auto resize = [&](size_t bytes) {
     for (Node* node : added) {
@@ -82,8 +82,15 @@ TEST_F(CrowdedZones, NothingMovesToZonesThatHaveNoRoomUntilTheyHaveSome) {
     }
   };
   resize(64 * kKiB);
+  // There are eight zones now, so one roll takes new blocks out of the crowded extent.
+  run_for(1min);
+  const wire::Manifest rolled = manifest("large");
+  ASSERT_EQ(rolled.extents_size(), 2);
+  EXPECT_EQ(open_extent(rolled).position(), 1);
+  EXPECT_EQ(holders_of(cluster(), rolled.extents(0)), placed);
+  for (const wire::Slot& slot : rolled.extents(0).slots()) EXPECT_EQ(named_in(slot).size(), 1);
   run_for(1h);
-  EXPECT_EQ(manifest("large").SerializeAsString(), placed);
+  EXPECT_EQ(manifest("large").SerializeAsString(), rolled.SerializeAsString());
   resize(cluster().shape().arena_bytes);
   run_for(30min);
   EXPECT_EQ(most_slots_in_a_zone("large"), 2);
