@@ -283,7 +283,7 @@ class FullCache : public testing::Test {
       std::ignore = ScriptedSession::remove(open->client(), name, {.force = true}).wait();
     }
     s->wait(5min);
-    return store_sessions("new", capacity / 2) == capacity / 2;
+    return store_sessions("new", capacity) == capacity;
   }
 
   const std::string block = std::string(32 * kKiB, 'x');
