@@ -150,12 +150,12 @@ void GarbageCollector::complete_vote(HoldingKey key, const wire::Manifest& prove
   const HoldingView* holding = store_.find(key);
   if (!holding || !holding->lacks_its_successor() || !membership_.ready()) return;
   wire::Vote vote = holding->state.vote();
+  wire::Mark& mark = *vote.mutable_mark();
   const auto& reserved = proven.successors();
-  const auto named =
-      std::ranges::find(reserved, vote.mark().successor().extent().id(), &wire::Extent::id);
-  vote.mutable_mark()->clear_successor();
+  const auto named = std::ranges::find(reserved, mark.successor().extent().id(), &wire::Extent::id);
+  mark.clear_successor();
   if (named != reserved.end()) {
-    wire::Successor& successor = *vote.mutable_mark()->mutable_successor();
+    wire::Successor& successor = *mark.mutable_successor();
     *successor.mutable_extent() = *named;
     for (const wire::Slot& slot : named->slots()) {
       const KnownMember* known = membership_.find(NodeId{slot.holder().node()});
