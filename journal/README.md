@@ -230,10 +230,6 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H36](bug-H36-lone-rack.md): with one rack left, *lost* came minutes late, and a forced deletion waited for it.
 - [H39](bug-H39-lone-survivor.md): no verdict while only one rack answered.
 - [H40](bug-H40-clients-of-a-lost-cluster.md): clients did not follow a cluster that was founded anew.
-- [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks takes no large ones. **Open, at least in part.**
-- [H36](bug-H36-lone-rack.md): with one rack left, *lost* comes minutes late, and a forced deletion waits for it. **Open, at least in part.**
-- [H39](bug-H39-lone-survivor.md): no verdict while only one rack answers. **Open, at least in part.**
-- [H40](bug-H40-clients-of-a-lost-cluster.md): clients do not follow a cluster that is founded anew. **Open, at least in part.**
 - [H43](bug-H43-python-read-timeout.md): Python's `read` can take twice its timeout.
 - [H75](bug-H75-async-calls-wait-for-workers.md): an async graph's open threads waited behind new ones while etcd was away.
 - [H50](bug-H50-write-after-a-fork.md): in C++, a write in the child of a fork could hang.

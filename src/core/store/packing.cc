@@ -131,7 +131,7 @@ void Store::pack(FreeSpace::Range stretch) {
 }
 
 // The checksum is carried over, so damage stays visible. A start that finds both entries keeps one.
-// As with a vote, the new entry only replaces another.
+// As with a vote, the new entry only replaces another, and does not stay in the reserve.
 bool Store::move_fragment(HeldRecord& record, std::optional<uint64_t> below) {
   auto entry = arena_.entry_at(record.fragment_entry);
   const auto copy = entry ? arena_.copy_fragment(record.fragment, below) : std::nullopt;
@@ -143,6 +143,8 @@ bool Store::move_fragment(HeldRecord& record, std::optional<uint64_t> below) {
     return false;
   }
   arena_.remove_entry(std::exchange(record.fragment_entry, *added));
+  if (added->offset() + round_up(added->size(), kEntryAlignment) == arena_.table_end())
+    arena_.move_entry(record.fragment_entry);
   arena_.remove_fragment(std::exchange(record.fragment, *copy));
   runtime_.counters.add("store.moved_bytes", copy->size());
   return true;

@@ -55,6 +55,12 @@ void abridge_successor(wire::Mark& mark) {
   mark.mutable_successor()->mutable_extent()->set_id(id);
 }
 
+// Whether this entry ends the table, and the table has come within its reserves of the fragments.
+bool lies_in_a_reserve(const Arena& arena, Place entry) {
+  return entry.offset() + round_up(entry.size(), kEntryAlignment) == arena.table_end() &&
+         arena.lowest_fragment() - arena.table_end() < arena.capacity_bytes() / 128 + 8 * kKiB;
+}
+
 RecordInfo info_of(const std::pair<RecordId, HeldRecord>& entry) {
   return {entry.first, entry.second.has_fragment(), entry.second.fragment.size()};
 }
@@ -281,6 +287,9 @@ bool Store::replace_entry(wire::StoredEntry entry, Place& place, uint64_t& versi
   const auto added = add_entry(entry, purpose);
   if (!added) return false;
   arena_.remove_entry(std::exchange(place, *added));
+  // It goes back into the hole that the old version has left. Otherwise smaller entries would split
+  // that hole, and in the end a large vote would find room neither in a hole nor in the reserve.
+  if (lies_in_a_reserve(arena_, place)) arena_.move_entry(place);
   ++version;
   return true;
 }

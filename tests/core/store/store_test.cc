@@ -120,6 +120,28 @@ TEST(Store, WhenFullOfSlotsTakesTheLargestUsualVoteInEachOfThem) {
   for (uint64_t i = 0; i < slots; ++i) ASSERT_TRUE(rig.store->set_vote(key(i), vote)) << i;
 }
 
+// Other entries take and split the holes that the votes leave.
+TEST(Store, WhenFullTakesVotesOfEverySizeWhileSlotsComeAndGo) {
+  StoreRig rig(kMiB);
+  Random random(1);
+  uint64_t slots = 0;
+  const auto key = [](uint64_t i) { return HoldingKey{ExtentId{i + 1}, 1}; };
+  const auto adopt = [&](uint64_t i) {
+    return rig.store->adopt(key(i), state_of(std::string(1 + random.below(250), 's')));
+  };
+  while (adopt(slots)) ++slots;
+  for (uint32_t i = 1; i < 50'000; ++i) {
+    const uint64_t slot = random.below(slots);
+    if (!rig.store->find(key(slot))) {
+      adopt(slot);
+      continue;
+    }
+    ASSERT_TRUE(rig.store->set_vote(key(slot), promise_of(i))) << i;
+    put(*rig.store, key(slot), i, 0, Purpose::kControl);
+    if (random.below(50) == 0) rig.store->erase(key(slot));
+  }
+}
+
 TEST(Store, AHoldingsUsageFollowsItsRecordsAndOutlivesARestart) {
   Rig rig;
   const auto bytes = [&] { return rig.store->find(kKey)->usage().bytes; };
