@@ -82,7 +82,8 @@ wire::Safety Repair::judge(const std::string& stopping) {
 // holds a slot that is ahead of its copy of the manifest. An extent in which a node has lost its
 // vote was published before that node registered again, if at all (R3), so any later copy will show
 // it. A node that has only failed registers nothing, so the copy must also have been read since the
-// members last changed.
+// members last changed. A later slot matters only if the open extent has no majority, because it
+// may then be that of a recovery, after which the session's blocks count again.
 void Repair::add_sessions_in_doubt(wire::Safety& safety) {
   Revision last_start = 0;
   for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
@@ -96,15 +97,18 @@ void Repair::add_sessions_in_doubt(wire::Safety& safety) {
     }
     const ManifestRead* read = ctx_.cache.find(session);
     const wire::Manifest* manifest = read ? read->manifest.get() : nullptr;
-    const auto is_ahead = [&](HoldingKey key) {
+    std::optional<Time> needed_as_of;
+    for (const HoldingKey key : holdings) {
       const HoldingView& holding = *ctx_.store.find(key);
-      return holding.adopted_at <= members_changed_at_ &&
-             (!manifest || manifest->id() != holding.state.session_id() ||
-              holding.state.position() > open_extent(*manifest).position());
-    };
-    if (std::ranges::none_of(holdings, is_ahead)) continue;
-    if (!read || read->as_of < last_start ||
-        !ctx_.cache.is_current_as_of(session, members_changed_at_)) {
+      const bool is_ahead = !manifest || manifest->id() != holding.state.session_id() ||
+                            holding.state.position() > open_extent(*manifest).position();
+      if (is_ahead && (holding.adopted_at <= members_changed_at_ ||
+                       (manifest && !has_a_majority(*manifest, ctx_.membership)))) {
+        needed_as_of = std::max(needed_as_of.value_or(members_changed_at_), holding.adopted_at);
+      }
+    }
+    if (!needed_as_of) continue;
+    if (!read || read->as_of < last_start || !ctx_.cache.is_current_as_of(session, *needed_as_of)) {
       in_doubt.push_back(session);
     } else if (manifest && !manifest->successors().empty() &&
                has_a_majority(*manifest, ctx_.membership)) {

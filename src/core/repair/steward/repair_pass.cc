@@ -193,6 +193,7 @@ void RepairPass::note_mark() {
 void RepairPass::note_plan() {
   const BlockTable& table = scan_->summary().blocks;
   repair_state_.end = scan_->end();
+  repair_state_.end_sought_in = ExtentId{open_extent(scan_->view().manifest()).id()};
   if (plan_.puts_off_a_roll && plan_.blocked_reason.empty()) {
     const std::string& known = repair_state_.blocked_reason;
     plan_.blocked_reason = known.empty() ? kRollsInVain : known;
@@ -218,6 +219,9 @@ void RepairPass::note_plan() {
     if (!plan_.has_work || !plan_.blocked_reason.empty())
       repair_state_.blocked_reason = plan_.blocked_reason;
   }
+  // A scan that could not see every block has found no work for those, and vouches for nothing.
+  if (scan_->end() != SessionScan::End::kKnown || may_be_blind())
+    repair_state_.changes_repaired = 0;
   // The fault may be this node's own. It then leaves the session to another (detect/handicap.h).
   if (scan_->end() == SessionScan::End::kUnreachable) ctx_.doubts_etcd = true;
   if (may_be_blind()) {

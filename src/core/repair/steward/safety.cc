@@ -337,6 +337,8 @@ void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
   const int votes = votes_of(open, ctx.membership);
   if (!state || state->changes_scanned < state->changes)
     return add_unchecked(manifest.name(), safety);
+  if (state->end != LogEndState::kKnown && state->end_sought_in != ExtentId{open.id()})
+    return add_unchecked(manifest.name(), safety);
   if (state->end == LogEndState::kLost) return;
   if (state->end == LogEndState::kUnreachable) {
     safety.set_unreachable_sessions(safety.unreachable_sessions() + 1);

@@ -30,7 +30,7 @@ struct SessionRepairState {
 
   // How often its holders have changed, or have dropped something as corrupt. The other two are
   // that count at the start of the last full scan, and of the last one that found nothing to do or
-  // to wait for.
+  // to wait for. A recovery counts as a change too.
   uint64_t changes = 1;
   uint64_t changes_scanned = 0;
   uint64_t changes_repaired = 0;
@@ -59,6 +59,7 @@ struct SessionRepairState {
   std::optional<Time> reserved_since;  // The manifest has had a successor since then.
 
   LogEndState end = LogEndState::kKnown;
+  ExtentId end_sought_in{};  // An end that was unknown there may be known in a later extent.
   BlockCounts blocks;
   uint32_t untraced_blocks = 0;  // These count as lost too, because their records are unknown.
   // For reports. A scan that cannot find the end of the log counts nothing, and does not lower it.

@@ -208,6 +208,9 @@ void Steward::reconsider(const std::string& session) {
         (is_balancing() ? balancing_pause(ctx_) : ctx_.runtime.random.around(kRoutinePassPeriod)));
   }
   if (std::exchange(managed.revision, read->changed_at) == read->changed_at) return;
+  // A recovery can make blocks live again whose fragments were partly released.
+  const uint32_t recoveries = read->manifest->recoveries();
+  if (std::exchange(managed.recoveries, recoveries) != recoveries) ++managed.repair_state.changes;
   // A new reservation is normally followed by its seal at once, which brings a pass of its own.
   SessionRepairState& repair_state = managed.repair_state;
   const bool is_rolling = !read->manifest->successors().empty() && !repair_state.reserved_since &&

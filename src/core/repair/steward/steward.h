@@ -31,6 +31,7 @@ class Steward {
   struct ManagedSession {
     SessionRepairState repair_state;
     Revision revision = 0;
+    uint32_t recoveries = 0;  // As of that revision.
     std::unique_ptr<RepairPass> pass;
     // The lost blocks, `revision` and the count of changes when the holders were last told of a
     // loss.
