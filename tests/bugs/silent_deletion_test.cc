@@ -1,4 +1,4 @@
-// A forced deletion of a session whose nodes may be alive behind a partition (R6).
+// A forced deletion or recovery of a session whose nodes may be alive behind a partition (R6, R8).
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -6,6 +6,8 @@ namespace {
 
 class DeletionAcrossAPartition : public testing::Test {
  protected:
+  explicit DeletionAcrossAPartition(Shape shape = {}) : s(std::move(shape)) {}
+
   void SetUp() override {
     ASSERT_TRUE(s.create("a").append("a0").ok());
     holders = s.holders();
@@ -22,6 +24,19 @@ class DeletionAcrossAPartition : public testing::Test {
 
   Future<Ok> remove_by_force() {
     return ScriptedSession::remove(s.client("operator"), kName, {.force = true});
+  }
+
+  // A member of etcd is gone too.
+  void lose_and_forget_the_holders() {
+    for (Node* node : holders) node->power_off();
+    s.etcd().freeze(2);
+    s.wait(30s);
+    Node& survivor = *std::ranges::find_if(s.nodes(), &Node::is_up);
+    for (Node* node : holders) {
+      Request request;
+      request.mutable_steer()->set_forget(node->name());
+      ASSERT_EQ(ask(s.client("operator"), survivor, request).status(), wire::Reply::OK);
+    }
   }
 
   void damage_the_manifest() {
@@ -84,15 +99,7 @@ TEST_F(DeletionAcrossAPartition, DoesNotReturnWhileAMemberOfEtcdThatFellBehindHa
 }
 
 TEST_F(DeletionAcrossAPartition, NeedsOnlyAMajorityOfEtcdOnceTheNodesHaveBeenForgotten) {
-  for (Node* node : holders) node->power_off();
-  s.etcd().freeze(2);
-  s.wait(30s);
-  Node& survivor = *std::ranges::find_if(s.nodes(), &Node::is_up);
-  for (Node* node : holders) {
-    Request request;
-    request.mutable_steer()->set_forget(node->name());
-    ASSERT_EQ(ask(s.client("operator"), survivor, request).status(), wire::Reply::OK);
-  }
+  lose_and_forget_the_holders();
   EXPECT_TRUE(remove_by_force().ok());
 }
 
@@ -101,6 +108,57 @@ TEST_F(DeletionAcrossAPartition, NeedsOnlyAMajorityOfEtcdIfItCanFence) {
   const GatePtr no_promises =
       s.hold(requests(Request::kPromise) & from(s.client("operator").host()));
   EXPECT_TRUE(remove_by_force().ok());
+}
+
+// Twice as many racks, so that the recovery finds room for a new extent.
+class RecoveryAcrossAPartition : public DeletionAcrossAPartition {
+ protected:
+  RecoveryAcrossAPartition() : DeletionAcrossAPartition({.racks = 28}) {}
+
+  // One holder stays, and remembers the end of the log.
+  void SetUp() override {
+    DeletionAcrossAPartition::SetUp();
+    s.wait(1s);
+    holders.pop_back();
+  }
+
+  Future<Recovery> recover_by_force() {
+    Future<Recovery> later(s.world());
+    s.client("operator").recover(kName, {.force = true}, kScriptTimeout, later.callback());
+    return later;
+  }
+};
+
+TEST_F(RecoveryAcrossAPartition, LeavesAloneASessionThatCanBeResumedBehindIt) {
+  cut_off(/*with_a_member_of_etcd=*/true);
+  EXPECT_EQ(recover_by_force().outcome(), "unavailable");
+  ASSERT_TRUE((*s.resume("behind")).append("a1").ok());
+  partition.reset();
+  s.wait(30s);
+  EXPECT_THAT((*s.resume("next")).blocks(), ElementsAre("a0", "a1"));
+}
+
+TEST_F(RecoveryAcrossAPartition, SucceedsIfAllOfEtcdIsOnItsSide) {
+  cut_off(/*with_a_member_of_etcd=*/false);
+  ASSERT_TRUE(recover_by_force().ok());
+  EXPECT_EQ(s.resume("behind").outcome(), "unavailable");
+  EXPECT_TRUE((*s.resume("next")).append("a1").ok());
+}
+
+TEST_F(RecoveryAcrossAPartition, IsInDoubtWhileAMemberOfEtcdThatFellBehindLacksIt) {
+  cut_off(/*with_a_member_of_etcd=*/false);
+  GatePtr late = s.hold(requests(Request::kPrepare));
+  const Future<Recovery> recovery = recover_by_force();
+  ASSERT_TRUE(s.until_held(late));
+  const Pending stale = s.etcd().hold_back_copy(2);
+  late.reset();
+  EXPECT_EQ(recovery.outcome(), "in_doubt");
+  EXPECT_EQ(s.position(), 1);
+}
+
+TEST_F(RecoveryAcrossAPartition, NeedsOnlyAMajorityOfEtcdOnceTheNodesHaveBeenForgotten) {
+  lose_and_forget_the_holders();
+  EXPECT_TRUE(recover_by_force().ok());
 }
 
 }  // namespace

@@ -27,6 +27,21 @@ Error survivors_are_silent() {
           .may_return = true};
 }
 
+// Whether the open extent's slots could have a majority behind a partition, if they have not lost
+// their votes. Forgotten and replaced nodes have no address, and count as gone.
+bool may_vote_elsewhere(const wire::SessionView& view) {
+  const wire::Extent& open = open_extent(view.manifest());
+  int members = 0;
+  bool is_any_silent = false;
+  for (const wire::Slot& slot : open.slots()) {
+    const Address& address = address_of(view, NodeId{slot.holder().node()});
+    if (address.empty()) continue;
+    ++members;
+    is_any_silent |= !may_be_alive(view, address);
+  }
+  return members == open.slots_size() || (is_any_silent && members >= majority_of(open));
+}
+
 // Finds the highest mark of the open extent that any member remembers. It fails unless all members
 // with a slot there have answered, and those of the successor that the mark names.
 class RollCall : public Operation {
@@ -112,9 +127,10 @@ class Recover : public MultiStepCall<Recovery> {
         context_, view, log_end::Observe{.for_recovery = true}, [this, view](auto found) {
           if (found) {
             const bool was_lost = found->view.manifest().recoveries() != recoveries_before_;
-            return end(Recovery{was_lost, found->mark.blocks()});
+            return conclude(found->view, Recovery{was_lost, found->mark.blocks()});
           }
           if (!found.is(ErrorCode::kLost)) return end(found.error());
+          may_return_ = found.error().may_return;
           if (force_) return salvage(view, {});
           found.error().may_return ? end(nodes_may_return()) : hear_all_survivors(view);
         });
@@ -159,10 +175,28 @@ class Recover : public MultiStepCall<Recovery> {
         *roll.mutable_final_mark() = remembered.mark;
       }
       if (roll.extent() != lost) return make_sure_it_is_lost(*std::move(now));
-      close_successors(*now, roll);
+      may_return_&& may_vote_elsewhere(*now) ? await_every_copy(*now, roll)
+                                             : close_successors(*now, roll);
     };
     step_ = context_.catalog_client.reload(remembered.view.manifest(), Freshness::kLinearizable,
                                            on_reloaded);
+  }
+
+  // Nothing fences silent slots, so a client could resume the old session from any member of etcd
+  // that misses the recovery. All members must answer before it begins, and have it before it ends.
+  void await_every_copy(const wire::SessionView& view, const wire::Roll& roll) {
+    needs_every_copy_ = true;
+    step_ = context_.catalog_client.reload(view.manifest(), Freshness::kInEveryCopy,
+                                           [this, view, roll](const auto& now) {
+                                             now ? close_successors(view, roll) : end(now.error());
+                                           });
+  }
+
+  void conclude(const wire::SessionView& view, Recovery recovery) {
+    if (!needs_every_copy_) return end(recovery);
+    step_ = context_.catalog_client.reload(
+        view.manifest(), Freshness::kInEveryCopy,
+        [this, recovery](const auto& now) { now ? end(recovery) : end(now.error()); });
   }
 
   // Closes every other reserved successor. The log may have continued in any of them, and an owner
@@ -214,7 +248,7 @@ class Recover : public MultiStepCall<Recovery> {
   void take_over(const wire::SessionView& view) {
     const log_end::Claim action{context_.runtime.random.id<HandleId>()};
     step_ = find_log_end(context_, view, action, [this, view](Result<LogEnd> found) {
-      if (found) return end(Recovery{true, found->mark.blocks()});
+      if (found) return conclude(view, Recovery{true, found->mark.blocks()});
       if (!found.is(ErrorCode::kLost)) return end(found.error());
       make_sure_it_is_lost(view);  // The successor is lost as well.
     });
@@ -247,6 +281,8 @@ class Recover : public MultiStepCall<Recovery> {
   const bool force_;
   const Time give_up_on_racks_;
   uint32_t recoveries_before_ = 0;
+  bool may_return_ = false;  // Of the majority that was last found missing.
+  bool needs_every_copy_ = false;
 };
 
 }  // namespace
