@@ -66,10 +66,14 @@ TEST_F(EndKnownAgain, ByASealThatWaitedForEtcdAllowsNoRebootThatLosesBlocks) {
   others[0]->power_off();
   others[1]->power_off();
   ASSERT_TRUE(cluster().world().run_until([&] { return manifest("s").successors_size() > 0; }));
-  GatePtr outage = cluster().network().hold(etcd_writes());
-  run_for(25s);
+  GatePtr seal = cluster().network().hold(etcd_writes());
+  run_for(100ms);
+  for (int member = 0; member < 3; ++member) cluster().etcd().stop(member);
+  seal->drop();
+  seal.reset();
+  run_for(1min);
   ASSERT_EQ(open_extent(manifest("s")).position(), 0);
-  outage.reset();
+  for (int member = 0; member < 3; ++member) cluster().etcd().start(member);
   reboot_when_allowed(*others[2]);
   expect_intact("s");
 }
