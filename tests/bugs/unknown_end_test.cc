@@ -8,9 +8,9 @@ namespace {
 // Repair is slowed down, and the operator reboots a holder as soon as that is allowed.
 class EndKnownAgain : public RepairTest {
  protected:
-  void begin(Shape shape, int blocks, uint64_t cap_bytes_per_s) {
+  void begin(Shape shape, int critical, int bulk, uint64_t cap_bytes_per_s) {
     start(std::move(shape));
-    leave("s", 0, blocks);
+    leave("s", critical, bulk);
     steer([=](wire::Steer& s) { s.set_cap_bytes_per_s(cap_bytes_per_s); });
     run_for(10s);
   }
@@ -18,7 +18,7 @@ class EndKnownAgain : public RepairTest {
   void recover_after_two_of_three_have_rebooted(bool hints_are_lost) {
     Shape shape{.racks = 3};
     shape.server.founding.set_tolerance(1);
-    begin(shape, 24, kBlockBytes);
+    begin(shape, 24, 0, kBlockBytes);
     Node& survivor = steward("s");
     for (Node& node : cluster().nodes()) {
       if (&node != &survivor) reboot(node);
@@ -60,7 +60,7 @@ TEST_F(EndKnownAgain, ByARecoveryOfWhichNoNodeIsToldAllowsNoRebootThatLosesBlock
 }
 
 TEST_F(EndKnownAgain, ByASealThatWaitedForEtcdAllowsNoRebootThatLosesBlocks) {
-  begin({.racks = 16}, 100, kBlockBytes / 4);
+  begin({.racks = 16}, 0, 100, kBlockBytes / 4);
   std::vector<Node*> others = holders("s");
   std::erase(others, &steward("s"));
   others[0]->power_off();
