@@ -14,7 +14,7 @@ flight, and the write is then planned again. A call that is invalid without thos
 
 **Tests.** `test_refused_writes.py`, and `Regression.AWriteIsRefusedBecauseOf*` and `AWriteIsNotRefusedBecauseOf*`. The
 tests that expected the first failure's code behind it now expect *unavailable*. The campaign missed this because it
-checks only that a refused write has no effect, and not the reason given. That is still so.
+checks only that a refused write has no effect, and not the reason given. Since [W52](bug-W52-refusals-of-a-deposed-owner.md) it checks the reason too.
 
 **The cost** (reasoned). Programs see another code behind a wrong write. A refusal takes as long as the writes ahead of
 it. One thread's wrong write still fails those that other threads have queued behind it.

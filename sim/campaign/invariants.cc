@@ -21,6 +21,13 @@ bool is_its_session(const TrackedHandle& tracked, const State& state) {
   return tracked.creators == std::set{state.created_by};
 }
 
+// Whether the handle is the owner, and the change's name is taken or its block does not exist.
+bool gives_reason(const State& state, const Edit& change, ErrorCode refusal) {
+  if (state.owner != change.handle) return false;
+  if (refusal == ErrorCode::kNotFound) return change.index >= state.blocks.size();
+  return std::ranges::count(state.blocks, change.name, &BlockState::name) > 0;
+}
+
 }  // namespace
 
 int OracleContext::tolerance(bool critical) const {
@@ -109,6 +116,12 @@ void Oracle::check_write(const Call& call, const Edit& change, ByteView bytes,
     require(model_.refused(call.number), call, "it failed for sure, and has been seen");
     if (index.is(ErrorCode::kFenced) || is_lost_end(index.error()))
       check_error(call, index.error());
+    if (index.is(ErrorCode::kExists) || index.is(ErrorCode::kNotFound)) {
+      const auto refuses = [&](const State& state) {
+        return gives_reason(state, change, index.error().code);
+      };
+      require(model_.saw(call.number, refuses), call, "the reason for its refusal was false");
+    }
     return;
   }
   const std::string excess = find_excess(change, *index, ctx_.cluster.shape().limits);

@@ -23,6 +23,8 @@ plant(HalfIsAMajority campaign core/paxos/rounds.cc
   [[++granted_ == needed_]] [[++granted_ == needed_ - 1]])
 plant(AWriteWhoseMarkWasSentFailsForSure campaign core/session/write/writer.cc
   [[record.proposed ? in_doubt(error) : error]] [[error]])
+plant(ARefusalIsNotConfirmed ADeposedOwnerIsToldThatItIsFencedAndNothingFromItsOldTable
+  core/session/write/writer.cc [[if (!write.timeout || write.is_confirmed) return false;]] [[return false;]])
 
 # Pipelines
 plant(OnlyAFailedAppendFailsItsPipeline campaign core/session/write/writer.cc

@@ -35,6 +35,15 @@ Error behind(const Error& cause) {
   return {is_shared ? cause.code : kUnavailable, message};
 }
 
+// Whether the write is answered from this handle's table alone, without a record.
+bool rests_on_the_table(const Change& change, const Result<std::optional<Plan>>& plan) {
+  if (plan) return !*plan;
+  if (plan.is(ErrorCode::kInvalid)) {
+    return change.data.size() <= kMaxBlockBytes && change.name.size() <= kMaxNameBytes;
+  }
+  return !plan.is(ErrorCode::kUnavailable);
+}
+
 }  // namespace
 
 Writer::Writer(Context& context, Log& log, Reader& reader, Outbox& outbox, HandleId handle,
@@ -132,6 +141,7 @@ void Writer::pump() {
     if (next.change.kind == Change::Kind::kTruncate && promotes_first(next)) break;
     Result<std::optional<Plan>> plan = plan_next();
     if (!plan && puts_off_refusal(next, plan.error())) break;
+    if (rests_on_the_table(next.change, plan) && confirms_first(next)) break;
     start_next(std::move(plan));
   }
   if (!owner_.is_open()) return;
@@ -238,9 +248,23 @@ bool Writer::puts_off_refusal(Write& write, const Error& refusal) {
   return header_search_ != nullptr;
 }
 
+// Such an answer is a read, and a deposed owner's table is out of date (R10).
+bool Writer::confirms_first(Write& write) {
+  if (!write.timeout || write.is_confirmed) return false;
+  if (write.confirmation) return true;
+  write.confirmation = owner_.confirm([this, id = write.id](const Status& status) {
+    Write& waiting = *std::ranges::find(queue_, id, &Write::id);
+    const Pending finished = std::move(waiting.confirmation);
+    waiting.is_confirmed = status.ok();
+    pump_soon();
+  });
+  return true;
+}
+
 void Writer::start_next(Result<std::optional<Plan>> plan) {
   Write write = std::move(queue_.front());
   queue_.pop_front();
+  write.confirmation = nullptr;  // The cause of a refusal may have gone meanwhile.
   if (!plan && !write.timeout) return outbox_.post(std::move(write.done), plan.error());
   if (!plan) {
     note_failure(plan.error());

@@ -45,6 +45,8 @@ class Writer : Owner::Listener {
     Pending deadline;
     std::optional<std::vector<uint32_t>> to_promote;  // Of a truncation, once it is next in line.
     bool has_sought_headers = false;
+    Pending confirmation;
+    bool is_confirmed = false;  // The handle has been the owner at some time since the call.
   };
 
   struct Record {
@@ -76,6 +78,7 @@ class Writer : Owner::Listener {
   bool promotes_first(Write& truncation);
   Result<std::optional<Plan>> plan_next() const;
   bool puts_off_refusal(Write& write, const Error& refusal);
+  bool confirms_first(Write& write);
   void start_next(Result<std::optional<Plan>> plan);
   void send(Write write, Plan plan);
   void propose_stored();
