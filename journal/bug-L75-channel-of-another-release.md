@@ -15,3 +15,8 @@ channel without a value was rejected, because most are the graph's triggers, and
 
 **The cost.** If a graph drops a `DeltaChannel` for good, the threads that had written to it keep all checkpoints since its last
 snapshot, and keep them critical. The saver cannot know that no worker will ask again.
+
+**What a second look found.** Channels with an ordinary reducer were lost in the same way, by a prune or with three racks. A checkpoint
+now carries over each value of its parent that it has left out without a new version, as LangGraph's own savers do in effect.
+That needs no ancestors, and covers a `DeltaChannel`'s snapshot too. The cost is that a field which a graph has dropped stays in its old
+threads. Test: `test_a_plain_channel_outlives_turns_on_a_worker_without_it`.

@@ -230,7 +230,11 @@ class Thread:
         values = checkpoint["channel_values"]
         # Only a run changes values while they are stored, so others can do without lost history.
         inherited = self._values_by_version(serde, space, parent) if author.is_in_a_run else {}
-        inline, apart = {}, {}
+        deltas = self.from_ancestors(space, parent, checkpoint, metadata)
+        untouched = checkpoint["channel_versions"].keys() - {*values, *new_versions, *deltas}
+        unknown = self._carried_over(serde, space, parent, checkpoint, untouched)
+        inline = {name: it for name, it in unknown.items() if not isinstance(it, range)}
+        apart = {name: it for name, it in unknown.items() if isinstance(it, range)}
         for channel, value in values.items():
             version = checkpoint["channel_versions"].get(channel)
             key = f"v {space} {digest(channel, version)}"
@@ -262,8 +266,7 @@ class Thread:
             "types": [kind for kind, _ in typed],
             "inline": list(inline),
             "apart": {channel: [at.start, at.stop] for channel, at in apart.items()},
-            "from_ancestors": self.from_ancestors(space, parent, checkpoint, metadata),
-            "snapshots": [it for it in values if type(values[it]).__name__ == "_DeltaSnapshot"],
+            "from_ancestors": deltas,
         }
         if parent != self.head(space):  # It must be safe from the moment that it is the latest.
             self._promote(space, self._ancestors_needed(space, header))
@@ -278,10 +281,32 @@ class Thread:
         # The counters are only of this graph's channels, and another release of it may have more.
         if parent and self.has(space, parent):
             with suppress(Lost):  # Nothing can be rebuilt from it then.
-                header = self._header(space, parent)
-                inherited = {*header["from_ancestors"], *header.get("snapshots", ())}
+                inherited = set(self._header(space, parent)["from_ancestors"])
                 deltas |= inherited.intersection(checkpoint["channel_versions"])
         return sorted(deltas.difference(checkpoint["channel_values"]))
+
+    def _carried_over(
+        self,
+        serde: SerializerProtocol,
+        space: str,
+        parent: str | None,
+        checkpoint: Checkpoint,
+        untouched: set[str],
+    ) -> dict[str, _Typed | range]:
+        """A graph passes on only the versions of another release's channels. These are the values."""
+        carried: dict[str, _Typed | range] = {}
+        if not (parent and self.has(space, parent)):
+            return carried
+        with suppress(Lost):  # A read of such a channel then looks at the parent, and reports it.
+            header = self._header(space, parent)
+            if untouched.isdisjoint([*header["inline"], *header["apart"]]):
+                return carried
+            for (channel, version), value in self._values_by_version(serde, space, parent).items():
+                if channel in untouched and version == checkpoint["channel_versions"][channel]:
+                    if isinstance(value, range):
+                        self._promote(space, {value})
+                    carried[channel] = value
+        return carried
 
     def _values_by_version(
         self, serde: SerializerProtocol, space: str, checkpoint_id: str | None

@@ -213,3 +213,23 @@ def test_a_snapshot_outlives_a_turn_on_a_worker_without_the_channel(cluster):
     plain_graph(saver).invoke({"log": [2]}, thread("t"))
     saver.prune(["t"])
     assert new.invoke({"log": [3]}, thread("t")) == {"log": [1, 2, 3], "delta": ["x", "x"]}
+
+
+@pytest.mark.parametrize("size", [1, 50_000], ids=["small", "large"])
+@pytest.mark.parametrize("how", ["invoke", "update_state"])
+def test_a_plain_channel_outlives_turns_on_a_worker_without_it(cluster, how, size):
+    class Both(State, Memory):
+        pass
+
+    saver, word = ShardkeepSaver(cluster.connect()), "x" * size
+    new = StateGraph(Both).add_node("n", lambda state: {"memory": [word]}).add_edge(START, "n")
+    new, old = new.compile(checkpointer=saver), plain_graph(saver)
+    new.invoke({"log": [1]}, thread("t"))
+    for turn in (2, 3):
+        if how == "invoke":
+            old.invoke({"log": [turn]}, thread("t"))
+        else:
+            old.update_state(thread("t"), {"log": [turn]}, "n")
+    saver.prune(["t"])
+    assert len(list(saver.list(thread("t")))) == 1
+    assert new.invoke({"log": [4]}, thread("t")) == {"log": [1, 2, 3, 4], "memory": [word] * 2}
