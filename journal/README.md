@@ -182,6 +182,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W79](bug-W79-outage-between-steps.md): `bulk_update_state` failed as *unavailable* with its first steps stored.
 - [W80](bug-W80-shared-run-control.md): an overtaken run wrote into a subgraph if runs shared a `RunControl`.
 - [W52](bug-W52-refusals-of-a-deposed-owner.md): a deposed owner's writes were refused from its old table.
+- [W85](bug-W85-closed-output.md): `get` without a standard output succeeded.
 
 ### Security
 

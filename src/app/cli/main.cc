@@ -1,6 +1,8 @@
 // The `shardkeep` program's commands and flags. commands.h says where each is implemented.
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 
@@ -380,6 +382,14 @@ int run(int argc, char** argv) {
   return 0;
 }
 
+// A closed stream's number would go to the next socket or file, which would then get the output.
+// Its stand-in is open in the wrong direction, so that any use of it still fails.
+void occupy_closed_streams() {
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(stream, F_GETFD) < 0) open("/dev/null", stream == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
 // Most output waits in a buffer until now, so this is where a full disk shows.
 int after_flushing(int status) {
   if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return status;
@@ -391,6 +401,7 @@ int after_flushing(int status) {
 }  // namespace shardkeep::cli
 
 int main(int argc, char** argv) {
+  shardkeep::cli::occupy_closed_streams();
   try {
     return shardkeep::cli::after_flushing(shardkeep::cli::run(argc, argv));
   } catch (const std::exception& error) {

@@ -75,6 +75,15 @@ def test_a_command_whose_output_is_lost_does_not_exit_with_0(rig, command, tmp_p
         assert run(*command.split(), *flags, stdout=full_disk).returncode != 0
 
 
+@pytest.mark.parametrize("is_closed", [True, False], ids=["closed", "control"])
+def test_a_get_without_a_standard_output_does_not_exit_with_0(rig, is_closed):
+    """Eight bytes are what an eventfd takes, if one has got the stream's number."""
+    name = f"eight-{is_closed}"
+    run("put", name, "-", "--seeds", rig.seeds, input=b"12345678", check=True)
+    close = (lambda: os.close(1)) if is_closed else None
+    assert (run("get", name, "--seeds", rig.seeds, preexec_fn=close).returncode != 0) == is_closed
+
+
 def test_a_get_into_a_private_file_leaves_no_copy_that_others_can_read(rig, tmp_path):
     """The draft has the umask's mode until it is complete, and stays for good after Ctrl-C or
     SIGTERM."""
