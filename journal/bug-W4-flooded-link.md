@@ -48,6 +48,7 @@ node that has stalled once. Bytes still do not count while a process's last call
 A gateway that has just started knows of no earlier pauses.
 
 **Tests.** Five more in `FloodedLink`, three of them with a planted bug. The other two show that the verdict still comes.
+The truncation's test on real processes then passed 96 runs of 96, eight at a time on three busy cores.
 
 **The cost** (simulated). A node that dies behind a flooded link, or soon after it has twice come back from a stall, is given up after up to 20 s in place of 5.
 A node for which nobody vouches is given up as soon as before.
