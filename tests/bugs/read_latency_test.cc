@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <deque>
 
-#include "sim/cluster/script.h"
 #include "tests/bugs/known_bug.h"
+#include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -63,13 +63,13 @@ class PowerFailure : public testing::Test {
   }
 
   // Three of 24 racks lose power. Gives the p99 of the next five seconds over the usual one.
-  double slowdown(int resumes) {
+  double slowdown(int resumes, int blocks_each = 48) {
     for (int i = 0; i < kServers; ++i) {
       working_.push_back(filled(process("worker", i), "working " + std::to_string(i), 3));
     }
-    for (int i = 0; i < kDisplaced; ++i) {
+    for (int i = 0; i < kDisplaced * 48 / blocks_each; ++i) {
       const std::string name = "displaced " + std::to_string(i);
-      filled(cluster_.client("owner of " + name), name, 48).client().crash();
+      filled(cluster_.client("owner of " + name), name, blocks_each).client().crash();
     }
     for (Node& node : cluster_.nodes()) {
       node.host().in.set_rate(kTenGbit);
@@ -92,14 +92,113 @@ class PowerFailure : public testing::Test {
   int resumed_ = 0;
 };
 
-// The slow reads come before repair has begun. Each resume keeps 576 KiB or more waiting in the
-// links' queues, and first overshoots that by up to 4 ms of its rate (flow/window.cc).
+// The slow reads came before repair had begun, from what each resume kept waiting in the queues.
 TEST_F(PowerFailure, ReadsKeepTheirLatencyWhileTheDisplacedSessionsResume) {
-  KNOWN_BUG("H7", R"(slowdown\(kDisplaced\))");
   EXPECT_LE(slowdown(kDisplaced), 1.2);
 }
 
+// A resume of this size is not gentle, and keeps 576 KiB or more waiting in the links' queues.
+TEST_F(PowerFailure, ReadsKeepTheirLatencyWhileLargerSessionsResume) {
+  KNOWN_BUG("H7", R"(slowdown\(kDisplaced / 2)");
+  EXPECT_LE(slowdown(kDisplaced / 2, 96), 1.2);
+}
+
 TEST_F(PowerFailure, ControlWithRepairButNoResumes) { EXPECT_LE(slowdown(0), 1.2); }
+
+// One session of 16 MiB, beside others that are read all the time or not at all.
+class GivingWay : public testing::Test {
+ protected:
+  static constexpr uint64_t kBytes = 16 * kMiB;
+
+  void SetUp() override {
+    for (uint64_t bytes = 0; bytes < kBytes; bytes += kMiB) {
+      ASSERT_TRUE(large_.append(std::string(kMiB, 'b'), {.critical = bytes == 0}).ok());
+    }
+    for (Node& node : s_.nodes()) node.host().in.set_rate(kTenGbit);
+  }
+
+  void start_working() {
+    for (int i = 0; i < 8; ++i) {
+      working_.push_back(*ScriptedSession::create(s_.client("worker"), std::to_string(i)));
+      ASSERT_TRUE(working_.back().append(std::string(100'000, 'w'), kCritical).ok());
+    }
+    work();
+    s_.wait(1s);
+  }
+
+  void work() {
+    for (ScriptedSession& session : working_) std::ignore = session.read(0);
+    work_ = s_.client("worker").context().runtime.clock.after(100ms, [this] { work(); });
+  }
+
+  void stop_working() {
+    work_ = nullptr;
+    s_.wait(2s);
+  }
+
+  double rate_until(const std::function<bool()>& is_done) {
+    const Duration began = s_.world().now();
+    EXPECT_TRUE(s_.world().run_until(is_done, 1min));
+    return kBytes / 1e6 / ((s_.world().now() - began) / 1.0s);
+  }
+
+  double stream_mb_per_s(const ScriptedSession& session) {
+    session.host().in.set_rate(kTenGbit);
+    Handle& handle = session.handle();
+    const StreamId stream = handle.open_stream(Blocks::kAll, {});
+    bool has_ended = false;
+    std::function<void()> next = [&] {
+      handle.next(stream, 30s, [&](const Result<std::optional<Block>>& block) {
+        ASSERT_TRUE(block.ok());
+        *block ? next() : void(has_ended = true);
+      });
+    };
+    next();
+    return rate_until([&] { return has_ended; });
+  }
+
+  double repair_mb_per_s(int lost_slots) {
+    std::vector<Node*> nodes = s_.holders();
+    nodes.resize(lost_slots);
+    power_cycle(nodes);
+    const auto decoded = [&] { return s_.world().count("repair.bytes_decoded"); };
+    EXPECT_TRUE(s_.world().run_until([&] { return decoded() >= 2 * kMiB; }, 1min));
+    return rate_until([&] { return decoded() >= kBytes; });
+  }
+
+  Scenario s_{{.racks = 14, .arena_bytes = 8 * kMiB}};
+  ScriptedSession large_ = s_.create("owner");
+  std::vector<ScriptedSession> working_;
+  Pending work_;
+};
+
+TEST_F(GivingWay, ASmallResumeIsPacedOnlyWhileOtherSessionsWork) {
+  start_working();
+  EXPECT_LT(stream_mb_per_s(*s_.resume("heir")), 270);
+  stop_working();
+  EXPECT_GT(stream_mb_per_s(*s_.resume("heir")), 500);
+}
+
+TEST_F(GivingWay, AReadOnlyStreamIsNotPaced) {
+  start_working();
+  EXPECT_GT(stream_mb_per_s(*s_.open("reader")), 500);
+}
+
+TEST_F(GivingWay, RepairIsPacedWhileOtherSessionsWork) {
+  start_working();
+  EXPECT_LT(repair_mb_per_s(1), 130);
+}
+
+TEST_F(GivingWay, RepairIsNotPacedOnceTheyHaveStopped) {
+  start_working();
+  stop_working();
+  EXPECT_GT(repair_mb_per_s(1), 300);
+}
+
+TEST_F(GivingWay, RepairIsNotPacedForBlocksWithoutMargin) {
+  start_working();
+  EXPECT_GT(repair_mb_per_s(2), 300);
+}
 
 }  // namespace
 }  // namespace shardkeep::sim

@@ -22,6 +22,8 @@ Flow::Flight::Flight(Flow& flow, Peer& peer, wire::Priority priority, size_t byt
       arrived_before_bytes_(flow.arrived_bytes_),
       window_bytes_(flow.window_.bytes()),
       on_late_(std::move(on_late)) {
+  if (flow.is_gentle(asked_))
+    flow.pacer_.begin(time_to_move(bytes, kGentleResumeBytesPerS), asked_);
   flow.due_.push_back(*this);
   flow.due_bytes_ += bytes_;
   if (std::ranges::find(flow.used_, &peer) == flow.used_.end()) flow.used_.push_back(&peer);
@@ -59,6 +61,18 @@ Flows::Flows(Peers& peers)
       streams_(peers, Flow::Direction::kIn, 1, kLongestQueueing),
       background_(peers, Flow::Direction::kIn, kRepairWeight, kLongestQueueing) {
   writes_.share_holders_with(paced_);
+}
+
+// Only an idle flow becomes gentle, and only for a limited time, which bounds what anybody loses.
+void Flow::expect_resume(uint64_t bytes) {
+  if (small_resume_ends_ <= now()) {
+    if (!due_.empty() || !wanting_.empty()) return;
+    small_resume_began_ = small_resume_ends_ = now();
+  }
+  small_resume_ends_ += time_to_move(bytes, kGentleResumeBytesPerS);
+  if (small_resume_ends_ - small_resume_began_ > kLongestGentleResume) {
+    small_resume_ends_ = Time::min();
+  }
 }
 
 Flow::Ticket Flow::ticket(wire::Priority priority, std::optional<Time> waiting_since) {
@@ -124,11 +138,19 @@ void Flow::on_arrived(const Flight& flight, const wire::Reply& reply) {
 }
 
 void Flow::note_rivals(const Flight& flight, const wire::Reply& reply, Time now) {
-  if (flight.priority_ == wire::RESUME_CRITICAL) own_critical_at_ = now;
+  if (flight.priority_ == wire::RESUME_CRITICAL) {
+    own_critical_at_ = now;
+    if (reply.has_rival_served_us_ago()) working_rival_at_ = now;
+    return;
+  }
   if (!reply.has_rival_served_us_ago()) return;
   const std::chrono::microseconds ago(reply.rival_served_us_ago());
   if (flight.asked_ - ago <= own_critical_at_) return;  // It may have been this very flow.
   rival_at_ = std::max(rival_at_, now - ago);
+}
+
+bool Flow::is_gentle(Time now) const {
+  return now < small_resume_ends_ && working_rival_at_ > now - kWorkingAfterRead;
 }
 
 bool Flow::yields(const Flight& flight, Time now) const {
@@ -155,13 +177,17 @@ void Flow::adjust_window(const Flight& flight, Duration unread, Time now) {
       .is_stream =
           flight.priority_ == wire::RESUME_CRITICAL || flight.priority_ == wire::RESUME_BULK,
       .yields = yields(flight, now),
+      .is_gentle = is_gentle(now),
       .is_urgent = flight.priority_ == wire::REPAIR_NO_MARGIN};
   window_.adjust(sample);
   path_ = sample.path_round_trip;
   remeasure_if_held_back(sample.queueing, now);
   paused_ = sample.yields ? window_.pause_after(sample) : 0s;
-  if (paused_ == 0s) return;
-  pause_ = peers_.runtime().clock.after(paused_, [this] {
+  if (paused_ > 0s) pause_for(paused_);
+}
+
+void Flow::pause_for(Duration time) {
+  pause_ = peers_.runtime().clock.after(time, [this] {
     pause_ = nullptr;
     pump_soon();
   });
@@ -202,6 +228,10 @@ void Flow::pump() {
   if (!is_draining(began) && !pause_) {
     peers_.batcher().begin_collecting();
     while (has_room() && (!wanting_.empty() || (!backlog_.empty() && takes_a_call()))) {
+      if (pacer_.next() > began) {
+        pause_for(pacer_.next() - began);
+        break;
+      }
       if (wanting_.empty()) {
         backlog_.start_next(began);
       } else if (!wanting_.begin()->second->pull()) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "core/flow/backlog.h"
+#include "core/flow/pacer.h"
 #include "core/flow/peers.h"
 #include "core/flow/window.h"
 
@@ -84,6 +85,10 @@ class Flow {
   // While new calls wait in that flow and the holders are slow, this one keeps less in flight.
   void share_holders_with(const Flow& sibling) { sibling_ = &sibling; }
 
+  // An owner is about to stream this much more. If that is little, and the holders serve working
+  // sessions, the flow is gentle for as long as it takes: it is paced, and keeps its queue short.
+  void expect_resume(uint64_t bytes);
+
   Peers& peers() { return peers_; }
   const Window& window() const { return window_; }
   Pace pace_of(const Peer& peer) const;
@@ -102,6 +107,8 @@ class Flow {
   Time now() const { return peers_.runtime().clock.now(); }
   void on_arrived(const Flight& flight, const wire::Reply& reply);
   void note_rivals(const Flight& flight, const wire::Reply& reply, Time now);
+  bool is_gentle(Time now) const;
+  void pause_for(Duration time);
   bool yields(const Flight& flight, Time now) const;
   void adjust_window(const Flight& flight, Duration unread, Time now);
   void remeasure_if_held_back(Duration queueing, Time now);
@@ -144,6 +151,11 @@ class Flow {
   Time newest_arrived_{};  // When the newest piece that has arrived was asked for.
   std::vector<const Peer*> lagging_;
   std::vector<Peer*> used_;  // Since the flow was last empty.
+
+  Time small_resume_began_{};
+  Time small_resume_ends_ = Time::min();
+  Time working_rival_at_ = Time::min();  // When a holder last told of single reads.
+  Pacer pacer_;
 
   uint64_t next_ticket_ = 0;
   std::map<Ticket, Consumer*> wanting_;

@@ -47,6 +47,16 @@ inline constexpr double kLeastUrgentBytesPerS = 1e6;
 // to come round to the same holder with one piece in flight.
 inline constexpr int kRoundTripsOfYielding = 16;
 
+// A node counts as serving working sessions for this long after one of their reads.
+inline constexpr Duration kWorkingAfterRead = 1s;
+// Beside those, a resume that needs no more than this long at this rate goes no faster. It would
+// gain a fraction of a second by filling links and cores, and multiply the others' latency
+// meanwhile.
+inline constexpr Duration kLongestGentleResume = 500ms;
+inline constexpr double kGentleResumeBytesPerS = 250e6;
+// Paced work may catch up by this much, since timers fire late.
+inline constexpr Duration kPacingSlack = 1ms;
+
 // A process that reads more slowly than its link delivers keeps no more than this waiting in its
 // own sockets. That is eight usual blocks: work for all its threads, and for the time in which
 // its next requests gather. It fits in the sockets' buffers (io/net/limits.h).

@@ -45,6 +45,7 @@ size_t Window::next_piece_bytes(size_t left_bytes) const {
 double Window::wanted_queue_bytes(const Sample& sample, double bytes_per_s) const {
   const double weight = sample.yields ? kYieldingWeight : weight_;
   const auto moved_in = [&](Duration time) { return bytes_per_s * seconds(time); };
+  if (sample.is_gentle) return std::min(weight * kQueuedBytes, moved_in(kLongestQueueing));
   // The link stays busy only if the queue outlasts the network's jitter, which grows with the path.
   const Duration path = sample.path_round_trip;
   double for_jitter = moved_in(std::clamp(path, kLeastQueueing, kMostJitter));
@@ -81,7 +82,7 @@ void Window::adjust(const Sample& sample) {
   double missing = wanted - queued;
   // After a whole round trip with little queue, the link has room. On a fast one the hosts' own
   // delays make up the round trip, and small steps would take dozens of them to fill it.
-  if (unqueued_bytes_ >= sample.arrived_meanwhile_bytes && !sample.yields) {
+  if (unqueued_bytes_ >= sample.arrived_meanwhile_bytes && !sample.yields && !sample.is_gentle) {
     const double step = std::min(weight_, 1.0) * bytes_per_s * seconds(kMostJitter);
     missing = std::max(missing, std::min(step, (kMostGrowth - 1) * window));
   }

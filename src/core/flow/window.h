@@ -25,6 +25,7 @@ class Window {
     bool was_window_used = false;        // At least half, while the piece was on its way.
     bool is_stream = false;
     bool yields = false;
+    bool is_gentle = false;  // Of a small resume beside working sessions.
     bool is_urgent = false;  // Of a block with no margin left.
   };
 

@@ -248,14 +248,17 @@ Answer Holder::get(const wire::Get& request, wire::Priority priority) {
 }
 
 void Holder::tell_of_rivals(wire::Priority priority, Reply& reply) {
-  if (priority < wire::RESUME_CRITICAL) return;
   const Time now = runtime_.clock.now();
-  if (!is_background(priority)) served_stream_at_ = now;
+  if (priority == wire::PACED) served_read_at_ = now;
+  if (priority < wire::RESUME_CRITICAL) return;
+  Time rival_at = served_stream_at_;
   if (priority == wire::RESUME_CRITICAL) {
-    served_critical_at_ = now;
-    return;
+    served_stream_at_ = served_critical_at_ = now;
+    rival_at = served_read_at_;
+  } else if (!is_background(priority)) {
+    served_stream_at_ = now;
+    rival_at = served_critical_at_;
   }
-  const Time rival_at = is_background(priority) ? served_stream_at_ : served_critical_at_;
   if (rival_at > now - flow::kMostSilence) reply.set_rival_served_us_ago((now - rival_at) / 1us);
 }
 

@@ -57,6 +57,7 @@ class Holder {
   wire::Holder self_;
   PartialFragments partials_;
   const Time started_ = runtime_.clock.now();
+  Time served_read_at_ = Time::min();
   Time served_critical_at_ = Time::min();
   Time served_stream_at_ = Time::min();
 };

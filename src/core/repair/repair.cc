@@ -163,6 +163,7 @@ void Repair::observe(const wire::Request& request, const Answer& answer) {
   if (request.has_get() && is_background(request.priority())) {
     runtime_.counters.add("repair.bytes_moved", answer.payload.size());
   }
+  if (request.has_get() && request.priority() == wire::PACED) ctx_.served_read_at = ctx_.now();
   const wire::SlotRef* slot = slot_written_by(request);
   if (!slot || answer.reply.status() != wire::Reply::OK) return;
   const HoldingKey key{ExtentId{slot->extent()}, slot->slot()};

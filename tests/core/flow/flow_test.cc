@@ -38,6 +38,9 @@ class Link : public Transport {
     if (request.priority() == wire::RESUME_BULK && served_critical_at_) {
       reply.set_rival_served_us_ago((sent - *served_critical_at_) / 1us);
     }
+    if (request.priority() == wire::RESUME_CRITICAL && has_working_readers) {
+      reply.set_rival_served_us_ago(0);
+    }
     const Duration reading(static_cast<int64_t>(1e9 * request.get().length() / read_bytes_per_s));
     Time read = first_byte + takes + nap;
     if (reading > 0s) read = reader_free_at_ = std::max(read, reader_free_at_) + reading;
@@ -57,6 +60,7 @@ class Link : public Transport {
   Duration jitter{};   // The way back takes up to this much longer, at random.
   Duration absence{};  // The reader is without a core for so long, and then has one for as long.
   std::map<Address, Duration> stalls;
+  bool has_working_readers = false;
   // The reader takes replies from its sockets this late, and at most at this rate.
   Duration nap{};
   double read_bytes_per_s = std::numeric_limits<double>::infinity();
@@ -280,6 +284,19 @@ TEST_F(FlowTest, ReadsThatAreBackingUpDoNotWaitForTheOldDelayToBeForgotten) {
   link.way_there = link.way_back = 10ms;
   world_.run_for(500ms);
   EXPECT_GT(rates({&download}, 500ms)[0], 900 * kMbit);
+}
+
+TEST_F(FlowTest, OnlyASmallResumeIsGentleAndOnlyForAsLongAsItNeeds) {
+  for (const uint64_t bytes : {100 * kMiB, 1000 * kMiB}) {
+    Link link(process_, 10'000 * kMbit);
+    link.has_working_readers = true;
+    Download download(process_.runtime(), link, wire::RESUME_CRITICAL);
+    download.flow.expect_resume(bytes);
+    world_.run_for(100ms);
+    EXPECT_NEAR(rates({&download}, 200ms)[0], bytes == 100 * kMiB ? 250e6 : 1250e6, 30e6);
+    world_.run_for(200ms);
+    EXPECT_GT(rates({&download}, 100ms)[0], 9500 * kMbit);
+  }
 }
 
 TEST_F(FlowTest, ADelayOnTheWayOfItsRequestsDoesNotSlowItDown) {

@@ -21,10 +21,17 @@ struct RepairContext {
   uint32_t batch_records;  // See ServerSettings.
   // Something has failed that needs etcd. detect/handicap.h finds out whose fault that is.
   bool doubts_etcd = false;
+  Time served_read_at = Time::min();
 
   Time now() const { return runtime.clock.now(); }
   NodeId self() const { return NodeId{membership.self().node()}; }
   const wire::RepairSettings& settings() const { return membership.settings().repair(); }
+  // Whether work that is not urgent should go gently, because this node serves working sessions. An
+  // operator who has chosen a rate has the last word.
+  bool gives_way() const {
+    return served_read_at > now() - flow::kWorkingAfterRead && !settings().unpaced() &&
+           settings().cap_bytes_per_s() == 0;
+  }
 
   // Empty if the node is not a member. Calls to that are UNREACHABLE.
   Address address_of(NodeId node) const {

@@ -58,6 +58,7 @@ class Rebuilder {
   void enter(Job& job, Stage stage);
   void pump_after(Duration delay);
   void pump();
+  bool gives_way(const Job& job) const;
   void start(Job& job);
   void copy(Job& job);
   void rebuild(Job& job);
@@ -73,6 +74,7 @@ class Rebuilder {
   std::map<FragmentName, Job*> by_name_;
   uint64_t jobs_taken_ = 0;
   Time next_start_ = Time::min();  // Enforces the operator's cap on the rate.
+  Pacer gentle_;                   // For the jobs that give way.
   RecentBytes recent_;
   Pending pump_;
   Pending subscription_;

@@ -12,6 +12,7 @@ Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions opt
       reader_(reader),
       which_(which),
       options_(std::move(options)),
+      is_owners_(table != TableState::kStale),
       table_(table),
       chosen_below_(options_.first) {
   if (table != TableState::kStale) choose();
@@ -25,17 +26,20 @@ Stream::~Stream() { stop_reads(); }
 void Stream::choose() {
   const Log& log = reader_.log();
   const uint32_t certain_below = log.certain_below();
+  uint64_t bytes = 0;
   for (; chosen_below_ < std::min(log.table().size(), options_.end); ++chosen_below_) {
     const uint32_t index = chosen_below_;
     const bool is_certain =
         index < certain_below ? log.table().version(index) : log.certain_version(index);
-    if (!is_certain && table_ == TableState::kListing) return;
+    if (!is_certain && table_ == TableState::kListing) break;
     const bool critical = !is_certain || log.table().class_of(index) != wire::RecordHeader::BULK ||
                           log.is_left_bulk(index);
     if (which_ == Blocks::kAll || critical == (which_ == Blocks::kCritical)) {
       chosen_.push_back(index);
+      bytes += log.table().info(index).size;
     }
   }
+  if (is_owners_) context_.flows.of(wire::RESUME_CRITICAL).expect_resume(bytes);
 }
 
 void Stream::on_headers() {

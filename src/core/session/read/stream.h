@@ -66,6 +66,7 @@ class Stream {
   Reader& reader_;
   const Blocks which_;
   const StreamOptions options_;
+  const bool is_owners_;
   TableState table_;
   uint32_t chosen_below_ = 0;
   std::deque<uint32_t> chosen_;  // Those that have not had their turn.
