@@ -7,6 +7,7 @@ class Block(NamedTuple):
     digest: str
     size: int
     rank: str  # "pinned" as critical, "demoted", or "plain": critical while inside the window.
+    on_request: bool = False  # It was demoted among the last blocks, and has not left them since.
 
 
 class State(NamedTuple):
@@ -22,6 +23,14 @@ class State(NamedTuple):
         inside = index < first or index >= len(self.blocks) - last
         rank = self.blocks[index].rank
         return rank == "pinned" or (rank == "plain" and inside)
+
+    def is_among_the_last(self, index: int) -> bool:
+        return index >= len(self.blocks) - self.window[1]
+
+    def may_await_promotion(self, index: int) -> bool:
+        """Whether a truncation has brought it back into the window as a bulk block."""
+        block = self.blocks[index]
+        return self.is_among_the_last(index) and block.rank == "demoted" and not block.on_request
 
     def shows(self, table: list) -> bool:
         return [size for size, _ in table] == [block.size for block in self.blocks] and all(
@@ -47,7 +56,7 @@ def after(state: State, call: dict) -> State | None:
         return None
     if call.get("follows", state.last_write) != state.last_write:
         return None
-    blocks = written(state.blocks, call)
+    blocks = written(state, call)
     if call.get("may_not_promote"):  # What is lost, or finds no room, stays bulk.
         cut = state._replace(blocks=blocks)
         blocks = tuple(
@@ -57,19 +66,23 @@ def after(state: State, call: dict) -> State | None:
     return None if blocks is None else state._replace(blocks=blocks, last_write=call["number"])
 
 
-def written(blocks: tuple, call: dict) -> tuple | None:
+def written(state: State, call: dict) -> tuple | None:
+    blocks = state.blocks
     op, index = call["op"], call.get("index", len(blocks))
     rank = "pinned" if call.get("critical") else "plain"
     if op == "truncate":
         return blocks[:index]
     if op == "append":
+        if 0 <= (leaving := len(blocks) - state.window[1]) < len(blocks):
+            left = blocks[leaving]._replace(on_request=False)
+            blocks = (*blocks[:leaving], left, *blocks[leaving + 1 :])
         return (
             (*blocks, Block(call["digest"], call["size"], rank)) if index == len(blocks) else None
         )
     if index >= len(blocks):
         return None
     if op == "demote":
-        block = blocks[index]._replace(rank="demoted")
+        block = blocks[index]._replace(rank="demoted", on_request=state.is_among_the_last(index))
     else:
         stays_pinned = call.get("critical") is None and blocks[index].rank == "pinned"
         block = Block(call["digest"], call["size"], "pinned" if stays_pinned else rank)
@@ -91,6 +104,8 @@ def agrees(state: State, observation: dict) -> bool:
         return state.shows(observation["table"])
     if observation["index"] >= len(state.blocks):
         return seen == "no block"
+    if seen == "left bulk":
+        return state.may_await_promotion(observation["index"])
     if seen == "bulk lost":
         return not state.is_critical(observation["index"])
     return seen == "block" and state.blocks[observation["index"]].digest == observation["digest"]

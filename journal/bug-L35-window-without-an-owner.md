@@ -16,6 +16,11 @@ missed a block that was promoted in between.
 **Why it is safe.** The steward only wants more fragments than before, so it frees less and gives up no node sooner. A trim that was planned
 before the truncation may still arrive after it. That leaves a bulk block's fragments, as before, and the next full pass adds the others.
 
+**What the audit found.** Its check that a critical stream equals what `list` calls critical failed on such a window. We kept the
+behaviour and replaced the check. `info` has to give the protection that a block really has. A stream that followed `info` would
+silently leave out the newest blocks of a session that is resumed before its promotion, which is a wrong answer. The new check still
+demands every listed block, once and in order, and the audit's model must show that each further one awaits a promotion.
+
 **What remains.** `info` errs towards bulk: on a handle that was opened before the fragments were added, and while fewer than 11 of them answer.
 
 **Tests.** `WindowWithoutAnOwner`, `LatePromotion.BetweenACriticalAndABulkStreamLeavesNoBlockOut`, and

@@ -121,6 +121,8 @@ class Session {
   Call restore_async(std::span<std::byte> into, RestoreOptions options, Callback<size_t> done);
 
   // These create a stream over the chosen blocks, over the critical ones, and over all of them.
+  // A block of the critical window that a truncation has had to leave bulk is with the critical
+  // ones.
   BlockStream stream(Blocks which, StreamOptions options = {});
   BlockStream critical_blocks(StreamOptions options = {});
   BlockStream blocks(StreamOptions options = {});

@@ -213,3 +213,28 @@ def test_a_record_that_tests_nothing_does_not_pass(tmp_path):
     (tmp_path / "scene").mkdir()
     Recorder(tmp_path / "scene", "director").note("create", session="s")
     assert (report(tmp_path, is_complete=False), report(tmp_path, is_complete=True)) == (0, 1)
+
+
+@pytest.mark.parametrize(
+    "after_the_cut, streamed, is_honest",
+    [
+        ([], [1], True),
+        ([], [], True),
+        ([], [0, 1], False),
+        ([], [1, 1], False),
+        ([{"op": "demote", "handle": "a", "index": 1}], [1], False),
+    ],
+)
+def test_a_critical_stream_has_no_bulk_block_but_those_that_await_promotion(
+    after_the_cut, streamed, is_honest
+):
+    blocks = [[index, "xy"[index]] for index in streamed]
+    calls = [
+        *(put("append", "a", digest, index=index) for index, digest in enumerate("xyz")),
+        put("append", "a", "w", outcome="full"),
+        {"op": "truncate", "handle": "a", "index": 2},
+        *after_the_cut,
+        {"op": "scan", "handle": "a", "which": "critical_blocks", "blocks": blocks, "listed": []},
+    ]
+    script = {"a": {"op": "create", "critical_last": 1}}
+    assert (not broken(script | {f"call {i}": call for i, call in enumerate(calls)})) == is_honest
