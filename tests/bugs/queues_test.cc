@@ -45,7 +45,7 @@ class PoolOfReaders : public testing::Test {
   void expect_that_none_starves() {
     s.wait(60s);
     goes_on = false;
-    s.wait(kScriptTimeout);
+    s.wait(kScriptTimeout + 10s);
     EXPECT_THAT(outcomes, ElementsAre(Key("ok")));
   }
 

@@ -55,8 +55,7 @@ class OneLargeZone : public RepairTest {
     }
     run_for(30s);
   }
-  void label(const std::vector<int>& sizes) {
-    int next = 0;
+  void label(const std::vector<int>& sizes, int next = 0) {
     for (size_t zone = 0; zone < sizes.size(); ++zone) {
       large_zone_ = fmt::format("zone-{}", zone);
       for (int i = 0; i < sizes[zone]; ++i, ++next) {
@@ -216,6 +215,17 @@ TEST_F(OneLargeZone, IsNotNeededByBlocksThatAreOlderThanItsLabel) {
   expect_no_loss_with_the_large_zone();
 }
 
+// With a small zone down, two slots of each zone are too few for a block. But enough of them lie
+// outside either large one.
+TEST_F(OneLargeZone, IsNotNeededBesideATwinByBlocksThatAreOlderThanItsLabel) {
+  start_with({14}, /*has_labels=*/false);
+  leave_sessions();
+  node(0).power_off();
+  label({1, 1, 1, 1, 1, 4, 4}, /*next=*/1);
+  run_for(5min);
+  expect_no_loss_with_the_large_zone();
+}
+
 // Only seven racks are outside it, and repair cannot give a block another code.
 TEST_F(OneLargeZone, NorIfTheOtherRacksAreFewerThanTheirCodeNeeds) {
   KNOWN_BUG("L55", "resume_and_read.*Actual: false");
@@ -225,13 +235,16 @@ TEST_F(OneLargeZone, NorIfTheOtherRacksAreFewerThanTheirCodeNeeds) {
   expect_no_loss_with_the_large_zone();
 }
 
-// The large zone has room all the time, which is of no use to new sessions.
+// The large zone has room all the time, which is of no use to new sessions. If it counted, nodes
+// would evict only once a writer is waiting.
 TEST_F(OneLargeZone, DoesNotKeepACacheFromEvicting) {
   start_with({1, 1, 1, 1, 1, 1, 1, 30});
   steer([](wire::Steer& s) { s.set_min_idle_ms(1000); });
   for (int i = 0; i < 60; ++i) {
+    const Duration began = cluster().world().now();
     ScriptedSession session = fill(fmt::format("s{}", i), 0, 0, {.evictable = true});
     ASSERT_EQ(session.append(text_of("x", 32 * kKiB)).outcome(), "ok") << i;
+    EXPECT_LT(cluster().world().now() - began, 100ms) << i;
     session.close();
     run_for(1s);
   }
