@@ -227,14 +227,14 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H28](bug-H28-undrain-and-update-racks.md): `undrain` did nothing, and `update-racks` stuck.
 - [H29](bug-H29-history-holds-up-a-run.md): a reader of lost history held up a run.
 - [H30](bug-H30-forgotten-extents.md): extents that a restored etcd had forgotten were never freed.
-- [H31](bug-H31-drain-at-the-fewest-racks.md): a drain at the fewest racks waits for a new rack, and has to.
-- [H32](bug-H32-early-answer.md): an interrupt that is answered at once fences a lone worker.
+- [H31](bug-H31-drain-at-the-fewest-racks.md): a drain at the fewest racks waits for a new rack, which keeps the tolerance.
+- [H32](bug-H32-early-answer.md): an interrupt that was answered at once fenced a lone worker.
 - [H33 and H34](bug-H33-H34-silent-gateways.md): a client timed out before it came to a living node.
 - [H35](bug-H35-promotion-in-a-full-cluster.md): a late promotion in a full cluster held up truncations, eviction and expiry.
 - [H36](bug-H36-lone-rack.md): with one rack left, *lost* came minutes late, and a forced deletion waited for it.
 - [H39](bug-H39-lone-survivor.md): no verdict while only one rack answered.
 - [H40](bug-H40-clients-of-a-lost-cluster.md): clients did not follow a cluster that was founded anew.
-- [H43](bug-H43-python-read-timeout.md): Python's `read` can take twice its timeout.
+- [H43](bug-H43-python-read-timeout.md): Python's `read` could take twice its timeout.
 - [H75](bug-H75-async-calls-wait-for-workers.md): an async graph's open threads waited behind new ones while etcd was away.
 - [H50](bug-H50-write-after-a-fork.md): in C++, a write in the child of a fork could hang.
 - [H51](bug-H51-restore-timeout.md): a `restore` could wait twice its timeout for the first block.

@@ -1,7 +1,7 @@
 # H7: other sessions' reads slow down when racks lose power (improved, but open)
 
-**How it showed.** On links of 10 Gbit/s with TLS, their read p99 was 2.6 to 3.6 times the usual. The brief promises their normal
-latency, and the guarantees at most twice that in any five seconds. Found by the outside review of `0f9f5e8`.
+**How it showed.** On links of 10 Gbit/s with TLS, their read p99 was 2.6 to 3.6 times the usual. The guarantees promise at most
+twice the usual value in any five seconds. Found by the outside review of `0f9f5e8`.
 
 **The cause.** The slow reads come in three groups. In the first 0.3 s, the displaced sessions' resumes fill links and cores. There is a
 burst in the half second in which repair begins. Then repair takes much of the nodes' threads, which no flow's window can see.

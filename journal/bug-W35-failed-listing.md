@@ -1,7 +1,7 @@
 # W35: a listing that failed at a live holder counted as empty
 
 **How it showed.** A client's requests for the headers of one extent went unanswered, while the holders answered all others.
-The resume succeeded with a gap, and a read called an intact block *lost* (P22). It was noticed in the code during the fix of W4.
+The resume succeeded with a gap, and a read called an intact block *lost*. It was noticed in the code during the fix of W4.
 
 **The cause.** A call that is overtaken for long ends as `UNAVAILABLE`, and so does one to a node that is starting or stopping.
 The lister took every reply but `UNREACHABLE` for a complete outline.

@@ -1,6 +1,6 @@
 # W36: `find` stayed *lost* after the headers had returned
 
-**How it showed.** An open handle whose name was in a gap said *lost* for good, unless somebody read a hidden block (P23). So did
+**How it showed.** An open handle whose name was in a gap said *lost* for good, unless somebody read a hidden block. So did
 `info` and `list`. It was noticed in the code, and confirmed in the simulator.
 
 **The cause.** These calls answer from the handle's view, and only a read asked for missing headers again.
