@@ -1,4 +1,5 @@
 // Drains in small clusters.
+#include "tests/bugs/known_bug.h"
 #include "tests/core/repair/rig.h"
 
 namespace shardkeep::sim {
@@ -15,15 +16,23 @@ class DrainWithoutANewRack : public RepairTest {
     steer([&](wire::Steer& s) { s.set_drain(old.name()); });
     return old;
   }
+
+  bool ends(int racks) {
+    const Node& old = drain(racks);
+    return within(6min, [&] { return !names("s", old); });
+  }
 };
 
-TEST_F(DrainWithoutANewRack, ControlWithOneRackMore) {
-  const Node& old = drain(10);
-  EXPECT_TRUE(within(6min, [&] { return !names("s", old); }));
+// The open extent cannot roll, because eight racks are too few for a new one.
+TEST_F(DrainWithoutANewRack, EndsAtTheFewestRacks) {
+  KNOWN_BUG("H31", "ends.9.*Actual: false");
+  EXPECT_TRUE(ends(9));
 }
 
+TEST_F(DrainWithoutANewRack, ControlWithOneRackMore) { EXPECT_TRUE(ends(10)); }
+
 // The parameters are the fewest racks, and their tolerance. The other racks cannot hold an extent,
-// so the drained one is needed for that tolerance (journal/bug-H31-drain-at-the-fewest-racks.md).
+// so the drain waits. These show that it does so safely. A fix of H31 would end the wait at nine.
 class DrainAtTheFewestRacks : public DrainWithoutANewRack,
                               public testing::WithParamInterface<std::pair<int, uint32_t>> {
  protected:
