@@ -101,6 +101,9 @@ inline constexpr uint32_t kBlocksCutAtOnce = 65'536;
 // The timeout of each round of a trim. A failed trim only wastes memory, so it is retried late.
 inline constexpr Duration kTrimTimeout = 2s;
 inline constexpr Duration kRetryTrimAfter = 10s;
+// A trim that has taken longer than this verifies again before it frees anything. Most take a few
+// round trips.
+inline constexpr Duration kVerifyAgainAfter = 250ms;
 // How long to wait for nodes to report their free memory. Silent ones are left out.
 inline constexpr Duration kFreeMemoryTimeout = 500ms;
 // How long the proof of a total loss waits for an extent's holders to say that they hold nothing.

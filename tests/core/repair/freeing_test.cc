@@ -87,6 +87,74 @@ TEST_F(Freeing, ATrimDoesNotCountOnACorruptFragment) {
   EXPECT_GE(copies("s")[0], kBulkCopies);
 }
 
+// A critical block is demoted, and the trim that follows has to wait after its verification.
+class DelayedTrim : public RepairTest {
+ protected:
+  void SetUp() override {
+    start({.racks = 20, .limits = {.extent_records = 2}});
+    owner_.emplace(fill("s", 1, 3));
+    run_for(1min);
+    steer([](wire::Steer& s) { s.set_paused(true); });
+    run_for(5s);
+    const wire::Extent extent = manifest("s").extents(0);
+    ASSERT_TRUE(extent.mark().closed());
+    for (const wire::Slot& slot : extent.slots())
+      slots_.push_back(cluster().find_node(NodeId{slot.holder().node()}));
+    cluster().network().tap([this](const Packet& packet) {
+      has_verified_ |= packet.reply != nullptr && packet.request->list().verify();
+    });
+  }
+
+  void demote() {
+    ASSERT_TRUE(owner_->demote(0).ok());
+    ASSERT_TRUE(within(5s, [&] { return has_verified_; }));
+    run_for(100ms);
+    ASSERT_EQ(copies("s")[0], kCriticalCopies);
+  }
+
+  void wait_for_etcd(const std::function<void()>& meanwhile) {
+    for (int member = 0; member < cluster().etcd().size(); ++member)
+      cluster().etcd().freeze(member);
+    demote();
+    meanwhile();
+    run_for(2s);
+    for (int member = 0; member < cluster().etcd().size(); ++member) cluster().etcd().thaw(member);
+    run_for(2s);
+  }
+
+  void corrupt_three() {
+    for (int slot = 0; slot < 3; ++slot) corrupt(*slots_[slot]);
+  }
+
+  std::optional<ScriptedSession> owner_;
+  std::vector<Node*> slots_;
+  bool has_verified_ = false;
+};
+
+TEST_F(DelayedTrim, KeepsWhatABlockHasComeToNeedWhileEtcdWasAway) {
+  wait_for_etcd([&] { corrupt_three(); });
+  EXPECT_GE(copies("s")[0], kCriticalCopies - 3);
+  EXPECT_TRUE(owner_->read(0).ok());
+}
+
+TEST_F(DelayedTrim, KeepsWhatABlockHasComeToNeedWhileOneSlotWasSlowToVerify) {
+  GatePtr slow = cluster().network().hold(
+      requests(Request::kList) & to(slots_[5]->host()) &
+      [](const Packet& packet) { return packet.request->list().verify(); });
+  demote();
+  corrupt_three();
+  run_for(2s);
+  slow = nullptr;
+  run_for(2s);
+  EXPECT_GE(copies("s")[0], kCriticalCopies - 3);
+  EXPECT_TRUE(owner_->read(0).ok());
+}
+
+TEST_F(DelayedTrim, StillFreesWhatIsSpare) {
+  wait_for_etcd([] {});
+  EXPECT_EQ(copies("s")[0], kBulkCopies);
+}
+
 TEST_F(Freeing, ALateTrimIsRefusedOnceAnotherInventoryHasCountedOnTheFragment) {
   start();
   ScriptedSession owner = fill("s", 1, 0);

@@ -17,27 +17,34 @@ class Trim : public Operation {
         view_(view),
         stamp_(stamp),
         surpluses_(std::move(surpluses)),
+        began_(ctx.now()),
         done_(std::move(done)) {
+    verify([this] {
+      verified_.front().extents.front().extent.mark().closed() ? ask_catalog() : ask_slots();
+    });
+  }
+
+ private:
+  void verify(std::function<void()> then) {
     InventoryScope scope;
     for (const Surplus& surplus : surpluses_) {
       uint32_t& from = scope.try_emplace(surplus.extent, UINT32_MAX).first->second;
       from = std::min(from, surplus.record.number);
     }
-    step_ = take_inventory(
-        ctx, view_.manifest(), scope, {.verify = true}, silent_, [this](Inventory inventory) {
-          inventory_ = std::move(inventory);
-          inventory_.extents.front().extent.mark().closed() ? ask_catalog() : ask_slots();
-        });
+    const auto on_listed = [this, then = std::move(then)](Inventory inventory) {
+      verified_.push_back(std::move(inventory));
+      then();
+    };
+    step_ = take_inventory(ctx_, view_.manifest(), scope, {.verify = true}, silent_, on_listed);
   }
 
- private:
   // Holders change only once an extent is sealed, which takes a closed mark on a majority. Asking
   // the slots keeps etcd out of the usual case: a moving critical window causes a trim with every
   // append.
   void ask_slots() {
     slots_.emplace(ctx_.client.peers, view_);
     step_ = peek_round(*slots_, [this](const Tally& tally) {
-      tally.outcome == Tally::Outcome::kMajority && !tally.highest.closed() ? release(0)
+      tally.outcome == Tally::Outcome::kMajority && !tally.highest.closed() ? on_confirmed()
                                                                             : give_up();
     });
   }
@@ -46,8 +53,24 @@ class Trim : public Operation {
     const std::string& name = view_.manifest().name();
     step_ = ctx_.manifests.get(name, Consistency::kProven, [this, &name](const auto& read) {
       if (read) ctx_.cache.learn(name, *read);
-      read && read->changed_at == view_.revision() ? release(0) : give_up();
+      read && read->changed_at == view_.revision() ? on_confirmed() : give_up();
     });
+  }
+
+  void on_confirmed() {
+    if (ctx_.now() - began_ <= kVerifyAgainAfter) return release(0);
+    ctx_.runtime.counters.add("repair.trims_verified_again");
+    verify([this] { release(0); });
+  }
+
+  SlotMask spare_slots(const Surplus& surplus) const {
+    SlotMask spare = surplus.slots;
+    for (const Inventory& inventory : verified_) {
+      const auto record = contents_of(inventory, surplus.extent).find(surplus.record);
+      const SlotMask held = record ? record->holders.fragment : SlotMask();
+      spare &= surplus_of(held, surplus.wanted, surplus.staying);
+    }
+    return spare;
   }
 
   void release(size_t begin) {
@@ -55,9 +78,7 @@ class Trim : public Operation {
     std::map<std::pair<ExtentId, int>, wire::Request> requests;
     for (size_t i = begin; i < end; ++i) {
       const Surplus& surplus = surpluses_[i];
-      const auto record = contents_of(surplus.extent).find(surplus.record);
-      const SlotMask held = record ? record->holders.fragment : SlotMask();
-      const SlotMask spare = surplus.slots & surplus_of(held, surplus.wanted, surplus.staying);
+      const SlotMask spare = spare_slots(surplus);
       for (int slot = 0; slot < kMaxSlots; ++slot) {
         if (!spare[slot]) continue;
         *requests[{surplus.extent, slot}].mutable_release()->add_surplus() =
@@ -73,7 +94,8 @@ class Trim : public Operation {
       release.set_stamp(stamp_);
       release.set_recoveries(view_.manifest().recoveries());
       ctx_.runtime.counters.add("repair.trims", release.surplus_size());
-      questions.emplace_back(contents_of(extent).slots[slot].holder.node, std::move(request));
+      const NodeId holder = contents_of(verified_.front(), extent).slots[slot].holder.node;
+      questions.emplace_back(holder, std::move(request));
     }
     step_ = ask_all(ctx_, questions, kTrimTimeout, [this, end](const Replies& replies) {
       const auto answered = std::ranges::count(replies, wire::Reply::OK, &wire::Reply::status);
@@ -82,8 +104,8 @@ class Trim : public Operation {
     });
   }
 
-  const ExtentInventory& contents_of(ExtentId extent) const {
-    return *std::ranges::find(inventory_.extents, raw(extent),
+  static const ExtentInventory& contents_of(const Inventory& inventory, ExtentId extent) {
+    return *std::ranges::find(inventory.extents, raw(extent),
                               [](const ExtentInventory& contents) { return contents.extent.id(); });
   }
 
@@ -95,9 +117,10 @@ class Trim : public Operation {
   const wire::SessionView& view_;
   const uint64_t stamp_;
   const std::vector<Surplus> surpluses_;
+  const Time began_;
   Callback<Ok> done_;
   std::set<NodeId> silent_;
-  Inventory inventory_;
+  std::vector<Inventory> verified_;  // One or two.
   std::optional<Slots> slots_;
   Pending step_;
 };

@@ -5,6 +5,9 @@
 //  2. Only then do n lower slots verify their fragments. Going by the slots' order, two stewards
 //     never free each other's n.
 //  3. Those are shown to be the holders still, not retired ones that have yet to notice.
+//
+// Steps 2 and 3 may wait long for a slot or for etcd, and fragments may be lost meanwhile. A trim
+// that has waited therefore verifies once more, and frees only what was spare both times.
 #pragma once
 
 #include "core/repair/plan/task_list.h"
