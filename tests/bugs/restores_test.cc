@@ -431,5 +431,55 @@ TEST(ForgottenDrop, ControlWithRoom) {
   EXPECT_THAT(blocks_after_a_forgotten_drop(false), ElementsAre("state 2", "history"));
 }
 
+// Some nodes have not been told to trust a restored etcd. They hold slots of a later session, whose
+// owner dies between a roll and its seal, and they are the first to answer the resume.
+class RollBesideAnAlarm : public testing::Test {
+ protected:
+  Future<ScriptedSession> resume_beside(size_t alarms) {
+    s.wait(5s);
+    for (Node& node : s.nodes()) node.crash();
+    s.etcd().restore_backup(s.etcd().keys().revision());
+    s.etcd().renew_id();
+    std::vector<Host*> alarmed;
+    size_t left = s.nodes().size();
+    for (Node& node : s.nodes()) {
+      node.settings().trust_catalog = left-- > alarms;
+      if (!node.settings().trust_catalog) alarmed.push_back(&node.host());
+      node.start();
+    }
+    s.wait(10s);
+    ScriptedSession a = s.create("a");
+    EXPECT_EQ(s.holders().size(), s.nodes().size());
+    seals = s.hold(requests(Request::kSeal));
+    EXPECT_TRUE(a.append("a0").ok() && a.append("a1").ok() && s.until_held(seals));
+    EXPECT_TRUE(a.append("a2").ok());
+    s.client("a").crash();
+
+    const GatePtr others =
+        s.hold(replies(Request::kPromise) & to(s.client("b").host()) & ~from(alarmed));
+    Future<ScriptedSession> resumed = s.resume("b");
+    s.wait(20ms);
+    return resumed;
+  }
+
+  Scenario s{{.racks = 14, .limits = {.extent_records = 2}}};
+  GatePtr seals;
+};
+
+TEST_F(RollBesideAnAlarm, IsFollowedIfOneNodeHasIt) {
+  const Future<ScriptedSession> resumed = resume_beside(1);
+  ASSERT_EQ(resumed.outcome(), "ok");
+  EXPECT_THAT((*resumed).blocks(), ElementsAre("a0", "a1", "a2"));
+}
+
+TEST_F(RollBesideAnAlarm, IsFollowedIfABareMajorityIsWithoutIt) {
+  EXPECT_EQ(resume_beside(6).outcome(), "ok");
+}
+
+TEST_F(RollBesideAnAlarm, IsFollowedIfHalfOfTheNodesHaveIt) {
+  KNOWN_BUG("W81", "outcome.*\"lost\".*\"ok\"");
+  EXPECT_EQ(resume_beside(7).outcome(), "ok");
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

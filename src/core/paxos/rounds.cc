@@ -1,6 +1,8 @@
 #include "core/paxos/rounds.h"
 
+#include <algorithm>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "core/paxos/mark.h"
@@ -56,7 +58,8 @@ class Round : public Operation {
     if (unasked > 0 && peers.may_react(unasked, waited)) {
       ask_the_rest();
     } else if (unasked == 0 && is_hopeless(now) && peers.may_react(2 * slots_.size(), waited)) {
-      return end(failure());
+      if (set_aside_.empty()) return end(failure());
+      if (grant_those_set_aside()) return;
     }
     look_after(std::min(waited, flow::kPingPeriod));
   }
@@ -107,16 +110,36 @@ class Round : public Operation {
       return end(Outcome::kRefused);
     }
     if (sound && reply.status() == wire::Reply::OK) {
-      count(reply.vote(), mark);
-      if (++granted_ == needed_) return end(Outcome::kMajority);
+      if (sets_aside_ && reply.vote().closed_before_restore() && reply.vote().has_mark()) {
+        set_aside_.push_back(reply.vote());
+      } else if (grant(reply.vote(), mark)) {
+        return;
+      }
     } else {
       if (slots_.is_gone(slot)) ++gone_;
       tally_.withheld[slot] = reply.status() == wire::Reply::UNAVAILABLE && reply.has_vote();
       ask_the_rest();
     }
+    const int unanswered = slots_.size() - static_cast<int>(answered_.count());
+    if (granted_ + unanswered < needed_ && grant_those_set_aside()) return;
     if (ends_voting_ && blocks_majority(granted_ + gone_)) return end(Outcome::kImpossible);
-    const bool all_in = static_cast<int>(answered_.count()) == slots_.size();
-    if (all_in || (!hear_all_ && blocks_majority(gone_))) end(failure());
+    if (unanswered == 0 || (!hear_all_ && blocks_majority(gone_))) end(failure());
+  }
+
+  // Returns whether that has ended the round.
+  bool grant(const wire::Vote& vote, const wire::Mark& mark) {
+    count(vote, mark);
+    const bool is_enough = ++granted_ == needed_;
+    if (is_enough) end(Outcome::kMajority);
+    return is_enough;
+  }
+
+  // A majority without such a vote shows that no roll had been chosen before the restore (R8). So
+  // these count as if they had arrived last, and one node's doubt cannot make a session *lost*.
+  bool grant_those_set_aside() {
+    sets_aside_ = false;
+    const std::vector<wire::Vote> votes = std::exchange(set_aside_, {});
+    return std::ranges::any_of(votes, [&](const auto& vote) { return grant(vote, vote.mark()); });
   }
 
   void count(const wire::Vote& vote, const wire::Mark& mark) {
@@ -156,6 +179,8 @@ class Round : public Operation {
   Tally tally_;
   int granted_ = 0;
   int gone_ = 0;
+  bool sets_aside_ = !request_.has_accept();
+  std::vector<wire::Vote> set_aside_;  // Those that were closed before a restore of etcd.
   std::vector<Pending> calls_;
   SlotMask asked_;
   SlotMask answered_;
