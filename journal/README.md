@@ -135,6 +135,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L50](bug-L50-window-behind-a-gap.md): a window stayed bulk if its owner had resumed during the outage.
 - [L75](bug-L75-channel-of-another-release.md): a turn by a graph without a `DeltaChannel` let a prune erase that channel.
 - [L55](bug-L55-older-than-the-zones.md): blocks that are older than the zones can be too wide for them. **Open, at least in part.**
+- [L80](bug-L80-trim-after-a-wait.md): a trim that had waited for etcd freed what a block had come to need.
 
 ### Wrong answers
 
@@ -182,6 +183,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W79](bug-W79-outage-between-steps.md): `bulk_update_state` failed as *unavailable* with its first steps stored.
 - [W80](bug-W80-shared-run-control.md): an overtaken run wrote into a subgraph if runs shared a `RunControl`.
 - [W52](bug-W52-refusals-of-a-deposed-owner.md): a deposed owner's writes were refused from its old table.
+- [W81](bug-W81-roll-beside-an-alarm.md): one node with the alarm of a restore made a later session *lost*. **Open, at least in part.**
 - [W85](bug-W85-closed-output.md): `get` without a standard output succeeded.
 
 ### Security
