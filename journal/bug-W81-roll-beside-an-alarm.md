@@ -15,6 +15,6 @@ would not notice. A round ended at its first majority, and one such vote in it m
 would drop what was written since the roll. Two cures were considered and not built. If a node vouched for marks that it closed during its alarm, a second restore could make a session silently
 shorter, which is worse. If it took no new slots, every node that was overlooked would cost a rack for new extents. Restarting those nodes with `trust_catalog`, as the alarm says, prevents it.
 
-**Tests.** `RollBesideAnAlarm.*`, of which the last is an expected failure. `Recover.IsCalledForIfOnlyAMinorityMissedARollThatEtcdHasForgotten` is their twin.
+**Tests.** `RollBesideAnAlarm.*`, of which the last is an expected failure. `ForgottenRoll.IsNotFollowedIfOnlyAMinorityMissedIt` is their twin.
 
 **The cost** (reasoned). After a restore, a true *lost* may wait for a silent slot, if that could complete a majority without such votes.

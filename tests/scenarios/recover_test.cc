@@ -501,33 +501,6 @@ TEST(Recover, ByForceIsNotUndoneInSilenceByARestoreOfEtcd) {
   EXPECT_EQ((*recover(s)).blocks, 1);
 }
 
-// Six slots missed the roll. With the two that are down they would be a majority, so the resume
-// waits for those, but not for ever.
-TEST(Recover, IsCalledForIfOnlyAMinorityMissedARollThatEtcdHasForgotten) {
-  Scenario s(with_extents_of(2));
-  ScriptedSession a = s.create("a");
-  ASSERT_TRUE(a.append("a0").ok());
-  const Revision backup = s.etcd().keys().revision();
-  const std::vector<Node*> first = s.holders();
-  const GatePtr missed = s.hold(closed_marks() & to(hosts_of(first, 0, 6)));
-  ASSERT_TRUE(a.append("a1").ok() && a.append("a2").ok() && s.until_rolled_to(1));
-  s.client("a").crash();
-  for (Node& node : s.nodes()) node.crash();
-  missed->drop();
-  s.etcd().restore_backup(backup);
-  s.etcd().renew_id();
-  for (Node& node : s.nodes()) {
-    node.settings().trust_catalog = true;
-    node.start();
-  }
-  s.wait(10s);
-  first[12]->power_off();
-  first[13]->power_off();
-  const Future<ScriptedSession> resumed = s.resume("b");
-  ASSERT_EQ(resumed.outcome(), "lost");
-  EXPECT_THAT(resumed.wait().error().message, testing::HasSubstr("snapshot"));
-}
-
 // The owner truncates a sealed extent away, and no node remembers that. What the owner has sent
 // because of it arrives after the recovery.
 TEST(Recover, IsNotUndoneByADropOrAReleaseThatWasDecidedBeforeIt) {
