@@ -132,6 +132,9 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L61](bug-L61-end-known-again.md): `ok-to-stop` did not wait for the repair of a session whose end had been unknown.
 - [L65](bug-L65-move-or-mistake.md): a new machine in the wrong cluster reports ready. **Open, at least in part.**
 - [L66](bug-L66-restore-undoes-a-deletion.md): a restore of etcd undid a forced deletion.
+- [L67](bug-L67-forgotten-members-after-a-restore.md): members that were forgotten after a restore were never asked.
+- [L68](bug-L68-stale-note-of-a-deletion.md): an old note of a deletion made an intact session lost.
+- [L69](bug-L69-restore-undoes-a-move.md): after a restore, a machine that had changed clusters could not rejoin.
 - [L50](bug-L50-window-behind-a-gap.md): a window stayed bulk if its owner had resumed during the outage.
 - [L75](bug-L75-channel-of-another-release.md): a turn by a graph without a `DeltaChannel` let a prune erase that channel.
 - [L55](bug-L55-older-than-the-zones.md): blocks that are older than the zones can be too wide for them. **Open, at least in part.**

@@ -13,7 +13,8 @@ collects those notes, and the old slots end their votes. The session is then lis
 way. Recoveries are noted in the same way, so they are now found even after all their nodes have rebooted.
 
 **Why it is safe.** A note is sent only once etcd has made the change, and it only ends votes. Nothing is freed, so the session can be
-salvaged. A later recovery counts higher than the note, which then has no more effect.
+salvaged. A later recovery counts higher than the note, which then has no more effect. At first that
+was not always so: see [L68](bug-L68-stale-note-of-a-deletion.md).
 
 **What a review of the first version found.** The node's own thread wrote the file, without a sync. So a disk that hung would have
 stopped the node, any tenant could cause such writes, and a power cut could empty the file. A thread of its own now writes it durably,

@@ -24,6 +24,11 @@ class ForgottenRecovery : public testing::Test {
     first = s.holders();
     for (Node* node : have_met ? std::vector<Node*>() : first) node->crash();
     for (const char* rack : {"x", "y", "z"}) later.push_back(&s.add_node(rack));
+    for (size_t i = 0; i < free_addresses.size(); ++i) {
+      later[i]->crash();
+      later[i]->change_host(free_addresses[i], later[i]->rack());
+      later[i]->start();
+    }
     s.wait(5s);
     if (snapshot_has_all_nodes) backup = s.etcd().keys().revision();
     for (Node* node : first) node->crash();
@@ -47,9 +52,25 @@ class ForgottenRecovery : public testing::Test {
     s.wait(5s);
   }
 
+  void forget(const Node& node) {
+    Request request;
+    request.mutable_steer()->set_forget(node.name());
+    ASSERT_EQ(ask(s.client("operator"), *first[0], request).status(), wire::Reply::OK);
+  }
+
+  // As in a pool of addresses. All nodes are down.
+  void exchange_addresses() {
+    for (size_t i = 0; i < first.size(); ++i) {
+      const std::string address = first[i]->host().name;
+      first[i]->change_host(later[i]->host().name, first[i]->rack());
+      later[i]->change_host(address, later[i]->rack());
+    }
+  }
+
   Scenario s{three_racks()};
   std::vector<Node*> first;
   std::vector<Node*> later;
+  std::vector<std::string> free_addresses;  // For the later nodes.
   std::function<void()> afterwards = [] {};
 };
 
@@ -147,6 +168,78 @@ TEST_F(ForgottenRecovery, ControlInWhichNoneTookPlaceAndTheNewerNodesStartOrAreF
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("before"));
 }
 
+TEST_F(ForgottenRecovery, IsFoundWhenMembersThatWereForgottenStartAfterAll) {
+  recover_and_restore(false);
+  start(first);
+  for (Node* node : later) forget(*node);
+  s.wait(1min);
+  start(later);
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
+}
+
+TEST_F(ForgottenRecovery, IsNotUndoneByNodesThatStartAtTheAddressesOfTheNewerOnes) {
+  recover_and_restore(false);
+  exchange_addresses();
+  start(first);
+  s.wait(1min);
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
+  for (Node* node : first) node->crash();
+  start(first, /*trusting=*/false);
+  EXPECT_EQ(s.resume("d").outcome(), "lost");
+  start(later);
+  EXPECT_EQ(s.resume("e").outcome(), "lost");
+}
+
+TEST_F(ForgottenRecovery, NorIfTheSnapshotHasTheMembersWhoseAddressesTheyTake) {
+  recover_and_restore(true);
+  exchange_addresses();
+  start(first);
+  s.wait(1min);
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
+}
+
+TEST_F(ForgottenRecovery, IsNotUndoneIfTheNewerNodesJoinedAtAddressesThatTheOthersHadLeft) {
+  for (int i = 0; i < 3; ++i) {
+    Node& node = s.nodes()[i];
+    free_addresses.push_back(node.host().name);
+    node.crash();
+    node.change_host("moved-" + node.name(), node.rack());
+    node.start();
+    s.wait(10s);
+  }
+  recover_and_restore(false);
+  start(first);
+  s.wait(1min);
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
+}
+
+TEST_F(ForgottenRecovery, ControlInWhichNoneTookPlaceAndAddressesHaveChangedHands) {
+  ASSERT_TRUE(s.create("a").append("before", kCritical).ok());
+  const Revision backup = s.etcd().keys().revision();
+  first = s.holders();
+  for (const char* rack : {"x", "y", "z"}) later.push_back(&s.add_node(rack));
+  s.wait(5s);
+  for (Node& node : s.nodes()) node.crash();
+  s.etcd().restore_backup(backup);
+  s.etcd().renew_id();
+  exchange_addresses();
+  start(first);
+  s.wait(30s);
+  EXPECT_EQ(status(s).nodes.size(), 6) << "the operator must see whom to start or forget";
+  start({later[0]});
+  forget(*later[1]);
+  s.wait(30s);
+  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("before"));
+  // The third is forgotten by its successor after all, so it does not return as a ghost.
+  first[2]->crash();
+  first[2]->change_host("elsewhere", first[2]->rack());
+  start({first[2]}, /*trusting=*/false);
+  first[1]->crash();
+  start({first[1]}, /*trusting=*/false);
+  s.wait(1min);
+  EXPECT_TRUE(first[1]->is_caught_up());
+}
+
 TEST_F(ForgottenRecovery, ControlInWhichTheyStartFirst) {
   recover_and_restore(false);
   start(later);
@@ -190,9 +283,72 @@ TEST_F(ForgottenDeletion, DoesNotHarmTheSessionAtTheNextRestoreOnceItHasBeenReco
   EXPECT_EQ(s.resume("c").outcome(), "ok");
 }
 
+TEST_F(ForgottenDeletion, NorIfItWasRecoveredBeforeTheRestoreWasInTheSettings) {
+  GatePtr settings = s.hold(etcd_writes() & [](const Packet& packet) {
+    return dynamic_cast<const EtcdExchange&>(packet).txn().writes.back().key.ends_with("/settings");
+  });
+  delete_and_restore(true);
+  ASSERT_TRUE(recover(s).ok());
+  ASSERT_FALSE(settings->held().empty());
+  EXPECT_GT(s.manifest(kName)->recoveries(), 1) << "it must be above forgotten recoveries too";
+  settings.reset();
+  s.wait(5min);
+  restore_etcd(s, s.etcd().keys().revision());
+  EXPECT_EQ(s.resume("c").outcome(), "ok");
+}
+
 TEST_F(ForgottenDeletion, ControlWithoutIt) {
   delete_and_restore(false);
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("deleted"));
+}
+
+TEST(RestoreAlarm, KeepsStatusFromSayingThatEverythingIsReadable) {
+  Scenario s({.racks = 24});
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+  s.client("a").crash();
+  s.wait(1min);
+  const Revision backup = s.etcd().keys().revision();
+  const std::vector<Node*> holders = s.holders();
+  s.etcd().restore_backup(backup);
+  s.etcd().renew_id();
+  const auto has_noticed = [](Node* node) { return node->server().store().anchor().went_back(); };
+  int alarmed = 0;
+  for (int i = 0; i < 100; ++i) {
+    s.wait(300ms);
+    if (std::ranges::none_of(holders, has_noticed)) continue;
+    ++alarmed;
+    ASSERT_THAT(headline_of(status(s)), testing::StartsWith("It is not known"));
+  }
+  EXPECT_GT(alarmed, 0);
+  restore_etcd(s, backup);
+  s.wait(1min);
+  EXPECT_THAT(headline_of(status(s)), testing::StartsWith("Everything is readable"));
+}
+
+// The snapshot has the machine in the cluster that it has left since.
+TEST(MoveBetweenClusters, IsNotUndoneByARestore) {
+  Scenario s;
+  const auto move = [&](Node& node) {
+    node.crash();
+    node.replace_identity();
+    node.flags().cluster = "other";
+    node.settings().founding.set_tolerance(1);
+    node.start();
+  };
+  for (const char* rack : {"a", "b", "c"}) move(s.add_node(rack));
+  s.wait(1min);
+  const Revision backup = s.etcd().keys().revision();
+  Node& machine = s.nodes()[0];
+  move(machine);
+  s.wait(1min);
+  Request request;
+  request.mutable_steer()->set_forget(machine.name());
+  ASSERT_EQ(ask(s.client("operator"), s.nodes()[1], request).status(), wire::Reply::OK);
+  s.wait(1min);
+  ASSERT_TRUE(machine.is_caught_up());
+  restore_etcd(s, backup);
+  s.wait(1min);
+  EXPECT_TRUE(machine.is_caught_up());
 }
 
 void lose_etcd(Scenario& s) {

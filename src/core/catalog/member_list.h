@@ -55,7 +55,13 @@ class MemberList {
   size_t size() const { return by_id_.size(); }
   // How many names come from etcd, and not from a node's memory.
   size_t registered_names() const { return peers_.size() - recalled_; }
-  uint64_t names_digest() const { return names_digest_; }  // Of all that `by_name` has.
+  // Of all that `by_name` has. It also changes when a member that was remembered or forgotten
+  // registers, or a name passes to another node, but not when a member restarts.
+  uint64_t names_digest() const { return names_digest_; }
+  // Whether the member has only lost its address, and so may yet start at another.
+  bool is_displaced(const KnownMember& peer) const {
+    return peer.replaced && !peer.member().forgotten() && !find(peer.id());
+  }
 
   // Whether a member's silence may well mean overload: this node blames itself, or a suspicion has
   // lately proved wrong. Accusations and suspicions then take longer.

@@ -170,6 +170,7 @@ void Membership::reclaim_address_from(NodeId rival) {
 // it forgotten, when a poll has just proved whose address it is. If it has moved on before etcd
 // took that write, it makes up for it, unless the old member has registered since.
 void Membership::forget_a_predecessor() {
+  if (awaits_displaced_) return;
   if (!may_have_predecessor_ || forgetting_predecessor_ || !find(NodeId{self().node()})) return;
   for (const auto& [name, known] : member_list_.by_name()) {
     const wire::Member& member = known.member();
@@ -246,13 +247,15 @@ bool Membership::ready() const {
          own_.registered_at() > 0;
 }
 
-wire::Members Membership::list() const {
+wire::Members Membership::list(bool with_displaced) const {
   wire::Members members;
   members.set_cluster(raw(cluster()));
   *members.mutable_settings() = settings();
   members.set_settings_revision(settings_revision_);
   for (const auto& [name, peer] : member_list().by_name()) {
-    if (peer.replaced) continue;
+    const bool is_awaited =
+        (with_displaced || awaits_displaced_) && member_list_.is_displaced(peer);
+    if (peer.replaced && !is_awaited) continue;
     wire::Members::Entry& entry = *members.add_entries();
     *entry.mutable_member() = peer.member();
     entry.set_up(peer.up);

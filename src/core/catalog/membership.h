@@ -37,7 +37,8 @@ class Membership : LocalMember {
   std::string alarm() const;  // Empty, or what an operator should look at.
 
   const MemberList& member_list() const { return member_list_; }
-  wire::Members list() const;  // For those who have no copy of their own.
+  // For those who have no copy of their own. Displaced members are listed as down.
+  wire::Members list(bool with_displaced = false) const;
   const KnownMember* find(NodeId node) const { return member_list().find(node); }
   bool is_up(NodeId node) const;
   bool is_drained(NodeId node) const;  // By its name or by its rack.
@@ -69,6 +70,9 @@ class Membership : LocalMember {
 
   // Lists a member that a restored etcd may lack, until it registers or is forgotten.
   void recall(const wire::Member& member);
+  // While this is on, a member that has lost its address stays listed and is not forgotten by its
+  // successor. After a restore of etcd it may be the only one that knows of a recovery (R8).
+  void await_displaced(bool awaits) { awaits_displaced_ = awaits; }
 
   // Tells the others how badly this node is kept from a steward's work, and whom it cannot call.
   void set_handicap(uint32_t handicap, const std::vector<uint64_t>& missed = {});
@@ -127,6 +131,7 @@ class Membership : LocalMember {
   bool may_have_predecessor_ = true;       // A member whose record has this node's address.
   std::set<uint64_t> predecessors_tried_;  // By their records' sequence.
   Pending forgetting_predecessor_;
+  bool awaits_displaced_ = false;
 };
 
 }  // namespace shardkeep

@@ -466,7 +466,7 @@ uint32_t Gateway::count_by_the_clock() const {
 // are freed only once the manifest has a higher one (R13). Nobody knows them all, so the count
 // jumps to the time. With a wrong clock it still rises, and they only stay longer.
 uint32_t Gateway::least_count_of_recoveries() const {
-  return membership_.settings().was_restored() ? count_by_the_clock() : 0;
+  return knows_of_restore_ || membership_.settings().was_restored() ? count_by_the_clock() : 0;
 }
 
 // A request that finds its change made tells of it too, since the gateway that made it may have
@@ -481,8 +481,12 @@ void Gateway::tell_if_forced(const Job& job, const Reply& reply) const {
   const wire::Delete& remove = job.request.remove();
   if (remove.session_id() != 0 && remove.closed_extent() == 0 &&
       (reply.status() == Reply::OK || reply.status() == Reply::NOT_FOUND)) {
+    // It counts as a recovery would, so that no later one counts less. Only a request that has not
+    // seen the manifest must go by the clock.
+    const uint32_t least =
+        reply.status() == Reply::OK ? least_count_of_recoveries() : count_by_the_clock();
     on_forced_(remove.session(), SessionId{remove.session_id()},
-               std::max(job.recoveries + 1, count_by_the_clock()));
+               std::max(job.recoveries + 1, least));
   }
 }
 

@@ -32,6 +32,9 @@ class Gateway {
   using OnForced = std::function<void(const std::string& session, SessionId, uint32_t recoveries)>;
   void on_forced(OnForced forced) { on_forced_ = std::move(forced); }
 
+  // This node knows that etcd has been restored, even if the settings do not say so yet.
+  void note_restore() { knows_of_restore_ = true; }
+
   static bool serves(const wire::Request& request);
   void handle(const wire::Request& request, Responder respond);
 
@@ -87,6 +90,7 @@ class Gateway {
   OnForced on_forced_;
   TopologyCache topology_;
   bool reservation_failed_ = false;
+  bool knows_of_restore_ = false;
   uint64_t jobs_started_ = 0;
   std::map<uint64_t, Job> jobs_;
   std::set<uint64_t> placing_;  // The numbers of jobs.

@@ -11,11 +11,6 @@
 namespace shardkeep {
 namespace {
 
-// Rises when a member is remembered, and again when it registers.
-size_t arrivals_in(const MemberList& list) {
-  return list.by_name().size() + list.registered_names();
-}
-
 uint64_t digest_of_recoveries(const wire::Safety& sum) {
   uint64_t digest = 0;
   for (const auto& entry : sum.recovered()) digest ^= mix(entry.session(), entry.recoveries());
@@ -32,6 +27,7 @@ RestoreCheck::RestoreCheck(Runtime runtime, Transport& transport, Storage& store
       manifests_(manifests),
       membership_(membership),
       roster_(roster) {
+  membership.await_displaced(store.anchor().unchecked());
   if (store.anchor().unchecked()) ask_later();
 }
 
@@ -51,7 +47,7 @@ void RestoreCheck::ask_later() {
 // All nodes ask the first member, so that one survey serves them all, and the next if it fails.
 void RestoreCheck::ask() {
   roster_.recall();
-  arrivals_asked_ = arrivals_in(membership_.member_list());
+  names_asked_ = membership_.member_list().names_digest();
   std::vector<const KnownMember*> up;
   for (const auto& [name, known] : membership_.member_list().by_name()) {
     if (known.up) up.push_back(&known);
@@ -101,6 +97,7 @@ void RestoreCheck::check_next() {
     wire::CatalogAnchor anchor = store_.anchor();
     anchor.clear_unchecked();
     store_.set_anchor(anchor);
+    membership_.await_displaced(false);
     return watch_for_latecomers();
   }
   const auto on_read = [this](const auto& reads) {
@@ -116,7 +113,7 @@ void RestoreCheck::check_next() {
 // may be the only ones that know of a recovery.
 void RestoreCheck::watch_for_latecomers() {
   watch_ = runtime_.clock.after(repair::kReadinessPause, [this] {
-    if (arrivals_in(membership_.member_list()) == arrivals_asked_) return watch_for_latecomers();
+    if (membership_.member_list().names_digest() == names_asked_) return watch_for_latecomers();
     step_ = nullptr;
     ask_later();
   });

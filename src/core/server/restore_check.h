@@ -7,7 +7,7 @@
 // left out, even among members that etcd has forgotten (roster.h). It then ends its votes in each
 // session that somebody knows to have been recovered more often than the manifest says. It also
 // repeats the drops that etcd has forgotten. All but the withholding is repeated whenever another
-// member has joined.
+// member has joined, or has returned after it was forgotten.
 #pragma once
 
 #include <map>
@@ -45,7 +45,7 @@ class RestoreCheck {
   Membership& membership_;
   Roster& roster_;
   size_t failed_surveyors_ = 0;
-  size_t arrivals_asked_ = 0;
+  uint64_t names_asked_ = 0;
   bool lacks_racks_ = false;
   bool is_complete_ = false;  // The last survey has heard enough racks.
   uint64_t evidence_seen_ = 0;

@@ -18,11 +18,18 @@ uint64_t origin_in(const wire::StoredRoster& last) {
   return digest;
 }
 
+// Nothing else knows of a remembered member that has lost its address.
+bool is_to_remember(const MemberList& list, const KnownMember& known) {
+  return !known.replaced ||
+         (list.is_displaced(known) && known.rumour.registered_at() == kRecalledRevision);
+}
+
 // It leaves out incarnations, so that a reboot does not have every node rewrite its file.
 uint64_t digest_of(const MemberList& list) {
   uint64_t digest = 0;
   for (const auto& [name, known] : list.by_name()) {
-    if (!known.replaced) digest ^= mix(known.member().node(), hash_of(known.member().address()));
+    if (is_to_remember(list, known))
+      digest ^= mix(known.member().node(), hash_of(known.member().address()));
   }
   return digest;
 }
@@ -43,6 +50,12 @@ Roster::Roster(IdentityStore& disk, const Storage& store, Membership& membership
   last.clear_last();
   stored_.set_origin(origin_in(last));
   *stored_.mutable_last() = std::move(last);
+}
+
+bool Roster::lists(const IdentityStore& disk, NodeId node) {
+  wire::StoredRoster stored;
+  return stored.ParseFromString(disk.read_note(kNote)) &&
+         std::ranges::count(stored.members(), raw(node), &wire::Member::node) > 0;
 }
 
 bool Roster::succeeds(ClusterId cluster) const {
@@ -100,7 +113,7 @@ void Roster::save() {
   wire::StoredRoster roster = stored_;
   roster.set_fewest_racks(fewest_racks(membership_.settings()));
   for (const auto& [name, known] : list.by_name()) {
-    if (!known.replaced) *roster.add_members() = known.member();
+    if (is_to_remember(list, known)) *roster.add_members() = known.member();
   }
   disk_.write_note(kNote, roster.SerializeAsString());
 }

@@ -15,6 +15,9 @@ class Roster {
  public:
   Roster(IdentityStore& disk, const Storage& store, Membership& membership);
 
+  // Whether the copy in this folder has the node as a member.
+  static bool lists(const IdentityStore& disk, NodeId node);
+
   uint64_t origin() const { return stored_.origin(); }  // See wire::Member.
 
   // Once the node is ready: lists what it remembers, if etcd has been restored.

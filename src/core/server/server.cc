@@ -135,6 +135,7 @@ struct Server::Roles {
         repair(client, catalog, membership, manifests, cache, store, repair_batch_records),
         readiness(runtime, transport, membership) {
     gateway.on_forced(std::bind_front(&ForcedNotes::spread, &forced_notes));
+    if (store.anchor().restores() > 0) gateway.note_restore();
     self.set_origin(roster.origin());
     membership.join(self);
   }
@@ -203,8 +204,11 @@ Server::Server(Runtime runtime, Transport& transport, std::vector<Kv*> etcd,
       store_(std::move(store)),
       catalog_(runtime, std::move(etcd), identity.cluster, known_stamp(*store_, disk.record())) {
   self_.set_incarnation(raw(witness.incarnation()));
+  // A node cannot change its cluster's name and keep its folder. So if it has been a member, a
+  // record of it in another cluster is one that a restore of etcd has brought back.
+  const bool was_admitted = Roster::lists(disk, identity.node);
   step_ = catalog_.open(
-      settings.founding, [this] { serve(); }, self_);
+      settings.founding, [this] { serve(); }, was_admitted ? wire::Member() : self_);
 }
 
 Server::~Server() = default;

@@ -88,7 +88,8 @@ void Readiness::survey_next() {
   };
   std::optional<uint64_t> names;
   if (question.after_restore) names = membership_.member_list().names_digest();
-  survey_ = survey_safety(runtime_, transport_, membership_.list(), question.name, on_sum, names);
+  survey_ = survey_safety(runtime_, transport_, membership_.list(question.after_restore),
+                          question.name, on_sum, names);
 }
 
 }  // namespace shardkeep::repair
