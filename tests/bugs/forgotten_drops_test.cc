@@ -1,0 +1,191 @@
+// A restore of etcd makes the cluster forget that an extent was dropped.
+#include "core/store/storage.h"
+#include "tests/bugs/procedures.h"
+
+namespace shardkeep::sim {
+namespace {
+
+// Takes all memory that new data could have, as busy writers would.
+void fill_up(Node& node, uint64_t& extents, bool to_the_brim) {
+  const Storage& store = node.server().store();
+  const auto room = [&] { return to_the_brim ? store.free_bytes() : store.largest_free_bytes(); };
+  Request request;
+  wire::Agree& slot = *request.mutable_adopt()->mutable_slot();
+  slot.set_session("filler");
+  slot.set_session_id(1);
+  for (bool taken = true; taken && room() > 0;) {
+    slot.set_extent(++extents);
+    node.server().handle(request, {}, [&](const wire::Reply& reply, const Bytes&) {
+      taken = reply.status() == wire::Reply::OK;
+    });
+  }
+}
+
+// The next resume drops the second of the four extents.
+void leave_a_needless_extent(Scenario& s) {
+  const auto roll = [&] {
+    for (Client& client : s.clients()) client.restart();
+    const uint64_t next = s.position() + 1;
+    restart_without_witness(*s.holders()[0]);
+    EXPECT_TRUE(s.until_rolled_to(next));
+    s.wait(30s);
+  };
+  ScriptedSession first = s.create("a");
+  for (const char* text : {"state 0", "history"}) EXPECT_TRUE(first.append(text).ok());
+  for (const char* state : {"state 1", "state 2"}) {
+    roll();
+    EXPECT_TRUE((*s.resume("a")).write(0, state).ok());
+  }
+  roll();
+}
+
+void drop_it_while_full(Scenario& s, const std::vector<Node*>& full, bool to_the_brim = true) {
+  uint64_t extents = 0;
+  const Future<ScriptedSession> dropper = s.resume("b");
+  const auto keep_full = [&] {
+    for (Node* node : full) fill_up(*node, extents, to_the_brim);
+    return false;
+  };
+  std::ignore = s.world().run_until(keep_full, 1min);
+  EXPECT_EQ(s.manifest(kName)->extents_size(), 3);
+}
+
+std::vector<std::string> blocks_after_a_forgotten_drop(bool nodes_are_full,
+                                                       bool to_the_brim = false) {
+  Scenario s;
+  leave_a_needless_extent(s);
+  const Revision backup = s.etcd().keys().revision();
+  drop_it_while_full(s, nodes_are_full ? s.holders() : std::vector<Node*>(), to_the_brim);
+  restore_etcd(s, backup);
+  return (*s.resume("c")).blocks();
+}
+
+TEST(ForgottenDrop, LeavesNoGapIfTheNodesWereFull) {
+  EXPECT_THAT(blocks_after_a_forgotten_drop(true), ElementsAre("state 2", "history"));
+}
+
+TEST(ForgottenDrop, NorIfTheyHadNoRoomEvenForANote) {
+  EXPECT_THAT(blocks_after_a_forgotten_drop(true, /*to_the_brim=*/true),
+              ElementsAre("state 2", "history"));
+}
+
+TEST(ForgottenDrop, NorIfTheOpenExtentsNodesNeverHeardOfIt) {
+  Scenario s({.racks = 14, .nodes_per_rack = 4});
+  leave_a_needless_extent(s);
+  const Revision backup = s.etcd().keys().revision();
+  const GatePtr notes = s.hold(requests(Request::kNoteDrops));
+  drop_it_while_full(s, {});
+  notes->drop();
+  restore_etcd(s, backup);
+  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("state 2", "history"));
+}
+
+TEST(ForgottenDrop, AStubHidesNothingFromAReaderWithAnOlderManifest) {
+  Scenario s;
+  leave_a_needless_extent(s);
+  const auto frozen = s.freeze_copies_of_the_manifest();
+  const GatePtr notes = s.hold(requests(Request::kNoteDrops));
+  drop_it_while_full(s, {});
+  ASSERT_TRUE(s.until_held(notes));
+  EXPECT_THAT((*s.open("c")).blocks(), ElementsAre("state 2", "history"));
+}
+
+TEST(ForgottenDrop, LeavesNoStubOnceTheNodesHaveRoomAgain) {
+  Scenario s;
+  leave_a_needless_extent(s);
+  const ExtentId dropped{s.manifest(kName)->extents(1).id()};
+  const auto stubs = [&] {
+    return std::ranges::count_if(s.nodes(), [&](Node& node) {
+      const auto key = node.server().store().holding_from({dropped});
+      return key && key->extent == dropped;
+    });
+  };
+  drop_it_while_full(s, s.holders());
+  EXPECT_GT(stubs(), 0);
+  s.wait(15min);  // The filler's slots are given up.
+  EXPECT_EQ(stubs(), 0);
+}
+
+TEST(ForgottenDrop, ControlWithRoom) {
+  EXPECT_THAT(blocks_after_a_forgotten_drop(false), ElementsAre("state 2", "history"));
+}
+
+// Some nodes have not been told to trust a restored etcd. They hold slots of a later session, whose
+// owner dies between a roll and its seal, and they are the first to answer the resume.
+class RollBesideAnAlarm : public testing::Test {
+ protected:
+  Future<ScriptedSession> resume_beside(size_t alarms) {
+    s.wait(5s);
+    for (Node& node : s.nodes()) node.crash();
+    s.etcd().restore_backup(s.etcd().keys().revision());
+    s.etcd().renew_id();
+    std::vector<Host*> alarmed;
+    size_t left = s.nodes().size();
+    for (Node& node : s.nodes()) {
+      node.settings().trust_catalog = left-- > alarms;
+      if (!node.settings().trust_catalog) alarmed.push_back(&node.host());
+      node.start();
+    }
+    s.wait(10s);
+    ScriptedSession a = s.create("a");
+    EXPECT_EQ(s.holders().size(), s.nodes().size());
+    seals = s.hold(requests(Request::kSeal));
+    EXPECT_TRUE(a.append("a0").ok() && a.append("a1").ok() && s.until_held(seals));
+    EXPECT_TRUE(a.append("a2").ok());
+    s.client("a").crash();
+
+    const GatePtr others =
+        s.hold(replies(Request::kPromise) & to(s.client("b").host()) & ~from(alarmed));
+    Future<ScriptedSession> resumed = s.resume("b");
+    s.wait(20ms);
+    return resumed;
+  }
+
+  Scenario s{{.racks = 14, .limits = {.extent_records = 2}}};
+  GatePtr seals;
+};
+
+TEST_F(RollBesideAnAlarm, IsFollowedIfOneNodeHasIt) {
+  const Future<ScriptedSession> resumed = resume_beside(1);
+  ASSERT_EQ(resumed.outcome(), "ok");
+  EXPECT_THAT((*resumed).blocks(), ElementsAre("a0", "a1", "a2"));
+}
+
+TEST_F(RollBesideAnAlarm, IsFollowedIfABareMajorityIsWithoutIt) {
+  EXPECT_EQ(resume_beside(6).outcome(), "ok");
+}
+
+TEST_F(RollBesideAnAlarm, IsFollowedIfHalfOfTheNodesHaveIt) {
+  KNOWN_BUG("W81", "outcome.*\"lost\".*\"ok\"");
+  EXPECT_EQ(resume_beside(7).outcome(), "ok");
+}
+
+// Six slots missed the roll. With the two that are down they would be a majority, so the resume
+// waits for those, but not for ever.
+TEST(ForgottenRoll, IsNotFollowedIfOnlyAMinorityMissedIt) {
+  Scenario s(with_extents_of(2));
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  const Revision backup = s.etcd().keys().revision();
+  const std::vector<Node*> first = s.holders();
+  const GatePtr missed = s.hold(closed_marks() & to(hosts_of(first, 0, 6)));
+  ASSERT_TRUE(a.append("a1").ok() && a.append("a2").ok() && s.until_rolled_to(1));
+  s.client("a").crash();
+  for (Node& node : s.nodes()) node.crash();
+  missed->drop();
+  s.etcd().restore_backup(backup);
+  s.etcd().renew_id();
+  for (Node& node : s.nodes()) {
+    node.settings().trust_catalog = true;
+    node.start();
+  }
+  s.wait(10s);
+  first[12]->power_off();
+  first[13]->power_off();
+  const Future<ScriptedSession> resumed = s.resume("b");
+  ASSERT_EQ(resumed.outcome(), "lost");
+  EXPECT_THAT(resumed.wait().error().message, testing::HasSubstr("snapshot"));
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
