@@ -1,5 +1,6 @@
-// A restore of etcd makes the cluster forget that an extent was dropped.
+// A restore of etcd makes the cluster forget that an extent was dropped, or that a session rolled.
 #include "core/store/storage.h"
+#include "tests/bugs/known_bug.h"
 #include "tests/bugs/procedures.h"
 
 namespace shardkeep::sim {
