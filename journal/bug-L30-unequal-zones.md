@@ -15,7 +15,7 @@ the large one made 24 of 40 sessions unreadable, and `status` had raised no alar
   now better than a crowded zone. It used to be worse, so for five minutes after three nodes had crashed and restarted, new sessions
   were lost with the large zone. An independent tester found that on real processes, at `514e66c`.
 - A steward's roll may break the limit only if its session already lacks the votes to lose a zone. Without that exception, a session
-  would die with its small zones while seven racks stood idle.
+  would die with its small zones while seven racks stood idle. That exception was too narrow: see [L56](bug-L56-a-dead-small-zone.md).
 - Repair and drains still give a sealed extent's slot to a zone at its limit, but they add fragments on spare slots until each block
   outlasts that zone. A drain waits if the slots would be too few. Refusing all such moves lost: the usual 15 slots in eight
   zones of three racks would be stuck after the loss of any zone.
@@ -29,8 +29,8 @@ another fragment a surplus. Clusters without zone labels, or with fewer than eig
 **Tests.** `UnequalZones.*`, `OneLargeZone.*`, `test_unequal_zones.py`, `Code.IsNarrowedUntilEightZonesCanHoldItAndNoFurther`.
 
 **The cost** (reasoned). That cluster gets k = 3, so a bulk byte takes 1.67 and not 1.25, and most of the large zone stays empty.
-Like any cluster of nine racks, it creates no session while a small zone is down, and its open extents keep their dead slots until
-three are down. With a tolerance of 4, eight zones can be too unequal for any code. If a whole zone falls silent and an extent needs
+Like any cluster of nine racks, it creates no session while a small zone is down.
+With a tolerance of 4, eight zones can be too unequal for any code. If a whole zone falls silent and an extent needs
 all zones, placement waits half a second before it narrows the code. A flapping zone gets new slots if the others have no place.
 
 Blocks that are older than the labels keep their code. If the zones cannot hold it, the alarm stays: see

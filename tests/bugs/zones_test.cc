@@ -46,8 +46,8 @@ using testing::IsEmpty;
 // Each rack has one node, and the last zone is the large one.
 class OneLargeZone : public RepairTest {
  protected:
-  void start_with(const std::vector<int>& sizes, bool has_labels = true) {
-    start({.racks = 0});
+  void start_with(const std::vector<int>& sizes, bool has_labels = true, Limits limits = {}) {
+    start({.racks = 0, .limits = limits});
     for (size_t zone = 0; zone < sizes.size(); ++zone) {
       large_zone_ = has_labels ? fmt::format("zone-{}", zone) : "";
       for (int i = 0; i < sizes[zone]; ++i)
@@ -181,6 +181,127 @@ TEST_F(OneLargeZone, ADrainThatWouldLeaveBlocksDependingOnItWaitsForNewRacks) {
   expect_no_loss_with_the_large_zone();
 }
 
+// The parameter is the number of small zones that are dead.
+class DeadSmallZones : public OneLargeZone, public testing::WithParamInterface<int> {
+ protected:
+  void cut_their_power() {
+    for (int rack = 0; rack < GetParam(); ++rack) node(rack).power_off();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(UpToTheTolerance, DeadSmallZones, testing::Values(1, 2, 3));
+
+TEST_P(DeadSmallZones, DoNotKeepASessionFromOutgrowingItsExtent) {
+  start_with({1, 1, 1, 1, 1, 1, 1, 7}, /*has_labels=*/true,
+             {.extent_records = 8, .unrolled_extent_records = 16});
+  ScriptedSession session = fill("s", 0, 0);
+  steer([](wire::Steer& s) { s.set_paused(true); });  // The owner has to roll by itself.
+  cut_their_power();
+  for (int i = 0; i < 40; ++i) {
+    written_["s"].push_back(std::to_string(i));
+    ASSERT_EQ(session.append(written_["s"].back()).outcome(), "ok") << i;
+  }
+  expect_intact("s");
+}
+
+TEST_P(DeadSmallZones, LeaveTheFullToleranceOfRacksOnceRepaired) {
+  start_with({1, 1, 1, 1, 1, 1, 1, 7});
+  for (int i = 0; i < 12; ++i) leave(fmt::format("s{}", i), 2, 0);
+  cut_their_power();
+  node(3).power_off();
+  node(3).power_on();
+  run_for(10min);
+  for (int rack = 4; rack < 7; ++rack) node(rack).power_off();
+  for (const auto& [session, texts] : written_) expect_intact(session);
+}
+
+// The new extent has to crowd it, and repair has no time to spread what is written there.
+TEST_F(OneLargeZone, IsNotNeededByWhatIsWrittenWhileTwoSmallOnesAreDead) {
+  start_with({1, 1, 1, 1, 1, 1, 1, 7});
+  std::vector<ScriptedSession> sessions;
+  for (int i = 0; i < 12; ++i) sessions.push_back(fill(fmt::format("s{}", i), 0, 0));
+  node(0).power_off();
+  node(1).power_off();
+  run_for(10min);
+  steer([](wire::Steer& s) { s.set_paused(true); });
+  for (int i = 0; i < 12; ++i) {
+    const std::string name = fmt::format("s{}", i);
+    EXPECT_FALSE(names(name, node(0)));
+    ASSERT_TRUE(sessions[i].append(text_of(name)).ok());
+    written_[name] = {text_of(name)};
+  }
+  expect_no_loss_with_the_large_zone();
+}
+
+// Four small zones have little memory. A fifth is down for a while, and the large one is lost long
+// after its return. A write may be refused, but one that is acknowledged must last.
+class SmallZonesFullAndDown : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (int rack = 0; rack < 14; ++rack) {
+      s_.add_node(fmt::format("rack-{}", rack), fmt::format("zone-{}", std::min(rack, 7)));
+    }
+    s_.wait(30s);
+    session_.emplace(s_.create("writer"));
+  }
+  std::string append(int blocks) {
+    const std::string block(32 * kKiB, 'x');
+    for (int i = 0; i < blocks; ++i) {
+      if (auto outcome = session_->append(block).outcome(); outcome != "ok") return outcome;
+      stored_.push_back(block);
+    }
+    return "ok";
+  }
+  Node& fifth() { return s_.nodes()[6]; }
+  void expect_no_loss_after_its_return() {
+    fifth().start();
+    s_.wait(10min);
+    for (int rack = 7; rack < 14; ++rack) s_.nodes()[rack].power_off();
+    const auto opened = s_.open("reader");
+    ASSERT_TRUE(opened.ok());
+    EXPECT_TRUE((*opened).blocks() == stored_);
+  }
+
+  Scenario s_{{.racks = 0, .arena_bytes = 4 * kMiB, .small_nodes = 4}};
+  std::optional<ScriptedSession> session_;
+  Texts stored_;
+};
+
+TEST_F(SmallZonesFullAndDown, RacksThatAreFullDoNotExcuseACrowdedExtent) {
+  ASSERT_EQ(append(50), "ok");
+  fifth().crash();
+  EXPECT_EQ(append(50), "full");  // The last of the small ones may have had room until now.
+  expect_no_loss_after_its_return();
+}
+
+TEST_F(SmallZonesFullAndDown, WhatWentAroundThemIsSpreadAfterwards) {
+  fifth().crash();
+  append(50);
+  expect_no_loss_after_its_return();
+}
+
+TEST_F(SmallZonesFullAndDown, EvenIfItHasFilledTheCluster) {
+  fifth().crash();
+  EXPECT_EQ(append(10000), "full");
+  expect_no_loss_after_its_return();
+}
+
+// The labels pass through one large zone and seven of one rack. One node is down at each step.
+TEST_F(OneLargeZone, MayBeSplitUpWhileASmallOneIsDead) {
+  start_with({14});
+  ScriptedSession session = fill("s", 1, 2);
+  for (int rack = 0; rack < 14; ++rack) {
+    if (rack == 6) node(0).power_off();
+    node(rack).power_off();
+    node(rack).flags().zone = fmt::format("new-{}", rack % 7);
+    written_["s"].push_back(text_of(std::to_string(rack)));
+    ASSERT_EQ(session.append(written_["s"].back()).outcome(), "ok") << rack;
+    node(rack).power_on();
+    run_for(3min);
+    for (Node* holder : holders("s")) EXPECT_TRUE(rack < 6 || holder != &node(0)) << rack;
+  }
+  expect_intact("s");
+}
+
 // The session could not lose the zone in any case, so it takes the racks that there are.
 TEST_F(OneLargeZone, SavesASessionWhoseOtherZonesFailOneByOne) {
   start_with({1, 1, 1, 1, 1, 1, 1, 7});
@@ -223,6 +344,18 @@ TEST_F(OneLargeZone, IsNotNeededBesideATwinByBlocksThatAreOlderThanItsLabel) {
   node(0).power_off();
   label({1, 1, 1, 1, 1, 4, 4}, /*next=*/1);
   run_for(5min);
+  expect_no_loss_with_the_large_zone();
+}
+
+TEST_F(OneLargeZone, NorAfterASmallOneHasBeenStoppedForAWhile) {
+  start_with({14}, /*has_labels=*/false);
+  leave_sessions();
+  label({1, 1, 1, 1, 1, 1, 2, 6});
+  node(0).crash();
+  run_for(20s);
+  for (int rack = 8; rack < 14; ++rack) node(rack).power_off();
+  node(0).start();
+  run_for(10s);
   expect_no_loss_with_the_large_zone();
 }
 

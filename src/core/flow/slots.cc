@@ -50,6 +50,11 @@ bool Slots::is_short_of_room() const {
   return std::ranges::max(full_until_) > peers_.runtime().clock.now() - kFullFor;
 }
 
+bool Slots::lacks_room(int slot, Time now) const {
+  const bool crowds = slot + int64_t{extent_.code().crowding_slots()} >= size();
+  return is_full(slot, now) || (crowds && is_short_of_room());
+}
+
 bool Slots::is_any_late() {
   const Time now = peers_.runtime().clock.now();
   return std::ranges::any_of(slot_peers_, [&](Peer* peer) { return peer->is_late(now); });
@@ -67,7 +72,7 @@ SlotMask Slots::failed(Duration silence) {
 SlotMask Slots::unfit(Duration silence) {
   SlotMask mask = failed(silence);
   for (int slot = 0; slot < size(); ++slot) {
-    if (is_full(slot, peers_.runtime().clock.now())) mask.set(slot);
+    if (lacks_room(slot, peers_.runtime().clock.now())) mask.set(slot);
   }
   return mask;
 }

@@ -39,6 +39,9 @@ class Slots {
   bool is_at_quota() const;
   // Some slot is full, or was until just now and has yet to be asked again.
   bool is_short_of_room() const;
+  // Whether it is full, or would crowd its zone in place of a slot that is. Repair would have no
+  // room to spread such a block afterwards.
+  bool lacks_room(int slot, Time now) const;
   // How many of these bytes of blocks fit in the least free memory that a Put has reported.
   size_t bytes_that_fit(size_t bytes) const {
     return std::min(bytes, std::min(bytes, least_free_bytes_) * extent_.code().k());

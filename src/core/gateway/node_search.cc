@@ -33,7 +33,7 @@ NodeSearch::NodeSearch(const PlacementContext& ctx, const wire::Manifest& manife
 // and gateway would need new connections to all of them, just when the cluster is busiest. A roll
 // of a full extent does draw new nodes, which spreads a large session over its racks.
 void NodeSearch::keep_surviving_holders() {
-  if (manifest_.extents().empty()) return;
+  if (!is_roll()) return;
   std::vector<const KnownMember*> survivors;
   for (const wire::Slot& slot : open_extent(manifest_).slots()) {
     const NodeId node{slot.holder().node()};
@@ -76,7 +76,9 @@ void NodeSearch::step() {
     // full ones cannot, the steward would roll away from it again, and the drain would never end.
     if (reply.status() == wire::Reply::TOO_FEW_RACKS && !std::exchange(takes_drained_nodes_, true))
       return step();
-    if (is_desperate_ && !std::exchange(crowds_a_zone_, true)) return step();
+    // An open session must go on while racks are down, whichever zones they are in.
+    const bool may_crowd = is_desperate_ || (is_roll() && reply.status() != wire::Reply::FULL);
+    if (may_crowd && !std::exchange(crowds_a_zone_, true)) return step();
     return end({.refusal = std::move(reply)});
   }
 
@@ -94,6 +96,7 @@ void NodeSearch::step() {
       (could_fill_a_rack(plan, *code) && !even_out(plan, *code))) {
     return step_after(std::max(kWaitForSecondChoice, (now() - began_) / 16));
   }
+  if (crowds_a_zone_) code->set_crowding_slots(put_crowding_last(*ctx_.topology, *code, plan));
   Outcome outcome{.code = *code, .probe_timeout = probe_timeout()};
   for (int slot = 0; slot < width_of(*code); ++slot) {
     outcome.nodes.push_back(choice_in(plan[slot]).value_or(NodeId{}));
@@ -272,24 +275,43 @@ std::optional<NodeId> NodeSearch::choice_in(size_t rack) const {
   return best ? std::optional(std::get<NodeId>(*best)) : std::nullopt;
 }
 
+bool NodeSearch::is_full(size_t rack) const {
+  const auto is_full_node = [&](const Rack::Node& node) {
+    const auto probe = probes_[rack].nodes.find(node.id);
+    return constraints_.full.contains(node.id) ||
+           (probe != probes_[rack].nodes.end() && probe->second.state == Probe::State::kFull);
+  };
+  return fitness_of(rack) == Fitness::kOut &&
+         std::ranges::any_of(racks()[rack].nodes, is_full_node);
+}
+
+// Whether full racks would crowd a zone even if all the others were up.
+bool NodeSearch::lacks_room_in_other_zones() const {
+  const wire::ClusterSettings& settings = ctx_.membership.settings();
+  const int limit = racks_counted_in_a_zone(settings, ctx_.topology->zones());
+  const auto count = [&](const auto& counts) {
+    int sum = 0;
+    for (const int racks : ctx_.topology->count_by_zone(counts)) sum += std::min(racks, limit);
+    return sum;
+  };
+  return count([&](size_t rack) { return !is_full(rack); }) <
+         std::min(fewest_racks(settings), count([](size_t) { return true; }));
+}
+
 wire::Reply NodeSearch::refusal(int usable_racks) const {
   std::vector<bool> is_up(racks().size());
   int full_racks = 0;
   for (size_t rack = 0; rack < racks().size(); ++rack) {
-    const auto is_full = [&](const Rack::Node& node) {
-      const auto probe = probes_[rack].nodes.find(node.id);
-      return constraints_.full.contains(node.id) ||
-             (probe != probes_[rack].nodes.end() && probe->second.state == Probe::State::kFull);
-    };
-    const bool is_out = fitness_of(rack) == Fitness::kOut;
-    is_up[rack] = !is_out || std::ranges::any_of(racks()[rack].nodes, is_full);
-    if (is_out && is_up[rack]) ++full_racks;
+    is_up[rack] = fitness_of(rack) != Fitness::kOut || is_full(rack);
+    if (is_full(rack)) ++full_racks;
   }
   const wire::ClusterSettings& settings = ctx_.membership.settings();
   const int needed = fewest_racks(settings);
   const auto up_by_zone = ctx_.topology->count_by_zone([&](size_t rack) { return is_up[rack]; });
+  const bool could_roll_with_room = is_roll() && usable_racks + full_racks >= needed &&
+                                    (usable_racks < needed || lacks_room_in_other_zones());
   wire::Reply reply;
-  if (code_for_zones(settings, up_by_zone)) {
+  if (code_for_zones(settings, up_by_zone) || could_roll_with_room) {
     reply.set_status(wire::Reply::FULL);
     reply.set_detail(fmt::format(
         "the cluster is full: new data needs room in {} racks, and {} have none; delete or "

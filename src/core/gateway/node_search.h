@@ -74,9 +74,12 @@ class NodeSearch : public Operation {
   void probe(size_t rack, NodeId node);
   void on_reply(NodeId node, Probe& probe, uint64_t capacity_bytes, const wire::Reply& reply);
   std::optional<NodeId> choice_in(size_t rack) const;
+  bool lacks_room_in_other_zones() const;
+  bool is_full(size_t rack) const;
   wire::Reply refusal(int usable_racks) const;
   void end(Outcome outcome);
 
+  bool is_roll() const { return !manifest_.extents().empty(); }
   Time now() const { return ctx_.runtime.clock.now(); }
   const std::vector<Rack>& racks() const { return ctx_.topology->racks(); }
 
@@ -94,7 +97,7 @@ class NodeSearch : public Operation {
   bool needs_room_ = true;
   bool takes_drained_nodes_ = false;  // The other racks are too few, even with the full ones.
   bool is_desperate_ = false;   // The session needs this roll, and could not lose a zone as it is.
-  bool crowds_a_zone_ = false;  // It is desperate, and nothing else is left.
+  bool crowds_a_zone_ = false;  // It is a roll, and the other zones are down, or it is desperate.
   std::string why_full_;        // The message from a node that is at its slot limit.
   std::vector<RackProbes> probes_;
   Pending timer_;

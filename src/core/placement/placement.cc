@@ -191,6 +191,17 @@ void favour_emptier_racks(const Topology& topology, const wire::Code& code,
   }
 }
 
+uint32_t put_crowding_last(const Topology& topology, const wire::Code& code,
+                           std::vector<size_t>& racks) {
+  std::vector<uint32_t> in_zone(topology.racks().size());
+  auto next = racks.begin();
+  for (auto rack = racks.begin(); rack != racks.begin() + width_of(code); ++rack) {
+    if (++in_zone[topology.racks()[*rack].zone] <= zone_limit_of(code))
+      std::iter_swap(next++, rack);
+  }
+  return width_of(code) - (next - racks.begin());
+}
+
 std::vector<NodeId> candidates_in(const Rack& rack, const FitnessOf& fitness_of, uint64_t salt) {
   std::vector<std::tuple<Fitness, double, NodeId>> ranked;
   for (const Rack::Node& node : rack.nodes) {

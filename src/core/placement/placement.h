@@ -37,6 +37,12 @@ void favour_emptier_racks(const Topology& topology, const wire::Code& code,
                           std::span<const std::optional<double>> free_share,
                           std::vector<size_t>& racks);
 
+// Gives the last slots, which seldom hold a fragment, to the racks that are beyond their zone's
+// limit.
+// Returns their number.
+uint32_t put_crowding_last(const Topology& topology, const wire::Code& code,
+                           std::vector<size_t>& racks);
+
 // Returns the nodes of a rack that are not kOut. Good nodes come first. Otherwise the order is a
 // shuffle by `salt`, weighted by capacity. The caller should ask the first two for their free
 // memory, and take the one with the higher `placement_score`.

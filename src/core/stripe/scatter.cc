@@ -64,7 +64,7 @@ class Scatter : public Operation, Flow::Consumer {
     std::vector<int> result;
     for (int slot = 0; slot < slots_.size(); ++slot) {
       const bool open = puts_[slot].state == State::kUnsent && now >= puts_[slot].not_before;
-      const bool fit = !slots_.is_gone(slot) && !(has_payload_ && slots_.is_full(slot, now));
+      const bool fit = !slots_.is_gone(slot) && !(has_payload_ && slots_.lacks_room(slot, now));
       if (open && fit && slots_.peer(slot).health(now) != PeerHealth::kSilent) {
         result.push_back(slot);
       }

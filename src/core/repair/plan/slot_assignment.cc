@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "core/paxos/mark.h"
-#include "core/repair/context/stewardship.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -126,8 +125,8 @@ class SlotAssigner : Planning {
     // extent were left for that reason, two stewards could undo each other's rolls without end.
     const bool should = length_of(state.mark) > 0 && ctx.health.is_flapping(holder.node);
     if (!must && !(should && has_replacement(slot, Fitness::kGood))) return false;
-    const int votes_left = votes_of(state.extent, ctx.membership);
-    if (!ctx.health.has_racks_for_an_extent(!could_lose_a_zone(state.extent, votes_left))) {
+    // The tolerance of racks needs every vote, so a lost one is worth a crowded zone.
+    if (!ctx.health.has_racks_for_an_extent(/*may_crowd_a_zone=*/!votes)) {
       plan.blocked_reason = ctx.health.has_racks_for_an_extent(true) ? kNoZones : kNoRacksToRoll;
       return false;
     }

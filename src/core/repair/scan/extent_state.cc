@@ -27,8 +27,9 @@ ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
     staying[slot] = !incoming && holder.is_listed() && !is_leaving(health, holder.node);
     answers[slot] = !vacant[slot] && !(incoming ? *incoming : holder).is_silent();
   }
+  // Even if the slots that answer are too few to spread a block. Silent ones may bring the rest.
+  staying &= ~zones.beyond_the_limit(answers);
   if (zones.can_spread(answers)) crowding = zones.beyond_the_limit(answers);
-  staying &= ~crowding;
   if (is_open) margin = width() - static_cast<int>(silent.count()) - majority_of(extent);
 }
 

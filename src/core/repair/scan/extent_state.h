@@ -33,11 +33,11 @@ struct ExtentState {
   const SlotZones zones;
 
   SlotMask answers;  // The node that has the slot, or is taking it over, has answered.
-  // Beyond the limit of their zone, so that their fragments do not make another one a surplus. It
-  // is empty if no choice of slots could keep a block safe.
+  // Beyond the limit of their zone, so that they are the last to get a fragment. It is empty if no
+  // choice of slots could keep a block safe.
   SlotMask crowding;
   SlotMask silent;   // A node of the slot did not answer, or is parked and was not asked.
-  SlotMask staying;  // The holder has answered, and is not drained, flapping or crowding.
+  SlotMask staying;  // The holder has answered, and is not leaving or beyond its zone's limit.
   SlotMask vacant;
   // Silent, or on a node that has lost its memory or its votes since it was named, or that has only
   // just taken the slot over.
