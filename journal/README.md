@@ -183,6 +183,9 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W78](bug-W78-fenced-after-a-doubt.md): `update_state` failed as *fenced*, and had taken effect.
 - [W60](bug-W60-deletion-across-a-partition.md): a session that was deleted by force could be resumed behind a partition.
 - [W61](bug-W61-recovery-across-a-partition.md): a session that was recovered by force could be resumed as it was behind a partition.
+- [W62](bug-W62-roll-call-behind-a-flood.md): the roll call gave up a rack whose link was flooded.
+- [W63](bug-W63-first-long-pause.md), open: a link's first pause of over 5 s gives a false *lost*.
+- [W64](bug-W64-cut-off-with-etcd.md), open: a rack that is cut off with etcd's majority takes the others for dead.
 - [W50](bug-W50-chains-of-callbacks.md): in C++, a chain of writes that went on in callbacks could leave a hole.
 - [W51](bug-W51-stale-exists.md): a stale read of etcd made a create say *exists*.
 - [W79](bug-W79-outage-between-steps.md): `bulk_update_state` failed as *unavailable* with its first steps stored.

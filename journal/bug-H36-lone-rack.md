@@ -14,6 +14,7 @@ presumes them dead. The client must still find each holder silent itself.
 **Why it is safe.** A rack that is only cut off either cannot reach etcd, or sees the others sign. Slow or failed reads of etcd restart the
 count, and vouches and refutations hold the verdict back as they do in gossip. The verdict stays on the node and changes no member's state, so
 it moves and frees nothing. Racks that reach neither the caller nor etcd for 9 s count as out, as they would with two racks left.
+[W62](bug-W62-roll-call-behind-a-flood.md) and [W64](bug-W64-cut-off-with-etcd.md) came from that rule.
 
 **What a review of the first version found.** Four things could keep living racks from signing, and so give a false *lost*. Nodes of an older release never
 sign, so a member's record now says whether it does. An etcd that became full, or stalled only its writes, took no signatures while it answered reads. So

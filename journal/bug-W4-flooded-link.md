@@ -44,7 +44,7 @@ one for 3 s. Replayed on the logs of 20 further runs, a fixed 5 s would have run
 A lifetime that grows with the flood's age did worse on the same logs, since long pauses come early too. A fixed 20 s would delay the verdict on every
 node that has stalled once. Bytes still do not count while a process's last call found the holder unreachable, because they may come from another node at its address.
 
-**What remains.** A first pause of over 5 s, or any of over 20 s, cannot be told from a frozen node in the time that a verdict may take.
+**What remains.** A first pause of over 5 s, or any of over 20 s, cannot be told from a frozen node in the time that a verdict may take ([W63](bug-W63-first-long-pause.md)).
 A gateway that has just started knows of no earlier pauses.
 
 **Tests.** Five more in `FloodedLink`, three of them with a planted bug. The other two show that the verdict still comes.

@@ -31,6 +31,89 @@ TEST(SlowLink, AHolderThatIsBusySendingIsNotGivenUpForDead) {
   EXPECT_EQ(std::ranges::count_if(reads, is_lost), 0) << "of " << reads.size() << " reads";
 }
 
+// Two racks are dead, and a third holder's link delivers nothing to anybody for a while.
+class PausedLink : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(a.append("a0").ok());
+    holders = s.holders();
+    holders[0]->power_off();
+    holders[1]->power_off();
+  }
+
+  std::string read_across_a_pause_of(Duration pause) {
+    GatePtr queue = s.hold(from(holders[2]->host()));
+    const Future<std::string> read = a.read(0);
+    s.wait(pause);
+    queue.reset();
+    return read.outcome();
+  }
+
+  Scenario s{{.racks = 14}};
+  ScriptedSession a = s.create("a");
+  std::vector<Node*> holders;
+};
+
+TEST_F(PausedLink, IsNotGivenUpInAFirstPauseOfEightSeconds) {
+  KNOWN_BUG("W63", R"(read_across_a_pause_of.*"lost".*"ok")");
+  EXPECT_EQ(read_across_a_pause_of(8s), "ok");
+}
+
+TEST_F(PausedLink, ControlOfFourSeconds) { EXPECT_EQ(read_across_a_pause_of(4s), "ok"); }
+
+// For those eight seconds everybody else sees the same as above, and here the verdict is due.
+TEST_F(PausedLink, ControlInWhichTheHolderIsDead) {
+  const GatePtr dead = s.hold(from(holders[2]->host()));
+  const Future<std::string> read = a.read(0);
+  s.wait(8s);
+  EXPECT_TRUE(read.is_ready());
+  EXPECT_EQ(read.outcome(), "lost");
+}
+
+// One of three racks, with a client in it, reaches no other.
+class RackWithoutUplink : public testing::Test {
+ protected:
+  static Shape three_racks() {
+    Shape shape{.racks = 3};
+    shape.server.founding.set_tolerance(1);
+    return shape;
+  }
+
+  void SetUp() override {
+    ASSERT_TRUE(s.create("owner").append("a0").ok());
+    holders = s.holders();
+    inside = {&holders[0]->host(), &s.client("inside").host()};
+    outside = {&holders[1]->host(), &holders[2]->host()};
+  }
+
+  std::string open_with_etcd_among(std::vector<Host*>& side) {
+    for (int member = 0; member < s.etcd().size(); ++member) side.push_back(&s.etcd().host(member));
+    const GatePtr cut = s.hold((from(inside) & to(outside)) | (from(outside) & to(inside)));
+    return s.open("inside").outcome();
+  }
+
+  Scenario s{three_racks()};
+  std::vector<Node*> holders;
+  std::vector<Host*> inside;
+  std::vector<Host*> outside;
+};
+
+TEST_F(RackWithoutUplink, ReportsNoLossThoughItHoldsEtcd) {
+  KNOWN_BUG("W64", R"(open_with_etcd_among.*"lost".*"unavailable")");
+  EXPECT_EQ(open_with_etcd_among(inside), "unavailable");
+}
+
+TEST_F(RackWithoutUplink, ControlWithEtcdElsewhere) {
+  EXPECT_EQ(open_with_etcd_among(outside), "unavailable");
+}
+
+// The rack sees the same as with the known bug, and here the verdict is due.
+TEST_F(RackWithoutUplink, ControlInWhichTheOthersAreDead) {
+  holders[1]->power_off();
+  holders[2]->power_off();
+  EXPECT_EQ(open_with_etcd_among(inside), "lost");
+}
+
 // guarantees.md: "Once a resume or a deletion has returned, the old owner can neither write nor
 // read." Here all nodes answer, so nothing keeps the forced deletion from fencing.
 TEST(ForcedDeletion, FencesTheOwnerIfItsNodesAnswer) {

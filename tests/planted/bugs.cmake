@@ -199,7 +199,9 @@ plant(FailedRoundsMeanALostEnd AResumerThatIsPausedAgainAndAgainDoesNotCallTheSe
 plant(FalseAlarmsTeachNothing NoSilentHolderIsGivenUpWhileSuspicionsOfOthersKeepProvingWrong
   core/catalog/member_list.cc [[last_false_alarm_ = clock_.now();]] [[{}]])
 plant(AVouchIgnoresEarlierPauses AHolderWhosePausesGrowIsNotGivenUp
-  core/catalog/member_list.cc [[kVouchLifetimeInPauses * peer.longest_pause]] [[Duration{}]])
+  core/catalog/member_list.cc [[kVouchLifetimeInPauses * longest_pause]] [[Duration{}]])
+plant(TheRollCallIgnoresEarlierPauses IsNotGivenUpWhenItsPausesGrow
+  core/catalog/membership.cc [[if (peer) member_list_.note_direct_vouch(peer->id());]] [[]])
 plant(AVouchBeforeTheSuspicionIsDropped BytesThatCameJustBeforeTheSuspicionCountToo
   core/catalog/membership.cc [[if (rumour.accused()) repeat_early_vouch(rumour.member());]] [[]])
 plant(VouchingNeedsTheBudget AClientWhoseBudgetIsSpentStillVouches

@@ -142,6 +142,72 @@ TEST_P(LoneRack, ForcesADeletionOnceTheOthersHaveReallyFailed) {
 
 INSTANTIATE_TEST_SUITE_P(Racks, LoneRack, testing::Values(3, 5, 18, 40));
 
+// One of three racks is dead. The link of another delivers only replies to one client, and no
+// signature. The third hears nobody and so suspects nobody, which leaves it to the roll call.
+class FloodedRack : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(a.append("a0").ok());
+    other = *s.open("other");
+    const std::vector<Node*> holders = s.holders();
+    holders[1]->power_off();
+    queue = s.hold(from(holders[2]->host()));
+  }
+
+  void serve_the_other_client_after(std::initializer_list<Duration> pauses) {
+    for (const Duration pause : pauses) {
+      const Future<std::string> read = other->read(0);
+      s.wait(pause);
+      queue->release(to(other->host()));
+    }
+  }
+
+  Duration time_until_lost() {
+    const Duration began = s.world().now();
+    EXPECT_EQ(a.read(0).outcome(), "lost");
+    return s.world().now() - began;
+  }
+
+  Scenario s{shape_of(3)};
+  ScriptedSession a = s.create("a");
+  std::optional<ScriptedSession> other;
+  GatePtr queue;
+};
+
+TEST_F(FloodedRack, IsNotGivenUpInItsFirstLongPause) {
+  const Future<std::string> read = a.read(0);
+  serve_the_other_client_after({2s, 2s, 2s, 2s, 2s, 2s, 11s});
+  ASSERT_GT(s.world().count("roll_call.most_absent"), 0);
+  queue.reset();
+  EXPECT_EQ(read.outcome(), "ok");
+}
+
+TEST_F(FloodedRack, IsNotGivenUpWhenItsPausesGrow) {
+  const Future<std::string> read = a.read(0);
+  serve_the_other_client_after({5s, 5s, 16s});
+  ASSERT_GT(s.world().count("roll_call.most_absent"), 0);
+  queue.reset();
+  EXPECT_EQ(read.outcome(), "ok");
+}
+
+TEST_F(FloodedRack, ThatDiesIsGivenUpWithinFifteenSeconds) {
+  serve_the_other_client_after({2s, 2s, 2s});
+  EXPECT_LT(time_until_lost(), 15s);
+}
+
+TEST_F(FloodedRack, ThatDiesAfterLongPausesIsGivenUpInTime) {
+  serve_the_other_client_after({5s, 10s});
+  EXPECT_LT(time_until_lost(), 24s);
+}
+
+TEST_F(FloodedRack, ThatHasLongRecoveredIsGivenUpWithinFifteenSeconds) {
+  serve_the_other_client_after({5s, 10s});
+  queue.reset();
+  s.wait(30s);
+  s.holders()[2]->power_off();
+  EXPECT_LT(time_until_lost(), 15s);
+}
+
 // Each node of this fleet may let 15 s pass between two probes of etcd.
 TEST(RollCall, WaitsLongerForRacksThatHaveFewOfTheNodes) {
   Shape shape = shape_of(3);

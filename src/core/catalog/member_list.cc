@@ -39,18 +39,18 @@ bool is_same_run(const wire::Rumour& a, const wire::Rumour& b) {
          a.member().forgotten() == b.member().forgotten();
 }
 
-void note_vouch(KnownMember& peer, Time now) {
-  const bool goes_on = peer.vouched_at > now - kLongestVouchLifetime;
-  peer.longest_pause = goes_on ? std::max(peer.longest_pause, now - peer.vouched_at) : Duration{};
-  peer.vouched_at = now;
-}
-
-Duration vouch_lifetime(const KnownMember& peer) {
-  return std::clamp(kVouchLifetimeInPauses * peer.longest_pause, kVouchLifetime,
-                    kLongestVouchLifetime);
-}
-
 }  // namespace
+
+void Vouches::note(Time now) {
+  const bool goes_on = last > now - kLongestVouchLifetime;
+  longest_pause = goes_on ? std::max(longest_pause, now - last) : Duration{};
+  last = now;
+}
+
+bool Vouches::have_run_out(Time now) const {
+  const Duration lifetime = kVouchLifetimeInPauses * longest_pause;
+  return last <= now - std::clamp(lifetime, kVouchLifetime, kLongestVouchLifetime);
+}
 
 bool is_well_formed(const wire::Member& member) {
   return member.node() != 0 && fits(member.name()) && fits(member.address()) &&
@@ -82,7 +82,7 @@ bool MemberList::merge(const wire::Rumour& rumour) {
   by_sequence_.emplace_hint(by_sequence_.end(), peer.sequence, &peer);
 
   bool changed = !is_same_run(rumour, peer.rumour);
-  if (rumour.vouches() > 0) note_vouch(peer, clock_.now());
+  if (rumour.vouches() > 0) peer.gossiped.note(clock_.now());
   if (!changed && rumour.epoch() == peer.rumour.epoch() && peer.rumour.accused()) {
     peer.rumour.set_vouches(rumour.vouches());  // The suspicion takes its course.
     peer.rumour.set_handicap(rumour.handicap());
@@ -134,13 +134,14 @@ const KnownMember* MemberList::find_address(const Address& address) const {
 
 bool MemberList::is_given_up(const KnownMember& peer) const {
   const Time now = clock_.now();
-  return peer.presumed_dead && (peer.vouched_at <= now - vouch_lifetime(peer) ||
-                                peer.accused_at <= now - kLongestVouching);
+  return peer.presumed_dead &&
+         (peer.gossiped.have_run_out(now) || peer.accused_at <= now - kLongestVouching);
 }
 
 bool MemberList::is_quiet(const KnownMember& peer) const {
   const Time now = clock_.now();
-  return peer.vouched_at <= now - vouch_lifetime(peer) && peer.alive_at <= now - kVouchLifetime &&
+  return peer.gossiped.have_run_out(now) && peer.direct.have_run_out(now) &&
+         peer.alive_at <= now - kSilenceOfTheAbsent &&
          last_false_alarm_ <= now - 2 * kCalmBeforePresumedDead;
 }
 
@@ -149,9 +150,14 @@ void MemberList::note_alive(NodeId node) {
     found->second->alive_at = clock_.now();
 }
 
+void MemberList::note_direct_vouch(NodeId node) {
+  if (const auto found = by_id_.find(node); found != by_id_.end())
+    found->second->direct.note(clock_.now());
+}
+
 bool MemberList::needs_a_vouch(const KnownMember& peer) const {
   const Time now = clock_.now();
-  return peer.rumour.accused() && peer.vouched_at <= now - kVouchPeriod &&
+  return peer.rumour.accused() && peer.gossiped.last <= now - kVouchPeriod &&
          peer.accused_at > now - kLongestVouching;
 }
 

@@ -18,6 +18,15 @@ namespace shardkeep {
 // etcd has a later one, so any registration takes its name or its address.
 inline constexpr int64_t kRecalledRevision = 1;
 
+// News that somebody gets a member's bytes, though late.
+struct Vouches {
+  Time last = Time::min();
+  Duration longest_pause{};  // Between such news, since that last ended for good.
+
+  void note(Time now);
+  bool have_run_out(Time now) const;
+};
+
 struct KnownMember {
   wire::Rumour rumour;
   bool up = true;                 // A hint. Confirm it with a probe before acting on it.
@@ -26,8 +35,8 @@ struct KnownMember {
   uint64_t sequence = 0;          // When this copy last changed it.
   Time emptied_at = Time::min();  // When this copy saw its incarnation change.
   Time accused_at = Time::min();  // When this copy heard of the present suspicion.
-  Time vouched_at = Time::min();  // When it last heard that somebody vouches for the member.
-  Duration longest_pause{};       // Between such news, since that last ended for good.
+  Vouches gossiped;               // Only a suspicion carries these.
+  Vouches direct;                 // What this node was told itself, with or without a suspicion.
   Time alive_at = Time::min();    // When somebody last told this node itself of a sign of life.
 
   const wire::Member& member() const { return rumour.member(); }
@@ -73,6 +82,7 @@ class MemberList {
   // suspicion of any member has lately proved wrong.
   bool is_quiet(const KnownMember& peer) const;
   void note_alive(NodeId node);
+  void note_direct_vouch(NodeId node);
   // Whether the others need to be told that this member has been heard from.
   bool needs_a_vouch(const KnownMember& peer) const;
 

@@ -102,6 +102,7 @@ void Membership::handle(const wire::Gossip& gossip, Responder respond) {
 
 void Membership::hear_vouch(const Address& address) {
   const KnownMember* peer = member_list_.find_address(address);
+  if (peer) member_list_.note_direct_vouch(peer->id());
   if (peer && !peer->rumour.accused()) early_vouches_[peer->id()] = runtime_.clock.now();
   vouch_for(address);
 }
@@ -298,7 +299,7 @@ bool Membership::is_given_up(const KnownMember& peer) const {
   if (!roll_call_ || !roll_call_->is_absent(peer.member())) return false;
   const Peer* met = peers_.find(peer.member());
   return member_list_.is_quiet(peer) &&
-         (!met || met->last_heard() <= runtime_.clock.now() - kVouchLifetime);
+         (!met || met->last_heard() <= runtime_.clock.now() - kSilenceOfTheAbsent);
 }
 
 bool Membership::is_drained(NodeId node) const {

@@ -159,6 +159,9 @@ inline constexpr Duration kPromptRollCallRead = 1s;
 // The others get this long to sign. Each node of a small cluster has probed etcd by then, and in a
 // large one many more have than can sign.
 inline constexpr Duration kRollCallDuration = 9s;
+// A rack behind a flooded link cannot sign, so any other sign of life spares a member for this
+// long. The verdict on a dead one takes about as long anyway, and is due within 15 s.
+inline constexpr Duration kSilenceOfTheAbsent = 12s;
 // A round takes this many signatures, which bounds the writes. So many racks keep gossip going.
 inline constexpr int kMaxSignatures = 16;
 
