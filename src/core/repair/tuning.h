@@ -250,6 +250,11 @@ inline constexpr int kTicksNotReady = 3;
 // A member counts as unreached once it has been up and silent on so many ticks in a row. One that
 // has died is down by then, even in an overloaded cluster.
 inline constexpr int kTicksUnreached = 8;
+// If another member misses it already, it has not just died, and so many ticks will do.
+inline constexpr int kTicksUnreachedByAnother = 2;
+// A steward that has needed a member which is shut in stays handicapped for this long, so that a
+// holder which can call that member has the time to repair the session.
+inline constexpr Duration kNeededFor = 5min;
 // A node names those members in gossip if they are at most this many, which bounds its record.
 inline constexpr size_t kMaxMissedNamed = 4;
 // A node is without etcd once so many of its reads in a row have failed while another node's did

@@ -22,7 +22,9 @@ std::string text_of(const std::string& word, size_t bytes = kBlockBytes);
 
 class RepairTest : public testing::Test {
  protected:
-  void start(Shape shape = {.racks = 20}) { cluster_.emplace(std::move(shape)); }
+  void start(Shape shape = {.racks = 20}, uint64_t seed = 1) {
+    cluster_.emplace(std::move(shape), seed);
+  }
   Cluster& cluster() { return *cluster_; }
   void run_for(Duration span) { cluster().world().run_for(span); }
   // Checks every 100 ms.

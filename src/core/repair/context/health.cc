@@ -47,6 +47,7 @@ void Health::on_member(const KnownMember& member) {
   }
   banned_until_.erase(member.id());
   if (member.replaced) slow_until_.erase(member.id());
+  if (!member.up || member.replaced) needed_until_.erase(member.id());
   changed_.insert(member.id());
   settle_soon();
 }
@@ -220,6 +221,18 @@ bool Health::has_waited_for_a_successor(NodeId node) const {
 bool Health::is_handicapped(NodeId node) const {
   const KnownMember* known = membership_.find(node);
   return known && known->rumour.handicap() > 0;
+}
+
+bool Health::misses(NodeId node, NodeId other) const {
+  const KnownMember* known = membership_.find(node);
+  return known && std::ranges::count(known->rumour.missed(), raw(other)) > 0;
+}
+
+void Health::note_needed(NodeId node) { needed_until_[node] = now() + kNeededFor; }
+
+bool Health::is_needed(NodeId node) const {
+  const auto found = needed_until_.find(node);
+  return found != needed_until_.end() && now() < found->second;
 }
 
 Fitness Health::fitness(NodeId node) const {

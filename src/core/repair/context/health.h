@@ -36,6 +36,12 @@ class Health {
   bool is_handicapped(NodeId node) const;
   // Whether it says that the other members cannot call it.
   bool is_shut_in(NodeId node) const { return shut_in_since_.contains(node); }
+  // Whether it says that the other node is up, but does not answer it.
+  bool misses(NodeId node, NodeId other) const;
+  // For a while, this node takes the blame for not reaching that one even if that one is shut in,
+  // because a session cannot be repaired without it.
+  void note_needed(NodeId node);
+  bool is_needed(NodeId node) const;
   // How suitable the node is for new extents.
   Fitness fitness(NodeId node) const;
 
@@ -96,6 +102,7 @@ class Health {
   std::map<NodeId, Time> shut_in_since_;  // Of members that are up.
   std::map<NodeId, Time> banned_until_;
   std::map<NodeId, Time> slow_until_;
+  std::map<NodeId, Time> needed_until_;
   std::set<NodeId> changed_;
   bool most_seem_down_ = false;
   bool many_flap_ = false;

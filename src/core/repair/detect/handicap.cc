@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <set>
 
 #include "core/placement/code.h"
 #include "core/repair/tuning.h"
@@ -42,12 +41,16 @@ std::vector<uint64_t> Handicap::missed_members() const {
 
 // A firewall may spare a neighbour on the rings, so being polled does not prove that all is well.
 bool Handicap::is_missed_by_many() const {
+  return racks_that_miss(ctx_.self()).size() > tolerance_of(ctx_.membership.settings());
+}
+
+std::set<std::string_view> Handicap::racks_that_miss(NodeId node) const {
   std::set<std::string_view> racks;
   for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
-    if (known.up && std::ranges::count(known.rumour.missed(), raw(ctx_.self())) > 0)
+    if (known.up && std::ranges::count(known.rumour.missed(), raw(node)) > 0)
       racks.insert(known.member().rack());
   }
-  return racks.size() > tolerance_of(ctx_.membership.settings());
+  return racks;
 }
 
 bool Handicap::does_another_miss_a_member() const {
@@ -57,7 +60,8 @@ bool Handicap::does_another_miss_a_member() const {
   });
 }
 
-// A member that is shut in has taken the blame for its links, so it does not count.
+// A member that is shut in has taken the blame for its links, so it does not count, unless a
+// session needs it: another holder may be able to call it, and must then become the steward.
 // Asking for the verdict on a silent peer keeps it probed, so the handicap ends with its cause.
 // Silence is counted in ticks, so that a pause of this process is not taken for it.
 uint32_t Handicap::count_unreached_members() {
@@ -68,8 +72,13 @@ uint32_t Handicap::count_unreached_members() {
     if (!peer || peer->health(ctx_.now()) != PeerHealth::kSilent) continue;
     const bool is_same_silence = peer->silence(ctx_.now()) > kHandicapTick;
     const int before = is_same_silence ? silent_ticks_[known.id()] : 0;
-    silent[known.id()] = std::min(before + 1, kTicksUnreached);
-    if (before + 1 >= kTicksUnreached && !ctx_.health.is_shut_in(known.id())) ++unreached;
+    const bool is_missed =
+        before + 1 >= kTicksUnreached ||
+        (before + 1 >= kTicksUnreachedByAnother && !racks_that_miss(known.id()).empty());
+    silent[known.id()] = is_missed ? kTicksUnreached : before + 1;
+    const bool is_excused =
+        ctx_.health.is_shut_in(known.id()) && !ctx_.health.is_needed(known.id());
+    if (is_missed && !is_excused) ++unreached;
   }
   silent_ticks_ = std::move(silent);
   return unreached;

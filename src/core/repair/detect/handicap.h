@@ -9,6 +9,8 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <string_view>
 #include <vector>
 
 #include "core/repair/context/questions.h"
@@ -27,6 +29,7 @@ class Handicap {
   bool does_another_miss_a_member() const;
   std::vector<uint64_t> missed_members() const;
   bool is_missed_by_many() const;
+  std::set<std::string_view> racks_that_miss(NodeId node) const;
   uint32_t count_unreached_members();
   void ask_etcd();
   void ask_others();

@@ -29,7 +29,7 @@ RepairTask task_for(const AdoptTask& planned, const wire::Manifest& manifest) {
 RepairTask task_for(const RestoreTask& planned, wire::Priority priority, bool wants_help) {
   const ExtentState& state = planned.assignment->state;
   const ListedRecord record = state.contents.at(planned.record);
-  RepairTask task{node_of(planned)};
+  RepairTask task{.node = node_of(planned), .wants_help = wants_help};
   task.request.set_priority(priority);
   wire::Restore& restore = *task.request.mutable_restore();
   restore.set_extent(raw(state.id));
@@ -43,10 +43,14 @@ RepairTask task_for(const RestoreTask& planned, wire::Priority priority, bool wa
   for (int slot = 0; slot < state.width(); ++slot) {
     const NodeInventory* target = planned.assignment->targets[slot];
     if (planned.others[slot]) set_site(*restore.add_others(), *target);
-    if (!record.fragments()[slot]) continue;
+    if (!record.fragments()[slot]) {
+      if (state.staying[slot] && target && slot != planned.slot && !planned.others[slot])
+        set_site(task.spares.emplace_back(), *target);
+      continue;
+    }
     const auto& [holder, incoming] = state.contents.slots[slot];
     set_site(*restore.add_sources(), holder.has_fragment(record) ? holder : *incoming);
-    task.helpers[slot] = wants_help && state.staying[slot] && target;
+    task.helpers[slot] = state.staying[slot] && target;
   }
   return task;
 }

@@ -16,6 +16,9 @@ struct RepairTask {
   NodeId node{};
   wire::Request request;
   SlotMask helpers;  // Those of a Restore's sources that may do the work in the node's place.
+  bool wants_help = false;  // Otherwise they do it only if the node may not reach the sources.
+  // The extent's other holders. They do it only if the node cannot, because each keeps a fragment.
+  std::vector<wire::Restore::Site> spares;
 };
 
 // Returns the next task that is not for a failing node, or nothing if none is left.

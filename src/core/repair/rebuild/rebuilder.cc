@@ -62,8 +62,11 @@ void Rebuilder::handle(const wire::Request& request, Responder respond) {
   Job job{{priority, !is_copy(restore), ++jobs_taken_}, restore, std::move(respond)};
 
   // A steward that has started over, or its successor, may ask again for a job that is under way.
+  // But a copy takes the place of a read, which may be waiting for a source that it cannot reach.
   if (const auto twin = by_name_.find(job.name()); twin != by_name_.end()) {
-    if (twin->second->stage != Stage::kQueued) {
+    const bool spares_a_read =
+        !job.decodes() && twin->second->decodes() && twin->second->stage == Stage::kFetching;
+    if (twin->second->stage != Stage::kQueued && !spares_a_read) {
       return std::exchange(twin->second->respond, job.respond)(reply_of(Reply::UNAVAILABLE), {});
     }
     end(*twin->second, Reply::UNAVAILABLE);

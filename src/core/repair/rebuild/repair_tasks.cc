@@ -141,11 +141,14 @@ class RunTasks : public Operation {
 
   // Chooses the node with the fewest bytes left to read. Reading the block is most of the work, and
   // any of its holders can do it. Choosing as late as possible lets all nodes finish together.
-  // A handicapped node comes last, because it may not reach the others, and a slow one before it.
+  // A node that may not reach the others comes last, and a slow one before it. Once one has turned
+  // out so, others may too, so the steward comes first: it has just listed all the sources.
   const Site* idler_reader(const RepairTask& task) {
     const Site* best = nullptr;
+    const bool needs_help = cannot_read(task.node, task);
     const auto cost_of = [&](NodeId node) {
-      return std::tuple(ctx_.health.is_handicapped(node), ctx_.health.is_slow(node),
+      return std::tuple(cannot_read(node, task), ctx_.health.is_handicapped(node),
+                        ctx_.health.is_slow(node), needs_help && node != ctx_.self(),
                         unread_bytes_[node]);
     };
     auto least = cost_of(task.node);
@@ -156,10 +159,23 @@ class RunTasks : public Operation {
       least = cost_of(node);
     };
     for (const Site& site : task.request.restore().others()) consider(site);
+    if (!task.wants_help && !needs_help && !ctx_.health.is_handicapped(task.node)) return best;
     for (const Site& site : task.request.restore().sources()) {
       if (task.helpers[site.slot()]) consider(site);
     }
+    for (const Site& site : task.spares) {
+      if (needs_help && !ctx_.health.is_banned(NodeId{site.node()})) consider(site);
+    }
     return best;
+  }
+
+  // Whether the node says that it misses so many of the sources that the rest will not do.
+  bool cannot_read(NodeId node, const RepairTask& task) const {
+    const wire::Restore& restore = task.request.restore();
+    const auto missed = std::ranges::count_if(restore.sources(), [&](const Site& source) {
+      return ctx_.health.misses(node, NodeId{source.node()});
+    });
+    return missed > 0 && restore.sources_size() - missed < restore.k();
   }
 
   void on_reply(const Call& call, uint64_t written_bytes, const wire::Reply& reply) {

@@ -120,7 +120,10 @@ class TakeInventory : public Operation {
       for (auto next = requests_.begin(); next != requests_.end();) {
         const RequestAt asked = next++;
         asked->waited += kInventoryTick;
-        if (is_overdue(*asked)) close(asked, NodeInventory::Answer::kSilent);
+        if (!is_overdue(*asked)) continue;
+        // An unanswered Adopt does not count as silence, which the steward's handicap goes by.
+        ctx_.peer(asked->contents.node).ping();
+        close(asked, NodeInventory::Answer::kSilent);
       }
       if (!requests_.empty()) return tick_after(kInventoryTick);
       timer_ = nullptr;

@@ -224,6 +224,9 @@ void RepairPass::note_plan() {
     repair_state_.changes_repaired = 0;
   // The fault may be this node's own. It then leaves the session to another (detect/handicap.h).
   if (scan_->end() == SessionScan::End::kUnreachable) ctx_.doubts_etcd = true;
+  if (may_be_blind() || table.untraced_blocks() + table.counts().lost > 0) {
+    for (const NodeId node : scan_->missed_live_holders()) ctx_.health.note_needed(node);
+  }
   if (may_be_blind()) {
     ctx_.runtime.counters.add("repair.verdicts_withheld");
     repair_state_.changes_scanned = 0;
@@ -255,7 +258,7 @@ void RepairPass::note_plan() {
 // Whether the scan has found a new harm that holders which are up, but silent towards this node,
 // may explain.
 bool RepairPass::may_be_blind() const {
-  if (scan_->end() == SessionScan::End::kLost || !scan_->has_missed_a_live_holder()) return false;
+  if (scan_->end() == SessionScan::End::kLost || scan_->missed_live_holders().empty()) return false;
   if (scan_->end() == SessionScan::End::kUnreachable)
     return has_a_majority(scan_->view().manifest(), ctx_.membership);
   const BlockTable& table = scan_->summary().blocks;

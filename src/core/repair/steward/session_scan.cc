@@ -214,11 +214,15 @@ void SessionScan::conclude(Status status) {
   finish(done_, std::move(status));
 }
 
-bool SessionScan::has_missed_a_live_holder() const {
-  return names_any(view_.manifest(), [this](NodeId node) {
+std::set<NodeId> SessionScan::missed_live_holders() const {
+  std::set<NodeId> missed;
+  names_any(view_.manifest(), [&](NodeId node) {
     if (!ctx_.membership.is_up(node)) return false;
-    return silent_.contains(node) || ctx_.peer(node).is_silent_for(flow::kPingPeriod, ctx_.now());
+    if (silent_.contains(node) || ctx_.peer(node).is_silent_for(flow::kPingPeriod, ctx_.now()))
+      missed.insert(node);
+    return false;
   });
+  return missed;
 }
 
 void SessionScan::save_cursor() {

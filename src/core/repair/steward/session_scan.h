@@ -29,8 +29,8 @@ class SessionScan : public Operation {
   const wire::Mark& mark() const { return mark_; }
   uint64_t stamp() const { return stamp_; }
   const LogSummary& summary() const { return summary_; }
-  // Whether a holder that the member list has as up does not answer this node.
-  bool has_missed_a_live_holder() const;
+  // The holders that the member list has as up, and that do not answer this node.
+  std::set<NodeId> missed_live_holders() const;
   ScanResult scan() { return {view_.manifest(), mark_, states_, summary_.blocks}; }
 
   // If the scan is complete, saves a cursor in the repair state, so that the next pass can be

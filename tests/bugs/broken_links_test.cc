@@ -1,0 +1,90 @@
+// A block that has no margin left needs every one of its holders. It must be rebuilt even if many
+// nodes cannot reach one of those, as long as some node can.
+#include "tests/bugs/known_bug.h"
+#include "tests/core/repair/rig.h"
+
+namespace shardkeep::sim {
+namespace {
+
+class BrokenLinks : public RepairTest, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    start({.racks = 20, .arena_bytes = 1024 * kKiB}, GetParam());
+    for (int i = 0; i < 3; ++i) leave("s" + std::to_string(i), 1, 3);
+    run_for(10s);
+    old = holders("s0");
+    odd = old[0];
+    const GatePtr polls =
+        cluster().network().hold(to(odd->host()) & requests(wire::Request::kGossip));
+    run_for(1100ms);
+    for (Node& node : cluster().nodes()) {
+      const bool is_poller = std::ranges::count(polls->held(), &node.host(), &Packet::from) > 0;
+      if (&node != odd) (is_poller ? pollers : rest).push_back(&node);
+    }
+  }
+  // Leaves the bulk blocks of one session with k fragments, of which the odd node has one.
+  void lose_two_racks_with_links_cut(const std::vector<Node*>& nodes) {
+    const std::vector<Host*> hosts = hosts_of(nodes);
+    cut =
+        cluster().network().hold((from(odd->host()) & to(hosts)) | (from(hosts) & to(odd->host())));
+    run_for(3s);
+    int left = 2;
+    for (int slot = 1; left > 0; ++slot) {
+      if (std::ranges::count(pollers, old[slot]) > 0) continue;
+      old[slot]->power_off();
+      --left;
+    }
+    ASSERT_EQ(std::ranges::min(copies("s0")), kBulkCopies - 2);
+  }
+  bool has_its_margin() {
+    return std::ranges::all_of(written_, [&](const auto& entry) {
+      return std::ranges::min(copies(entry.first)) >= kBulkCopies;
+    });
+  }
+  void expect_repair() {
+    EXPECT_TRUE(within(2min, [&] { return has_its_margin(); }));
+    cut.reset();
+    EXPECT_TRUE(within(5min, [&] { return all_are_whole(); }));
+    EXPECT_EQ(status().lost_blocks(), 0);
+    for (const auto& [session, texts] : written_) expect_intact(session);
+  }
+
+  std::vector<Node*> old;
+  Node* odd = nullptr;
+  std::vector<Node*> pollers;  // They keep the odd node up, if they can reach it.
+  std::vector<Node*> rest;
+  GatePtr cut;
+};
+
+TEST_P(BrokenLinks, ToHalfOfTheNodesDoNotStopRepair) {
+  lose_two_racks_with_links_cut({rest.begin(), rest.begin() + 10});
+  expect_repair();
+}
+
+// The last slot has no fragment of a bulk block, and may be the only one that can read it.
+TEST_P(BrokenLinks, ToMostNodesDoNotStopRepair) {
+  std::erase(rest, old.back());
+  lose_two_racks_with_links_cut(rest);
+  expect_repair();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BrokenLinks, testing::Range(1, 9));
+
+// The member list has such a node as down again and again, so nobody says that it is missed.
+// Repair still succeeds if the steward and the new holders happen to reach it.
+class BrokenLinksToAllPollers : public BrokenLinks {};
+
+TEST_P(BrokenLinksToAllPollers, DoNotStopRepair) {
+  KNOWN_BUG_MAY_PASS("L90", "has_its_margin");
+  std::vector<Node*> nodes = pollers;
+  for (Node* node : rest) {
+    if (node != old[13] && node != old[14]) nodes.push_back(node);
+  }
+  lose_two_racks_with_links_cut(nodes);
+  EXPECT_TRUE(within(2min, [&] { return has_its_margin(); }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BrokenLinksToAllPollers, testing::Range(1, 5));
+
+}  // namespace
+}  // namespace shardkeep::sim
