@@ -40,7 +40,8 @@ all the critical reads that the overload had left. And writes gave way to any wa
 `OpenLoop.GoodputHoldsAsTheLoadRises*` and `FlowTest.AtSlowHoldersWrites*` show the two.
 
 With both removed, one run on a busy machine was timely again after 10 s, where the run before the change had not recovered in 25 s. Its
-goodput was 88%. What remains is the time that the backlog of writes needs, which depends on the speed of the core.
+goodput was 88%. What remains is the time that the backlog of writes needs, which depends on the speed of the core. Later runs on an idle machine
+[took 12 to 16 s](bug-H70-H71-overload.md), as `0f9f5e8` did.
 
 **The goodput of one overloaded machine is not improved,** and still lies around its aim. Its worst five seconds are the first of the highest
 load, when its tunnel drops one packet in seven. Fewer pieces in flight for reads or for writes, and no hedges while calls wait, brought no gain
