@@ -47,7 +47,7 @@ PYTHON ?= /usr/bin/python3
 # `make check` lints the C++ that differs from this commit.
 SINCE ?= HEAD
 # The commit of the last release, from which `make test-upgrade` upgrades.
-LAST_RELEASE = c119f7c952d49e6e53022c28919915481a0624db
+LAST_RELEASE = 981fefa0ae74211923dac5c4876b768f9288adae
 RELEASE = build/release-$(LAST_RELEASE)
 # Debian 12 has no ruff. The version is fixed, because its default rules change.
 RUFF_VERSION = 0.17.8

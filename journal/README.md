@@ -129,7 +129,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L38](bug-L38-reboots-beside-a-damaged-manifest.md): allowed reboots destroyed a session whose manifest was damaged.
 - [L39](bug-L39-node-that-is-shut-in.md): repair preferred the one node that nobody could call.
 - [L60](bug-L60-partial-firewall.md): a firewall that spared one neighbour hid a node that was shut in.
-- [L90](bug-L90-node-cut-off-from-half.md): blocks stayed without margin beside a node that half of the cluster could not reach.
+- [L90](bug-L90-node-cut-off-from-half.md): blocks stayed without margin beside a node that half of the cluster could not reach. **Open, at least in part.**
 - [L61](bug-L61-end-known-again.md): `ok-to-stop` did not wait for the repair of a session whose end had been unknown.
 - [L65](bug-L65-move-or-mistake.md): a new machine in the wrong cluster reports ready. **Open, at least in part.**
 - [L66](bug-L66-restore-undoes-a-deletion.md): a restore of etcd undid a forced deletion.
@@ -185,8 +185,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W60](bug-W60-deletion-across-a-partition.md): a session that was deleted by force could be resumed behind a partition.
 - [W61](bug-W61-recovery-across-a-partition.md): a session that was recovered by force could be resumed as it was behind a partition.
 - [W62](bug-W62-roll-call-behind-a-flood.md): the roll call gave up a rack whose link was flooded.
-- [W63](bug-W63-first-long-pause.md), open: a link's first pause of over 5 s gives a false *lost*.
-- [W64](bug-W64-cut-off-with-etcd.md), open: a rack that is cut off with etcd's majority takes the others for dead.
+- [W63](bug-W63-first-long-pause.md): a link's first pause of over 5 s gives a false *lost*. **Open, at least in part.**
+- [W64](bug-W64-cut-off-with-etcd.md): a rack that is cut off with etcd's majority takes the others for dead. **Open, at least in part.**
 - [W50](bug-W50-chains-of-callbacks.md): in C++, a chain of writes that went on in callbacks could leave a hole.
 - [W51](bug-W51-stale-exists.md): a stale read of etcd made a create say *exists*.
 - [W79](bug-W79-outage-between-steps.md): `bulk_update_state` failed as *unavailable* with its first steps stored.

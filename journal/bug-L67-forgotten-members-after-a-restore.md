@@ -27,6 +27,8 @@ as the operator's `forget` would. If that member starts later, the recovery is f
 
 **A lead from the same tester.** For some seconds after nodes had raised the alarm of a restore, `status` still said that everything is
 readable. A node with that alarm and any slot now answers that a session is unchecked (`RestoreAlarm.*`).
+At first it did so for good, and the next tester found that one such node kept `/readyz` and `ok-to-stop` from ever saying yes. It now does so for
+30 s from when it is first asked.
 
 **Tests.** `ForgottenRecovery.*WereForgotten*` and `ForgottenRecovery.*Addresses*`, of which one is the twin that opens the session.
 

@@ -22,3 +22,20 @@ The test installs the release as a Python package, because the program alone can
 it takes 15 minutes of processor time, and the test 30 s. Four planted changes
 failed it: the order of a fragment's name in its checksum, the coding matrix, the witness's magic number, and a field's number.
 The first form of the test had ten racks, too few to create a session while two are lost, and passed once by chance.
+
+## The baseline for 0.2.0
+
+0.1.0 cannot run beside 0.2.0, so `LAST_RELEASE` names the first commit with the formats of 0.2.0, `981fefa`. Until the next release, the
+test therefore shows little. These runs are the evidence for mixed versions.
+
+| Older build | Result |
+|---|---|
+| `c119f7c`, the baseline before | Passed at first, and failed once after the fix of [L35](bug-L35-window-without-an-owner.md) |
+| `514e66c` | Passed in its one run |
+
+That failure was real. `c119f7c` does not mark a demotion inside the critical window, so newer code takes the block for one that a truncation
+has left bulk. Beside new nodes it becomes critical again. Beside old ones, a new reader can call it critical just before they trim it, which an
+independent tester confirmed. The mark thus breaks the rule that a field's absence must mean what happened before.
+
+We kept it, because no release has that build's protocol. Taking every unmarked demotion for a request was rejected. Compaction writes
+the same records, so old sessions would have kept [L12](bug-L12-late-promotion.md). The changelog tells users of unreleased builds to stop all nodes.

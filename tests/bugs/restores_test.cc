@@ -325,6 +325,26 @@ TEST(RestoreAlarm, KeepsStatusFromSayingThatEverythingIsReadable) {
   EXPECT_THAT(headline_of(status(s)), testing::StartsWith("Everything is readable"));
 }
 
+TEST(RestoreAlarm, OfOneNodeDoesNotKeepOthersFromGettingReady) {
+  Scenario s({.racks = 14});
+  s.wait(5s);
+  for (Node& node : s.nodes()) node.crash();
+  s.etcd().restore_backup(s.etcd().keys().revision());
+  s.etcd().renew_id();
+  for (Node& node : s.nodes()) {
+    node.settings().trust_catalog = &node != &s.nodes().back();
+    node.start();
+  }
+  s.wait(10s);
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+  ASSERT_TRUE(s.nodes().back().server().store().anchor().went_back());
+  s.nodes().front().crash();
+  s.nodes().front().start();
+  s.wait(2min);
+  EXPECT_TRUE(s.nodes().front().is_caught_up());
+  EXPECT_THAT(headline_of(status(s)), testing::StartsWith("Everything is readable"));
+}
+
 // The snapshot has the machine in the cluster that it has left since.
 TEST(MoveBetweenClusters, IsNotUndoneByARestore) {
   Scenario s;

@@ -73,8 +73,11 @@ wire::Safety Repair::judge(const std::string& stopping) {
   for (const std::string& session : orphans_.awaiting_nodes(nodes)) add_orphan(session, safety);
   safety.set_unreachable_sessions(safety.unreachable_sessions() + orphans_.damaged_manifests());
   // Its slots have stopped voting, which their stewards may not have noticed yet.
-  if (ctx_.membership.has_etcd_gone_back() && !ctx_.store.sessions().empty())
-    add_unchecked(ctx_.store.sessions().begin()->first, safety);
+  if (ctx_.membership.has_etcd_gone_back() && !ctx_.store.sessions().empty()) {
+    if (!alarm_seen_at_) alarm_seen_at_ = ctx_.now();
+    if (ctx_.now() - *alarm_seen_at_ < kTimeToNoticeAnAlarm)
+      add_unchecked(ctx_.store.sessions().begin()->first, safety);
+  }
   safety.set_covers_orphans(orphans_.knows_all());
   if (const auto parity = bulk_notes_.least_parity()) lower_margin(*parity, safety);
   add_sessions_in_doubt(safety);

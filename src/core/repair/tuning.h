@@ -307,5 +307,8 @@ inline constexpr int kMaxLossesReported = 1024;
 // How often a holder asks for the count of a session that has lost blocks. `status` shows a loss
 // for about this long after it has ended.
 inline constexpr Duration kLossNoteCheckPeriod = 2s;
+// For this long, a node with the alarm of a restore says that its sessions are unchecked. Their
+// stewards notice within seconds, and one such node must not hold up every restart for good.
+inline constexpr Duration kTimeToNoticeAnAlarm = 30s;
 
 }  // namespace shardkeep::repair
