@@ -18,6 +18,11 @@ not before. `status` raises its alarm meanwhile, and the steward rolls again whe
 the cluster with blocks that depended on the large zone, and repair had no room to spread them later. The code now says how many
 slots crowd a zone (`crowding_slots`), and the owner writes no block to them while another slot is full.
 
+**What the fix broke.** The search chose to crowd a zone as soon as it knew of the dead rack, and kept to that when other racks then said that
+they were full. Up to 7 of 9 slots went to the large zone, whose loss lost 7 of 12 sessions. Another tester found that on real processes, and
+saw none lost in three runs with the cure: the search now asks at every step whether full racks are the reason. The simulator had missed it
+because its nodes answered too quickly (`SmallZonesFullAndDownWithSeveralWriters.*`).
+
 **Tests.** `DeadSmallZones.*`, `SmallZonesFullAndDown.*`, `OneLargeZone.MayBeSplitUpWhileASmallOneIsDead` and
 `OneLargeZone.IsNotNeededByWhatIsWrittenWhileTwoSmallOnesAreDead`.
 

@@ -285,6 +285,43 @@ TEST_F(SmallZonesFullAndDown, EvenIfItHasFilledTheCluster) {
   expect_no_loss_after_its_return();
 }
 
+TEST_F(SmallZonesFullAndDown, NorIfTheFifthNeverReturns) {
+  fifth().crash();
+  EXPECT_EQ(append(10000), "full");
+  for (int rack = 7; rack < 14; ++rack) s_.nodes()[rack].power_off();
+  const auto opened = s_.open("reader");
+  ASSERT_TRUE(opened.ok());
+  EXPECT_TRUE((*opened).blocks() == stored_);
+}
+
+// The search has chosen to crowd a zone by the time that the small nodes say that they are full,
+// if those are a little slow.
+TEST(SmallZonesFullAndDownWithSeveralWriters, FullRacksAreNotSwappedForThoseOfTheLargeZone) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    Scenario s({.racks = 0, .arena_bytes = 16 * kMiB, .small_nodes = 4}, seed);
+    for (int rack = 0; rack < 14; ++rack) {
+      s.add_node(fmt::format("rack-{}", rack), fmt::format("zone-{}", std::min(rack, 7)));
+    }
+    s.wait(30s);
+    std::vector<ScriptedSession> sessions;
+    for (const char* name : {"a", "b", "c", "d"})
+      sessions.push_back(*ScriptedSession::create(s.client(name), name));
+    s.nodes()[6].crash();
+    for (int i = 0; i < 4; ++i) s.nodes()[i].host().extra_delay = seed > 3 ? 5ms : 0ms;
+    s.nodes()[5].power_off();
+    s.nodes()[5].power_on();
+    s.wait(15s);
+    const std::string block(32 * kKiB, 'x');
+    for (bool has_room = true; std::exchange(has_room, false);) {
+      for (ScriptedSession& session : sessions) has_room |= session.append(block).ok();
+    }
+    s.wait(10s);
+    for (int rack = 7; rack < 14; ++rack) s.nodes()[rack].power_off();
+    for (const char* name : {"a", "b", "c", "d"})
+      EXPECT_EQ(ScriptedSession::open(s.client("reader"), name).outcome(), "ok") << seed;
+  }
+}
+
 // The labels pass through one large zone and seven of one rack. One node is down at each step.
 TEST_F(OneLargeZone, MayBeSplitUpWhileASmallOneIsDead) {
   start_with({14});

@@ -67,6 +67,8 @@ void NodeSearch::step() {
   const wire::ClusterSettings& settings = ctx_.membership.settings();
   const auto is_usable = [&](size_t rack) { return rack_fitness[rack] != Fitness::kOut; };
   auto code = code_for_zones(settings, ctx_.topology->count_by_zone(is_usable));
+  // Racks may have turned out to be full since the search chose to crowd a zone.
+  if (crowds_a_zone_ && !is_desperate_ && lacks_room_in_other_zones()) crowds_a_zone_ = false;
   if (!code && crowds_a_zone_) code = code_for(settings, std::min(usable, fewest_racks(settings)));
   if (!code) {
     if (!std::exchange(last_resort_, true)) return step();
@@ -77,7 +79,8 @@ void NodeSearch::step() {
     if (reply.status() == wire::Reply::TOO_FEW_RACKS && !std::exchange(takes_drained_nodes_, true))
       return step();
     // An open session must go on while racks are down, whichever zones they are in.
-    const bool may_crowd = is_desperate_ || (is_roll() && reply.status() != wire::Reply::FULL);
+    const bool may_crowd = is_desperate_ || (is_roll() && reply.status() != wire::Reply::FULL &&
+                                             !lacks_room_in_other_zones());
     if (may_crowd && !std::exchange(crowds_a_zone_, true)) return step();
     return end({.refusal = std::move(reply)});
   }
