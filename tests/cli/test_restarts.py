@@ -36,9 +36,24 @@ def roll_back_around(shell, nodes, change, in_place=True):
     shell.start_nodes(nodes)
 
 
-def witnesses_made_by(pid):
+def makers_of_segments():
     rows = [line.split() for line in Path("/proc/sysvipc/shm").read_text().splitlines()]
-    return [row[1] for row in rows[1:] if row[rows[0].index("cpid")] == str(pid)]
+    return {row[1]: int(row[rows[0].index("cpid")]) for row in rows[1:]}
+
+
+older_segments = set()
+
+
+@pytest.fixture(autouse=True)
+def note_older_segments():
+    """A segment outlives its maker, whose process id may then go to one of this test's nodes."""
+    older_segments.clear()
+    older_segments.update(makers_of_segments())
+
+
+def witnesses_made_by(pid):
+    makers = makers_of_segments()
+    return [id for id in makers if makers[id] == pid and id not in older_segments]
 
 
 def test_a_crash_of_every_node_loses_nothing(shell):
