@@ -202,7 +202,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [S4](bug-S4-heap-of-requests.md): one connection made a node take gigabytes of heap.
 - [S5](bug-S5-unread-replies.md): unread replies kept freed fragments outside the quota.
 - [S6](bug-S6-long-release.md): one Release froze a node.
-- [S7](bug-S7-multiplied-headers.md): repair stored many times a tenant's quota.
+- [S7](bug-S7-multiplied-headers.md): repair stored many times a tenant's quota. **Open, at least in part.**
 - [S8](bug-S8-private-draft.md): other users could read the draft of a `get`.
 - [S9](bug-S9-names-in-listings.md): a tenant's name could add lines to an administrator's listing.
 - [S75](bug-S75-table-of-pieces.md): one tenant's unfinished writes stopped others' large ones.

@@ -5,6 +5,7 @@
 #include "core/paxos/mark.h"
 #include "io/access/guard.h"
 #include "sim/cluster/script.h"
+#include "tests/bugs/known_bug.h"
 #include "tests/io/access/folder.h"
 #include "wire/extent.h"
 
@@ -144,24 +145,39 @@ TEST_F(ShortFragments, ControlWithoutThem) { expect_repair_between_losses(0); }
 // Repair gives every header ten copies, whatever the quota says.
 class ThinHeaders : public TwoTenants {
  protected:
-  void fill_the_quota() {
+  void fill_the_quota(int copies = 1) {
     const wire::Extent extent = mallory_creates("mallory/s");
     wire::Mark mark = first_mark();
-    for (int slot = 0; slot < extent.slots_size(); ++slot) {
+    for (int slot = 0; slot + copies <= extent.slots_size(); slot += copies) {
       for (wire::Mark longer = mark;; mark = longer) {
         wire::RecordHeader header = next_block(longer, 0);
         wire::RecordHeader::GetReflection()->MutableUnknownFields(&header)->AddLengthDelimited(
             15, std::string(980, 'x'));
-        if (mallory_puts(extent, slot, header) != Reply::OK) break;
+        int stored = 0;
+        while (stored < copies && mallory_puts(extent, slot + stored, header) == Reply::OK)
+          ++stored;
+        if (stored < copies) break;
       }
     }
     mallory_marks(extent, mark);
     wait(5min);
   }
 
+  void reboot_the_holders() {
+    for (Node* node : holders_of(cluster_, "mallory/s")) {
+      power_cycle({node});
+      wait(1min);
+    }
+  }
+
+  uint64_t header_bytes() {
+    uint64_t bytes = 0;
+    for (Node& node : cluster_.nodes()) bytes += node.server().store().memory_use().header_bytes();
+    return bytes;
+  }
+
   void expect_within_the_quota() {
-    uint64_t stored = 0;
-    for (Node& node : cluster_.nodes()) stored += node.server().store().memory_use().header_bytes();
+    const uint64_t stored = header_bytes();
     // The documents allow 256 KiB more on each node, and half as much again through repair.
     EXPECT_LE(stored, (kMallorysQuota + kRacks * 256 * kKiB) * 3 / 2) << "quota " << kMallorysQuota;
   }
@@ -175,11 +191,17 @@ TEST_F(ThinHeaders, RepairDoesNotMultiplyWhatATenantMayStore) {
 // A node that has lost its memory may have had any honest header, but not all of these.
 TEST_F(ThinHeaders, NorAfterItsHoldersHaveRebooted) {
   fill_the_quota();
-  for (Node* node : holders_of(cluster_, "mallory/s")) {
-    power_cycle({node});
-    wait(1min);
-  }
+  reboot_the_holders();
   expect_within_the_quota();
+}
+
+// Seven copies are what an honest header has left if three of its ten were corrupt.
+TEST_F(ThinHeaders, NorIfEachHasAsFewCopiesAsCouldBeHonest) {
+  KNOWN_BUG("S7", "header_bytes.*at_the_quota");
+  fill_the_quota(7);
+  const uint64_t at_the_quota = header_bytes();
+  reboot_the_holders();
+  EXPECT_LE(header_bytes(), at_the_quota * 3 / 2);
 }
 
 // All nodes show the same certificate, and an Adopt, a Restore and a List do not say for whom they
