@@ -194,6 +194,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W52](bug-W52-refusals-of-a-deposed-owner.md): a deposed owner's writes were refused from its old table.
 - [W81](bug-W81-roll-beside-an-alarm.md): one node with the alarm of a restore made a later session *lost*. **Open, at least in part.**
 - [W85](bug-W85-closed-output.md): `get` without a standard output succeeded.
+- [W130](bug-W130-denied-after-the-fact.md): a deletion failed as *denied*, and had taken effect.
+- [W131](bug-W131-skipped-intact-block.md): `skip_lost` marked an intact block as lost.
 
 ### Security
 
@@ -252,6 +254,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H50](bug-H50-write-after-a-fork.md): in C++, a write in the child of a fork could hang.
 - [H51](bug-H51-restore-timeout.md): a `restore` could wait twice its timeout for the first block.
 - [H76](bug-H76-pruned-subgraph-state.md): a pruned state of a subgraph was *unavailable* for ever.
+- [H130](bug-H130-truncation-beyond-the-share.md): a tenant at its quota could not truncate.
 - [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks took no large ones.
 - [H49](bug-H49-full-after-a-reboot.md): after one reboot, a full cluster could not resume or delete some sessions.
 - [H85](bug-H85-gaps-in-a-busy-session.md): in a busy session, a block without a header was *unavailable* and not *lost*. **Open, at least in part.**

@@ -37,6 +37,44 @@ TEST(EndedToken, AWriteIsDeniedLongBeforeItsDeadlineAndDoesNotHappen) {
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0"));
 }
 
+// The token ends when the first request of that kind is sent, which still takes effect.
+void deny_after(Scenario& s, const std::string& client, Request::BodyCase kind) {
+  s.network().tap([kind, client = &s.client(client).host(),
+                   has_ended = std::make_shared<bool>()](const Packet& packet) {
+    *has_ended |= packet.from == client && packet.request->body_case() == kind;
+    if (!*has_ended || packet.reply == nullptr || packet.to != client) return;
+    auto& reply = const_cast<wire::Reply&>(*packet.reply);
+    reply.Clear();
+    reply.set_status(wire::Reply::DENIED);
+  });
+}
+
+TEST(EndedToken, ADeletionOrACreateThatMayHaveHappenedIsInDoubt) {
+  for (const bool force : {false, true}) {
+    for (const auto step : {Request::kAccept, Request::kRemove}) {
+      Scenario s;
+      s.create("a").close();
+      deny_after(s, "b", step);
+      EXPECT_EQ(ScriptedSession::remove(s.client("b"), kName, {.force = force}).outcome(),
+                "in_doubt");
+      EXPECT_EQ(s.resume("a").outcome(), "not_found");
+    }
+  }
+  Scenario s;
+  deny_after(s, "b", Request::kCreate);
+  EXPECT_EQ(ScriptedSession::create(s.client("b"), kName).outcome(), "in_doubt");
+  EXPECT_EQ(s.resume("a").outcome(), "ok");
+}
+
+TEST(EndedToken, ADeletionOrACreateThatComesTooLateIsDenied) {
+  Scenario s;
+  s.create("a").close();
+  deny(s, "b", all_nodes(s));
+  EXPECT_EQ(ScriptedSession::remove(s.client("b"), kName).outcome(), "denied");
+  EXPECT_EQ(ScriptedSession::create(s.client("b"), "other").outcome(), "denied");
+  EXPECT_EQ(s.resume("a").outcome(), "ok");
+}
+
 TEST(EndedToken, EveryKindOfHandleIsDeniedItsReads) {
   Scenario s;
   ScriptedSession owner = s.create("a");

@@ -35,6 +35,12 @@ class MultiStepCall : public Operation {
     stop_other_work();
     step_ = nullptr;
     deadline_ = nullptr;
+    // A token may expire between two steps, and a refusal of the later one takes nothing back.
+    if (result.is(ErrorCode::kDenied) && on_timeout_.code == ErrorCode::kInDoubt) {
+      result = Error{ErrorCode::kInDoubt,
+                     "the change may have taken effect before a later step was denied: " +
+                         result.error().message};
+    }
     finish(done_, std::move(result));
   }
 

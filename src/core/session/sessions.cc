@@ -138,7 +138,7 @@ class Delete : public MultiStepCall<Ok> {
     request.mutable_lookup()->set_writable(true);
     request.mutable_lookup()->set_even_if_damaged(force);
     step_ = context.catalog_client.ask(std::move(request), [this, name](const wire::Reply& reply) {
-      on_timeout_ = in_doubt();
+      if (reply.status() != wire::Reply::DENIED) on_timeout_ = in_doubt();
       if (force_ && reply.has_remains()) {
         step_ = erase_damaged(context_, name, reply.remains(),
                               [this](const Status& status) { end(status); });

@@ -58,8 +58,13 @@ Pending Quotas::reserve(const Claims& claims, uint64_t bytes) {
 bool Quotas::charge(const Claims& claims, const wire::Request& request, uint64_t fragment_bytes) {
   if (!request.has_put()) return true;
   const uint64_t bytes = kRecordBytes + request.put().header().ByteSizeLong();
-  if (fragment_bytes == 0 && !fits(claims, bytes, kSlackBytes)) return false;
-  accounts_[claims.tenant].held_bytes += bytes + fragment_bytes;
+  Account& account = accounts_[claims.tenant];
+  const bool truncates = is_truncation(request.put().header());
+  if (fragment_bytes == 0 && !fits(claims, bytes, truncates ? 0 : kSlackBytes)) {
+    if (!truncates || account.overdraft + bytes > kSlackBytes) return false;
+    account.overdraft += bytes;
+  }
+  account.held_bytes += bytes + fragment_bytes;
   return true;
 }
 
@@ -112,7 +117,9 @@ void Quotas::recount_if_due(const std::string& tenant, bool is_in_the_way) {
   Account& account = accounts_[tenant];
   const Duration period = is_in_the_way ? kShortestCountPeriod : kLongestCountPeriod;
   if (clock_.now() < account.counted_at + period) return;
+  const uint64_t held_before = account.held_bytes;
   account = {.arriving_bytes = account.arriving_bytes,
+             .overdraft = account.overdraft,
              .counts_bytes = account.counts_bytes,
              .counted_at = clock_.now()};
   const std::string prefix = Claims{tenant}.prefix();
@@ -126,6 +133,8 @@ void Quotas::recount_if_due(const std::string& tenant, bool is_in_the_way) {
       if (account.counts_bytes) account.held_bytes += bytes_of(*store_.find(key));
     }
   }
+  const uint64_t freed = held_before - std::min(held_before, account.held_bytes);
+  account.overdraft -= std::min(account.overdraft, freed);
 }
 
 }  // namespace shardkeep

@@ -33,8 +33,8 @@ class Quotas {
   // quota is used up.
   [[nodiscard]] Pending reserve(const Claims& claims, uint64_t bytes);
   // Charges for a request that has arrived, with its fragment if any. Records without a payload may
-  // slightly exceed the share, because truncating is how a tenant gets back below it. Marks are
-  // never refused.
+  // slightly exceed the share. Truncations have an allowance of their own however far the tenant is
+  // beyond it, because they are how it gets back. Marks are never refused.
   [[nodiscard]] bool charge(const Claims& claims, const wire::Request& request,
                             uint64_t fragment_bytes);
 
@@ -48,6 +48,7 @@ class Quotas {
   struct Account {
     uint64_t held_bytes = 0;
     uint64_t arriving_bytes = 0;
+    uint64_t overdraft = 0;  // Truncations beyond the share, less what has been freed since.
     uint64_t slots = 0;
     uint64_t etcd_bytes = 0;
     bool counts_bytes = false;  // Counting walks all records, so it is done only under a quota.

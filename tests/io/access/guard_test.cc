@@ -342,6 +342,26 @@ TEST_F(GuardTest, LetsATenantAtItsQuotaTruncateButNotWithoutEnd) {
   EXPECT_LT(records_, 2000);
 }
 
+// A share shrinks when nodes are added, and repair may fill it further.
+TEST_F(GuardTest, LetsATenantFarBeyondItsShareTruncateForAsLongAsThatFreesMemory) {
+  const auto alice = as({"alice", 2 * kMiB});
+  for (const uint64_t extent : {100, 101}) {
+    hold(extent, "alice/s");
+    ASSERT_EQ(put(*alice, extent, 900 * kKiB), Reply::OK);
+  }
+  fleet_size_ = 100;
+  const auto truncations = [&] {
+    int accepted = 0;
+    while (accepted < 2000 && put(*alice, kAlicesExtent, 0) == Reply::OK) ++accepted;
+    world_.run_for(1s);
+    return accepted;
+  };
+  EXPECT_THAT(truncations(), testing::AllOf(testing::Gt(500), testing::Lt(2000)));
+  EXPECT_LT(truncations(), 10);
+  store_->erase({ExtentId{100}, 0});
+  EXPECT_THAT(truncations(), testing::AllOf(testing::Gt(500), testing::Lt(2000)));
+}
+
 TEST_F(GuardTest, CountsHalfSentFragmentsAgainstTheQuota) {
   auto staller = as({"alice", kMiB});
   const size_t size = 600 * kKiB;

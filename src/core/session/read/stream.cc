@@ -206,7 +206,9 @@ void Stream::deliver() {
   std::optional<Result<Block>>& result = reads_.front().result;
   if (!result) return;
 
-  const bool skipped = options_.skip_lost && result->is(ErrorCode::kLost);
+  // An error that names no block is about the end of the log, and this block may well be intact.
+  const bool skipped =
+      options_.skip_lost && result->is(ErrorCode::kLost) && !result->error().lost_blocks.empty();
   if (!*result && !skipped) return fail(result->error());
   Block block = skipped ? Block{.info = reader_.log().table().info(reads_.front().index),
                                 .lost = true,
