@@ -140,7 +140,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L75](bug-L75-channel-of-another-release.md): a turn by a graph without a `DeltaChannel` let a prune erase that channel.
 - [L56](bug-L56-a-dead-small-zone.md): with one small zone dead, appends stopped and lost votes were never restored.
 - [L57](bug-L57-trimmed-while-silent.md): repair freed the fragments that kept blocks safe from a zone while one rack was stopped.
-- [L55](bug-L55-older-than-the-zones.md): blocks that are older than the zones can be too wide for them. **Open, at least in part.**
+- [L55](bug-L55-older-than-the-zones.md): blocks that are older than the zones were too wide for them.
 - [L80](bug-L80-trim-after-a-wait.md): a trim that had waited for etcd freed what a block had come to need.
 
 ### Wrong answers

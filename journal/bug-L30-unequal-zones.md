@@ -33,5 +33,5 @@ Like any cluster of nine racks, it creates no session while a small zone is down
 With a tolerance of 4, eight zones can be too unequal for any code. If a whole zone falls silent and an extent needs
 all zones, placement waits half a second before it narrows the code. A flapping zone gets new slots if the others have no place.
 
-Blocks that are older than the labels keep their code. If the zones cannot hold it, the alarm stays: see
+Blocks that are older than the labels keep their code. If the zones cannot hold it, they get guests: see
 [L55](bug-L55-older-than-the-zones.md).

@@ -42,6 +42,10 @@ std::string find_unfinished_move(const wire::Manifest& manifest) {
   return "";
 }
 
+int racks_wanted_by(const wire::Extent& extent) {
+  return extent.slots_size() - static_cast<int>(guests_of(extent).count());
+}
+
 // An extent may lack one slot, but only while the cluster has too few racks for it.
 std::string find_needless_vacancy(Cluster& cluster, const wire::Manifest& manifest) {
   std::set<std::string> racks;
@@ -49,7 +53,7 @@ std::string find_needless_vacancy(Cluster& cluster, const wire::Manifest& manife
     if (node.is_up()) racks.insert(node.rack());
   }
   for (const wire::Extent& extent : manifest.extents()) {
-    const int may_lack = std::ssize(racks) < extent.slots_size() ? 1 : 0;
+    const int may_lack = std::ssize(racks) < racks_wanted_by(extent) ? 1 : 0;
     if (std::ranges::count_if(extent.slots(), is_vacant) <= may_lack) continue;
     return fmt::format("a slot of extent {} is vacant", extent.id());
   }
@@ -59,7 +63,7 @@ std::string find_needless_vacancy(Cluster& cluster, const wire::Manifest& manife
 int fragments_wanted(const wire::Extent& extent, bool critical) {
   const wire::Code& code = extent.code();
   return std::min<int>(code.k() + (critical ? code.critical_parity() : code.bulk_parity()),
-                       extent.slots_size() - std::ranges::count_if(extent.slots(), is_vacant));
+                       racks_wanted_by(extent) - std::ranges::count_if(extent.slots(), is_vacant));
 }
 
 }  // namespace
@@ -152,6 +156,7 @@ bool shares_a_rack(Cluster& cluster, const wire::Manifest& manifest) {
   for (const wire::Extent& extent : manifest.extents()) {
     std::map<std::string, const wire::Slot*> taken;
     for (const wire::Slot& slot : extent.slots()) {
+      if (is_guest(slot)) continue;  // No count of racks relies on its having one of its own.
       for (const wire::Holder* holder : named_in(slot)) {
         const Node* node = cluster.find_node(NodeId{holder->node()});
         if (node != nullptr && taken.try_emplace(node->rack(), &slot).first->second != &slot)

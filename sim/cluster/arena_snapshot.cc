@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <utility>
 
 #include "coding/checksum.h"
 #include "core/store/format.h"
@@ -34,6 +35,7 @@ int ArenaSnapshot::racks_with(const wire::Extent& extent, RecordId record) const
   for (const Fragment& fragment : fragments_) {
     if (!fragment.intact || raw(fragment.extent) != extent.id() || fragment.record != record)
       continue;
+    if (std::cmp_greater_equal(fragment.slot, extent.slots_size())) continue;  // A later guest's.
     const wire::Slot& slot = extent.slots(static_cast<int>(fragment.slot));
     if (!names(slot, fragment.node->id())) continue;
     racks.insert(fragment.node->rack());

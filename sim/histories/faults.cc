@@ -9,8 +9,8 @@ std::vector<Node*> History::victims(int most) {
   if (Session& session = one_of(random_, sessions_); session.manifest && chance(random_, 0.8)) {
     for (const wire::Slot& slot : one_of(random_, session.manifest->extents()).slots()) {
       const bool incoming = slot.has_incoming() && chance(random_, 0.5);
-      nodes.push_back(
-          cluster_.find_node(NodeId{(incoming ? slot.incoming() : slot.holder()).node()}));
+      Node* node = cluster_.find_node(NodeId{(incoming ? slot.incoming() : slot.holder()).node()});
+      if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);  // It may be a guest too.
     }
     std::erase(nodes, nullptr);
   } else {

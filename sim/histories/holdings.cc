@@ -1,5 +1,8 @@
 #include "sim/histories/holdings.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "coding/checksum.h"
 #include "core/paxos/mark.h"
 #include "core/store/format.h"
@@ -20,11 +23,13 @@ Holdings::Holdings(Cluster& cluster, const wire::Manifest& manifest,
     scan_entries(node.memory(), [&](auto, const wire::StoredEntry& entry) {
       if (!extents.contains(entry.extent())) return;
       const wire::Extent& extent = *extents[entry.extent()];
+      if (std::cmp_greater_equal(entry.slot(), extent.slots_size())) return;  // A later guest's.
       const wire::Slot& slot = extent.slots(entry.slot());
       if (!names(slot, node.id())) return;
       const auto record = [&](RecordId id) -> Record& {
         Record& found = records[{extent.position(), id, extent.id()}];
         found.k = extent.code().k();
+        if (is_guest(slot)) found.guests.insert(entry.slot());
         return found;
       };
       if (entry.has_holding()) {
@@ -63,12 +68,17 @@ Holdings::Holdings(Cluster& cluster, const wire::Manifest& manifest,
   }
 }
 
+int Holdings::Record::margin_of(const std::set<uint32_t>& held, int needed) const {
+  const auto racks = std::ranges::count_if(held, [&](auto slot) { return !guests.contains(slot); });
+  return static_cast<int>(std::max(racks, std::min<ptrdiff_t>(needed, std::ssize(held)))) - needed;
+}
+
 int Holdings::margin(uint32_t index, const std::string& text) const {
   int least = kMaxSlots;
   for (auto at = records.rbegin(); at != records.rend(); ++at) {
     const auto& [key, record] = *at;
     if (record.is_logged && index >= record.lowest_block)
-      least = std::min<int>(least, record.header_slots.size() - 1);
+      least = std::min<int>(least, record.margin_of(record.header_slots, 1));
     if (!record.is_logged || !record.header->has_block()) continue;
     const auto& block = record.header->block();
     if (block.index() != index || block.checksum() != checksum(std::as_bytes(std::span(text))))
@@ -77,7 +87,7 @@ int Holdings::margin(uint32_t index, const std::string& text) const {
     for (const Gap& gap : gaps) {
       if (index >= gap.lowest_block && place <= gap.last) return -1;
     }
-    return text.empty() ? least : std::min<int>(least, std::ssize(record.slots) - record.k);
+    return text.empty() ? least : std::min<int>(least, record.margin_of(record.slots, record.k));
   }
   return -1;
 }

@@ -14,8 +14,11 @@ struct Holdings {
   int margin(uint32_t index, const std::string& text) const;
 
   struct Record {
+    // A guest may fail with another slot, so it only saves a record that would be lost without it.
+    int margin_of(const std::set<uint32_t>& held, int needed) const;
+
     std::optional<wire::RecordHeader> header;
-    std::set<uint32_t> slots, header_slots;
+    std::set<uint32_t> slots, header_slots, guests;
     int k = 0;
     bool is_logged = false;
     uint32_t lowest_block = 0;  // Without its header, the blocks from here on may be hidden.

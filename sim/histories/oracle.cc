@@ -166,7 +166,7 @@ void History::check_at_the_end(Session& session) {
   const auto shortfall = [&]() -> std::string {
     if (session.handle.expired()) return "";
     for (const wire::Extent& extent : session.manifest->extents()) {
-      if (extent.slots_size() > std::ssize(calm_racks(now()))) return "";
+      if (extent.slots_size() - guests_of(extent).count() > calm_racks(now()).size()) return "";
     }
     const Future<ScriptedSession> fresh =
         ScriptedSession::open(cluster_.client("checker"), session.name);

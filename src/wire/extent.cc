@@ -11,10 +11,10 @@ namespace shardkeep {
 namespace {
 
 // On top of kMaxMarkBytes. It has room for the longest rack and address in every slot.
-constexpr size_t kMaxSuccessorBytes = kMaxSlots * (2 * kMaxNameBytes + 64);
+constexpr size_t kMaxSuccessorBytes = kMaxNewSlots * (2 * kMaxNameBytes + 64);
 
 bool is_well_formed(const wire::Code& code) {
-  return code.k() >= 1 && code.k() <= kMaxSlots && code.tolerance() <= kMaxSlots &&
+  return code.k() >= 1 && code.k() <= kMaxNewSlots && code.tolerance() <= kMaxNewSlots &&
          code.extra_slots() <= kMaxSlots && width_of(code) <= kMaxSlots &&
          code.bulk_parity() <= code.tolerance() && code.tolerance() <= code.critical_parity() &&
          code.critical_parity() <= 2 * code.tolerance();
@@ -38,6 +38,12 @@ bool parks_few_enough(const wire::Extent& extent) {
                              [&](const wire::Slot& slot) { return slot.parked_size() <= most; });
 }
 
+// Every slot of an open extent votes, so each needs a rack of its own.
+bool has_guests_only_if_sealed(const wire::Extent& extent) {
+  const auto guests = std::ranges::count_if(extent.slots(), is_guest);
+  return extent.mark().closed() || (guests == 0 && extent.slots_size() <= kMaxNewSlots);
+}
+
 bool is_unused(const wire::Extent& extent) {
   return !extent.has_mark() && shardkeep::is_well_formed(extent);
 }
@@ -54,6 +60,11 @@ NamedNodes named_in(const wire::Slot& slot) {
 
 bool names(const wire::Slot& slot, NodeId node) {
   return std::ranges::count(named_in(slot), raw(node), &wire::Holder::node) > 0;
+}
+
+bool is_guest(const wire::Slot& slot) {
+  return std::ranges::any_of(named_in(slot),
+                             [](const wire::Holder* named) { return !named->guest_in().empty(); });
 }
 
 const wire::Extent* find_extent(const wire::Manifest& manifest, ExtentId id) {
@@ -129,8 +140,8 @@ bool is_well_formed(const wire::RecordHeader& header) {
 bool is_well_formed(const wire::Extent& extent) {
   return extent.id() != 0 && is_well_formed(extent.code()) &&
          extent.slots_size() == width_of(extent.code()) && has_distinct_racks(extent) &&
-         parks_few_enough(extent) && extent.mark().sequel_case() == wire::Mark::SEQUEL_NOT_SET &&
-         is_well_formed(extent.mark());
+         parks_few_enough(extent) && has_guests_only_if_sealed(extent) &&
+         extent.mark().sequel_case() == wire::Mark::SEQUEL_NOT_SET && is_well_formed(extent.mark());
 }
 
 bool fits_session_name(std::string_view name) {

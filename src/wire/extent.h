@@ -11,7 +11,9 @@
 
 namespace shardkeep {
 
-inline constexpr int kMaxSlots = 32;
+// The most slots that an extent starts with, and the most that it has once guests were added.
+inline constexpr int kMaxNewSlots = 32;
+inline constexpr int kMaxSlots = 64;
 // The most successors that a manifest may reserve. A further one is reserved only if the nodes of
 // the one before it have failed.
 inline constexpr int kMaxSuccessors = 4;
@@ -44,6 +46,13 @@ inline bool is_vacant(const wire::Slot& slot) { return !slot.has_holder(); }
 using NamedNodes = boost::container::small_vector<const wire::Holder*, 2>;
 NamedNodes named_in(const wire::Slot& slot);
 bool names(const wire::Slot& slot, NodeId node);
+
+// Repair adds such a slot to a sealed extent if too few racks lie outside one zone. Its rack may
+// have another slot, so its fragments can be read, but count towards no tolerance of racks.
+bool is_guest(const wire::Slot& slot);
+inline const std::string& true_rack_of(const wire::Holder& holder) {
+  return holder.guest_in().empty() ? holder.rack() : holder.guest_in();
+}
 
 inline RecordId id_of(const wire::RecordHeader& header) {
   return {header.number(), Ballot{header.ballot()}};

@@ -39,7 +39,7 @@ PARTS = {
         "total_loss",
     },
     "core/repair/scan": {"log_summary", "extent_state", "slot_zones"},
-    "core/repair/plan": {"repair_plan", "slot_assignment", "task_list"},
+    "core/repair/plan": {"guests", "repair_plan", "slot_assignment", "task_list"},
     "core/repair/rebuild": {
         *("rebuilder", "repair_tasks", "manifest_changes", "trim", "balance", "zones")
     },

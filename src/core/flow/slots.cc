@@ -6,6 +6,13 @@ namespace shardkeep {
 
 using namespace flow;
 
+SlotMask guests_of(const wire::Extent& extent) {
+  SlotMask guests;
+  for (int slot = 0; slot < extent.slots_size(); ++slot)
+    guests[slot] = is_guest(extent.slots(slot));
+  return guests;
+}
+
 Slots::Slots(Peers& peers, const wire::SessionView& view)
     : peers_(peers),
       extent_(open_extent(view.manifest())),

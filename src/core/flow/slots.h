@@ -12,6 +12,8 @@ namespace shardkeep {
 
 using SlotMask = std::bitset<kMaxSlots>;
 
+SlotMask guests_of(const wire::Extent& extent);
+
 // The slots of an open extent, as this process finds them.
 class Slots {
  public:

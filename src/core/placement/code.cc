@@ -30,7 +30,7 @@ uint32_t min_k_of(const wire::ClusterSettings& settings) {
 // repair needs after those failures.
 uint32_t extra_slots_for(const wire::Code& code, int racks) {
   const auto failures = static_cast<int>(code.critical_parity());
-  const int room = std::min(racks - failures, kMaxSlots) - width_of(code);
+  const int room = std::min(racks - failures, kMaxNewSlots) - width_of(code);
   return std::clamp(room, 0, failures - static_cast<int>(code.tolerance()));
 }
 
@@ -38,9 +38,9 @@ uint32_t extra_slots_for(const wire::Code& code, int racks) {
 
 Status validate(const wire::ClusterSettings& settings) {
   const uint64_t tolerance = tolerance_of(settings);
-  if (max_k_of(settings) + 2 * tolerance > kMaxSlots) {
+  if (max_k_of(settings) + 2 * tolerance > kMaxNewSlots) {
     return Error{ErrorCode::kInvalid,
-                 fmt::format("max_k plus twice the tolerance must be at most {}", kMaxSlots)};
+                 fmt::format("max_k plus twice the tolerance must be at most {}", kMaxNewSlots)};
   }
   if (critical_parity_of(settings) < tolerance || critical_parity_of(settings) > 2 * tolerance) {
     return Error{ErrorCode::kInvalid,

@@ -137,10 +137,10 @@ json::object session_json(const wire::SessionView& view, const wire::Members& me
   const auto describe = [&](const wire::Holder& holder) -> json::object {
     const auto known = by_id.find(holder.node());
     if (known == by_id.end()) {
-      return {{"node", hex(holder.node())}, {"rack", holder.rack()}, {"state", "gone"}};
+      return {{"node", hex(holder.node())}, {"rack", true_rack_of(holder)}, {"state", "gone"}};
     }
     return {{"node", known->second->member().name()},
-            {"rack", holder.rack()},
+            {"rack", true_rack_of(holder)},
             {"state", known->second->up() ? "up" : "down"}};
   };
 
@@ -149,6 +149,7 @@ json::object session_json(const wire::SessionView& view, const wire::Members& me
     json::array slots;
     for (const wire::Slot& slot : extent.slots()) {
       json::object described = describe(slot.holder());
+      if (is_guest(slot)) described["guest"] = true;
       if (slot.has_incoming()) described["moving_to"] = describe(slot.incoming());
       slots.push_back(std::move(described));
     }

@@ -40,8 +40,8 @@ TEST(Code, AnExtraSlotIsTakenOnlyFromRacksThatRepairCanDoWithout) {
   EXPECT_EQ(width_of(*code_for({}, 19)), 15);
   EXPECT_EQ(width_of(*code_for({}, 200)), 15);
   wire::ClusterSettings widest;
-  widest.set_max_k(kMaxSlots - 2 * kDefaultTolerance);
-  EXPECT_EQ(width_of(*code_for(widest, 200)), kMaxSlots);
+  widest.set_max_k(kMaxNewSlots - 2 * kDefaultTolerance);
+  EXPECT_EQ(width_of(*code_for(widest, 200)), kMaxNewSlots);
 }
 
 TEST(Code, IsNarrowedUntilEightZonesCanHoldItAndNoFurther) {

@@ -26,14 +26,14 @@ class RestorePlanner : Planning {
       if (!state.includes(record.id)) continue;
       logged_.emplace_back(index, record);
       if (state.mark.unchanged_below() < scan.blocks.size())
-        scan.blocks.count_header(static_cast<int>(record.headers().count()) - 1);
+        scan.blocks.count_header(state.margin_of(record.headers(), 1));
       if (const auto live = state.if_live(record)) plan_block(*live, index);
     }
     for (const NodeInventory* target : assignment_.targets) {
       if (target) plan_headers(*target, step.begin == 0);
     }
     for (int slot = 0; slot < state.width(); ++slot) {
-      if (loads_[slot].records == 0) continue;
+      if (loads_[slot].records == 0 || state.guests[slot]) continue;
       plan.loads[state.contents.slots[slot].holder.node] += loads_[slot];
     }
   }
@@ -54,24 +54,26 @@ class RestorePlanner : Planning {
     task_list.live_bytes += record.header->block().size();
     plan_copies(record, index);
     const SlotMask given_up = assignment_.given_up;
-    const int to_add = std::min(record.wanted, state.width() - static_cast<int>(given_up.count())) -
-                       static_cast<int>((record.held & ~given_up).count());
+    const int to_add = std::min(record.wanted, state.racks() - state.racks_of(given_up)) -
+                       state.racks_of(record.held & ~given_up);
     if (record.margin < 0) return;
-    const bool is_exposed = state.zones.shortfall(record.held) > 0;
-    plan.is_crowded |= is_exposed;
+    plan.is_crowded |= state.zones.shortfall(record.held) > 0;
     // A block that has its n gets more if that is what it takes to outlast a crowded zone.
-    if (to_add <= 0) return is_exposed ? plan_spread(record, index) : void();
+    if (to_add <= 0) return plan_spread(record, index);
     plan.bytes_left += to_add * size_of(record);
     // A spare slot seldom has a fragment, so only the others are worth waiting for.
     const SlotMask usual_slots = ~(SlotMask().set() << record.wanted);
     const SlotMask awaited = assignment_.awaited & usual_slots & ~record.held;
-    const int left = plan_rebuild(record, index, to_add - static_cast<int>(awaited.count()), {});
-    if (left > 0 && plan.blocked_reason.empty()) plan.blocked_reason = kNoSlots;
+    const int to_rebuild = to_add - static_cast<int>(awaited.count());
+    const int left = plan_rebuild(record, index, to_rebuild, state.guests);
+    if (left <= 0) return;
+    if (plan.blocked_reason.empty()) plan.blocked_reason = kNoSlots;
+    if (left == to_rebuild) plan_spread(record, index);  // Only guests are left.
   }
 
   void plan_spread(const LiveRecord& record, size_t index) {
-    if (state.crowding.none()) return;
-    SlotMask held = record.held;
+    SlotMask held = record.held & ~assignment_.given_up;
+    if (state.crowding.none() || state.zones.shortfall(held) == 0) return;
     for (const int slot : slots_to_fill()) {
       if (state.zones.shortfall(SlotMask(held).set(slot)) < state.zones.shortfall(held))
         held.set(slot);
@@ -96,7 +98,8 @@ class RestorePlanner : Planning {
     for (const auto& [index, record] : logged_) {
       if (target.has_header(record) || !state.owed_header(record)[target.slot]) continue;
       const SlotMask copies = (record.headers() | coming) & ~assignment_.given_up;
-      if (is_new(target) || (copies.count() < state.headers_wanted() && state.was_spread(record))) {
+      if (is_new(target) ||
+          (state.racks_of(copies) < state.headers_wanted() && state.was_spread(record))) {
         task.records.push_back(index);
       }
     }

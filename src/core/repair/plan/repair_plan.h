@@ -32,7 +32,8 @@ struct SlotChange {
   std::optional<int> parked;       // With kRecall and kUnpark: which of them.
 };
 
-// The fragments of one session that a holder has, and those that it is to rebuild.
+// The fragments of one session that a holder has, and those that it is to rebuild. A guest's are
+// left out, because only the zones decide where it is.
 struct Load {
   uint64_t records = 0;  // Of both kinds.
   uint64_t bytes = 0;

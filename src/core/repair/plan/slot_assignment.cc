@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/paxos/mark.h"
+#include "core/repair/plan/guests.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -21,6 +22,15 @@ constexpr const char* kNoZones =
 constexpr const char* kTooManyParked =
     "a slot cannot keep more silent nodes that might bring back a lost block: start them, "
     "`shardkeep forget` those that are gone, or overwrite or truncate the lost blocks";
+
+std::vector<NodeId> candidates_for(RepairContext& ctx, const FitnessOf& fitness_of,
+                                   const wire::Manifest& manifest, const wire::Extent& extent,
+                                   int slot, uint64_t salt, bool may_crowd) {
+  const auto topology = ctx.health.topology();
+  return is_guest(extent.slots(slot))
+             ? choose_next_guest(*topology, fitness_of, extent, slot, salt, may_crowd)
+             : choose_replacement(*topology, fitness_of, manifest, extent, slot, salt, may_crowd);
+}
 
 class SlotAssigner : Planning {
  public:
@@ -169,8 +179,8 @@ class SlotAssigner : Planning {
     const FitnessOf fitness_of = [&](const Rack&, NodeId node) {
       return ctx.health.fitness_for_repair(node);
     };
-    return choose_replacement(*ctx.health.topology(), fitness_of, scan.manifest, state.extent, slot,
-                              0, /*may_crowd=*/false)
+    return candidates_for(ctx, fitness_of, scan.manifest, state.extent, slot, 0,
+                          /*may_crowd=*/false)
         .empty();
   }
 
@@ -240,7 +250,8 @@ class SlotAssigner : Planning {
   // Whether readable blocks need more slots than answer.
   bool is_short_of_slots() const {
     const auto answering =
-        std::ranges::count_if(state.contents.slots, [](const SlotInventory& slot) {
+        std::ranges::count_if(state.contents.slots, [this](const SlotInventory& slot) {
+          if (state.guests[slot.holder.slot]) return false;
           return !slot.holder.is_silent() || (slot.incoming && !slot.incoming->is_silent());
         });
     return state.most_wanted + static_cast<int>(state.vacant.count()) > answering;
@@ -280,8 +291,8 @@ std::vector<NodeId> replacements_for(RepairContext& ctx, const wire::Manifest& m
     return fitness <= worst ? fitness : Fitness::kOut;
   };
   // A move that is not needed asks for a good node, and is not worth a crowded zone.
-  return choose_replacement(*ctx.health.topology(), fitness_of, manifest, extent, slot, salt,
-                            /*may_crowd=*/worst != Fitness::kGood);
+  return candidates_for(ctx, fitness_of, manifest, extent, slot, salt,
+                        /*may_crowd=*/worst != Fitness::kGood);
 }
 
 }  // namespace shardkeep::repair

@@ -123,6 +123,7 @@ class Balance : public Operation {
     for (wire::Extent& extent : *after.mutable_extents()) {
       for (wire::Slot& slot : *extent.mutable_slots()) {
         if (!extent.mark().closed() || slot.has_incoming() || !slot.parked().empty()) continue;
+        if (is_guest(slot)) continue;
         const bool on_source = slot.holder().node() == source_.node();
         if (!on_source && !(changes_rack && slot.holder().rack() == source_.rack())) continue;
         name_incoming(slot, on_source ? target_ : neighbour_of_target(), ctx_.runtime.random);

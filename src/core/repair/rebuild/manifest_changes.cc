@@ -7,6 +7,7 @@
 #include "core/repair/context/questions.h"
 #include "core/repair/context/steps.h"
 #include "core/repair/context/time_to_live.h"
+#include "core/repair/plan/guests.h"
 #include "core/repair/plan/slot_assignment.h"
 #include "core/repair/tuning.h"
 #include "core/session/log/log_end.h"
@@ -236,6 +237,7 @@ Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire:
   bool tells_all = unsealed.has_value();
   for (int i = 0; i < before.extents_size(); ++i) {
     tells_all |= before.extents(i).forged() != after.extents(i).forged();
+    tells_all |= before.extents(i).slots_size() != after.extents(i).slots_size();
     for (int slot = 0; slot < before.extents(i).slots_size(); ++slot) {
       const wire::Slot& old = before.extents(i).slots(slot);
       if (is_same(old, after.extents(i).slots(slot))) continue;
@@ -256,6 +258,7 @@ Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire:
       }
       if (extent->mark().closed() && !have_same_slots(*extent, after.extents(i))) {
         *extent->mutable_slots() = after.extents(i).slots();
+        *extent->mutable_code() = after.extents(i).code();  // It counts the guests too.
         has_changed = true;
       }
     }
@@ -280,7 +283,7 @@ bool have_same_slots(const wire::Extent& a, const wire::Extent& b) {
 
 void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random) {
   slot.mutable_incoming()->set_node(member.node());
-  slot.mutable_incoming()->set_rack(member.rack());
+  place_in_rack(*slot.mutable_incoming(), member.rack(), slot);
   slot.set_move(random.next());
 }
 

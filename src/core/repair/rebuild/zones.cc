@@ -4,6 +4,7 @@
 
 #include "core/placement/room.h"
 #include "core/repair/context/questions.h"
+#include "core/repair/plan/guests.h"
 #include "core/repair/rebuild/manifest_changes.h"
 #include "core/repair/scan/slot_zones.h"
 #include "core/repair/tuning.h"
@@ -46,6 +47,7 @@ class ZoneUse {
 
  private:
   std::optional<size_t> zone_of(int slot) const {
+    if (is_guest(extent_.slots(slot))) return std::nullopt;
     return repair::zone_of(topology_, extent_.slots(slot));
   }
 
@@ -60,15 +62,10 @@ struct Target {
   NodeId node{};
 };
 
-// One node in each of some racks that a crowded extent could use. Zones get crowded while others
-// are down, so a node that has lately failed will do, unless repair would move the slot away again.
-std::vector<Target> draw_targets(RepairContext& ctx, const Topology& topology,
-                                 const wire::Manifest& manifest, uint64_t salt) {
-  std::vector<ZoneUse> crowded;
-  for (const wire::Extent& extent : manifest.extents()) {
-    if (ZoneUse use(topology, extent); use.slot_to_move()) crowded.push_back(std::move(use));
-  }
-  if (crowded.empty()) return {};
+// One node in each of some racks where it is of use. Zones get crowded while others are down, so a
+// node that has lately failed will do, unless repair would move the slot away again.
+std::vector<Target> draw_nodes(RepairContext& ctx, const Topology& topology, uint64_t salt,
+                               const std::function<bool(const Target&)>& is_of_use) {
   const FitnessOf fitness_of = [&](const Rack&, NodeId node) {
     if (ctx.health.is_flapping(node) || ctx.health.is_handicapped(node)) return Fitness::kOut;
     return ctx.health.fitness_for_repair(node);
@@ -77,11 +74,37 @@ std::vector<Target> draw_targets(RepairContext& ctx, const Topology& topology,
   const std::vector<Rack>& racks = topology.racks();
   for (size_t i = 0; i < racks.size() && std::ssize(targets) < kBalanceCandidates; ++i) {
     const Rack& rack = racks[(salt % racks.size() + i) % racks.size()];
-    if (std::ranges::none_of(crowded, [&](auto& use) { return use.could_use(rack); })) continue;
     const std::vector<NodeId> nodes = candidates_in(rack, fitness_of, salt);
-    if (!nodes.empty()) targets.push_back({&rack, nodes.front()});
+    if (!nodes.empty() && is_of_use({&rack, nodes.front()}))
+      targets.push_back({&rack, nodes.front()});
   }
   return targets;
+}
+
+std::vector<Target> draw_targets(RepairContext& ctx, const Topology& topology,
+                                 const wire::Manifest& manifest, uint64_t salt) {
+  std::vector<ZoneUse> crowded;
+  for (const wire::Extent& extent : manifest.extents()) {
+    if (ZoneUse use(topology, extent); use.slot_to_move()) crowded.push_back(std::move(use));
+  }
+  if (crowded.empty()) return {};
+  return draw_nodes(ctx, topology, salt, [&](const Target& target) {
+    return std::ranges::any_of(crowded, [&](auto& use) { return use.could_use(*target.rack); });
+  });
+}
+
+// For the guests of the first extent that lacks any. The others have mostly the same racks.
+std::vector<Target> draw_hosts(RepairContext& ctx, const Topology& topology,
+                               const wire::Manifest& manifest, uint64_t salt) {
+  for (const wire::Extent& extent : manifest.extents()) {
+    if (!lacks_guests(ctx, extent)) continue;
+    std::vector<Target> hosts = draw_nodes(ctx, topology, salt, [&](const Target& target) {
+      wire::Extent trial = extent;
+      return invite_guest(ctx, trial, ctx.membership.find(target.node)->member());
+    });
+    if (!hosts.empty()) return hosts;
+  }
+  return {};
 }
 
 // New writes must not go on into a crowded extent. A narrower one may fit on the very same racks.
@@ -97,12 +120,15 @@ class SpreadOverZones : public Operation {
       : ctx_(ctx),
         topology_(ctx.health.topology()),
         view_(std::move(view)),
-        targets_(draw_targets(ctx, *topology_, view_.manifest(), ctx.runtime.random.next())),
         done_(std::move(done)) {
+    const uint64_t salt = ctx.runtime.random.next();
+    targets_ = draw_targets(ctx, *topology_, view_.manifest(), salt);
+    hosts_ = draw_hosts(ctx, *topology_, view_.manifest(), salt);
     uint64_t most_bytes = 0;
     for (const auto& [node, load] : loads) most_bytes = std::max(most_bytes, load.bytes);
     std::set<NodeId> nodes;
     for (const Target& target : targets_) nodes.insert(target.node);
+    for (const Target& host : hosts_) nodes.insert(host.node);
     step_ = ask_free_memory(ctx, nodes, [this, most_bytes](const FreeMemoryByNode& free_memory) {
       on_free_memory(free_memory, most_bytes);
     });
@@ -111,12 +137,14 @@ class SpreadOverZones : public Operation {
  private:
   // A target must have room for new data afterwards, so that its reserve is left for repair.
   void on_free_memory(const FreeMemoryByNode& free_memory, uint64_t most_bytes) {
-    std::erase_if(targets_, [&](const Target& target) {
+    const auto lacks_room = [&](const Target& target) {
       const KnownMember* known = ctx_.membership.find(target.node);
       const auto free = free_memory.find(target.node);
       return !known || free == free_memory.end() || free->second.bytes < most_bytes ||
              !has_room(free->second.bytes - most_bytes, known->member().capacity_bytes());
-    });
+    };
+    std::erase_if(targets_, lacks_room);
+    std::erase_if(hosts_, lacks_room);
     const ZoneUse open(*topology_, open_extent(view_.manifest()));
     const bool could_move = open.slot_to_move() && target_for(open);
     if (!could_move && !must_leave_open_extent(ctx_, view_.manifest())) return begin_moves();
@@ -140,6 +168,7 @@ class SpreadOverZones : public Operation {
     bool has_moves = false;
     for (wire::Extent& extent : *after.mutable_extents()) {
       while (extent.mark().closed() && begin_a_move(extent)) has_moves = true;
+      while (invite_guests(extent)) has_moves = true;
     }
     if (!has_moves) return finish(done_);
     ctx_.runtime.counters.add("repair.spreadings");
@@ -156,10 +185,21 @@ class SpreadOverZones : public Operation {
     return true;
   }
 
+  // At most one for each host, so that they share the load.
+  bool invite_guests(wire::Extent& extent) {
+    bool has_invited = false;
+    for (const Target& host : hosts_) {
+      const KnownMember* known = ctx_.membership.find(host.node);
+      has_invited |= known && invite_guest(ctx_, extent, known->member());
+    }
+    return has_invited;
+  }
+
   RepairContext& ctx_;
   const std::shared_ptr<const Topology> topology_;
   wire::SessionView view_;
   std::vector<Target> targets_;
+  std::vector<Target> hosts_;
   std::function<void()> done_;
   Pending step_;
 };
@@ -168,7 +208,11 @@ class SpreadOverZones : public Operation {
 
 bool could_spread(RepairContext& ctx, const wire::Manifest& manifest) {
   return !draw_targets(ctx, *ctx.health.topology(), manifest, 0).empty() ||
-         must_leave_open_extent(ctx, manifest);
+         must_leave_open_extent(ctx, manifest) || could_invite_guests(ctx, manifest);
+}
+
+bool could_invite_guests(RepairContext& ctx, const wire::Manifest& manifest) {
+  return !draw_hosts(ctx, *ctx.health.topology(), manifest, 0).empty();
 }
 
 Pending spread_over_zones(RepairContext& ctx, wire::SessionView view, const Loads& loads,

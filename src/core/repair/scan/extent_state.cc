@@ -1,6 +1,7 @@
 #include "core/repair/scan/extent_state.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/paxos/mark.h"
 #include "core/stripe/scatter.h"
@@ -15,7 +16,8 @@ ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
       id{extent.id()},
       is_open(!extent.mark().closed()),
       mark(mark),
-      zones(*health.topology(), extent) {
+      zones(*health.topology(), extent),
+      guests(guests_of(extent)) {
   for (int slot = 0; slot < width(); ++slot) {
     const auto& [holder, incoming] = contents.slots[slot];
     silent[slot] = holder.is_silent() || (incoming && incoming->is_silent()) ||
@@ -28,7 +30,8 @@ ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
     answers[slot] = !vacant[slot] && !(incoming ? *incoming : holder).is_silent();
   }
   // Even if the slots that answer are too few to spread a block. Silent ones may bring the rest.
-  staying &= ~zones.beyond_the_limit(answers);
+  staying &= ~zones.beyond_the_limit(answers) & ~guests;
+  disturbed &= ~guests;
   if (zones.can_spread(answers)) crowding = zones.beyond_the_limit(answers);
   if (is_open) margin = width() - static_cast<int>(silent.count()) - majority_of(extent);
 }
@@ -36,10 +39,10 @@ ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
 void ExtentState::add(const ListedRecord& record) {
   if (!includes(record.id)) return;
   ++logged;
-  margin = std::min(margin, static_cast<int>(record.headers().count()) - 1);
-  if (record.headers().count() <= headers_wanted()) indispensable |= record.headers();
-  if (record.headers().count() < headers_wanted() && was_spread(record))
-    could_add |= ~record.headers();
+  margin = std::min(margin, margin_of(record.headers(), 1));
+  if (racks_of(record.headers()) <= headers_wanted()) indispensable |= record.headers();
+  if (racks_of(record.headers()) < headers_wanted() && was_spread(record))
+    could_add |= ~record.headers() & ~guests;
   has_a_forged_record |= is_forged(record);
   holders_lack.header |= owed_header(record) & ~record.holders.header;
   incoming_lack.header |= owed_header(record) & ~record.incoming.header;
@@ -47,8 +50,8 @@ void ExtentState::add(const ListedRecord& record) {
   const std::optional<LiveRecord> live = if_live(record);
   if (!live) return;
   margin = std::min(margin, live->margin);
-  if (static_cast<int>(live->held.count()) <= std::min(live->wanted, width() - 1))
-    indispensable |= live->held;
+  if (live->racks <= std::min(live->wanted, racks() - 1)) indispensable |= live->held;
+  indispensable |= zones.just_enough(live->held);
   // A release leaves the header (R9). So it does not explain a record that only silent nodes and
   // new holders lack.
   const bool has_bare_header = (record.holders.header & ~record.holders.fragment).any();
@@ -63,12 +66,17 @@ void ExtentState::add(const ListedRecord& record) {
   }
   most_wanted = std::max(most_wanted, live->wanted);
   if (live->missing() <= 0) return;
-  incoming_could_add |= ~record.incoming.fragment;
-  could_add |= ~live->held;
+  incoming_could_add |= ~record.incoming.fragment & ~guests;
+  could_add |= ~live->held & ~guests;
 }
 
-size_t ExtentState::headers_wanted() const {
-  return std::max(k() + extent.code().bulk_parity(), extent.code().tolerance() + 1);
+int ExtentState::margin_of(SlotMask slots, int needed) const {
+  return std::max(racks_of(slots), std::min(needed, static_cast<int>(slots.count()))) - needed;
+}
+
+int ExtentState::headers_wanted() const {
+  const wire::Code& code = extent.code();
+  return static_cast<int>(std::max(code.k() + code.bulk_parity(), code.tolerance() + 1));
 }
 
 bool ExtentState::was_spread(const ListedRecord& record) const {
@@ -79,7 +87,8 @@ bool ExtentState::was_spread(const ListedRecord& record) const {
 bool ExtentState::is_forged(const ListedRecord& record) const {
   if (was_spread(record)) return false;
   return extent.forged() ||
-         (record.headers() | disturbed).count() + extent.code().tolerance() < headers_wanted();
+         std::cmp_less((record.headers() | disturbed).count() + extent.code().tolerance(),
+                       headers_wanted());
 }
 
 SlotMask ExtentState::owed_header(const ListedRecord& record) const {
@@ -97,9 +106,10 @@ std::optional<LiveRecord> ExtentState::if_live(const ListedRecord& record) const
   live.critical = blocks.is_critical(block.index());
   const wire::Code& code = extent.code();
   live.wanted = (live.critical ? critical_spread(code) : bulk_spread(code)).target;
-  live.wanted = std::min(live.wanted, width() - static_cast<int>(vacant.count()));
+  live.wanted = std::min(live.wanted, racks() - static_cast<int>(vacant.count()));
   live.held = record.fragments();
-  live.margin = static_cast<int>(live.held.count()) - k();
+  live.racks = racks_of(live.held);
+  live.margin = margin_of(live.held, k());
   // An empty block has no fragments, so its header is enough.
   if (block.size() == 0 && was_spread(record)) live.margin = std::max(live.margin, 0);
   return live;

@@ -13,8 +13,9 @@ struct LiveRecord : ListedRecord {
   int wanted = 0;  // The n of its class.
   int margin = 0;
   SlotMask held;  // By either node of the slot.
+  int racks = 0;  // How many of those slots are no guests.
 
-  int missing() const { return wanted - static_cast<int>(held.count()); }
+  int missing() const { return wanted - racks; }
 };
 
 struct ExtentState {
@@ -31,6 +32,7 @@ struct ExtentState {
   const bool is_open;
   const wire::Mark& mark;
   const SlotZones zones;
+  const SlotMask guests;
 
   SlotMask answers;  // The node that has the slot, or is taking it over, has answered.
   // Beyond the limit of their zone, so that they are the last to get a fragment. It is empty if no
@@ -64,8 +66,13 @@ struct ExtentState {
 
   bool includes(RecordId record) const { return contents.runs.includes(mark, record); }
   int width() const { return extent.slots_size(); }
+  // The failure of one rack can take a guest along with another slot, so guests do not count.
+  int racks_of(SlotMask slots) const { return static_cast<int>((slots & ~guests).count()); }
+  int racks() const { return width() - static_cast<int>(guests.count()); }
+  // How many racks may fail before fewer than `needed` of the slots are left.
+  int margin_of(SlotMask slots, int needed) const;
   int k() const { return static_cast<int>(extent.code().k()); }
-  size_t headers_wanted() const;
+  int headers_wanted() const;
   bool is_whole_inventory() const { return contents.from == 0; }
   // Whether the record can have been on k slots, as R2 demands. A tenant that puts each header on
   // one slot only would otherwise have repair store many times its quota.

@@ -40,9 +40,20 @@ size_t SlotZones::shortfall(SlotMask held) const {
   return sum;
 }
 
+SlotMask SlotZones::just_enough(SlotMask held) const {
+  SlotMask needed;
+  for (const SlotMask& zone : crowded_) {
+    if ((held & ~zone).count() == k_) needed |= held & ~zone;
+  }
+  return needed;
+}
+
+const wire::Holder& destination_of(const wire::Slot& slot) {
+  return slot.has_incoming() && !slot.reversed() ? slot.incoming() : slot.holder();
+}
+
 std::optional<size_t> zone_of(const Topology& topology, const wire::Slot& slot) {
-  const bool moves = slot.has_incoming() && !slot.reversed();
-  const auto rack = topology.index_of((moves ? slot.incoming() : slot.holder()).rack());
+  const auto rack = topology.index_of(true_rack_of(destination_of(slot)));
   return rack ? std::optional(topology.racks()[*rack].zone) : std::nullopt;
 }
 

@@ -23,6 +23,8 @@ class SlotZones {
   bool can_spread(SlotMask slots) const;
   // How many fragments a block on these slots would lack without a crowded zone, summed over them.
   size_t shortfall(SlotMask held) const;
+  // Those of `held` without any one of which a block would no longer outlast some crowded zone.
+  SlotMask just_enough(SlotMask held) const;
 
  private:
   size_t k_;
@@ -31,7 +33,8 @@ class SlotZones {
   bool is_promised_;
 };
 
-// The zone in which the slot is, or is about to be.
+// The node and the zone where the slot is, or is about to be.
+const wire::Holder& destination_of(const wire::Slot& slot);
 std::optional<size_t> zone_of(const Topology& topology, const wire::Slot& slot);
 
 }  // namespace shardkeep::repair

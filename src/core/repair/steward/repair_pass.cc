@@ -363,28 +363,40 @@ void RepairPass::end_at_rest() {
   if (plan_.unsure || !plan_.blocked_reason.empty() ||
       scan_->end() == SessionScan::End::kUnreachable) {
     schedule_.on_setback();
-    return retry_after_backoff();
+    if (!is_time_for_guests()) return retry_after_backoff();
+    schedule_.retry(ctx_.now(), ctx_.runtime.random);
+    return spread([this] { end(); });
   }
   schedule_.on_progress();
   if (!repair_state_.is_well() || ctx_.settings().paused()) return end();
   if (!could_spread(ctx_, scan_->view().manifest())) {
     repair_state_.spreadings = 0;
-  } else if (repair_state_.spreadings == 0 || repair_state_.spread_again_at <= ctx_.now()) {
-    return spread();
+  } else if (is_time_to_spread()) {
+    return spread(
+        [this] { schedule_.is_routine_due(began_) && !has_changed() ? rebalance() : end(); });
   } else {
     schedule_.full_pass_by(repair_state_.spread_again_at);
   }
   schedule_.is_routine_due(began_) ? rebalance() : end();
 }
 
+bool RepairPass::is_time_to_spread() const {
+  return repair_state_.spreadings == 0 || repair_state_.spread_again_at <= ctx_.now();
+}
+
+// Guests need no free rack, so a repair or a drain that waits for one is no reason to do without.
+bool RepairPass::is_time_for_guests() const {
+  return !plan_.unsure && !plan_.grace_ends && !without_catalog_ && !ctx_.settings().paused() &&
+         scan_->end() == SessionScan::End::kKnown && is_time_to_spread() &&
+         could_invite_guests(ctx_, scan_->view().manifest());
+}
+
 // The other zones may be full, and a roll may crowd a zone again, so further tries come ever later.
-void RepairPass::spread() {
+void RepairPass::spread(std::function<void()> then) {
   repair_state_.spread_again_at = ctx_.now() + kSpreadBackoff.delay(repair_state_.spreadings++);
   schedule_.full_pass_by(repair_state_.spread_again_at);
   set_deadline([this] { end(); });
-  step_ = spread_over_zones(ctx_, scan_->view(), plan_.loads, [this] {
-    schedule_.is_routine_due(began_) && !has_changed() ? rebalance() : end();
-  });
+  step_ = spread_over_zones(ctx_, scan_->view(), plan_.loads, std::move(then));
 }
 
 bool RepairPass::has_changed() const {

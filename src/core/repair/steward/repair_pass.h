@@ -37,7 +37,9 @@ class RepairPass : public Operation {
   void send_tasks();
   void end_after_tasks();
   void end_at_rest();
-  void spread();
+  bool is_time_to_spread() const;
+  bool is_time_for_guests() const;
+  void spread(std::function<void()> then);
   bool has_changed() const;
   void rebalance();
   void find_free_memory();

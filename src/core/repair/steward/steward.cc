@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "core/paxos/mark.h"
 #include "core/repair/context/stewardship.h"
 #include "core/repair/rebuild/balance.h"
@@ -59,11 +60,29 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
     const ManifestRead* read = one_is_up ? ctx_.cache.find(session) : nullptr;
     return read && read->manifest && could_spread(ctx_, *read->manifest);
   };
+  // A node that has nothing of a session may still be the eighth zone, or relabel one of its racks.
+  const bool has_other_zones = have_zones_changed();
+  const auto may_be_crowded = [&](const std::string& session, const SessionRepairState& state) {
+    const ManifestRead* read = ctx_.cache.find(session);
+    const auto is_crowded = [&](const wire::Extent& extent) {
+      return SlotZones(*ctx_.health.topology(), extent).is_crowded();
+    };
+    return state.is_crowded ||
+           (read && read->manifest && std::ranges::any_of(read->manifest->extents(), is_crowded));
+  };
   for (auto& [session, managed] : managed_) {
-    if (!managed.repair_state.blocked_reason.empty() || has_a_way_to_spread(session))
+    if (!managed.repair_state.blocked_reason.empty() || has_a_way_to_spread(session) ||
+        (has_other_zones && may_be_crowded(session, managed.repair_state)))
       managed.repair_state.schedule.full_pass_by(ctx_.now() + kRetryBlockedAfter);
   }
   wake_by(ctx_.now());
+}
+
+bool Steward::have_zones_changed() {
+  const auto topology = ctx_.health.topology();
+  uint64_t digest = 0;
+  for (const Rack& rack : topology->racks()) digest ^= mix(rack.hash, rack.zone);
+  return std::exchange(zones_digest_, digest) != digest;
 }
 
 void Steward::on_memory_added() {
@@ -81,6 +100,7 @@ void Steward::on_settings() {
     const auto is_drained = [&](NodeId node) { return ctx_.health.is_drained(node); };
     const SessionRepairState& repair_state = managed.repair_state;
     if (repair_state.busy || repair_state.waiting || !repair_state.blocked_reason.empty() ||
+        repair_state.is_crowded ||
         (read && read->manifest && names_any(*read->manifest, is_drained))) {
       schedule_pass_now(managed);
     }

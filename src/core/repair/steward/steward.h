@@ -39,6 +39,7 @@ class Steward {
     bool released = false;  // Another node is its steward now. It is dropped when the pass ends.
   };
 
+  bool have_zones_changed();  // Since the last call.
   void on_memory_added();
   bool is_balancing() const { return ctx_.now() < balancing_until_; }
   void on_settings();
@@ -59,6 +60,7 @@ class Steward {
   uint64_t epoch_;  // As in wire::Safety.
   size_t members_ = 0;
   int drained_ = 0;
+  uint64_t zones_digest_ = 0;
   Time balancing_until_ = Time::min();
   std::map<std::string, ManagedSession> managed_;
   std::set<std::string> to_reconsider_;

@@ -79,7 +79,9 @@ void Log::update_holders(const wire::SessionView& newer) {
   for (wire::Extent& extent : *view_.mutable_manifest()->mutable_extents()) {
     const wire::Extent* same = find_extent(newer.manifest(), ExtentId{extent.id()});
     // The slots of the extent that this log takes as open are its voters, so they must not change.
-    if (same && extent.mark().closed()) *extent.mutable_slots() = same->slots();
+    if (!same || !extent.mark().closed()) continue;
+    *extent.mutable_slots() = same->slots();
+    *extent.mutable_code() = same->code();  // It counts the guests too.
   }
   // A view has no contact for a holder that is no longer a member. Nobody vouches for such a node.
   const std::set<uint64_t> gone = named_without_contact(newer);
@@ -273,7 +275,7 @@ void Log::count_fragments() {
   for (const uint32_t index : left_bulk_) {
     const Version* version = table_.version(index);
     const wire::Extent* extent = version ? find_extent(manifest(), version->extent) : nullptr;
-    if (extent && std::cmp_greater_equal(known_holders(*version).count(),
+    if (extent && std::cmp_greater_equal((known_holders(*version) & ~guests_of(*extent)).count(),
                                          critical_spread(extent->code()).least)) {
       table_.note_kept_as_critical(index);
     }
