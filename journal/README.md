@@ -142,6 +142,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L57](bug-L57-trimmed-while-silent.md): repair freed the fragments that kept blocks safe from a zone while one rack was stopped.
 - [L55](bug-L55-older-than-the-zones.md): blocks that are older than the zones were too wide for them.
 - [L80](bug-L80-trim-after-a-wait.md): a trim that had waited for etcd freed what a block had come to need.
+- [L130](bug-L130-channel-added-after-a-loss.md): adding a `DeltaChannel` made a thread unreadable if its history was lost.
 
 ### Wrong answers
 
@@ -255,6 +256,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H51](bug-H51-restore-timeout.md): a `restore` could wait twice its timeout for the first block.
 - [H76](bug-H76-pruned-subgraph-state.md): a pruned state of a subgraph was *unavailable* for ever.
 - [H130](bug-H130-truncation-beyond-the-share.md): a tenant at its quota could not truncate.
+- [H131](bug-H131-silent-first-seeds.md): no operator's command worked while the first six seeds were silent.
 - [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks took no large ones.
 - [H49](bug-H49-full-after-a-reboot.md): after one reboot, a full cluster could not resume or delete some sessions.
 - [H85](bug-H85-gaps-in-a-busy-session.md): in a busy session, a block without a header was *unavailable* and not *lost*. **Open, at least in part.**

@@ -189,8 +189,14 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         histories: dict[str, DeltaChannelHistory] = {name: {"writes": []} for name in channels}
         unfinished = set(channels)
         parent = self._get_ancestor(config).parent_config if channels else None
+        is_written = True
         while parent and unfinished:
-            ancestor = self._get_ancestor(parent)
+            try:
+                ancestor = self._get_ancestor(parent)
+            except Lost:
+                if is_written:
+                    raise
+                break
             values = ancestor.checkpoint["channel_values"]
             for write in reversed(ancestor.pending_writes or ()):
                 if write[1] in unfinished:

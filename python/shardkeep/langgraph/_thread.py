@@ -267,6 +267,7 @@ class Thread:
             "inline": list(inline),
             "apart": {channel: [at.start, at.stop] for channel, at in apart.items()},
             "from_ancestors": deltas,
+            "valueless": sorted(checkpoint["channel_versions"].keys() - {*inline, *apart}),
         }
         if parent != self.head(space):  # It must be safe from the moment that it is the latest.
             self._promote(space, self._ancestors_needed(space, header))
@@ -437,6 +438,8 @@ class Thread:
             header = self._header(space, parent)
             needed.update(self._parts(space, parent))
             missing -= {*header["inline"], *header["apart"]}
+            # Nothing older has written to a channel that a later release of the graph has added.
+            missing &= {*header["from_ancestors"], *header.get("valueless", missing)}
         return needed
 
     def _needed_by(self, space: str, checkpoint_id: str) -> set[range]:

@@ -82,6 +82,22 @@ std::vector<wire::Reply> ask_seeds(EventLoop& loop, const std::vector<Address>& 
   return replies;
 }
 
+// Throws if no reply is OK.
+size_t place_of_an_answer(const std::vector<wire::Reply>& replies) {
+  const auto good = std::ranges::find_if(replies, is_ok);
+  if (good != replies.end()) return good - replies.begin();
+  for (const wire::Reply& reply : replies) {
+    if (reply.status() == wire::Reply::DENIED) throw FatalError(ErrorCode::kDenied, reply.detail());
+  }
+  // Prefer the error of a node that answered, which says more than UNREACHABLE.
+  std::string why = "there is none to ask";
+  for (const wire::Reply& reply : replies) {
+    why = reply.detail().empty() ? wire::Reply::Status_Name(reply.status()) : reply.detail();
+    if (reply.status() != wire::Reply::UNREACHABLE) break;
+  }
+  throw FatalError(ErrorCode::kUnavailable, "no node could answer (" + why + ")");
+}
+
 }  // namespace
 
 std::vector<wire::Reply> ask_all(EventLoop& loop, const std::vector<Address>& nodes,
@@ -105,18 +121,7 @@ std::vector<wire::Reply> ask_all(EventLoop& loop, const std::vector<Address>& no
 wire::Reply ask_any(EventLoop& loop, const std::vector<Address>& nodes,
                     const wire::Request& request, Duration timeout) {
   auto replies = ask_seeds(loop, nodes, request, timeout);
-  const auto good = std::ranges::find_if(replies, is_ok);
-  if (good != replies.end()) return std::move(*good);
-  for (const wire::Reply& reply : replies) {
-    if (reply.status() == wire::Reply::DENIED) throw FatalError(ErrorCode::kDenied, reply.detail());
-  }
-  // Prefer the error of a node that answered, which says more than UNREACHABLE.
-  std::string why = "there is none to ask";
-  for (const wire::Reply& reply : replies) {
-    why = reply.detail().empty() ? wire::Reply::Status_Name(reply.status()) : reply.detail();
-    if (reply.status() != wire::Reply::UNREACHABLE) break;
-  }
-  throw FatalError(ErrorCode::kUnavailable, "no node could answer (" + why + ")");
+  return std::move(replies[place_of_an_answer(replies)]);
 }
 
 wire::Members list_members(EventLoop& loop, const ClientOptions& cluster) {
@@ -127,10 +132,11 @@ wire::Members list_members(EventLoop& loop, const ClientOptions& cluster) {
   SeedPoll poll(peers, seeds);
   poll.insist_on(cluster_name(cluster));
   poll.begin();
-  const wire::Reply first = ask_any(loop, seeds, request, cluster.timeout);
-  if (seeds.size() == 1) {
-    poll.hear(seeds[0], first);
-  } else if (!poll.is_decided()) {
+  const std::vector<wire::Reply> replies = ask_seeds(loop, seeds, request, cluster.timeout);
+  const size_t place = place_of_an_answer(replies);
+  const wire::Reply& first = replies[place];
+  poll.hear(seeds[place], first);  // All seeds that the poll has asked so far may be silent.
+  if (seeds.size() > 1 && !poll.is_decided()) {
     const Pending decided = poll.await([&] { loop.stop(); });
     const Pending deadline = loop.runtime().clock.after(kLongestSeedPoll, [&] { loop.stop(); });
     loop.run();

@@ -1,0 +1,32 @@
+"""Operators' commands need only one seed that lives, wherever it is in the list."""
+
+import signal
+import subprocess
+import time
+
+import pytest
+from rig import PROGRAM, Site, fill
+
+
+@pytest.mark.parametrize(
+    "silent", [range(6), range(5), range(8, 14)], ids=["first_6", "control_5", "control_last_6"]
+)
+@pytest.mark.takes(30)
+def test_commands_work_while_the_first_seeds_are_silent(silent):
+    with Site(14) as site:
+        for i in range(14, 20):  # Seeds are listed rack by rack, and the first rack has six.
+            site.launch(i, rack="rack-big")
+        assert all(site.is_ready(i, 60) for i in range(14, 20))
+        order = [*range(14, 20), *range(14)] if silent[0] == 0 else [*range(8), *range(14, 20)]
+        site.seeds = ",".join(map(site.address, order))
+        fill(site, 1)
+        for place in silent:
+            site.processes[order[place]].send_signal(signal.SIGSTOP)
+        time.sleep(8)
+        assert site.connect().resume("s0").read(0) == b"s0"
+        commands = [["status"], ["drain", "rack-big"], ["repair", "--pause"], ["forget", "node-14"]]
+        done = [
+            subprocess.run([PROGRAM, *words, "--seeds", site.seeds], capture_output=True, text=True)
+            for words in commands
+        ]
+        assert [one.stderr for one in done if one.returncode] == []
