@@ -1,4 +1,4 @@
-# H85: in a busy session, a block without a header was *unavailable* and not *lost* (open)
+# H85: in a busy session, a block without a header was *unavailable* and not *lost*
 
 **How it showed.** `shardkeep-sim --histories --seed 560068` failed as *verdict*. A minute after all faults had ended, a read of a
 lost block still took its whole timeout and ended as *unavailable*. No data was at risk, and no answer was wrong.
@@ -12,15 +12,15 @@ In that seed the read seems to keep this going by itself, since the rolls come e
 learn of the last roll, its compactor moves a block into the new extent, and that extent is rolled 1.6 s later. Why it is rolled, and
 why repair moves slots to and fro after each roll, has not been traced. The extents with the gaps do not change.
 
-**Tests.** Three cases of `GapInABusySession.*` are expected to fail: the owner's read, an observer's read, and an open. The controls
+**The fix.** A listing starts again only if the session was recovered, or an extent with a gap was sealed or dropped. It waits longer
+only if such an extent has changed since the last look-up. This is safe because only the holders of those extents can have the missing
+headers, and a read still confirms the mark before its verdict. Repair that never stopped changing those very extents would still delay it.
+
+**The cost** (reasoned). If a hidden block is overwritten while a read waits for its header, a roll no longer ends that wait early, so
+the read may take the full 3 s, as it always did without a roll. Each look-up copies the manifest once.
+
+**Tests.** Three cases of `GapInABusySession.*` fail without the fix: the owner's read, an observer's read, and an open. The controls
 show the verdict without rolls, and that a block which is overwritten during the wait is read.
 
-**A suggested fix,** which came too late to be tested fully. Only the holders of the extents with gaps can have the missing headers, so
-`FillGaps` should ignore changes to the others:
-
-- `reload` returns the newer view only if the session was recovered, or an extent with a gap was sealed or dropped.
-- `reload` waits longer only if an extent with a gap differs from the last look-up, and not for every new revision.
-- `check_holders` asks the same question as the first item, in place of `has_same_extents`. Without this, a resume with a stale
-  manifest waits 3 s for nothing, as the campaign's seed 700192 showed.
-
-With these 30 lines, the three cases, the history above and 300 seeds of the campaign passed. The planted bugs and the sanitizers were not run.
+**A failed attempt.** The first version still wanted the same list of extents for the early end, when every holder has answered. A resume
+with a stale manifest then waited 3 s for nothing, which the campaign found with seed 700192. Both places now ask the same question.

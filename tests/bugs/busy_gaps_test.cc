@@ -1,5 +1,4 @@
 // The verdict on a block whose header is lost, while the rest of the manifest keeps changing.
-#include "tests/bugs/known_bug.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -47,18 +46,15 @@ class GapInABusySession : public testing::Test {
 };
 
 TEST_F(GapInABusySession, ReadsAsLostForTheOwner) {
-  KNOWN_BUG("H85", R"(outcome_beside_rolls.*"unavailable".*"lost")");
   EXPECT_EQ(outcome_beside_rolls(owner->read(0)), "lost");
 }
 
 TEST_F(GapInABusySession, ReadsAsLostForAnObserver) {
-  KNOWN_BUG("H85", R"(outcome_beside_rolls.*"unavailable".*"lost")");
   ScriptedSession observer = *s.open("observer");
   EXPECT_EQ(outcome_beside_rolls(observer.read(0)), "lost");
 }
 
 TEST_F(GapInABusySession, DoesNotKeepItFromBeingOpened) {
-  KNOWN_BUG("H85", R"(outcome_beside_rolls.*"unavailable".*"ok")");
   EXPECT_EQ(outcome_beside_rolls(s.open("observer")), "ok");
 }
 

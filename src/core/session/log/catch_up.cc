@@ -47,7 +47,7 @@ class FillGaps : public Operation {
       if (!view) return;
       log_.update_holders(*view);
       if (std::exchange(holders_revision_, view->revision()) == view->revision() &&
-          (log_.is_frozen() || has_same_extents(view->manifest(), log_.manifest())) &&
+          (log_.is_frozen() || !may_explain_a_gap(view->manifest())) &&
           lister_.has_heard_all(asked_since)) {
         context_.runtime.counters.add("table.gaps_confirmed");
         end(GapsFilled{.complete = is_complete()});
@@ -81,10 +81,11 @@ class FillGaps : public Operation {
           wire::SessionView& view = refreshed->view;
           log_.update_holders(view);
           if (!log_.is_frozen() && view.revision() > log_.view().revision() &&
-              !has_same_extents(view.manifest(), log_.manifest())) {
+              may_explain_a_gap(view.manifest())) {
             return end(GapsFilled{.newer_view = std::move(view)});
           }
-          const bool has_new_holders = std::exchange(revision_, view.revision()) != view.revision();
+          const bool has_new_holders = has_changed_a_gap(view.manifest());
+          last_manifest_ = view.manifest();
           const bool proves_nothing = refreshed->freshness == Freshness::kMaybeStale;
           if (last_lookup && (proves_nothing || has_new_holders || awaits_live_holder(view))) {
             waited_ = kSilenceBeforeLost / 2;
@@ -93,6 +94,30 @@ class FillGaps : public Operation {
             end(GapsFilled{.complete = is_complete()});
           }
         });
+  }
+
+  // Whether the session was recovered, or an extent with a gap was sealed or dropped. Other changes
+  // say nothing about the missing headers, and a busy session makes them all the time.
+  bool may_explain_a_gap(const wire::Manifest& newer) const {
+    if (has_same_extents(newer, log_.manifest())) return false;
+    if (newer.recoveries() != log_.manifest().recoveries()) return true;
+    return std::ranges::any_of(log_.manifest().extents(), [&](const wire::Extent& extent) {
+      const ExtentId id{extent.id()};
+      return !log_.unseen(id).empty() && (!extent.mark().closed() || !find_extent(newer, id));
+    });
+  }
+
+  // Whether an extent with a gap has changed in any way since the last look-up.
+  bool has_changed_a_gap(const wire::Manifest& newer) const {
+    if (!last_manifest_) return true;
+    return std::ranges::any_of(log_.manifest().extents(), [&](const wire::Extent& extent) {
+      const ExtentId id{extent.id()};
+      if (log_.unseen(id).empty()) return false;
+      const wire::Extent* before = find_extent(*last_manifest_, id);
+      const wire::Extent* after = find_extent(newer, id);
+      if (!before || !after) return before != after;
+      return before->SerializeAsString() != after->SerializeAsString();
+    });
   }
 
   bool awaits_live_holder(const wire::SessionView& view) const {
@@ -120,7 +145,7 @@ class FillGaps : public Operation {
   const Time began_ = now();
   Duration waited_{};
   bool looked_up_ = false;
-  int64_t revision_ = 0;
+  std::optional<wire::Manifest> last_manifest_;
   Pending watch_;
   Pending timer_;
   Pending reload_;

@@ -8,7 +8,7 @@ namespace shardkeep {
 
 // Lists headers until the log has no gap after `tolerated`, or none in the extents of `scope`, and
 // reports whether it got there. It gives up when all holders have answered or have been silent for
-// long enough (R11), or at once if the manifest has changed, in which case it returns the new view.
+// long enough (R11), or at once if a newer manifest may explain a gap, and then returns that view.
 // A listing that stalls takes on all extents, so that the waits for silent slots do not follow one
 // another.
 struct GapsFilled {
