@@ -1,5 +1,4 @@
 // A change is lost on its way to several gateways in turn, which then all answer pings again.
-#include "tests/bugs/known_bug.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -26,12 +25,22 @@ class LostChanges : public testing::Test {
 };
 
 TEST_F(LostChanges, AreSentAgainInTimeAfterThreeGatewaysWereSilent) {
-  KNOWN_BUG("H86", "create_after_losing.*(unavailable|in_doubt)");
   EXPECT_EQ(create_after_losing(3).outcome(), "ok");
 }
 
 TEST_F(LostChanges, ControlOneIsSentAgainInTime) {
   EXPECT_EQ(create_after_losing(1).outcome(), "ok");
+}
+
+// They may be waiting for a slow etcd. The second is asked after 15 s, and the third after 45 s.
+TEST_F(LostChanges, ControlGatewaysThatNeverFallSilentGetEverMoreTime) {
+  const GatePtr late = s.hold(requests(Request::kCreate));
+  client.create(kName, {}, 1min, [](const auto&) {});
+  s.wait(40s);
+  EXPECT_EQ(late->held().size(), 2);
+  s.wait(10s);
+  EXPECT_EQ(late->held().size(), 3);
+  s.wait(kScriptTimeout);
 }
 
 }  // namespace

@@ -67,12 +67,17 @@ class CatalogClient::HedgedRequest : public Operation {
     Peer* peer;  // A newer node may have taken its place in the list since.
     Time sent;
     Pending call;
+    bool has_seemed_gone = false;
   };
 
   bool is_cheap() const { return request_.has_lookup() && !request_.lookup().linearizable(); }
+  // Each attempt that waits in vain is a sign of a slow etcd. One whose gateway fell silent is not,
+  // and may be lost, so it does not add to the long wait of a change.
   Duration slow_after() const {
     const bool writes = changes_a_manifest(request_) || request_.lookup().writable();
-    return writes ? kGatewaySlowToChangeAfter : kGatewaySlowAfter;
+    if (!writes) return kGatewaySlowAfter * std::ssize(attempts_);
+    const auto waiting = std::ranges::count(attempts_, false, &Attempt::has_seemed_gone);
+    return kGatewaySlowToChangeAfter * std::max<int64_t>(waiting, 1);
   }
   Peer& peer(size_t gateway) {
     const Gateway& known = catalog_client_.gateways_[gateway];
@@ -187,13 +192,16 @@ class CatalogClient::HedgedRequest : public Operation {
 
   bool needs_another(Time now) {
     bool any_alive = false;
-    for (const Attempt& attempt : attempts_) {
+    for (Attempt& attempt : attempts_) {
       Peer& gateway = *attempt.peer;
-      if (seems_gone(attempt, now)) continue;
+      if (seems_gone(attempt, now)) {
+        attempt.has_seemed_gone = true;
+        continue;
+      }
       if (is_cheap() && gateway.last_heard() == Time::min()) continue;
       // A gateway may die while the request waits there.
       if (gateway.last_heard() < now - kGatewaySlowAfter) gateway.ping();
-      if (now - attempt.sent < slow_after() * std::ssize(attempts_)) return false;
+      if (now - attempt.sent < slow_after()) return false;
       any_alive = true;
     }
     return !any_alive || is_cheap() || may_try_a_quicker_one(now);
