@@ -197,6 +197,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W85](bug-W85-closed-output.md): `get` without a standard output succeeded.
 - [W130](bug-W130-denied-after-the-fact.md): a deletion failed as *denied*, and had taken effect.
 - [W131](bug-W131-skipped-intact-block.md): `skip_lost` marked an intact block as lost.
+- [W132](bug-W132-read-beside-a-deleted-run.md): a read beside `delete_for_runs` gave a state that had never existed.
+- [W133](bug-W133-half-deleted-run.md): `delete_for_runs` failed as *unavailable* with half of the run erased.
 
 ### Security
 

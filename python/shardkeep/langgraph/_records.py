@@ -10,7 +10,7 @@ one that has yet to be stored. The first block of a copy has the name "copying" 
 
 import hashlib
 import json
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -120,12 +120,13 @@ class Records:
             self.session.demote(index)
             self.critical.remove(index)
 
-    def erase(self, records: Iterable[range]) -> None:
+    def erase(self, records: Iterable[range], on_erased: Callable[[], None]) -> None:
         """Empties their blocks, each record's name first. Other records keep their places."""
         for record in records:
             for index in reversed(record):
                 name = f"{index}:{digest(self.key_of[record])} {_ERASED}"
                 self.session.write(index, b"", critical=False, name=name)
+                on_erased()
         self.session.append(b"", critical=True)  # Readers notice changes by the length.
         self._load()
 

@@ -69,6 +69,30 @@ def _noting_doubt(run: Run | None) -> Iterator[None]:
         raise
 
 
+@contextmanager
+def _doubting_a_partial_erasure() -> Iterator[Callable[[], None]]:
+    """Gives what must be called once anything has been erased."""
+    has_erased = False
+
+    def on_erased() -> None:
+        nonlocal has_erased
+        has_erased = True
+
+    try:
+        yield on_erased
+    except Error as error:
+        if has_erased:
+            raise InDoubt(f"some or all has been erased, so repeat the call: {error}") from error
+        raise
+
+
+def _missing_ancestor(which: str) -> NotFound:
+    return NotFound(
+        f"a DeltaChannel is rebuilt from {which}, which has been pruned or deleted: read the "
+        "thread's latest state again"
+    )
+
+
 def _stands_for_a_task(checkpoint_id: str, task_id: str) -> bool:
     """An update has this id if the node that it names is not waiting to run. Nobody applies those."""
     try:
@@ -188,8 +212,10 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
     ) -> Mapping[str, DeltaChannelHistory]:
         histories: dict[str, DeltaChannelHistory] = {name: {"writes": []} for name in channels}
         unfinished = set(channels)
-        parent = self._get_ancestor(config).parent_config if channels else None
-        is_written = True
+        if not channels:
+            return histories
+        start = self._get_ancestor(config)
+        parent, is_written, needed = start.parent_config, True, [start.config]
         while parent and unfinished:
             try:
                 ancestor = self._get_ancestor(parent)
@@ -209,6 +235,11 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             is_written = not unfinished.isdisjoint(ancestor.checkpoint["channel_versions"])
             if parent and not is_written and not self._has(parent):
                 break
+            if is_written:
+                needed.append(ancestor.config)
+        # `delete_for_runs` erases a checkpoint, and then the writes on its parent that led to it.
+        if not self._has(*needed):
+            raise _missing_ancestor("an earlier checkpoint")
         for history in histories.values():
             history["writes"].reverse()
         return histories
@@ -356,12 +387,13 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             return bool(thread and (of_runs(thread) or thread.writes_of(runs)))
 
         def remove(thread: Thread) -> None:
-            thread.remove(of_runs(thread), thread.writes_of(runs))
+            thread.remove(of_runs(thread), thread.writes_of(runs), on_erased)
 
-        for thread_id in self._thread_ids() if runs else ():
-            with suppress(UnfinishedCopy):
-                if self._hold(thread_id).read(has_any):
-                    self._hold(thread_id).edit(remove)
+        with _doubting_a_partial_erasure() as on_erased:
+            for thread_id in self._thread_ids() if runs else ():
+                with suppress(UnfinishedCopy):
+                    if self._hold(thread_id).read(has_any):
+                        self._hold(thread_id).edit(remove)
 
     def copy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
         """Copies the thread as it is at the call. The target must be new."""
@@ -405,11 +437,13 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         """`keep_latest` also keeps the ancestors that a DeltaChannel is rebuilt from."""
         if strategy not in ("keep_latest", "delete"):
             raise Invalid(f"the strategy is 'keep_latest' or 'delete', not {strategy!r}")
-        for thread_id in thread_ids:
-            if strategy == "delete":
-                self.delete_thread(thread_id)
-            else:
-                self._hold(thread_id).edit(Thread.keep_latest)
+        with _doubting_a_partial_erasure() as on_erased:
+            for thread_id in thread_ids:
+                if strategy == "delete":
+                    self.delete_thread(thread_id)
+                    on_erased()
+                else:
+                    self._hold(thread_id).edit(lambda thread: thread.keep_latest(on_erased))
 
     def get_next_version(self, current: str | None, channel: None) -> str:
         """Values are shared by version, so two branches of a thread must never make the same."""
@@ -465,18 +499,16 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
     def _thread_ids(self) -> Sequence[str]:
         return [name.removeprefix(self._prefix) for name in self._client.sessions(self._prefix)]
 
-    def _has(self, config: RunnableConfig) -> bool:
-        space, wanted = digest(_namespace(config)), get_checkpoint_id(config)
-        hold = self._hold(config["configurable"]["thread_id"])
-        return hold.read(lambda thread: bool(thread and thread.has(space, wanted)))
+    def _has(self, *configs: RunnableConfig) -> bool:
+        """They are of one thread and one namespace."""
+        space, wanted = digest(_namespace(configs[0])), [*map(get_checkpoint_id, configs)]
+        hold = self._hold(configs[0]["configurable"]["thread_id"])
+        return hold.read(lambda it: bool(it and all(it.has(space, id_) for id_ in wanted)))
 
     def _get_ancestor(self, config: RunnableConfig) -> CheckpointTuple:
         if found := self.get_tuple(config):
             return found
-        raise NotFound(
-            f"a DeltaChannel is rebuilt from checkpoint {get_checkpoint_id(config)}, which has been "
-            "pruned or deleted: read the thread's latest state again"
-        )
+        raise _missing_ancestor(f"checkpoint {get_checkpoint_id(config)}")
 
     def _load(self, thread_id: Any, wanted: str, stored: Stored) -> CheckpointTuple:
         namespace, parent, checkpoint, metadata, writes = stored.load(self.serde)

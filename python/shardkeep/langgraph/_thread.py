@@ -7,7 +7,7 @@
 Everything is written critical. It is demoted once a newer checkpoint is safe and does not need it.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -371,12 +371,12 @@ class Thread:
         writes = list(self._writes(space, checkpoint_id))
         return Stored(self.records, self._checkpoint(space, checkpoint_id), writes)
 
-    def keep_latest(self) -> None:
+    def keep_latest(self, on_erased: Callable[[], None]) -> None:
         """Erases all that the next step of no namespace needs."""
         needed = {record for space in self._ids for record in self._needed(space)}
         for space in self._critical.keys() - self._ids.keys():
             needed.update(self._written_ahead(space))
-        self._erase(self.records.key_of.keys() - needed)
+        self._erase(self.records.key_of.keys() - needed, on_erased)
 
     def writes_of(self, run_ids: set[str]) -> set[range]:
         """A run's first writes are on the checkpoint that it began at, which is another run's."""
@@ -386,7 +386,9 @@ class Thread:
             if key.startswith("w ") and str(self.records.read(record)[0].get("run_id")) in run_ids
         }
 
-    def remove(self, doomed: Sequence[tuple[str, str]], writes: set[range]) -> None:
+    def remove(
+        self, doomed: Sequence[tuple[str, str]], writes: set[range], on_erased: Callable[[], None]
+    ) -> None:
         """Erases checkpoints, given as (id, space), with their writes and their own values.
 
         It also erases `writes`, except those from which a checkpoint that stays is rebuilt.
@@ -402,14 +404,16 @@ class Thread:
                 with suppress(Lost):  # A read will report it.
                     self._promote(space, self._needed_by(space, next_head))
         parts = {record for id_, space in doomed for record in self._parts(space, id_)}
-        self._erase((parts - shared) | writes)
+        self._erase((parts - shared) | writes, on_erased)
         for space in self._ids:
             self.set_classes(space)
 
-    def _erase(self, records: set[range]) -> None:
+    def _erase(self, records: set[range], on_erased: Callable[[], None]) -> None:
+        """Checkpoints go first and newest first, so that all that are left at any point are whole."""
         if records:
-            # Checkpoints go first, so that none is left without its parts if we are killed.
-            self.records.erase(sorted(records, key=self.records.key_of.__getitem__))
+            keys = self.records.key_of
+            order = sorted(records, key=lambda at: (keys[at][0], -at.start))
+            self.records.erase(order, on_erased)
             self._load()
 
     def _checkpoint(self, space: str, checkpoint_id: str) -> range:
