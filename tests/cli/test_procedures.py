@@ -160,6 +160,13 @@ def test_an_etcd_member_is_replaced_while_the_nodes_run(shell):
     assert (shell.run("get", "s"), shell.status()["alarms"]) == (DATA, [])
 
 
+def test_a_put_to_a_session_that_exists_needs_no_majority_of_etcd(shell):
+    for member in up(shell, 3, "--etcd-members", 3)["etcd"][1:]:
+        shell.stop(member, signal.SIGKILL)
+    shell.run("put", "s", "-", "--critical", stdin=b"more")
+    assert shell.run("get", "s") == DATA + b"more"
+
+
 def test_an_etcd_member_moves_to_a_new_address_that_a_node_takes_at_its_restart(shell):
     cluster = up(shell, 3, "--etcd-members", 3)
     old, kept, _ = cluster["etcd"]

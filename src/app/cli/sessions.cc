@@ -30,10 +30,12 @@ Stream borrow(FILE* stream) {
   return {stream, [](FILE*) { return 0; }};
 }
 
-// A create that is in doubt made at most an empty session, which the resume then finds. The second
-// round is for one that did not take effect, or a session that was deleted between the two calls.
-Result<Session> create_or_resume(Client& client, const std::string& name,
+// The resume comes first, because it works while etcd has no majority. A create that is in doubt
+// made at most an empty session, which the next resume finds. The second round is for one that did
+// not take effect, or a session that was deleted between the two calls.
+Result<Session> resume_or_create(Client& client, const std::string& name,
                                  const PutOptions& options) {
+  if (auto found = client.resume(name); !found.is(ErrorCode::kNotFound)) return found;
   for (int round = 0; round < 2; ++round) {
     auto created = client.create(name, {.ttl = options.ttl, .evictable = options.evictable});
     if (!created.is(ErrorCode::kExists) && !created.is(ErrorCode::kInDoubt)) return created;
@@ -212,7 +214,7 @@ void run_put(const ClientOptions& cluster, const std::string& name, const PutOpt
   if (S_ISDIR(about.st_mode)) throw FatalError(ErrorCode::kInvalid, options.file + " is a folder");
 
   auto client = or_throw(Client::connect(cluster));
-  auto session = or_throw(create_or_resume(client, name, options));
+  auto session = or_throw(resume_or_create(client, name, options));
 
   const uint32_t first = session.size();
   const auto bytes = upload(input.get(), about.st_size, session, options);
