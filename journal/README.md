@@ -135,6 +135,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L66](bug-L66-restore-undoes-a-deletion.md): a restore of etcd undid a forced deletion.
 - [L67](bug-L67-forgotten-members-after-a-restore.md): members that were forgotten after a restore were never asked.
 - [L68](bug-L68-stale-note-of-a-deletion.md): an old note of a deletion made an intact session lost.
+- [L110](bug-L110-what-a-survey-missed.md): three more ways in which a restore of etcd undid a forced change.
+- [H110](bug-H110-put-without-a-majority.md): `put` to a session that exists failed while etcd had no majority.
 - [L69](bug-L69-restore-undoes-a-move.md): after a restore, a machine that had changed clusters could not rejoin.
 - [L50](bug-L50-window-behind-a-gap.md): a window stayed bulk if its owner had resumed during the outage.
 - [L75](bug-L75-channel-of-another-release.md): a turn by a graph without a `DeltaChannel` let a prune erase that channel.
@@ -193,7 +195,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W79](bug-W79-outage-between-steps.md): `bulk_update_state` failed as *unavailable* with its first steps stored.
 - [W80](bug-W80-shared-run-control.md): an overtaken run wrote into a subgraph if runs shared a `RunControl`.
 - [W52](bug-W52-refusals-of-a-deposed-owner.md): a deposed owner's writes were refused from its old table.
-- [W81](bug-W81-roll-beside-an-alarm.md): one node with the alarm of a restore made a later session *lost*. **Open, at least in part.**
+- [W81](bug-W81-roll-beside-an-alarm.md): one node with the alarm of a restore made a later session *lost*.
+- [W110](bug-W110-every-copy.md): a load balancer, an older gateway or a retry let a forced deletion seem final too soon.
 - [W85](bug-W85-closed-output.md): `get` without a standard output succeeded.
 - [W130](bug-W130-denied-after-the-fact.md): a deletion failed as *denied*, and had taken effect.
 - [W131](bug-W131-skipped-intact-block.md): `skip_lost` marked an intact block as lost.

@@ -34,6 +34,16 @@ refuse in 2, a design must give up one of these:
 - *A session whose nodes are all down can be recovered by force.* Nodes that are down cannot be told from nodes that are gone, and
   `force` is the operator's word that they are gone.
 
+**The same argument covers the other remainders.** In each, the nodes that are up see exactly what they would see in a harmless history.
+
+- *The nodes that knew have been replaced.* A new machine takes a member's name, or starts at its address before any node has been told of the restore. It has no folder, and
+  etcd is as it would be had that member died and nothing been restored. There it must replace the member, so it does here. If the member starts after all, the
+  recovery is found then (`ForgottenRecovery.NorIfThoseMachines*`).
+- *The note is gone,* in one of [the ways that L66 lists](bug-L66-restore-undoes-a-deletion.md). The folders are then as if it had never been sent. More room or more
+  copies would make that rarer, but only the silent nodes themselves could rule it out.
+- *A note by name meets a session whose creator's clock was ahead* by more than the session's age. It looks like a session that was created after the deletion, which must
+  open (`ForgottenDeletionOfADamagedManifest.*FarAhead`). This holds for what manifests record today: [L110](bug-L110-what-a-survey-missed.md) says what else was considered.
+
 **Tests.** `ForgottenRecovery.*`, with a twin in which the session opens once the newer nodes have started or are forgotten.
 
 **Cost** (reasoned). After a restore, sessions also wait for members that joined after the snapshot. A node rewrites a file of about 80

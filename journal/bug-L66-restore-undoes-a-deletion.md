@@ -29,7 +29,8 @@ the notes makes room with its own, so it can displace at most the oldest eighth 
 - Fewer racks were up at the deletion than a survey may leave out.
 - The gateway died as it answered, or most of those nodes died before their disks had taken the note.
 - Thousands of later notes have pushed this one out. A node keeps 4,096, and fewer in a cluster of more than 32 nodes.
-- The manifest was damaged, so the deletion did not know the session's id, and most of its slots were out of reach.
+
+The deletion of a damaged manifest at first left no note at all: see [L110](bug-L110-what-a-survey-missed.md).
 
 **Tests.** `ForgottenDeletion.*`, `ForgottenRecovery.*HaveRebooted`, `*ByAnotherTenant`, `*disk_that_takes_no_notes*`, and `spec/restoring.pml`.
 

@@ -22,15 +22,14 @@ Once one survey is complete, the nodes that it left out are too few for a majori
 
 **An option that lost.** Never forgetting a remembered member automatically would have brought back the ghosts of H10.
 
-**What is left** belongs to L31. A new machine that starts without `trust_catalog` at a missing member's address replaces it at once,
-as the operator's `forget` would. If that member starts later, the recovery is found then.
+**What that left.** A new machine without `trust_catalog` still had its predecessor forgotten at once: see [L110](bug-L110-what-a-survey-missed.md).
 
 **A lead from the same tester.** For some seconds after nodes had raised the alarm of a restore, `status` still said that everything is
 readable. A node with that alarm and any slot now answers that a session is unchecked (`RestoreAlarm.*`).
 At first it did so for good, and the next tester found that one such node kept `/readyz` and `ok-to-stop` from ever saying yes. It now does so for
 30 s from when it is first asked.
 
-**Tests.** `ForgottenRecovery.*WereForgotten*` and `ForgottenRecovery.*Addresses*`, of which one is the twin that opens the session.
+**Tests.** `ForgottenRecovery.*WereForgotten*` and `ForgottenRecovery.*Addresses*`, of which one is the twin that opens the session, and `spec/surveying.pml`.
 
 **Cost** (reasoned). Machines that were replaced at their addresses since the snapshot now count as missing, like those that were replaced
 elsewhere. If they are in five or more racks, the operator must forget them. Forgetting a member after a restore causes one more survey.

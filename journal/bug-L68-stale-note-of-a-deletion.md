@@ -16,9 +16,12 @@ had. So before a cluster's first restore the note does not depend on any clock.
 
 **An option that lost.** Counting all recoveries by the time would have made the first restore depend on the clocks too.
 
-**What is left.** The note still has the time after an earlier restore, or if a repeated request finds the session gone. Suppose that this
-clock was ahead by more than passed until the recovery. The next restore then asks for one more recovery, but frees nothing.
+**What that left.** The note still has the time after an earlier restore, or if a repeated request finds the session gone. Suppose that this
+clock was ahead by more than passed until the recovery. The next restore then asked for one more recovery.
 
-**Test.** `ForgottenDeletion.NorIfItWasRecoveredBeforeTheRestoreWasInTheSettings`.
+**The second fix.** A slot stores the count that has ended its vote. The recovery hears it while it salvages, and the gateway counts higher. No clock
+matters any more, as long as one such slot answers. A tenant could state any count, but only for its own session, and the gateway keeps it far from overflowing.
 
-**Cost** (reasoned). None.
+**Tests.** `ForgottenDeletion.NorIf*` and `spec/surveying.pml`.
+
+**Cost** (reasoned). Seven bytes in such a vote, which the last release ignores.

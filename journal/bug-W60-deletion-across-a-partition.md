@@ -23,6 +23,5 @@ partition looks like an outage of etcd, and to the deletion they look dead. The 
 **Tests.** `DeletionAcrossAPartition.*`, of which three show that the deletion succeeds where it may.
 
 **The cost** (reasoned). While most of a session's nodes and a member of etcd are both out, a forced deletion fails. It works again once either is back,
-those nodes are forgotten, or that member has been taken out of the nodes' `etcd` setting. Each forced deletion that chooses no mark reads once or twice more
-from every member. A gateway checks the members that its setting lists, so a load balancer in front of etcd defeats the check. So does a gateway of an older release,
-which ignores the new field of the request.
+those nodes are forgotten, or that member has been removed from etcd and from the nodes' `etcd` setting. Each forced deletion that chooses no mark reads once or twice more
+from every member. At first a load balancer in front of etcd, or a gateway of an older release, defeated the check: see [W110](bug-W110-every-copy.md).

@@ -14,4 +14,4 @@ It returns only once every member has the recovery, and is *in doubt* otherwise.
 **Tests.** `RecoveryAcrossAPartition.*`, of which two show that the recovery succeeds where it may.
 
 **The cost** (reasoned). While most of a session's nodes and a member of etcd are both out, a forced recovery fails as *unavailable* until the operator has forgotten those
-nodes. Otherwise it takes two more reads from every member. A recovery that is repeated after it was in doubt finds nothing to do, and does not wait for the copies.
+nodes. Otherwise it takes two more reads from every member. A recovery that is repeated after it was in doubt [now waits too](bug-W110-every-copy.md).

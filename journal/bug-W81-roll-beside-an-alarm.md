@@ -11,10 +11,21 @@ would not notice. A round ended at its first majority, and one such vote in it m
 
 **Why it is safe.** The round ends as it would have if the network had delivered those votes last. A roll that was chosen before a restore has such a vote in every majority.
 
-**What is open.** If the slots that answer and have no alarm are fewer than a majority, the answer is still *lost*, until the roll is sealed. Nothing is freed, but a recovery
-would drop what was written since the roll. Two cures were considered and not built. If a node vouched for marks that it closed during its alarm, a second restore could make a session silently
-shorter, which is worse. If it took no new slots, every node that was overlooked would cost a rack for new extents. Restarting those nodes with `trust_catalog`, as the alarm says, prevents it.
+**What that left.** If half of the slots had the alarm, the answer was still *lost* until the roll was sealed, and nobody would seal it. It stayed so even
+after those nodes had been told to trust etcd. A deletion's mark was taken for a loss in the same way.
 
-**Tests.** `RollBesideAnAlarm.*`, of which the last is an expected failure. `ForgottenRoll.IsNotFollowedIfOnlyAMinorityMissedIt` is their twin.
+**The second fix** ([R8](../docs/internals/protocol.md#r8)). The nodes cannot vouch, but etcd can. A node with the alarm says so when it agrees to a slot, and the gateway
+then records etcd's id in the extent. A caller that meets such doubts reads the manifest linearizably, as it did before. If etcd still has that id, and has reserved the successor
+that the mark names, the caller goes on with the votes that it has.
 
-**The cost** (reasoned). After a restore, a true *lost* may wait for a silent slot, if that could complete a majority without such votes.
+**Why that is safe.** A restore gives etcd a new id, so none has happened since the extent was placed, and its marks are younger than that. An operator may use the same token twice.
+The successor is then still one that the snapshot has reserved, so the session is as it would be in a snapshot taken just after the seal. Only drops that were made in that successor are not
+repeated then, so some blocks may read as *lost* where the whole session did before.
+
+**Options that lost.** If a node vouched for marks that it closed during its alarm, a second restore could make a session silently shorter. If it took no new slots, every node that was
+overlooked would cost a rack. Answering *unavailable* during the alarm would only have put the false *lost* off until `trust_catalog`.
+
+**Tests.** `RollBesideAnAlarm.*`, of which two are twins with a second restore, `ForgottenRoll.IsNotFollowedIfOnlyAMinorityMissedIt`, and `spec/doubting.pml`.
+
+**The cost** (reasoned). After a restore, a true *lost* may wait for a silent slot, if that could complete a majority without such votes. An extent on a node with the alarm takes ten more
+bytes. The last release ignores the three new fields, and answers *lost* as before.

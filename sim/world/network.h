@@ -35,6 +35,7 @@ struct Host {
   uint64_t requests_sent = 0;
   // Models a slow machine: each packet to or from it is delayed by up to this much.
   Duration extra_delay{};
+  Duration wall_clock_ahead{};
   Process* listener = nullptr;
 };
 

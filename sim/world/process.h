@@ -45,8 +45,9 @@ class Process final : public Clock, public Transport, public Executor {
   void when_running(std::function<void()> work);
 
   Time now() const override;
-  // The same in all processes at the world's start. It drifts apart by their skews.
-  Duration wall_time() const override { return 1h + (now() - epoch_); }
+  // The same in all processes at the world's start, unless a host's is set wrong. It drifts apart
+  // by their skews.
+  Duration wall_time() const override { return 1h + host_.wall_clock_ahead + (now() - epoch_); }
   Pending after(Duration delay, std::function<void()> fire) override;
   bool is_machine_busy() override { return host_.extra_delay > Duration{}; }
   Pending run(size_t bytes, std::function<void()> work, std::function<void()> done) override;

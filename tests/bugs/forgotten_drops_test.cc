@@ -115,12 +115,11 @@ TEST(ForgottenDrop, ControlWithRoom) {
 // owner dies between a roll and its seal, and they are the first to answer the resume.
 class RollBesideAnAlarm : public testing::Test {
  protected:
-  Future<ScriptedSession> resume_beside(size_t alarms) {
+  ScriptedSession create_beside(size_t alarms) {
     s.wait(5s);
     for (Node& node : s.nodes()) node.crash();
     s.etcd().restore_backup(s.etcd().keys().revision());
     s.etcd().renew_id();
-    std::vector<Host*> alarmed;
     size_t left = s.nodes().size();
     for (Node& node : s.nodes()) {
       node.settings().trust_catalog = left-- > alarms;
@@ -130,11 +129,18 @@ class RollBesideAnAlarm : public testing::Test {
     s.wait(10s);
     ScriptedSession a = s.create("a");
     EXPECT_EQ(s.holders().size(), s.nodes().size());
+    return a;
+  }
+
+  void die_before_the_seal(ScriptedSession a) {
     seals = s.hold(requests(Request::kSeal));
     EXPECT_TRUE(a.append("a0").ok() && a.append("a1").ok() && s.until_held(seals));
     EXPECT_TRUE(a.append("a2").ok());
     s.client("a").crash();
+  }
 
+  Future<ScriptedSession> resume_beside(size_t alarms) {
+    die_before_the_seal(create_beside(alarms));
     const GatePtr others =
         s.hold(replies(Request::kPromise) & to(s.client("b").host()) & ~from(alarmed));
     Future<ScriptedSession> resumed = s.resume("b");
@@ -143,6 +149,7 @@ class RollBesideAnAlarm : public testing::Test {
   }
 
   Scenario s{{.racks = 14, .limits = {.extent_records = 2}}};
+  std::vector<Host*> alarmed;
   GatePtr seals;
 };
 
@@ -157,8 +164,59 @@ TEST_F(RollBesideAnAlarm, IsFollowedIfABareMajorityIsWithoutIt) {
 }
 
 TEST_F(RollBesideAnAlarm, IsFollowedIfHalfOfTheNodesHaveIt) {
-  KNOWN_BUG("W81", "outcome.*\"lost\".*\"ok\"");
   EXPECT_EQ(resume_beside(7).outcome(), "ok");
+}
+
+TEST_F(RollBesideAnAlarm, IsFollowedAndSealedIfAllButOneHaveIt) {
+  const Future<ScriptedSession> resumed = resume_beside(13);
+  ASSERT_EQ(resumed.outcome(), "ok");
+  EXPECT_THAT((*resumed).blocks(), ElementsAre("a0", "a1", "a2"));
+  seals.reset();
+  EXPECT_TRUE(s.until_rolled_to(1));
+}
+
+TEST_F(RollBesideAnAlarm, IsFollowedOnceTheyHaveBeenToldToTrustEtcd) {
+  die_before_the_seal(create_beside(7));
+  for (Node& node : s.nodes()) {
+    if (node.settings().trust_catalog) continue;
+    node.crash();
+    node.settings().trust_catalog = true;
+    node.start();
+  }
+  s.wait(10s);
+  const Future<ScriptedSession> resumed = s.resume("b");
+  ASSERT_EQ(resumed.outcome(), "ok");
+  EXPECT_THAT((*resumed).blocks(), ElementsAre("a0", "a1", "a2"));
+}
+
+TEST_F(RollBesideAnAlarm, NorIsADeletionTakenForALoss) {
+  create_beside(7).close();
+  GatePtr removals = s.hold(requests(Request::kRemove) & from(s.client("d").host()));
+  const Future<Ok> removed = ScriptedSession::remove(s.client("d"), kName);
+  ASSERT_TRUE(s.until_held(removals));
+  EXPECT_EQ(s.resume("b").outcome(), "not_found");
+}
+
+TEST_F(RollBesideAnAlarm, IsNotFollowedAfterASecondRestore) {
+  die_before_the_seal(create_beside(7));
+  restore_etcd(s, s.etcd().keys().revision());
+  EXPECT_EQ(s.resume("b").outcome(), "lost");
+}
+
+// The operator has used the same token again, so etcd keeps its id.
+TEST_F(RollBesideAnAlarm, NorIntoASuccessorThatAnEtcdWithTheSameIdHasForgotten) {
+  ScriptedSession a = create_beside(7);
+  const Revision backup = s.etcd().keys().revision();
+  ASSERT_TRUE(s.manifest(kName)->successors().empty());
+  die_before_the_seal(a);
+  for (Node& node : s.nodes()) node.crash();
+  s.etcd().restore_backup(backup);
+  for (Node& node : s.nodes()) {
+    node.settings().trust_catalog = true;
+    node.start();
+  }
+  s.wait(10s);
+  EXPECT_EQ(s.resume("b").outcome(), "lost");
 }
 
 // Six slots missed the roll. With the two that are down they would be a majority, so the resume

@@ -67,6 +67,29 @@ class ForgottenRecovery : public testing::Test {
     }
   }
 
+  void add_machines_at_the_later_addresses() {
+    for (Node* old : later) {
+      Node& machine = s.add_node(old->rack());
+      machine.crash();
+      machine.change_host(old->host().name, old->rack());
+      machine.start();
+    }
+    s.wait(1min);
+  }
+
+  bool is_forgotten(const Node& node) {
+    const KeySpace& keys = s.etcd().keys();
+    for (const KvEntry& entry : keys.range({"shardkeep/", "shardkeep0"}, keys.revision()).entries) {
+      wire::Stored stored;
+      wire::Member member;
+      if (entry.key.ends_with("/" + node.name()) && stored.ParseFromString(entry.value) &&
+          member.ParseFromString(stored.value())) {
+        return member.forgotten();
+      }
+    }
+    return false;
+  }
+
   Scenario s{three_racks()};
   std::vector<Node*> first;
   std::vector<Node*> later;
@@ -240,6 +263,47 @@ TEST_F(ForgottenRecovery, ControlInWhichNoneTookPlaceAndAddressesHaveChangedHand
   EXPECT_TRUE(first[1]->is_caught_up());
 }
 
+TEST_F(ForgottenRecovery, IsNotUndoneByNewMachinesAtTheAddressesOfTheNewerOnes) {
+  recover_and_restore(true);
+  start(first);
+  add_machines_at_the_later_addresses();
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
+}
+
+// All that those can see is what they would see if they replaced three dead machines.
+TEST_F(ForgottenRecovery, NorIfThoseMachinesStartBeforeAllOlderNodes) {
+  KNOWN_BUG("L31", "outcome.*\"ok\".*\"lost\"");
+  recover_and_restore(true);
+  add_machines_at_the_later_addresses();
+  start(first);
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
+}
+
+TEST_F(ForgottenRecovery, ControlInWhichNewMachinesReplaceMembersLongAfterARestore) {
+  for (const char* rack : {"x", "y", "z"}) later.push_back(&s.add_node(rack));
+  s.wait(5s);
+  restore_etcd(s, s.etcd().keys().revision());
+  for (Node* node : later) node->crash();
+  add_machines_at_the_later_addresses();
+  for (Node* node : later) EXPECT_TRUE(is_forgotten(*node));
+}
+
+// The first nodes still have the alarm of an earlier restore when the session is created.
+TEST_F(ForgottenRecovery, IsNotUndoneByNodesThatHadMissedAnEarlierRestore) {
+  s.wait(5s);
+  for (Node& node : s.nodes()) node.crash();
+  s.etcd().restore_backup(s.etcd().keys().revision());
+  s.etcd().renew_id();
+  Node& trusting = s.nodes()[0];
+  start({&s.nodes()[1], &s.nodes()[2]}, /*trusting=*/false);
+  start({&trusting});
+  trusting.settings().trust_catalog = false;
+  recover_and_restore(true);
+  start(later);
+  start(first);
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
+}
+
 TEST_F(ForgottenRecovery, ControlInWhichTheyStartFirst) {
   recover_and_restore(false);
   start(later);
@@ -297,9 +361,67 @@ TEST_F(ForgottenDeletion, NorIfItWasRecoveredBeforeTheRestoreWasInTheSettings) {
   EXPECT_EQ(s.resume("c").outcome(), "ok");
 }
 
+TEST_F(ForgottenDeletion, NorIfItWasNotedByAClockThatWasFarAhead) {
+  s.wait(5s);
+  restore_etcd(s, s.etcd().keys().revision());
+  for (Node& node : s.nodes()) node.host().wall_clock_ahead = 24h;
+  delete_and_restore(true);
+  for (Node& node : s.nodes()) node.host().wall_clock_ahead = {};
+  ASSERT_TRUE((*recover(s)).was_lost);
+  s.wait(5min);
+  restore_etcd(s, s.etcd().keys().revision());
+  EXPECT_EQ(s.resume("c").outcome(), "ok");
+}
+
 TEST_F(ForgottenDeletion, ControlWithoutIt) {
   delete_and_restore(false);
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("deleted"));
+}
+
+// The same with a manifest that is damaged, while all of the session's nodes are down.
+class ForgottenDeletionOfADamagedManifest : public testing::Test {
+ protected:
+  // Returns a revision that has the manifest whole.
+  Revision create_and_delete() {
+    EXPECT_TRUE(s.create("a").append("deleted", kCritical).ok());
+    s.client("a").crash();
+    const KeySpace& keys = s.etcd().keys();
+    const Revision backup = keys.revision();
+    for (Node* node : s.holders()) node->crash();
+    s.wait(1min);
+    for (const KvEntry& entry : keys.range({"shardkeep/", "shardkeep0"}, keys.revision()).entries) {
+      if (entry.key.ends_with("/sessions/" + kName))
+        s.etcd().commit({.writes = {{entry.key, "?"}}});
+    }
+    EXPECT_TRUE(ScriptedSession::remove(s.client("operator"), kName, {.force = true}).ok());
+    EXPECT_TRUE(s.create("b").append("acknowledged", kCritical).ok());
+    return backup;
+  }
+
+  Scenario s{{.racks = 28}};
+};
+
+TEST_F(ForgottenDeletionOfADamagedManifest, DoesNotBringTheSessionBackUntilItIsRecovered) {
+  restore_etcd(s, create_and_delete());
+  ASSERT_EQ(s.resume("c").outcome(), "lost");
+  ASSERT_TRUE(recover(s).ok());
+  s.wait(1min);
+  restore_etcd(s, s.etcd().keys().revision());
+  EXPECT_THAT((*s.resume("d")).blocks(), ElementsAre("deleted"));
+}
+
+TEST_F(ForgottenDeletionOfADamagedManifest, SparesALaterSessionOfThatName) {
+  create_and_delete();
+  restore_etcd(s, s.etcd().keys().revision());
+  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("acknowledged"));
+}
+
+// The session then looks like that later one.
+TEST_F(ForgottenDeletionOfADamagedManifest, IsFoundEvenIfTheCreatorsClockWasFarAhead) {
+  KNOWN_BUG("L31", "outcome.*\"ok\".*\"lost\"");
+  s.client("a").host().wall_clock_ahead = 24h;
+  restore_etcd(s, create_and_delete());
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
 }
 
 TEST(RestoreAlarm, KeepsStatusFromSayingThatEverythingIsReadable) {

@@ -47,6 +47,31 @@ class DeletionAcrossAPartition : public testing::Test {
     }
   }
 
+  // As a load balancer would that has found the third member of etcd silent.
+  void hide_a_member_of_etcd_from_the_other_nodes() {
+    for (Node& node : s.nodes()) {
+      if (std::ranges::count(holders, &node) > 0) continue;
+      node.crash();
+      node.etcd_setting() = {0, 1};
+      node.start();
+    }
+    s.wait(10s);
+  }
+
+  // These gateways ignore that field of a look-up, as the last release does.
+  GatePtr with_older(const std::vector<Host*>& gateways) {
+    return s.hold(requests(Request::kLookup) & to(gateways) & [](const Packet& packet) {
+      const_cast<Request*>(packet.request)->mutable_lookup()->clear_in_every_copy();
+      return false;
+    });
+  }
+
+  std::vector<Host*> all_nodes() {
+    std::vector<Host*> hosts;
+    for (Node& node : s.nodes()) hosts.push_back(&node.host());
+    return hosts;
+  }
+
   Scenario s;
   std::vector<Node*> holders;
   GatePtr partition;
@@ -110,6 +135,65 @@ TEST_F(DeletionAcrossAPartition, NeedsOnlyAMajorityOfEtcdIfItCanFence) {
   EXPECT_TRUE(remove_by_force().ok());
 }
 
+TEST_F(DeletionAcrossAPartition, WaitsForAMemberOfEtcdThatTheGatewaysWereNotGiven) {
+  hide_a_member_of_etcd_from_the_other_nodes();
+  cut_off(/*with_a_member_of_etcd=*/true);
+  EXPECT_FALSE(remove_by_force().ok());
+  partition.reset();
+  s.wait(30s);
+  EXPECT_TRUE(remove_by_force().ok());
+}
+
+TEST_F(DeletionAcrossAPartition, DoesNotTakeTheWordOfAnOlderGateway) {
+  const GatePtr older = with_older(all_nodes());
+  cut_off(/*with_a_member_of_etcd=*/true);
+  EXPECT_FALSE(remove_by_force().ok());
+}
+
+TEST_F(DeletionAcrossAPartition, SucceedsIfOneGatewayIsNew) {
+  std::vector<Host*> gateways = all_nodes();
+  std::erase(gateways, &std::ranges::find_if(s.nodes(), [&](Node& node) {
+                          return std::ranges::count(holders, &node) == 0;
+                        })->host());
+  const GatePtr older = with_older(gateways);
+  cut_off(/*with_a_member_of_etcd=*/false);
+  EXPECT_TRUE(remove_by_force().ok());
+}
+
+TEST_F(DeletionAcrossAPartition, ThatIsRepeatedDoesNotSayNotFoundWhileAMemberOfEtcdHasTheManifest) {
+  cut_off(/*with_a_member_of_etcd=*/false);
+  GatePtr late = s.hold(requests(Request::kRemove));
+  const Future<Ok> removed = remove_by_force();
+  ASSERT_TRUE(s.until_held(late));
+  Pending stale = s.etcd().hold_back_copy(2);
+  late.reset();
+  ASSERT_EQ(removed.outcome(), "in_doubt");
+  EXPECT_EQ(remove_by_force().outcome(), "unavailable");
+  stale = nullptr;
+  EXPECT_EQ(remove_by_force().outcome(), "not_found");
+}
+
+TEST_F(DeletionAcrossAPartition, FindsNoSuchSessionWithoutAMemberOfEtcdIfFewRacksAreDown) {
+  for (int slot = 0; slot < 4; ++slot) holders[slot]->power_off();
+  s.etcd().freeze(2);
+  s.wait(30s);
+  EXPECT_EQ(ScriptedSession::remove(s.client("operator"), "other", {.force = true}).outcome(),
+            "not_found");
+}
+
+TEST_F(DeletionAcrossAPartition, ThatIsOvertakenByAnotherWaitsAsThatDoes) {
+  cut_off(/*with_a_member_of_etcd=*/false);
+  GatePtr late = s.hold(requests(Request::kRemove));
+  const Future<Ok> removed = remove_by_force();
+  ASSERT_TRUE(s.until_held(late));
+  const Pending stale = s.etcd().hold_back_copy(2);
+  const GatePtr promises = s.hold(requests(Request::kPromise) & from(s.client("second").host()));
+  const Future<Ok> second = ScriptedSession::remove(s.client("second"), kName, {.force = true});
+  s.wait(1s);
+  late.reset();
+  EXPECT_EQ(second.outcome(), "in_doubt");
+}
+
 // Twice as many racks, so that the recovery finds room for a new extent.
 class RecoveryAcrossAPartition : public DeletionAcrossAPartition {
  protected:
@@ -154,6 +238,19 @@ TEST_F(RecoveryAcrossAPartition, IsInDoubtWhileAMemberOfEtcdThatFellBehindLacksI
   late.reset();
   EXPECT_EQ(recovery.outcome(), "in_doubt");
   EXPECT_EQ(s.position(), 1);
+}
+
+TEST_F(RecoveryAcrossAPartition, ThatIsRepeatedWaitsForThatMemberToo) {
+  cut_off(/*with_a_member_of_etcd=*/false);
+  GatePtr late = s.hold(requests(Request::kPrepare));
+  const Future<Recovery> recovery = recover_by_force();
+  ASSERT_TRUE(s.until_held(late));
+  Pending stale = s.etcd().hold_back_copy(2);
+  late.reset();
+  ASSERT_EQ(recovery.outcome(), "in_doubt");
+  EXPECT_EQ(recover_by_force().outcome(), "unavailable");
+  stale = nullptr;
+  EXPECT_TRUE(recover_by_force().ok());
 }
 
 TEST_F(RecoveryAcrossAPartition, NeedsOnlyAMajorityOfEtcdOnceTheNodesHaveBeenForgotten) {

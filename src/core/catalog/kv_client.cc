@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 #include "core/catalog/fleet_pace.h"
@@ -265,14 +266,29 @@ class KvClient::EveryCopy : public Operation {
  private:
   void ask(size_t member, int retries) {
     awaited_[member] = client_.members_[member]->txn(cheap_read(), [=, this](const auto& reply) {
-      if (!reply || reply->revision < revision_) {
-        awaited_[member] = client_.runtime_.clock.after(kEveryCopyBackoff.delay(retries),
-                                                        [=, this] { ask(member, retries + 1); });
-        return;
-      }
-      const auto answered = awaited_.extract(member);
-      if (awaited_.empty()) end(Ok{});
+      if (!reply || reply->revision < revision_) return ask_again(member, retries);
+      caught_up_.insert(reply->member_id);
+      ask_for_the_others(member, retries);
     });
+  }
+
+  // A load balancer, or a setting that is out of date, hides members from this node. A balancer may
+  // pass the next question to another of them.
+  void ask_for_the_others(size_t member, int retries) {
+    awaited_[member] = client_.members_[member]->list_members([=, this](const auto& ids) {
+      if (ids) {
+        known_.insert(ids->begin(), ids->end());
+        answered_.insert(member);
+      }
+      const bool has_all =
+          answered_.size() == awaited_.size() && std::ranges::includes(caught_up_, known_);
+      has_all ? end(Ok{}) : ask_again(member, retries);
+    });
+  }
+
+  void ask_again(size_t member, int retries) {
+    awaited_[member] = client_.runtime_.clock.after(kEveryCopyBackoff.delay(retries),
+                                                    [=, this] { ask(member, retries + 1); });
   }
 
   void end(Status status) {
@@ -285,6 +301,9 @@ class KvClient::EveryCopy : public Operation {
   const Revision revision_;
   Callback<Ok> done_;
   std::map<size_t, Pending> awaited_;  // By member.
+  std::set<size_t> answered_;
+  std::set<uint64_t> known_;  // These two go by etcd's own ids.
+  std::set<uint64_t> caught_up_;
   Pending deadline_;
 };
 

@@ -27,7 +27,9 @@ class KvClient {
   // writes that kept trying would keep reads waiting.
   [[nodiscard]] Pending txn(KvTxn txn, Urgency urgency, Callback<KvReply> done);
 
-  // Succeeds once each member has said that its own copy has reached this revision.
+  // Succeeds once each member has said that its own copy has reached this revision. That includes
+  // the members that etcd has and this node was not given, which it can hear only through a load
+  // balancer.
   [[nodiscard]] Pending await_every_copy(Revision revision, Callback<Ok> done);
 
   // Whatever may write should begin in its turn.

@@ -178,9 +178,11 @@ void Membership::forget_a_predecessor() {
     const bool is_here = known.replaced && member.address() == self().address();
     const Revision taken_at = vacated_at(member.address());
     if ((!is_here && known.rumour.registered_at() >= taken_at) || member.forgotten() ||
-        member.node() == self().node() || !predecessors_tried_.insert(known.sequence).second) {
+        member.node() == self().node() || predecessors_tried_.contains(known.sequence)) {
       continue;
     }
+    if (settings_revision_ == 0 || (may_forget_ && !may_forget_())) return;
+    predecessors_tried_.insert(known.sequence);
     // It may only be restarting at another address.
     const auto has_stayed = [address = member.address()](const wire::Member& now) {
       return now.address() == address;

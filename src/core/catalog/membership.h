@@ -33,6 +33,7 @@ class Membership : LocalMember {
   bool ready() const;
   const wire::Member& self() const override { return own_.member(); }
   ClusterId cluster() const { return catalog_.stamp().cluster; }
+  uint64_t etcd_id() const { return catalog_.stamp().etcd; }
   bool has_etcd_gone_back() const { return catalog_.stamp().went_back; }
   std::string alarm() const;  // Empty, or what an operator should look at.
 
@@ -73,6 +74,10 @@ class Membership : LocalMember {
   // While this is on, a member that has lost its address stays listed and is not forgotten by its
   // successor. After a restore of etcd it may be the only one that knows of a recovery (R8).
   void await_displaced(bool awaits) { awaits_displaced_ = awaits; }
+  // Asked whenever this node is about to have a predecessor forgotten, since others may await it.
+  void forget_predecessors_only_if(std::function<bool()> allows) {
+    may_forget_ = std::move(allows);
+  }
 
   // Tells the others how badly this node is kept from a steward's work, and whom it cannot call.
   void set_handicap(uint32_t handicap, const std::vector<uint64_t>& missed = {});
@@ -132,6 +137,7 @@ class Membership : LocalMember {
   std::set<uint64_t> predecessors_tried_;  // By their records' sequence.
   Pending forgetting_predecessor_;
   bool awaits_displaced_ = false;
+  std::function<bool()> may_forget_;
 };
 
 }  // namespace shardkeep

@@ -8,8 +8,9 @@ namespace shardkeep {
 
 // Why a forced deletion waits, whether or not the manifest is damaged.
 inline constexpr const char* kMayLiveOnElsewhere =
-    "a member of etcd is silent or behind, and so are most of the session's nodes, so it could "
-    "live on behind a partition: bring that member back, or `shardkeep forget` those nodes";
+    "a member of etcd is silent, behind or missing from the nodes' `etcd` setting, and many nodes "
+    "are silent too, so the session could live on behind a partition: bring that member back, or "
+    "`shardkeep forget` those nodes";
 
 // Ends with CORRUPT and the remains, or with `otherwise` if the manifest is not damaged.
 [[nodiscard]] Pending find_remains(Peers& peers, Manifests& manifests, const Membership& membership,

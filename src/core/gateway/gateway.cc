@@ -10,6 +10,7 @@
 #include "core/gateway/new_extent.h"
 #include "core/paxos/roll.h"
 #include "core/paxos/rounds.h"
+#include "core/placement/code.h"
 #include "shardkeep/types.h"
 #include "wire/extent.h"
 #include "wire/reply.h"
@@ -20,6 +21,8 @@ namespace {
 using EditAction = Manifests::EditAction;
 using wire::Reply;
 using wire::Request;
+
+constexpr uint32_t kHighestJumpOfRecoveries = UINT32_MAX - UINT32_MAX / 16;  // Far from overflow.
 
 // Messages may quote a session's name, which need not be the UTF-8 that `detail` must be.
 Reply refusal_for(const Error& error) {
@@ -178,6 +181,8 @@ void Gateway::start(Job& job) {
   switch (job.request.body_case()) {
     case Request::kLookup:
       if (job.request.lookup().in_every_copy()) return lookup_in_every_copy(job);
+      if (job.request.lookup().in_every_copy_if_many_are_down() && could_a_majority_be_down())
+        return lookup_in_every_copy(job);
       if (job.request.lookup().writable()) return lookup(job, Consistency::kProven);
       return lookup(job, job.request.lookup().linearizable() ? Consistency::kLinearizable
                                                              : Consistency::kAnyCopy);
@@ -221,7 +226,9 @@ void Gateway::lookup_in_every_copy(Job& job) {
     job.has_read_surely = true;
     job.step = manifests_.await_every_copy(read->as_of, [this, &job, now = *read](Status status) {
       if (!status) return answer(job, reply_of(Reply::UNAVAILABLE, kMayLiveOnElsewhere));
-      answer(job, now.manifest ? with_view(Reply::OK, now) : reply_of(Reply::NOT_FOUND));
+      Reply reply = now.manifest ? with_view(Reply::OK, now) : reply_of(Reply::NOT_FOUND);
+      reply.set_in_every_copy(true);
+      answer(job, reply);
     });
   };
   job.step = manifests_.get(job.request.lookup().session(), Consistency::kLogged, on_read);
@@ -323,7 +330,8 @@ void Gateway::end_placing(const Job& job) {
 void Gateway::reserve(Job& job, const wire::Extent& successor, Revision placed_after) {
   const wire::Prepare& prepare = job.request.prepare();
   const auto edit = [this, &prepare, successor](wire::Manifest& manifest) {
-    return add_to(manifest, prepare, successor, least_count_of_recoveries());
+    return add_to(manifest, prepare, successor,
+                  least_count_of_recoveries(prepare.recovery().forgotten_count()));
   };
   const auto on_outcome = [this, &job, &prepare,
                            id = successor.id()](const Result<ManifestOutcome>& outcome) {
@@ -389,7 +397,7 @@ void Gateway::seal(Job& job) {
   job.step = manifests_.update(
       seal.session(), SessionId{seal.session_id()},
       [this, &seal](wire::Manifest& manifest) {
-        return seal_in(manifest, seal, least_count_of_recoveries());
+        return seal_in(manifest, seal, least_count_of_recoveries(seal.roll().forgotten_count()));
       },
       Urgency::kForeground, on_outcome);
 }
@@ -435,6 +443,9 @@ void Gateway::remove_damaged(Job& job) {
   };
   job.step = manifests_.find_damage(remove.session(), [=, this, &job, &remove](const auto& at) {
     if (!at) return answer(job, refusal_for(at.error()));
+    // It is noted beforehand, because a request that finds the value gone has nothing to go by.
+    if (*at == remove.damaged_at() && on_forced_)
+      on_forced_(remove.session(), SessionId{}, count_by_the_clock());
     // No key has a revision below 0, so that only finds out whether the name is free.
     job.step = manifests_.erase_damaged(remove.session(), *at == remove.damaged_at() ? *at : -1,
                                         on_erased);
@@ -457,16 +468,28 @@ void Gateway::list_members(Job& job) {
   answer(job, reply);
 }
 
-// Far above what counting one by one reaches, and far from the end of the range.
+// Far above what counting one by one reaches.
 uint32_t Gateway::count_by_the_clock() const {
-  return std::clamp<int64_t>(runtime_.clock.wall_time() / 1s, 1, UINT32_MAX - UINT32_MAX / 16);
+  return std::clamp<int64_t>(runtime_.clock.wall_time() / 1s, 1, kHighestJumpOfRecoveries);
 }
 
 // A restored etcd may have forgotten recoveries, and slots may still have their counts. Those slots
 // are freed only once the manifest has a higher one (R13). Nobody knows them all, so the count
-// jumps to the time. With a wrong clock it still rises, and they only stay longer.
-uint32_t Gateway::least_count_of_recoveries() const {
-  return knows_of_restore_ || membership_.settings().was_restored() ? count_by_the_clock() : 0;
+// jumps to the time. With a wrong clock it still rises, and they only stay longer. A count that has
+// ended the session's votes is passed in any case, or it would do so again at the next restore.
+uint32_t Gateway::least_count_of_recoveries(uint32_t forgotten_count) const {
+  const bool was_restored = knows_of_restore_ || membership_.settings().was_restored();
+  return std::max(was_restored ? count_by_the_clock() : 0,
+                  std::min(forgotten_count, kHighestJumpOfRecoveries) + 1);
+}
+
+// Forgotten and replaced members count as gone.
+bool Gateway::could_a_majority_be_down() const {
+  std::set<std::string_view> racks;
+  for (const auto& [name, known] : membership_.member_list().by_name()) {
+    if (!known.up && !known.replaced) racks.insert(known.member().rack());
+  }
+  return std::ssize(racks) > fewest_racks(membership_.settings()) / 2;
 }
 
 // A request that finds its change made tells of it too, since the gateway that made it may have
@@ -502,6 +525,10 @@ wire::SessionView Gateway::view_of(const wire::Manifest& manifest) const {
   wire::SessionView view;
   *view.mutable_manifest() = manifest;
   view.set_fleet_size(membership_.member_list().by_name().size());
+  if (open_extent(manifest).placed_in() != 0 ||
+      std::ranges::any_of(manifest.successors(), &wire::Extent::placed_in)) {
+    view.set_etcd(membership_.etcd_id());
+  }
   for (const NodeId node : nodes_of(manifest)) {
     const KnownMember* peer = membership_.find(node);
     if (!peer) continue;

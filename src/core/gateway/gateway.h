@@ -28,7 +28,8 @@ class Gateway {
           MakeRoom make_room = nullptr);
 
   // Runs when etcd has recovered a session or deleted it by force, with a count of recoveries that
-  // is above that of every earlier manifest. It may run several times for one such change.
+  // is above that of every earlier manifest. It may run several times for one such change. The id
+  // is zero if the manifest is damaged.
   using OnForced = std::function<void(const std::string& session, SessionId, uint32_t recoveries)>;
   void on_forced(OnForced forced) { on_forced_ = std::move(forced); }
 
@@ -73,7 +74,8 @@ class Gateway {
   void list_members(Job& job);
 
   uint32_t count_by_the_clock() const;
-  uint32_t least_count_of_recoveries() const;
+  uint32_t least_count_of_recoveries(uint32_t forgotten_count = 0) const;
+  bool could_a_majority_be_down() const;
   void tell_if_forced(const Job& job, const wire::Reply& reply) const;
   void answer(Job& job, const wire::Reply& reply);
   wire::SessionView view_of(const wire::Manifest& manifest) const;

@@ -88,6 +88,7 @@ class NewExtent : public Operation {
     if (reply.status() == wire::Reply::OK && reply.agreed().node() == holder.node() &&
         reply.agreed().rack() == holder.rack()) {
       holder.set_incarnation(reply.agreed().incarnation());
+      if (reply.doubts_marks()) extent_.set_placed_in(ctx_.membership.etcd_id());
     } else {
       all_agreed_ = false;
       (reply.status() == wire::Reply::FULL ? constraints_.full : constraints_.failed)

@@ -120,6 +120,7 @@ Answer Holder::agree(const wire::Agree& request) {
   Answer answer;
   *answer.reply.mutable_agreed() = self_;
   answer.reply.set_free_bytes(store_.free_bytes());
+  answer.reply.set_doubts_marks(store_.anchor().went_back());
   return answer;
 }
 

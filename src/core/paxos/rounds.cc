@@ -104,6 +104,7 @@ class Round : public Operation {
     const wire::Mark& mark = reply.vote().has_mark() ? reply.vote().mark() : slots_.extent().mark();
     const bool sound = is_well_formed(mark);
     if (sound && precedes(tally_.remembered, mark)) tally_.remembered = mark;
+    tally_.forgotten_count = std::max(tally_.forgotten_count, reply.vote().forgotten_count());
 
     if (sound && reply.status() == wire::Reply::REFUSED) {
       count(reply.vote(), mark);

@@ -27,6 +27,7 @@ struct Tally {
   wire::Mark remembered;               // The highest mark from any node, even one without a vote.
   SlotMask withheld;                   // These do not vote yet, after a restore of etcd.
   bool closed_before_restore = false;  // Whether any slot that counted reported this.
+  uint32_t forgotten_count = 0;        // The highest from any node, even one without a vote.
   uint64_t untouched_ms = UINT64_MAX;  // Since the latest touch of any slot that counted.
 };
 

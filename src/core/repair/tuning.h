@@ -292,6 +292,9 @@ inline constexpr Duration kReadinessPause = 100ms;
 inline constexpr Duration kReadinessPausePerMember = 2ms;
 // It waits this long for an answer, which covers the survey under way and its own.
 inline constexpr Duration kReadinessTimeout = 20s;
+// How often a new machine asks whether others still wait for their survey after a restore of etcd.
+// Only the forgetting of its predecessor waits for that, which is in no hurry.
+inline constexpr Duration kAwaitedSurveyPause = 5s;
 
 // Bounds on operators' requests and on reports (admin_service.cc, health.cc, steward.cc).
 

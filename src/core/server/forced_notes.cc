@@ -37,6 +37,7 @@ void ForcedNotes::spread(const std::string& session, SessionId id, uint32_t reco
   wire::Request request;
   request.mutable_note_forced()->set_key(key_of_session(session, id));
   request.mutable_note_forced()->set_recoveries(recoveries);
+  request.mutable_note_forced()->set_by_name(id == SessionId{});
   if (const size_t slash = session.find('/'); slash != std::string::npos)
     request.mutable_note_forced()->set_tenant(hash_of(session.substr(0, slash)));
   std::vector<const wire::Member*> up;
@@ -53,7 +54,9 @@ void ForcedNotes::spread(const std::string& session, SessionId id, uint32_t reco
 
 void ForcedNotes::take(const wire::NoteForced& note) {
   auto& notes = *stored_.mutable_notes();
-  const auto known = std::ranges::find(notes, note.key(), &wire::NoteForced::key);
+  const auto known = std::ranges::find_if(notes, [&](const wire::NoteForced& other) {
+    return other.key() == note.key() && other.by_name() == note.by_name();
+  });
   if (known != notes.end()) {
     if (known->recoveries() >= note.recoveries()) return;
     notes.erase(known);
@@ -68,7 +71,8 @@ void ForcedNotes::take(const wire::NoteForced& note) {
 
 void ForcedNotes::add_to(wire::Safety& safety) const {
   for (const wire::NoteForced& note : stored_.notes()) {
-    wire::Safety::Recovered& entry = *safety.add_recovered();
+    wire::Safety::Recovered& entry =
+        note.by_name() ? *safety.add_erased() : *safety.add_recovered();
     entry.set_session(note.key());
     entry.set_recoveries(note.recoveries());
   }

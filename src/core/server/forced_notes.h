@@ -16,6 +16,7 @@ class ForcedNotes {
   ForcedNotes(Peers& peers, IdentityStore& disk, const Membership& membership);
 
   // Tells one node in each of more racks than a survey may leave out, if so many are up.
+  // Without an id, the note goes by the name and the time: see wire::NoteForced.
   void spread(const std::string& session, SessionId id, uint32_t recoveries);
   // Keeps a note that has been spread to this node, and forgets an old one if there are too many.
   void take(const wire::NoteForced& note);

@@ -14,6 +14,7 @@ namespace {
 uint64_t digest_of_recoveries(const wire::Safety& sum) {
   uint64_t digest = 0;
   for (const auto& entry : sum.recovered()) digest ^= mix(entry.session(), entry.recoveries());
+  for (const auto& entry : sum.erased()) digest += mix(entry.session(), entry.recoveries());
   return digest;
 }
 
@@ -28,6 +29,8 @@ RestoreCheck::RestoreCheck(Runtime runtime, Transport& transport, Storage& store
       membership_(membership),
       roster_(roster) {
   membership.await_displaced(store.anchor().unchecked());
+  is_nobody_waiting_ = store.anchor().unchecked();  // By the time that its own survey is complete.
+  membership.forget_predecessors_only_if([this] { return may_forget_predecessors(); });
   if (store.anchor().unchecked()) ask_later();
 }
 
@@ -44,23 +47,42 @@ void RestoreCheck::ask_later() {
       repair::kReadinessPause + repair::kReadinessPausePerMember * members, [this] { ask(); });
 }
 
-// All nodes ask the first member, so that one survey serves them all, and the next if it fails.
 void RestoreCheck::ask() {
   roster_.recall();
   names_asked_ = membership_.member_list().names_digest();
+  if (!survey([this](const wire::Safety& sum) { on_survey(sum); })) return ask_later();
+  if (!publishing_) publish_restore();
+}
+
+// A node that was not told of the restore asks only for the sake of those that were.
+bool RestoreCheck::may_forget_predecessors() {
+  if (is_nobody_waiting_ || !membership_.settings().was_restored()) return true;
+  if (timer_) return false;
+  survey([this](const wire::Safety& sum) {
+    step_ = nullptr;
+    is_nobody_waiting_ =
+        sum.has_unheard_racks() && !sum.awaits_survey() && sum.silent_nodes().empty();
+    if (!sum.has_unheard_racks()) ++failed_surveyors_;
+    timer_ = runtime_.clock.after(repair::kAwaitedSurveyPause, [this] { timer_ = nullptr; });
+  });
+  return false;
+}
+
+// All nodes ask the first member, so that one survey serves them all, and the next if it fails.
+bool RestoreCheck::survey(const std::function<void(const wire::Safety&)>& done) {
   std::vector<const KnownMember*> up;
   for (const auto& [name, known] : membership_.member_list().by_name()) {
     if (known.up) up.push_back(&known);
   }
-  if (!membership_.ready() || up.empty()) return ask_later();
-  if (!publishing_) publish_restore();
+  if (!membership_.ready() || up.empty()) return false;
   const KnownMember& surveyor = *up[failed_surveyors_ % up.size()];
   wire::Request request;
   request.mutable_ok_to_stop()->set_after_restore(true);
-  step_ = transport_.call_node(surveyor.member().address(), surveyor.id(), membership_.cluster(),
-                               request, {},
-                               [this](const wire::Reply& reply) { on_survey(reply.safety()); });
-  timer_ = runtime_.clock.after(repair::kReadinessTimeout, [this] { on_survey({}); });
+  step_ =
+      transport_.call_node(surveyor.member().address(), surveyor.id(), membership_.cluster(),
+                           request, {}, [done](const wire::Reply& reply) { done(reply.safety()); });
+  timer_ = runtime_.clock.after(repair::kReadinessTimeout, [done] { done({}); });
+  return true;
 }
 
 void RestoreCheck::on_survey(const wire::Safety& sum) {
@@ -79,11 +101,15 @@ void RestoreCheck::on_survey(const wire::Safety& sum) {
   if (!is_complete_ && !has_news) return ask_later();
   evidence_seen_ = evidence;
   for (const auto& entry : sum.recovered()) recoveries_[entry.session()] = entry.recoveries();
+  for (const auto& entry : sum.erased()) erased_[entry.session()] = entry.recoveries();
   to_check_.clear();
   for (const auto& [session, holdings] : store_.sessions()) {
     for (const HoldingKey key : holdings) {
       const wire::StoredHolding& state = store_.find(key)->state;
-      if (!state.vote().has_dropped() && !recoveries_.contains(key_of_session(state))) continue;
+      if (!state.vote().has_dropped() && !recoveries_.contains(key_of_session(state)) &&
+          !erased_.contains(key_of_session(session, SessionId{}))) {
+        continue;
+      }
       if (to_check_.empty() || to_check_.back() != session) to_check_.push_back(session);
     }
   }
@@ -93,6 +119,7 @@ void RestoreCheck::on_survey(const wire::Safety& sum) {
 void RestoreCheck::check_next() {
   if (to_check_.empty()) {
     recoveries_.clear();
+    erased_.clear();
     if (!is_complete_) return ask_later();
     wire::CatalogAnchor anchor = store_.anchor();
     anchor.clear_unchecked();
@@ -137,21 +164,27 @@ void RestoreCheck::go_on(bool is_checked) {
       runtime_.clock.after(is_checked ? 0s : repair::kReadinessPause, [this] { check_next(); });
 }
 
+// The highest count of the session's recoveries and deletions that the survey has found.
+uint32_t RestoreCheck::count_known_of(const wire::Manifest& manifest) const {
+  const auto by_id = recoveries_.find(key_of_session(manifest.name(), SessionId{manifest.id()}));
+  const auto by_name = erased_.find(key_of_session(manifest.name(), SessionId{}));
+  const bool is_meant = by_name != erased_.end() && manifest.created_s() < by_name->second;
+  return std::max(by_id == recoveries_.end() ? 0 : by_id->second, is_meant ? by_name->second : 0);
+}
+
 // Returns false if there was no memory for that.
 bool RestoreCheck::end_votes(const wire::Manifest& manifest) {
   const auto held = store_.sessions().find(manifest.name());
-  if (held == store_.sessions().end()) return true;
+  const uint32_t known = count_known_of(manifest);
+  if (held == store_.sessions().end() || known <= manifest.recoveries()) return true;
   bool stored = true;
   for (const HoldingKey key : held->second) {
     const wire::StoredHolding& state = store_.find(key)->state;
-    const auto known = recoveries_.find(key_of_session(state));
-    if (state.restores() == restores_known(store_) || state.session_id() != manifest.id() ||
-        known == recoveries_.end() || known->second <= manifest.recoveries()) {
-      continue;
-    }
+    if (state.restores() == restores_known(store_) || state.session_id() != manifest.id()) continue;
     runtime_.counters.add("holder.votes_ended_after_restore");
     wire::Vote vote = state.vote();
     vote.set_ended(true);
+    vote.set_forgotten_count(known);
     stored &= store_.set_vote(key, vote);
   }
   return stored;

@@ -8,6 +8,9 @@
 // session that somebody knows to have been recovered more often than the manifest says. It also
 // repeats the drops that etcd has forgotten. All but the withholding is repeated whenever another
 // member has joined, or has returned after it was forgotten.
+//
+// A new machine has no votes to check. But it has its predecessor forgotten only once no other node
+// is waiting for a survey, which that member might have to answer.
 #pragma once
 
 #include <map>
@@ -29,12 +32,16 @@ class RestoreCheck {
 
  private:
   void ask_later();
+  // Returns false, and does nothing, if there is nobody to ask yet.
+  bool survey(const std::function<void(const wire::Safety&)>& done);
+  bool may_forget_predecessors();
   void ask();
   void on_survey(const wire::Safety& sum);
   void check_next();
   void watch_for_latecomers();
   void check(wire::Manifest manifest);
   void go_on(bool is_checked);
+  uint32_t count_known_of(const wire::Manifest& manifest) const;
   bool end_votes(const wire::Manifest& manifest);
   void publish_restore();
 
@@ -50,6 +57,8 @@ class RestoreCheck {
   bool is_complete_ = false;  // The last survey has heard enough racks.
   uint64_t evidence_seen_ = 0;
   std::map<uint64_t, uint32_t> recoveries_;
+  std::map<uint64_t, uint32_t> erased_;  // From the notes by name.
+  bool is_nobody_waiting_ = false;       // For a survey that a predecessor might have to answer.
   std::vector<std::string> to_check_;
   Pending step_;
   Pending timer_;

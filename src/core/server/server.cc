@@ -15,6 +15,7 @@
 #include "core/holder/holder.h"
 #include "core/holder/manifest_cache.h"
 #include "core/holder/recovery_fence.h"
+#include "core/holder/restores.h"
 #include "core/placement/code.h"
 #include "core/repair/repair.h"
 #include "core/repair/steward/readiness.h"
@@ -181,7 +182,8 @@ Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transpo
   if (Status saved = disk.save(record); !saved) return saved.error();
   if (settings.trust_catalog) {
     wire::CatalogAnchor anchor;
-    anchor.set_restores(store->anchor().restores() + 1);
+    // Even slots that are younger than an alarm are checked, since it hides any further restore.
+    anchor.set_restores(restores_known(*store) + 1);
     anchor.set_unchecked(true);
     const wire::CatalogAnchor& last = store->anchor();
     anchor.set_last_cluster(last.cluster() != 0 ? last.cluster() : last.last_cluster());
@@ -423,6 +425,7 @@ Responder Server::adding_notes(Responder respond) {
   roles_->roster.recall();
   return [this, respond = std::move(respond)](wire::Reply reply, Bytes payload) {
     roles_->forced_notes.add_to(*reply.mutable_safety());
+    reply.mutable_safety()->set_awaits_survey(store_->anchor().unchecked());
     reply.mutable_safety()->set_names(roles_->membership.member_list().names_digest());
     respond(reply, std::move(payload));
   };

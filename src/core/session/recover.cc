@@ -175,6 +175,7 @@ class Recover : public MultiStepCall<Recovery> {
         *roll.mutable_final_mark() = remembered.mark;
       }
       if (roll.extent() != lost) return make_sure_it_is_lost(*std::move(now));
+      roll.set_forgotten_count(remembered.forgotten_count);
       may_return_&& may_vote_elsewhere(*now) ? await_every_copy(*now, roll)
                                              : close_successors(*now, roll);
     };
@@ -193,9 +194,12 @@ class Recover : public MultiStepCall<Recovery> {
   }
 
   void conclude(const wire::SessionView& view, Recovery recovery) {
-    if (!needs_every_copy_) return end(recovery);
+    // The recovery that it has found may be one that ended in doubt, or is still waiting.
+    const bool may_repeat = force_ && !has_published_ && view.manifest().recoveries() > 0;
+    if (!needs_every_copy_ && !may_repeat) return end(recovery);
     step_ = context_.catalog_client.reload(
-        view.manifest(), Freshness::kInEveryCopy,
+        view.manifest(),
+        needs_every_copy_ ? Freshness::kInEveryCopy : Freshness::kInEveryCopyIfManyAreDown,
         [this, recovery](const auto& now) { now ? end(recovery) : end(now.error()); });
   }
 
@@ -228,6 +232,7 @@ class Recover : public MultiStepCall<Recovery> {
     mark.set_owner(raw(context_.runtime.random.id<HandleId>()));
     on_timeout_ = {ErrorCode::kInDoubt,
                    "no answer in time; the session may yet be recovered, without its last writes"};
+    has_published_ = true;
     roll.successor() != 0 ? seal(view, roll) : open_new_extent(view, roll);
   }
 
@@ -283,6 +288,7 @@ class Recover : public MultiStepCall<Recovery> {
   uint32_t recoveries_before_ = 0;
   bool may_return_ = false;  // Of the majority that was last found missing.
   bool needs_every_copy_ = false;
+  bool has_published_ = false;
 };
 
 }  // namespace

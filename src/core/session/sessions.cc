@@ -138,6 +138,7 @@ class Delete : public MultiStepCall<Ok> {
     request.mutable_lookup()->set_writable(true);
     request.mutable_lookup()->set_even_if_damaged(force);
     step_ = context.catalog_client.ask(std::move(request), [this, name](const wire::Reply& reply) {
+      if (force_ && reply.status() == wire::Reply::NOT_FOUND) return confirm_absence(name, reply);
       if (reply.status() != wire::Reply::DENIED) on_timeout_ = in_doubt();
       if (force_ && reply.has_remains()) {
         step_ = erase_damaged(context_, name, reply.remains(),
@@ -146,7 +147,10 @@ class Delete : public MultiStepCall<Ok> {
       }
       if (reply.status() != wire::Reply::OK || !reply.has_view()) return end(error_of(reply));
       view_ = reply.view();
-      step_ = find_log_end(context_, view_, log_end::Delete{}, [this](const auto& left) {
+      const log_end::Delete action{.on_chosen = [this] { is_mark_chosen_ = true; }};
+      step_ = find_log_end(context_, view_, action, [this](const auto& left) {
+        // A forced deletion may have overtaken this one, and have yet to become final.
+        if (left.is(ErrorCode::kNotFound) && !is_mark_chosen_) return on_erased(left.error());
         const bool has_no_majority = left.is(ErrorCode::kLost) || left.is(ErrorCode::kInDoubt);
         force_&& has_no_majority ? erase() : conclude(left ? unexpected() : left.error());
       });
@@ -168,6 +172,13 @@ class Delete : public MultiStepCall<Ok> {
   void stop_other_work() override {
     timer_ = nullptr;
     voters_.clear();
+  }
+
+  // This may repeat a deletion that ended in doubt, and *not found* would be taken as final.
+  void confirm_absence(const std::string& name, const wire::Reply& absent) {
+    step_ = context_.catalog_client.lookup(
+        name, Freshness::kInEveryCopyIfManyAreDown,
+        [this, error = error_of(absent)](const auto& view) { end(view ? error : view.error()); });
   }
 
   // Silent slots are no reason to go on, because they may be serving the owner. Only the verdict
@@ -210,6 +221,7 @@ class Delete : public MultiStepCall<Ok> {
 
   void on_erased(const Error& outcome) {
     if (outcome.code != ErrorCode::kNotFound) return end(outcome);
+    stop_other_work();
     const auto on_read = [this](const Result<wire::SessionView>& view) {
       is_gone_from_every_copy_ = view.is(ErrorCode::kNotFound);
       end_if_final();
@@ -259,6 +271,7 @@ class Delete : public MultiStepCall<Ok> {
   wire::SessionView view_;
   Pending timer_;
   std::list<Voters> voters_;
+  bool is_mark_chosen_ = false;
   bool has_fenced_all_ = true;
   bool is_gone_from_every_copy_ = false;
 };

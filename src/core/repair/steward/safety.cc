@@ -65,6 +65,22 @@ wire::Safety from_older_version(const wire::NodeReport& report, uint64_t view) {
   return safety;
 }
 
+using Counts = std::map<uint64_t, uint32_t>;  // Of recoveries, by the sessions' keys.
+using CountEntries = google::protobuf::RepeatedPtrField<wire::Safety::Recovered>;
+
+void keep_highest(const CountEntries& entries, Counts& highest) {
+  for (const auto& entry : entries)
+    highest[entry.session()] = std::max(highest[entry.session()], entry.recoveries());
+}
+
+void add_entries(const Counts& counts, CountEntries& entries) {
+  for (const auto& [session, recoveries] : counts) {
+    wire::Safety::Recovered& entry = *entries.Add();
+    entry.set_session(session);
+    entry.set_recoveries(recoveries);
+  }
+}
+
 // Members answer at different times, and a session may move from one that has not been asked yet to
 // one that has. So a yes takes two passes in which every member has the same epoch. Whoever
 // objected at the moment between them has then either objected again, or found the session whole.
@@ -148,8 +164,10 @@ class Survey : public Operation {
   // A member that states no view has not looked.
   void sum_up_recoveries(wire::Safety& sum) const {
     std::set<std::string> unheard = racks_down_;
-    std::map<uint64_t, uint32_t> highest;
+    Counts recovered;
+    Counts erased;
     for (size_t i = 0; i < members_.size(); ++i) {
+      if (answers_[i] && answers_[i]->awaits_survey()) sum.set_awaits_survey(true);
       if (!answers_[i] || answers_[i]->view() == 0) {
         unheard.insert(members_[i].rack());
         continue;
@@ -157,16 +175,13 @@ class Survey : public Operation {
       // It may remember members that this survey does not miss.
       if (answers_[i]->has_names() && answers_[i]->names() != names_)
         unheard.insert(members_[i].rack());
-      for (const auto& entry : answers_[i]->recovered())
-        highest[entry.session()] = std::max(highest[entry.session()], entry.recoveries());
+      keep_highest(answers_[i]->recovered(), recovered);
+      keep_highest(answers_[i]->erased(), erased);
     }
     sum.set_unheard_racks(unheard.size());
     if (names_) sum.set_names(*names_);
-    for (const auto& [session, recoveries] : highest) {
-      wire::Safety::Recovered& entry = *sum.add_recovered();
-      entry.set_session(session);
-      entry.set_recoveries(recoveries);
-    }
+    add_entries(recovered, *sum.mutable_recovered());
+    add_entries(erased, *sum.mutable_erased());
   }
 
   wire::Safety sum_up() const {

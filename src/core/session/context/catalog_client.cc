@@ -28,6 +28,8 @@ wire::Request lookup_request(const std::string& name, Freshness freshness) {
   request.mutable_lookup()->set_linearizable(freshness != Freshness::kMaybeStale);
   request.mutable_lookup()->set_writable(freshness == Freshness::kWritable);
   request.mutable_lookup()->set_in_every_copy(freshness == Freshness::kInEveryCopy);
+  request.mutable_lookup()->set_in_every_copy_if_many_are_down(
+      freshness == Freshness::kInEveryCopyIfManyAreDown);
   return request;
 }
 
@@ -153,6 +155,13 @@ class CatalogClient::HedgedRequest : public Operation {
     // Whichever node of the cluster has the address now will do as a gateway.
     if (reply.detail() == not_the_addressee().detail()) {
       catalog_client_.gateways_[attempt->gateway].node = {};
+    }
+    if (request_.lookup().in_every_copy() && !reply.in_every_copy() &&
+        (reply.status() == wire::Reply::OK || reply.status() == wire::Reply::NOT_FOUND)) {
+      reply.set_status(wire::Reply::UNAVAILABLE);
+      reply.set_detail(
+          "a node of an earlier release cannot tell whether the session could live on "
+          "behind a partition: upgrade it, or `shardkeep forget` the silent nodes");
     }
     // A gateway that got as far as waiting for etcd has accepted the token.
     if (reply.status() == wire::Reply::UNAVAILABLE) denials_ = 0;

@@ -15,8 +15,9 @@ namespace shardkeep {
 enum class Freshness : uint8_t {
   kMaybeStale,
   kLinearizable,
-  kWritable,     // Linearizable, from an etcd that has just taken a write.
-  kInEveryCopy,  // Linearizable, and no member of etcd has an older state any more.
+  kWritable,                  // Linearizable, from an etcd that has just taken a write.
+  kInEveryCopy,               // Linearizable, and no member of etcd has an older state any more.
+  kInEveryCopyIfManyAreDown,  // See wire::Lookup.
 };
 
 struct Refreshed {

@@ -99,8 +99,10 @@ class FindLogEnd : public Operation {
   }
 
   void on_peeked(const Tally& tally) {
+    forgotten_count_ = std::max(forgotten_count_, tally.forgotten_count);
     if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
-    if (may_go_on_unseen(tally)) return give_up_unless_sealed(tally.highest);
+    if (may_go_on_unseen(tally))
+      return go_on_if_placed_since(tally, [this](const Tally& sure) { on_peeked(sure); });
     if (is<Touch>() && raw(tally.promised) > tally.highest.ballot()) {
       return outlast(tally.promised);
     }
@@ -132,7 +134,8 @@ class FindLogEnd : public Operation {
   void on_promised(Ballot ballot, const Tally& tally) {
     if (tally.outcome == Outcome::kRefused) return on_refused(tally);
     if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
-    if (may_go_on_unseen(tally)) return give_up_unless_sealed(tally.highest);
+    if (may_go_on_unseen(tally))
+      return go_on_if_placed_since(tally, [=, this](const Tally& t) { on_promised(ballot, t); });
     wire::Mark mark = tally.highest;
     if (is_deposed_by(mark)) {
       return end(fenced_error());
@@ -161,7 +164,7 @@ class FindLogEnd : public Operation {
   // The roll that leads here has been chosen, so etcd decides between its seal and the recovery.
   void on_abandoned() {
     if (!view_.has_unsealed()) return take_ballot();
-    reload([] {});  // A read is enough to learn that the recovery has won.
+    reload([](const auto&) {});  // A read is enough to learn that the recovery has won.
     step_ = context_.catalog_client.seal(view_.manifest(), view_.unsealed(),
                                          [this](Result<wire::SessionView> view) {
                                            view ? move_to(*std::move(view)) : end(view.error());
@@ -202,9 +205,29 @@ class FindLogEnd : public Operation {
     return tally.closed_before_restore && tally.highest.closed();
   }
 
+  // A node with the alarm cannot tell whether etcd has been restored once more. But it has not, if
+  // it still has the id under which the extent was placed. An operator may have given it the same
+  // id again, so the successor must be reserved too.
+  void go_on_if_placed_since(Tally tally, TallyHandler go_on) {
+    step_ = nullptr;
+    tally.closed_before_restore = false;
+    reload([this, tally, go_on = std::move(go_on)](const wire::SessionView& latest) {
+      const wire::Mark& mark = tally.highest;
+      const bool is_same_etcd = latest.etcd() != 0 && latest.etcd() == slots_->extent().placed_in();
+      const bool is_reserved =
+          std::ranges::count(latest.manifest().successors(), mark.successor().extent().id(),
+                             &wire::Extent::id) > 0;
+      is_same_etcd && (is_reserved || !mark.has_successor()) ? go_on(tally) : give_up_at(mark);
+    });
+  }
+
   void give_up_unless_sealed(const wire::Mark& mark) {
     step_ = nullptr;
-    reload([this, mark] { is<Salvage>() ? end_salvage_at(mark) : end(forgotten_end()); });
+    reload([this, mark](const auto&) { give_up_at(mark); });
+  }
+
+  void give_up_at(const wire::Mark& mark) {
+    is<Salvage>() ? end_salvage_at(mark) : end(forgotten_end());
   }
 
   // The first refusal usually just reveals the current ballot. A second one means a competing
@@ -229,7 +252,7 @@ class FindLogEnd : public Operation {
     count("mark.no_majority");
     after_backoff([this] { begin(); });
     if (reload_) return;
-    reload([this, tally, was_long = is_long_unanswered()] {
+    reload([this, tally, was_long = is_long_unanswered()](const auto&) {
       if (is<Salvage>()) return settle_for(tally.remembered);
       if (tally.outcome == Outcome::kImpossible) {
         if (!may_be_sealed_late()) return end(lost_end());
@@ -287,6 +310,8 @@ class FindLogEnd : public Operation {
     if (!mark.closed()) return end(LogEnd{view_, mark});
     count("mark.found_closed");
     reload_ = nullptr;
+    if (mark.deletion() && is<Delete>() && as<Delete>()->on_chosen && !is_deletion_notice(mark))
+      as<Delete>()->on_chosen();
     if (mark.deletion()) return finish_deletion();
     if (mark.abandoned() && reopens()) return on_abandoned();
     if (!can_follow(mark)) return give_up_unless_sealed(mark);
@@ -318,7 +343,7 @@ class FindLogEnd : public Operation {
   }
 
   // Runs `if_same` only if a linearizable read of the manifest has nothing new to try.
-  void reload(std::function<void()> if_same, int64_t seen_revision = 0) {
+  void reload(std::function<void(const wire::SessionView&)> if_same, int64_t seen_revision = 0) {
     reload_ = context_.catalog_client.refresh(
         view_.manifest(), std::max(seen_revision, view_.revision()),
         [this, if_same = std::move(if_same)](Result<Refreshed> refreshed) {
@@ -338,7 +363,7 @@ class FindLogEnd : public Operation {
           }
           *view_.mutable_contacts() = view.contacts();
           has_successors_ = !is_behind && !view.manifest().successors().empty();
-          if_same();
+          if_same(view);
         });
   }
 
@@ -370,6 +395,7 @@ class FindLogEnd : public Operation {
   void end(Result<LogEnd> result) {
     step_ = nullptr;
     reload_ = nullptr;
+    if (result) result->forgotten_count = forgotten_count_;
     // The outcome is open, because whoever finds the mark on a returning slot finishes the
     // deletion.
     if (has_sent_deletion_ && result.is(ErrorCode::kLost)) result = deletion_in_doubt();
@@ -386,6 +412,7 @@ class FindLogEnd : public Operation {
   std::unique_ptr<Slots> successor_;  // The one that a remembered mark names.
   bool has_sent_deletion_ = false;
   bool has_successors_ = false;  // Reserved ones, as of the last reload.
+  uint32_t forgotten_count_ = 0;
   int refusals_ = 0;
   Time last_answered_{};  // By a majority.
   int retries_ = 0;

@@ -40,7 +40,9 @@ struct Roll {
   bool leaves_seal = false;  // It may end with the closed mark instead, for the caller to seal.
 };
 // Closes the open extent for good and removes the session from etcd. Success is kNotFound.
-struct Delete {};
+struct Delete {
+  std::function<void()> on_chosen = nullptr;  // Runs once a majority hold a deletion's mark.
+};
 // As Delete, but it spares a session that has been written or resumed since `mark`, which is of the
 // view's open extent, or touched within `untouched_for`.
 struct DeleteIfUnused {
