@@ -118,6 +118,8 @@ TWO_ATTEMPTS = Search("a roll took two attempts", "recovery.pml", {"TWO_ATTEMPTS
 DROPS = Search("extents are dropped around a gap and a recovery", "dropping.pml", {})
 RESTORE = Search("etcd is restored after a forced recovery", "restoring.pml", {})
 FORGET = Search("nodes free around a restore of etcd", "forgetting.pml", {})
+SURVEY = Search("members come and go during the survey after a restore", "surveying.pml", {})
+DOUBT = Search("a roll is found beside the alarm of a restore", "doubting.pml", {})
 PUBLISH = Search("an extent is published while its nodes reboot", "publishing.pml", {})
 
 QUICK = [
@@ -127,6 +129,8 @@ QUICK = [
     DROPS,
     RESTORE,
     FORGET,
+    SURVEY,
+    DOUBT,
     PUBLISH,
     ROLL,
     STEWARDED,
@@ -176,6 +180,13 @@ PLANTED = [
     RESTORE.planted("BUG_VOTES_BEFORE_THE_SURVEY", "a node votes at once after a restore"),
     RESTORE.planted("BUG_SURVEY_MISSES_A_MAJORITY", "the survey after a restore hears too few"),
     RESTORE.planted("BUG_NEWER_MEMBERS_ARE_NOT_MISSED", "a survey waits only for etcd's members"),
+    SURVEY.planted("BUG_THE_DIGEST_ONLY_COUNTS_RECORDS", "a forgotten member returns unnoticed"),
+    SURVEY.planted("BUG_A_DISPLACED_MEMBER_IS_NOT_MISSED", "a lost address ends the wait"),
+    SURVEY.planted("BUG_A_NEW_MACHINE_FORGETS_AT_ONCE", "a new machine ends the wait"),
+    SURVEY.planted("BUG_A_RECOVERY_COUNTS_BELOW_THE_NOTE", "an old note outlives a recovery"),
+    DOUBT.planted("BUG_A_DOUBT_IS_ALWAYS_A_LOSS", "an alarm makes a later session lost"),
+    DOUBT.planted("BUG_THE_ID_IS_NOT_COMPARED", "a roll is followed after a second restore"),
+    DOUBT.planted("BUG_THE_ID_ALONE_IS_TRUSTED", "a roll is followed into a forgotten successor"),
     FORGET.planted("BUG_THE_ALARM_STOPS_NO_PROOF", "a node frees on a restored etcd's word"),
     FORGET.planted("BUG_FORGOTTEN_EXTENTS_GO_AT_ONCE", "a forgotten extent goes before a salvage"),
     FORGET.planted("BUG_A_RECOVERY_ONLY_COUNTS_ON", "a recovery repeats a forgotten one's count"),
