@@ -25,6 +25,9 @@ repeated then, so some blocks may read as *lost* where the whole session did bef
 **Options that lost.** If a node vouched for marks that it closed during its alarm, a second restore could make a session silently shorter. If it took no new slots, every node that was
 overlooked would cost a rack. Answering *unavailable* during the alarm would only have put the false *lost* off until `trust_catalog`.
 
+**A history that only looked the same.** In history 9101587 of `69e8d8b5`, a recovery sealed into a successor that the session had left before the restore, and then ran out of time. The next resume
+rightly said *lost*, but the checker took the recovery for complete. It now remembers such successors.
+
 **Tests.** `RollBesideAnAlarm.*`, of which two are twins with a second restore, `ForgottenRoll.IsNotFollowedIfOnlyAMinorityMissedIt`, and `spec/doubting.pml`.
 
 **The cost** (reasoned). After a restore, a true *lost* may wait for a silent slot, if that could complete a majority without such votes. An extent on a node with the alarm takes ten more

@@ -333,6 +333,15 @@ void History::restore_etcd() {
     }
     if (session.manifest) say("{} is now {}", session.name, describe(*session.manifest));
     session.is_restored = session.manifest.has_value();
+    if (session.manifest) {
+      for (const wire::Extent& next : session.manifest->successors()) {
+        const bool was_still_open =
+            before && before->id() == session.manifest->id() &&
+            open_extent(*before).position() + (before->successors().empty() ? 0 : 1) <=
+                next.position();
+        if (!was_still_open) session.left_before_restore.insert(next.id());
+      }
+    }
     session.used_at = {};
     session.end_called_lost_for_good = false;
     for (Block& block : session.blocks) block.called_lost_for_good = false;

@@ -75,8 +75,13 @@ void History::judge_error(Session& session, const char* call, const Error& error
   // The rest is an error only if nodes that nothing has touched could have served the call.
   const Duration since = began - 5s;
   if (session.is_restored && is_lost && is_end) return;
-  if (is_lost && !session.is_restored && what.find("snapshot") != std::string::npos)
+  if (is_lost && !session.is_restored && what.find("snapshot") != std::string::npos) {
+    // A recovery that ended in doubt may have got only as far as such an extent.
+    if (session.manifest &&
+        session.left_before_restore.contains(open_extent(*session.manifest).id()))
+      return;
     fail("snapshot", "{}", what);
+  }
   if (!is_calm(session.client->host(), since) || !is_calm(cluster_.etcd().host(0), since) ||
       !session.manifest)
     return;
