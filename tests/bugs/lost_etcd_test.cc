@@ -1,0 +1,140 @@
+// etcd is lost without a snapshot, and the nodes found their cluster anew.
+#include "sim/etcd/exchange.h"
+#include "tests/bugs/procedures.h"
+
+namespace shardkeep::sim {
+namespace {
+
+void lose_etcd(Scenario& s) {
+  for (Node& node : s.nodes()) node.crash();
+  s.etcd().replace_with_empty_cluster();
+  for (Node& node : s.nodes()) {
+    node.settings().trust_catalog = true;
+    node.start();
+  }
+}
+
+std::string create_after_etcd_was_lost(const std::string& client) {
+  Scenario s;
+  s.create("old").close();
+  lose_etcd(s);
+  s.wait(1min);
+  return ScriptedSession::create(s.client(client), "next").outcome();
+}
+
+TEST(EtcdWithoutASnapshot, LetsAnOldClientWorkAgain) {
+  EXPECT_EQ(create_after_etcd_was_lost("old"), "ok");
+}
+
+TEST(EtcdWithoutASnapshot, LetsItWorkEvenIfItWasIdleThroughTwoSuchLosses) {
+  Scenario s;
+  s.create("old").close();
+  for (int i = 0; i < 2; ++i) {
+    s.wait(5s);
+    lose_etcd(s);
+  }
+  s.wait(5s);
+  EXPECT_EQ(s.resume("old").outcome(), "not_found");
+  EXPECT_TRUE(s.create("old").append("new").ok());
+}
+
+TEST(EtcdWithoutASnapshot, AcknowledgesNoWriteOfAnOldHandle) {
+  Scenario s;
+  ScriptedSession old = s.create("old");
+  s.wait(5s);
+  // The slots are not freed meanwhile.
+  const GatePtr proofs = s.hold(etcd_writes() & [](const Packet& packet) {
+    return dynamic_cast<const EtcdExchange&>(packet).txn().writes.back().key.ends_with("/proof") &&
+           dynamic_cast<const EtcdExchange&>(packet).txn().conditions.empty();
+  });
+  lose_etcd(s);
+  s.wait(3s);
+  ASSERT_EQ(s.resume("old").outcome(), "not_found");
+  EXPECT_FALSE(old.append("in no session").ok());
+}
+
+// Nodes start with `trust_catalog` in another etcd. For all that they can tell, those that do not
+// come are still running the old cluster. The client knows only the first node.
+class MoveToAnotherEtcd : public testing::Test {
+ protected:
+  void meet_and_change_etcd(const std::function<void()>& meanwhile = [] {}) {
+    ASSERT_EQ(outcome(), "not_found");
+    s.wait(5s);
+    meanwhile();
+    for (Node& node : s.nodes()) {
+      if (node.is_up()) node.crash();
+    }
+    s.etcd().replace_with_empty_cluster();
+  }
+
+  void move(int from, int to) {
+    for (int i = from; i < to; ++i) {
+      s.nodes()[i].settings().trust_catalog = true;
+      s.nodes()[i].start();
+    }
+    s.wait(1min);
+  }
+
+  void add_racks(int count) {
+    for (int i = 0; i < count; ++i) s.add_node("added-" + std::to_string(i));
+    s.wait(10s);
+  }
+
+  std::string outcome() { return ScriptedSession::resume(client, kName).outcome(); }
+
+  Scenario s;
+  Client client{s.world(), "old", {s.nodes()[0].host().address}, Limits()};
+};
+
+TEST_F(MoveToAnotherEtcd, DrawsNoClientWhileThoseLeftBehindCouldOpenASession) {
+  meet_and_change_etcd();
+  move(0, 13);
+  EXPECT_EQ(outcome(), "unavailable");
+  move(13, 14);
+  EXPECT_EQ(outcome(), "not_found");
+}
+
+TEST_F(MoveToAnotherEtcd, NorIntoAClusterThatWasThereBefore) {
+  meet_and_change_etcd();
+  add_racks(9);
+  ASSERT_TRUE(s.create("stranger").append("of another cluster").ok());
+  move(0, 18);
+  EXPECT_EQ(outcome(), "unavailable");
+}
+
+TEST_F(MoveToAnotherEtcd, NorIfNewMachinesHaveTakenOverTheOldCluster) {
+  meet_and_change_etcd([&] {
+    s.nodes()[0].crash();
+    add_racks(9);
+  });
+  move(0, 18);
+  EXPECT_EQ(outcome(), "unavailable");
+}
+
+TEST_F(MoveToAnotherEtcd, ControlWithAFewNewMachinesAndRestarts) {
+  meet_and_change_etcd();
+  add_racks(2);
+  move(0, 9);
+  for (int i = 0; i < 9; ++i) s.nodes()[i].crash();
+  move(0, 16);
+  EXPECT_EQ(outcome(), "not_found");
+}
+
+TEST(EtcdWithoutASnapshot, DeniesNoSessionUntilTheNewClusterHasEnoughRacks) {
+  Scenario s({.racks = 9});
+  s.create("old").close();
+  s.wait(5s);
+  lose_etcd(s);
+  s.nodes()[8].crash();
+  s.wait(1min);
+  EXPECT_EQ(s.resume("old").outcome(), "unavailable");
+  s.nodes()[8].start();
+  EXPECT_EQ(s.resume("old").outcome(), "not_found");
+}
+
+TEST(EtcdWithoutASnapshot, ControlWithANewClient) {
+  EXPECT_EQ(create_after_etcd_was_lost("new"), "ok");
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
