@@ -200,5 +200,75 @@ TEST_F(GivingWay, RepairIsNotPacedForBlocksWithoutMargin) {
   EXPECT_GT(repair_mb_per_s(2), 300);
 }
 
+// Forty sessions of one block each, and three of 24 racks that lose power.
+class RollsAfterAFailure : public testing::Test {
+ protected:
+  static constexpr int kSessions = 40;
+
+  void fill(const WriteOptions& options) {
+    for (int i = 0; i < kSessions; ++i) {
+      sessions_.push_back(*ScriptedSession::create(s_.client("owner"), std::to_string(i)));
+      ASSERT_TRUE(sessions_.back().append(std::string(100'000, 'b'), options).ok());
+    }
+  }
+
+  void work() {
+    for (ScriptedSession& session : sessions_) std::ignore = session.read(0);
+    work_ = s_.client("owner").context().runtime.clock.after(100ms, [this] { work(); });
+  }
+
+  // Returns the sessions that have lost exactly that many of their ten lowest slots.
+  std::vector<std::string> fail_racks(int lost_slots) {
+    const std::vector<Node*> failed{&s_.nodes()[3], &s_.nodes()[11], &s_.nodes()[19]};
+    std::vector<std::string> hit;
+    for (int i = 0; i < kSessions; ++i) {
+      const std::vector<Node*> holders = holders_of(s_, std::to_string(i));
+      const auto has_failed = [&](Node* node) { return std::ranges::count(failed, node) > 0; };
+      if (std::count_if(holders.begin(), holders.begin() + 10, has_failed) == lost_slots)
+        hit.push_back(std::to_string(i));
+    }
+    for (Node* node : failed) node->power_off();
+    return hit;
+  }
+
+  // From the first of their rolls to the last.
+  Duration span_of_rolls(const std::vector<std::string>& names) {
+    EXPECT_GE(names.size(), 5U);
+    const auto has_rolled = [&](const std::string& name) {
+      return open_extent(s_.manifest(name).value()).position() > 0;
+    };
+    Duration span{};
+    for (Duration waited{}; waited < 20s; waited += 50ms) {
+      if (std::ranges::all_of(names, has_rolled)) return span;
+      if (std::ranges::any_of(names, has_rolled)) span += 50ms;
+      s_.wait(50ms);
+    }
+    return Duration::max();
+  }
+
+  Scenario s_{{.racks = 24, .arena_bytes = 8 * kMiB}};
+  std::vector<ScriptedSession> sessions_;
+  Pending work_;
+};
+
+TEST_F(RollsAfterAFailure, AreSpreadBesideWorkingSessions) {
+  fill(kCritical);
+  work();
+  const Duration span = span_of_rolls(fail_racks(2));
+  EXPECT_GT(span, 1s);
+  EXPECT_LT(span, 3s);
+}
+
+TEST_F(RollsAfterAFailure, AreNotSpreadIfNobodyReads) {
+  fill(kCritical);
+  EXPECT_LT(span_of_rolls(fail_racks(2)), 700ms);
+}
+
+TEST_F(RollsAfterAFailure, AreNotSpreadForBlocksWithoutMargin) {
+  fill({});
+  work();
+  EXPECT_LT(span_of_rolls(fail_racks(2)), 700ms);
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

@@ -1,7 +1,10 @@
 """Repair on real processes, as an operator sees it."""
 
+import contextlib
 import os
+import re
 import signal
+import socket
 from pathlib import Path
 
 BLOCKS = 12
@@ -117,3 +120,31 @@ def test_drain_says_so_if_it_leaves_too_few_racks_to_end(shell):
     nodes = shell.up("--racks", 4, "--tolerance", 1)["nodes"]
     assert b"says when it is empty" in shell.run("drain", nodes[0]["name"])
     assert b"cannot end before you start new nodes" in shell.run("drain", nodes[1]["name"])
+
+
+def of_process(node, file):
+    return Path(f"/proc/{node['pid']}/{file}").read_text()
+
+
+def test_a_node_does_not_stop_to_grow_its_table_of_descriptors(shell):
+    """Every node did when repair opened its connections, and reads waited for 30 ms (H7)."""
+    node = shell.up_small()["nodes"][0]
+    size = re.search(r"FDSize:.*\n", of_process(node, "status"))[0]
+    host, port = node["command"][node["command"].index("--listen") + 1].split(":")
+    with contextlib.ExitStack() as callers:
+        for _ in range(300):
+            callers.enter_context(socket.create_connection((host, port))).sendall(b"\0")
+        shell.until(lambda: len(os.listdir(f"/proc/{node['pid']}/fd")) > 300)
+        assert size in of_process(node, "status")
+
+
+def test_a_node_does_not_stop_to_clear_a_huge_page_for_a_block_that_it_rebuilds(shell):
+    nodes = shell.up("--racks", "15")["nodes"]
+    shell.run("put", "s", "-", "--block-size", "2MiB", "--critical", stdin=os.urandom(2 << 20))
+    shell.until(lambda: is_whole(shell, {"4": 1}, 12))
+    lost = {node["name"] for node in holders(shell)[:2]}
+    shell.power_off([node for node in nodes if node["name"] in lost])
+    shell.until(lambda: counted(shell, "repair.bytes_decoded") > 0)
+    for node in nodes:
+        if node["name"] not in lost:
+            assert not re.search(r"VmFlags:.* hg\b", of_process(node, "smaps"))

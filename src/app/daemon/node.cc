@@ -35,7 +35,8 @@ class Node {
         tls_(std::move(tls)),
         loop_({.tls = tls_}, {.connections = net::limits_of_node(),
                               .threads = {.most_threads = net::usable_cores()},
-                              .dscp = *parse_dscp(config_.dscp)}),
+                              .dscp = *parse_dscp(config_.dscp),
+                              .has_huge_buffers = false}),
         etcd_(loop_, config_, tls_.get()),
         identity_file_(config_.dir, loop_.runtime().random),
         arena_(open_arena()),
@@ -193,6 +194,7 @@ class Node {
 
 void run_node(const NodeConfig& given) {
   auto config = complete(given);
+  net::reserve_descriptors(net::limits_of_node());
 
   start_log(config.name, config.rack, config.log_level);
   std::signal(SIGPIPE, SIG_IGN);  // The node must survive if the reader of its log goes away.

@@ -54,6 +54,9 @@ inline constexpr Duration kTimeToRefill = 1min;
 // A busy machine spreads the turns of damaged sessions over this many times as long. That still
 // repairs the design's failure within a minute.
 inline constexpr int kSlowdownWhenBusy = 3;
+// Beside working sessions, the rolls of sessions that still have a margin are spread over this
+// long. A roll takes some twenty nodes and etcd, and a failure makes most sessions need one.
+inline constexpr Duration kGentleRollPeriod = 2s;
 // An incremental pass follows a write after this long, so that one pass covers many writes.
 inline constexpr Duration kScanAfterWrite = 1500ms;
 // A pass that finds a demotion is followed by another after this long, to trim the demoted block.

@@ -1,6 +1,8 @@
 #include "io/net/connection_limits.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -25,5 +27,15 @@ ConnectionLimits limits_with(size_t max_outgoing) {
 
 ConnectionLimits limits_of_client() { return limits_with(kMaxConnectionsOfClient); }
 ConnectionLimits limits_of_node() { return limits_with(kMaxConnectionsOfNode); }
+
+// The table never shrinks. A failure only leaves it to grow as before.
+void reserve_descriptors(const ConnectionLimits& limits) {
+  const int file = open("/", O_RDONLY | O_CLOEXEC);
+  if (file < 0) return;
+  const int last =
+      fcntl(file, F_DUPFD_CLOEXEC, static_cast<int>(limits.accepted + limits.outgoing));
+  if (last >= 0) close(last);
+  close(file);
+}
 
 }  // namespace shardkeep::net

@@ -21,4 +21,9 @@ struct ConnectionLimits {
 ConnectionLimits limits_of_client();
 ConnectionLimits limits_of_node();
 
+// Has the kernel make room for the descriptors of that many connections now. Otherwise it doubles
+// its table whenever that is full, which stops a process with several threads for some 30 ms. All
+// nodes would meet that at the same time, when repair opens its connections.
+void reserve_descriptors(const ConnectionLimits& limits);
+
 }  // namespace shardkeep::net

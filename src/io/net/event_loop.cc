@@ -44,7 +44,7 @@ struct EventLoop::Impl {
   net::Timers timers{io};
   Random random{fresh_seed()};
   Counters counters;
-  BufferPool buffers{allocate_buffer};
+  BufferPool buffers = options.has_huge_buffers ? BufferPool(allocate_buffer) : BufferPool();
   net::WorkerPool workers{io, timers, counters, options.threads};
   Runtime runtime{timers, random, counters, buffers, workers};
   net::RpcClient caller{io, runtime, credentials, options.connections.outgoing, options.dscp};

@@ -29,6 +29,9 @@ struct LoopOptions {
   net::ConnectionLimits connections = net::limits_of_client();
   net::ThreadLimits threads;
   DscpMarks dscp = kDefaultDscp;
+  // Whether large buffers get huge pages. The first touch of one stops the thread until all of it
+  // is cleared, which has taken 6 ms in a virtual machine. A node cannot afford that.
+  bool has_huge_buffers = true;
 };
 
 // Only `post` and `stop` may be called from another thread. Every Pending that came from the loop

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/catalog/fleet_pace.h"
 #include "core/paxos/mark.h"
 #include "core/repair/context/stewardship.h"
 #include "core/repair/context/time_to_live.h"
@@ -213,7 +214,10 @@ void RepairPass::note_plan() {
     const bool is_held_up =
         plan_.grace_ends || (!plan_.blocked_reason.empty() && table.counts().degraded > 0);
     if (!repair_state_.busy && !is_held_up) repair_state_.changes_repaired = changes_;
-    if (!repair_state_.busy) schedule_.on_nothing_to_do(began_);
+    if (!repair_state_.busy) {
+      schedule_.on_nothing_to_do(began_);
+      repair_state_.gentle_roll_at.reset();
+    }
     repair_state_.is_crowded = plan_.is_crowded;
     repair_state_.waiting = plan_.grace_ends.has_value();
     if (!plan_.has_work || !plan_.blocked_reason.empty())
@@ -280,6 +284,10 @@ void RepairPass::act() {
     if (plan_.has_work && !schedule_.is_retrying()) schedule_.full_pass_by(ctx_.now());
     return end();
   }
+  if (roll_gives_way()) {
+    schedule_.full_pass_by(*repair_state_.gentle_roll_at);
+    return end();
+  }
   repair_state_.rolls_in_a_row = plan_.roll ? repair_state_.rolls_in_a_row + 1 : 0;
   const auto on_changed = [this](const Status& status) { this->on_changed(status); };
   if (plan_.roll) {
@@ -291,6 +299,25 @@ void RepairPass::act() {
   }
   if (plan_.changes.empty()) return send_tasks();
   change_manifest(change_slots(ctx_, scan_->view().manifest(), plan_.changes, on_changed));
+}
+
+// If all sessions rolled at the news of a failure, every node would be busy with that at the same
+// time. The margin is that of this very scan, and a further failure brings another at once.
+bool RepairPass::roll_gives_way() {
+  if (!plan_.roll || !ctx_.gives_way() || !has_margin()) return false;
+  std::optional<Time>& due = repair_state_.gentle_roll_at;
+  if (!due) due = began_ + place_within(kGentleRollPeriod, raw(repair_state_.session));
+  return *due > ctx_.now();
+}
+
+// Whether a further rack may fail, and the owner can write meanwhile.
+bool RepairPass::has_margin() const {
+  const BlockCounts& counts = scan_->summary().blocks.counts();
+  const wire::Extent& open = open_extent(scan_->view().manifest());
+  const auto to_write = static_cast<int>(open.code().k() + open.code().tolerance());
+  const int votes = votes_of(open, ctx_.membership);
+  return counts.by_margin[0] == 0 && counts.header_margin > 0 && votes > majority_of(open) &&
+         votes >= to_write && scan_->view().manifest().successors().empty();
 }
 
 // The slots of the new extent have just answered, so the next pass need not look at it, unless it

@@ -30,6 +30,8 @@ class RepairPass : public Operation {
   bool may_be_blind() const;
   std::optional<Time> expiry() const;
   void act();
+  bool roll_gives_way();
+  bool has_margin() const;
   void note_new_extent();
   void change_manifest(Pending change);
   void set_deadline(std::function<void()> on_timeout);

@@ -42,6 +42,9 @@ struct SessionRepairState {
   uint64_t news_when_empty = 0;
 
   PassSchedule schedule;
+  // When a roll that has given way to working sessions is due. It is kept until the session is
+  // well.
+  std::optional<Time> gentle_roll_at;
   int rolls_in_a_row = 0;  // How many of the latest full passes have tried to roll.
   // The tries to spread it over the zones since that was last found needless, and when the next is.
   int spreadings = 0;
