@@ -8,6 +8,7 @@ to the start of the thread. It knew that it may stop where the channel had no ve
 
 **The fix.** A read now stops there at a lost checkpoint too. What is kept critical, and kept by a prune, ends at the first ancestor whose graph did not know the channel.
 A checkpoint's header names its channels without a value for that. With a header that lacks the list, all ancestors are kept, as before.
+The same tester then found a third walk, which a run makes when it goes back. It ends at that ancestor too.
 
 **The option that lost.** Both could always stop at the first ancestor without a version. But LangGraph's own savers also replay abandoned writes from before that, so
 the states would differ.

@@ -98,6 +98,15 @@ def only_asks(writes: Sequence[tuple[str, Any]]) -> bool:
     return all(channel == "__interrupt__" for channel, _ in writes)
 
 
+def _still_missing(channels: set[str], header: Any) -> set[str]:
+    """Those DeltaChannels that must be rebuilt from further back than this checkpoint.
+
+    Nothing older has written to a channel that a later release of the graph has added.
+    """
+    known = {*header["from_ancestors"], *header.get("valueless", channels)}
+    return (channels & known) - {*header["inline"], *header["apart"]}
+
+
 class Thread:
     """`space` is the digest of a namespace: a name has room for that, whatever its length."""
 
@@ -356,7 +365,7 @@ class Thread:
         child = None
         while channels and parent and self.has(space, parent):
             header, child = self._header(space, parent), parent
-            channels = channels - {*header["inline"], *header["apart"]}
+            channels = _still_missing(channels, header)
             parent = header["parent"]
         if not (channels and self.was_pruned(space, parent)):
             return False
@@ -441,9 +450,7 @@ class Thread:
         while missing and self.has(space, parent := header["parent"]):
             header = self._header(space, parent)
             needed.update(self._parts(space, parent))
-            missing -= {*header["inline"], *header["apart"]}
-            # Nothing older has written to a channel that a later release of the graph has added.
-            missing &= {*header["from_ancestors"], *header.get("valueless", missing)}
+            missing = _still_missing(missing, header)
         return needed
 
     def _needed_by(self, space: str, checkpoint_id: str) -> set[range]:

@@ -51,8 +51,10 @@ def test_a_delta_channel_may_be_added_to_a_thread_whose_history_is_lost(state, r
         def story(thread):
             graph(client, Old).invoke({"log": ["old"]}, thread, durability="sync")
             graph(client, state).invoke({"log": ["new"], "added": [1]}, thread, durability="sync")
-            assert graph(client, state).get_state(thread).values["added"] == [1]
-            graph(client, state).invoke({"added": [2]}, thread, durability="sync")
+            earlier = graph(client, state).get_state(thread)
+            assert earlier.values["added"] == [1]
+            graph(client, state).invoke({"log": ["taken back"]}, thread, durability="sync")
+            graph(client, state).invoke({"added": [2]}, earlier.config, durability="sync")
             ShardkeepSaver(client).prune([thread["configurable"]["thread_id"]])
             return graph(client, state).get_state(thread).values["added"]
 
