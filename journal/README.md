@@ -145,6 +145,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L55](bug-L55-older-than-the-zones.md): blocks that are older than the zones were too wide for them.
 - [L80](bug-L80-trim-after-a-wait.md): a trim that had waited for etcd freed what a block had come to need.
 - [L130](bug-L130-channel-added-after-a-loss.md): adding a `DeltaChannel` made a thread unreadable if its history was lost.
+- [L100](bug-L100-move-beside-a-gap.md): a drain destroyed records that a gap had left undecided.
 
 ### Wrong answers
 

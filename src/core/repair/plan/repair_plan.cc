@@ -23,8 +23,13 @@ class RestorePlanner : Planning {
     for (size_t index = step.begin; index < step.end; ++index) {
       const ListedRecord record = state.contents.at(index);
       weigh(record);
-      if (!state.includes(record.id)) continue;
+      const bool is_undecided = state.is_undecided(record.id);
+      if (!is_undecided && !state.includes(record.id)) continue;
       logged_.emplace_back(index, record);
+      if (is_undecided) {
+        plan_copies(record, record.fragments(), index);
+        continue;
+      }
       if (state.mark.unchanged_below() < scan.blocks.size())
         scan.blocks.count_header(state.margin_of(record.headers(), 1));
       if (const auto live = state.if_live(record)) plan_block(*live, index);
@@ -52,7 +57,8 @@ class RestorePlanner : Planning {
     const int margin = std::min(record.margin, record.wanted - state.k());
     scan.blocks.count(record.header->block().index(), margin, margin >= 0 && missing > 0);
     task_list.live_bytes += record.header->block().size();
-    plan_copies(record, index);
+    plan_copies(record, record.held & ~surplus_of(record.held, record.wanted, state.staying),
+                index);
     const SlotMask given_up = assignment_.given_up;
     const int to_add = std::min(record.wanted, state.racks() - state.racks_of(given_up)) -
                        state.racks_of(record.held & ~given_up);
@@ -109,11 +115,10 @@ class RestorePlanner : Planning {
   }
 
   // A fragment that a live holder has is copied without decoding, even if its block is lost.
-  void plan_copies(const LiveRecord& record, size_t index) {
+  void plan_copies(const ListedRecord& record, SlotMask slots, size_t index) {
     for (int slot = 0; slot < state.width(); ++slot) {
       const NodeInventory* target = assignment_.targets[slot];
-      if (!target || !record.held[slot] || target->has_fragment(record)) continue;
-      if (surplus_of(record.held, record.wanted, state.staying)[slot]) continue;
+      if (!target || !slots[slot] || target->has_fragment(record)) continue;
       plan.bytes_left += size_of(record);
       add_restore(index, slot, wire::MAINTENANCE);
     }

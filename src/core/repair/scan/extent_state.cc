@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/paxos/mark.h"
 #include "core/stripe/scatter.h"
 
 namespace shardkeep::repair {
@@ -37,6 +36,13 @@ ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
 }
 
 void ExtentState::add(const ListedRecord& record) {
+  if (is_undecided(record.id)) {
+    holders_lack.header |= record.headers() & ~record.holders.header;
+    holders_lack.fragment |= record.fragments() & ~record.holders.fragment;
+    incoming_lack.header |= record.headers() & ~record.incoming.header;
+    incoming_lack.fragment |= record.fragments() & ~record.incoming.fragment;
+    if (silent.any()) indispensable |= record.headers();
+  }
   if (!includes(record.id)) return;
   ++logged;
   margin = std::min(margin, margin_of(record.headers(), 1));
@@ -92,7 +98,7 @@ bool ExtentState::is_forged(const ListedRecord& record) const {
 }
 
 SlotMask ExtentState::owed_header(const ListedRecord& record) const {
-  return is_forged(record) ? record.headers() : SlotMask().set();
+  return is_forged(record) || is_undecided(record.id) ? record.headers() : SlotMask().set();
 }
 
 bool ExtentState::needs_silent_nodes() const {

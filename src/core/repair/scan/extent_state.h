@@ -2,6 +2,7 @@
 // record by record, so that deciding what to do with the slots needs no loop over the records.
 #pragma once
 
+#include "core/paxos/mark.h"
 #include "core/repair/scan/block_table.h"
 #include "core/repair/scan/inventory.h"
 #include "core/repair/scan/slot_zones.h"
@@ -65,6 +66,11 @@ struct ExtentState {
   SlotMask indispensable;
 
   bool includes(RecordId record) const { return contents.runs.includes(mark, record); }
+  // Whether a gap hides the link that would say if the record is in the log. It may be the latest
+  // of its block, so it moves with its slot, although it is not rebuilt.
+  bool is_undecided(RecordId record) const {
+    return record.number < length_of(mark) && !contents.runs.covers(mark, record.number);
+  }
   int width() const { return extent.slots_size(); }
   // The failure of one rack can take a guest along with another slot, so guests do not count.
   int racks_of(SlotMask slots) const { return static_cast<int>((slots & ~guests).count()); }
@@ -80,7 +86,8 @@ struct ExtentState {
   // Whether it has too few copies even if as many were corrupt as the cluster tolerates. Failures
   // wear that evidence away, so they excuse nothing in an extent that is noted as forged.
   bool is_forged(const ListedRecord& record) const;
-  // The slots whose new nodes must get the header: all, unless it is forged and only moves along.
+  // The slots whose new nodes must get the header: all, unless it is forged or undecided, and
+  // only moves along.
   SlotMask owed_header(const ListedRecord& record) const;
   // Whether something is lost of which silent nodes may still have enough to bring it back.
   bool needs_silent_nodes() const;
