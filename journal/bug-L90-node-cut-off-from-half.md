@@ -31,17 +31,36 @@ firewall that spares one neighbour would then keep its slots, although no client
 **Tests.** `BrokenLinks.*`. `Handicap.*` and `PartialFirewall.*` show that a node which is shut in still takes the blame alone
 while no block needs it.
 
-**Runs.** With 20 sessions, 192 of 193 simulated seeds had their margin back within 55 s. The other is the open
+**Runs.** With 20 sessions, 192 of 193 simulated seeds had their margin back within 55 s. The other is the
 case below. The audit's scene passed on real processes with its own seed and two others.
 
 **Cost (reasoned).** Such stewards get new data only if no other node can take it, for five minutes. If a block needs a node that
 nobody can call, its session passes through all its holders every five minutes, with a scan each time. A reader with a spare slot
 keeps a fragment, which is trimmed later.
 
-**Still open.** A node is kept up by the four or so members that poll it. If it is cut off from all of them, the member list has it
-as down again and again, and it counts as a third rack that is out. `status` then calls the blocks lost, and says that they may
-return. They are rebuilt only if the steward and a new holder happen to reach the node, or once the links are mended. With links to
-three quarters of the cluster cut, 13 of 200 seeds had no margin after 150 s, all for this reason. Counting a needed holder even
-after the loss has been reported cured some such seeds, but not those in which the node is never up for 20 s on end. A cure probably
-belongs in gossip, where other members would have to be asked before a node is taken for down. That has not been tried.
-`BrokenLinksToAllPollers.*` shows it.
+## Cut off from all its pollers
+
+**The cause.** A node is watched by the four or so members that poll it, and hears of their suspicions from the four that it polls. If it was cut
+off from all eight, it heard too late. It then counted as down again and again, and as a third rack that was out. Nobody fetched its own
+suspicions either, so it took the members that it could not reach for dead, and would have told clients so.
+
+**The fix.** A node keeps the member that last told it of a suspicion as a fifth source, its *lifeline*, for a minute. So it refutes each further suspicion
+before it counts as down. It also hands the lifeline its own suspicions, and what its pollers have told it, in a field that all releases read.
+
+**Why it is safe.** Who suspects a node, and when, is unchanged, and only the node itself refutes. So one that dies is found as before. Nobody polls it
+in addition, so it is still found to be shut in (L39), and its slots are moved.
+
+**Options that lost.** Asking three other members before an accusation seldom finds the one or two of twenty that reach the node, and delays every
+true verdict. Letting the node choose other pollers would hide that it is shut in, and fails behind a firewall that works in one direction. Having
+each new steward ping the node at once changed no time, since its scan does that already.
+
+**Tests.** `BrokenLinksToAllPollers.*`. Without the lifeline 10 of its 12 cases fail, and 8 if suspicions are not handed on.
+
+**Runs (simulated).** With only one or two of 19 members in reach, 98 of 100 seeds had their margin back within two minutes, and half within 61 s.
+Most of that time the session passes from steward to steward. One more took 149 s. In the last, no holder of one session reached the node.
+
+**Cost (reasoned).** A node that was suspected may poll one more member for a minute, and sends one message for each suspicion meanwhile. As with
+any broken link to a poller, the refuted suspicions make the cluster doubt silence, so *lost* takes as long as under overload.
+
+**Limits.** The node finds its first lifeline by the usual random probes, about one a second, and counts as down until then. A block is rebuilt
+only if some holder of the session's open extent reaches the node, because only those can be its steward. Otherwise `status` names the session.

@@ -1,6 +1,5 @@
 // A block that has no margin left needs every one of its holders. It must be rebuilt even if many
 // nodes cannot reach one of those, as long as some node can.
-#include "tests/bugs/known_bug.h"
 #include "tests/core/repair/rig.h"
 
 namespace shardkeep::sim {
@@ -22,11 +21,14 @@ class BrokenLinks : public RepairTest, public testing::WithParamInterface<int> {
       if (&node != odd) (is_poller ? pollers : rest).push_back(&node);
     }
   }
-  // Leaves the bulk blocks of one session with k fragments, of which the odd node has one.
-  void lose_two_racks_with_links_cut(const std::vector<Node*>& nodes) {
+  void cut_off_from(const std::vector<Node*>& nodes) {
     const std::vector<Host*> hosts = hosts_of(nodes);
     cut =
         cluster().network().hold((from(odd->host()) & to(hosts)) | (from(hosts) & to(odd->host())));
+  }
+  // Leaves the bulk blocks of one session with k fragments, of which the odd node has one.
+  void lose_two_racks_with_links_cut(const std::vector<Node*>& nodes) {
+    cut_off_from(nodes);
     run_for(3s);
     int left = 2;
     for (int slot = 1; left > 0; ++slot) {
@@ -70,18 +72,53 @@ TEST_P(BrokenLinks, ToMostNodesDoNotStopRepair) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BrokenLinks, testing::Range(1, 9));
 
-// The member list has such a node as down again and again, so nobody says that it is missed.
-// Repair still succeeds if the steward and the new holders happen to reach it.
-class BrokenLinksToAllPollers : public BrokenLinks {};
+// Its pollers suspect such a node again and again, and only one or two others can tell it so.
+class BrokenLinksToAllPollers : public BrokenLinks {
+ protected:
+  // The holders of the last two slots are spared. If both poll it, the last holder that does not
+  // is.
+  std::vector<Node*> all_but_one_or_two() {
+    std::vector<Node*> nodes = rest;
+    int spared = 0;
+    for (size_t slot = old.size() - 1; slot >= 13 || spared == 0; --slot)
+      spared += static_cast<int>(std::erase(nodes, old[slot]));
+    nodes.insert(nodes.begin(), pollers.begin(), pollers.end());
+    return nodes;
+  }
+  wire::Members members_known_to(Node& node) {
+    wire::Request request;
+    request.mutable_list_members();
+    return ask(node, request).members();
+  }
+  ptrdiff_t members_down_for(Node& node) {
+    return std::ranges::count(members_known_to(node).entries(), false, &wire::Members::Entry::up);
+  }
+};
 
 TEST_P(BrokenLinksToAllPollers, DoNotStopRepair) {
-  KNOWN_BUG_MAY_PASS("L90", "has_its_margin");
-  std::vector<Node*> nodes = pollers;
-  for (Node* node : rest) {
-    if (node != old[13] && node != old[14]) nodes.push_back(node);
-  }
-  lose_two_racks_with_links_cut(nodes);
+  lose_two_racks_with_links_cut(all_but_one_or_two());
   EXPECT_TRUE(within(2min, [&] { return has_its_margin(); }));
+}
+
+TEST_P(BrokenLinksToAllPollers, LeaveNobodyDownAndHideNoDeath) {
+  cut_off_from(all_but_one_or_two());
+  run_for(3min);
+  for (int second = 0; second < 120; ++second, run_for(1s)) {
+    ASSERT_EQ(members_down_for(*rest[0]), 0) << second;
+    ASSERT_EQ(members_down_for(*odd), 0) << second;
+  }
+  odd->power_off();
+  EXPECT_TRUE(within(17s, [&] { return members_down_for(*rest[0]) == 1; }));
+}
+
+// Nobody fetches its suspicions, so without help nobody would refute them.
+TEST_P(BrokenLinksToAllPollers, AndToHalfOfTheOthersMakeItGiveUpNobody) {
+  std::vector<Node*> nodes = pollers;
+  nodes.insert(nodes.end(), rest.begin(), rest.begin() + 7);
+  cut_off_from(nodes);
+  run_for(1min);
+  for (int second = 0; second < 120; ++second, run_for(1s))
+    ASSERT_EQ(members_down_for(*odd), 0) << second;
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BrokenLinksToAllPollers, testing::Range(1, 5));

@@ -22,6 +22,18 @@ void GossipPoller::heard_from(const wire::Member& member) {
   if (member.rack() != node_.self().rack()) ticks_since_heard_ = 0;
 }
 
+// Being called by a member does not prove that it can be called, and a new source costs a whole
+// list, so a poller becomes the lifeline only in need.
+void GossipPoller::note_from_poller(const wire::Rumour& rumour, NodeId poller) {
+  const KnownMember* known = member_list_.find(NodeId{rumour.member().node()});
+  if (is_new_suspicion_of_self(rumour)) {
+    if (has_lately_missed_most() && !does_lifeline_answer()) keep_as_lifeline(poller);
+  } else if (known && known->rumour.accused() != rumour.accused() && poller != lifeline_ &&
+             supersedes(rumour, known->rumour)) {
+    pass_on(rumour);  // This node may be the poller's lifeline.
+  }
+}
+
 bool GossipPoller::is_cut_off() const {
   return ticks_since_heard_ == kTicksCutOff && !sources_.empty();
 }
@@ -31,11 +43,16 @@ void GossipPoller::tick() {
   ++ticks_;
   ticks_since_heard_ = std::min(ticks_since_heard_ + 1, kTicksCutOff);
   if (is_cut_off()) peers_.take_blame();
+  if (ticks_ == lifeline_until_tick_) {
+    lifeline_ = {};
+    sources_stale_ = true;
+  }
   // A new source sends its whole list, so a large cluster changes sources less often.
   if (sources_stale_ && ticks_ % std::min<size_t>(1 + member_list_.size() / 256, 4) == 0) {
     choose_sources();
   }
   for (auto& [id, source] : sources_) watch(source);
+  pass_on_accusations();
   const size_t missed = std::ranges::count_if(
       sources_, [](const auto& entry) { return entry.second.missed_ticks == kTicksCutOff; });
   if (is_cut_off() || 2 * missed > sources_.size()) doubts_until_tick_ = ticks_ + kTicksDoubtLasts;
@@ -60,6 +77,7 @@ void GossipPoller::choose_sources() {
     chosen.push_back(*next);
     up.erase(next);
   }
+  if (member_list_.find(lifeline_)) chosen.push_back(lifeline_);
   std::erase_if(sources_, [&](const auto& s) { return std::ranges::count(chosen, s.first) == 0; });
   for (const NodeId id : chosen) {
     const auto [source, is_new] = sources_.try_emplace(id, Source{.node = id});
@@ -79,6 +97,7 @@ void GossipPoller::watch(Source& source) {
     wire::Rumour accusation = peer->rumour;
     accusation.set_accused(true);
     node_.hear(accusation);
+    accused_.insert(source.node);
   }
   if (!source.call || ++source.waiting_ticks >= kTicksToSuspect) ask(source);
 }
@@ -100,16 +119,58 @@ void GossipPoller::probe_down_member() {
   ask(down_probe_);
 }
 
+bool GossipPoller::is_new_suspicion_of_self(const wire::Rumour& rumour) const {
+  if (!rumour.accused() || rumour.member().node() != node_.self().node()) return false;
+  const KnownMember* self = member_list_.find(NodeId{node_.self().node()});
+  return self && supersedes(rumour, self->rumour);
+}
+
+void GossipPoller::keep_as_lifeline(NodeId node) {
+  if (raw(node) == node_.self().node()) return;  // A twin.
+  lifeline_until_tick_ = ticks_ + kTicksLifelineKept;
+  sources_stale_ |= std::exchange(lifeline_, node) != node;
+}
+
+bool GossipPoller::does_lifeline_answer() const {
+  const auto source = sources_.find(lifeline_);
+  return source != sources_.end() && source->second.missed_ticks < kTicksCutOff;
+}
+
+void GossipPoller::pass_on(const wire::Rumour& rumour) {
+  const KnownMember* peer = member_list_.find(lifeline_);
+  if (!peer || !does_lifeline_answer()) return;
+  runtime_.counters.add("membership.passed_on");
+  wire::Request request = poll_of(sources_.at(lifeline_));
+  *request.mutable_gossip()->mutable_about_you() = rumour;
+  peers_.at(peer->member()).tell(request);
+}
+
+// A member can refute only what it hears of. If nobody polls this node, it would otherwise presume
+// those dead that it cannot reach, and tell clients so (R11).
+void GossipPoller::pass_on_accusations() {
+  std::erase_if(accused_, [this](NodeId node) {
+    const KnownMember* peer = member_list_.find(node);
+    if (!peer || !peer->rumour.accused()) return true;
+    pass_on(peer->rumour);
+    return does_lifeline_answer();
+  });
+}
+
+wire::Request GossipPoller::poll_of(const Source& source) const {
+  wire::Request request;
+  wire::Gossip& gossip = *request.mutable_gossip() = node_.greeting();
+  gossip.set_to(raw(source.node));
+  *gossip.mutable_cursor() = source.cursor;
+  return request;
+}
+
 void GossipPoller::ask(Source& source) {
   source.call = nullptr;
   source.waiting_ticks = 0;
   const KnownMember* peer = member_list_.find(source.node);
   if (!peer) return;
-  wire::Request request;
-  wire::Gossip& gossip = *request.mutable_gossip() = node_.greeting();
-  gossip.set_to(raw(source.node));
-  *gossip.mutable_cursor() = source.cursor;
-  if (peer->rumour.accused()) *gossip.mutable_about_you() = peer->rumour;
+  wire::Request request = poll_of(source);
+  if (peer->rumour.accused()) *request.mutable_gossip()->mutable_about_you() = peer->rumour;
   source.call = peers_.at(peer->member()).call(request, [this, &source](wire::Reply& reply) {
     on_reply(source, reply);
   });
@@ -123,7 +184,10 @@ void GossipPoller::on_reply(Source& source, const wire::Reply& reply) {
 
   const wire::News& news = reply.news();
   source.cursor = news.cursor();
-  for (const auto& rumour : news.rumours()) node_.hear(rumour);
+  for (const auto& rumour : news.rumours()) {
+    if (is_new_suspicion_of_self(rumour)) keep_as_lifeline(source.node);
+    node_.hear(rumour);
+  }
   if (news.has_settings()) node_.hear(news.settings(), news.settings_revision());
   ask(source);
 }

@@ -4,9 +4,15 @@
 // The sources are the node's successors on several rings, each a different shuffle of the members
 // that are up. So every member has about as many pollers, and an update crosses the cluster in a
 // number of hops that grows with the logarithm of its size.
+//
+// A node may be cut off from its neighbours on the rings, and still reach others. Its pollers then
+// suspect it again and again. So it keeps the member that last told it of a suspicion as a further
+// source, its *lifeline*, through which it hears of the next one in time to refute it. It also
+// hands that member the news that nobody may come to fetch.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/catalog/member_list.h"
 #include "core/flow/peers.h"
@@ -20,6 +26,8 @@ class GossipPoller {
   void on_member_list_change();
   // Evidence that this node is not the one that is cut off.
   void heard_from(const wire::Member& member);
+  // Call this before the node hears a rumour that a poll has brought.
+  void note_from_poller(const wire::Rumour& rumour, NodeId poller);
   // Whether most of its sources are silent, or were a moment ago.
   bool has_lately_missed_most() const { return ticks_ < doubts_until_tick_; }
 
@@ -40,6 +48,12 @@ class GossipPoller {
   void choose_sources();
   void watch(Source& source);
   void probe_down_member();
+  bool is_new_suspicion_of_self(const wire::Rumour& rumour) const;
+  void keep_as_lifeline(NodeId node);
+  bool does_lifeline_answer() const;
+  void pass_on(const wire::Rumour& rumour);
+  void pass_on_accusations();
+  wire::Request poll_of(const Source& source) const;
   void ask(Source& source);
   void on_reply(Source& source, const wire::Reply& reply);
 
@@ -50,6 +64,9 @@ class GossipPoller {
   std::map<NodeId, Source> sources_;
   Source down_probe_;
   std::vector<NodeId> down_;
+  NodeId lifeline_{};
+  uint64_t lifeline_until_tick_ = 0;
+  std::set<NodeId> accused_;  // By this node, and not yet passed on to a lifeline.
   bool sources_stale_ = true;
   uint64_t ticks_ = 0;
   uint64_t doubts_until_tick_ = 0;

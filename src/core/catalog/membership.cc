@@ -83,6 +83,8 @@ void Membership::handle(const wire::Gossip& gossip, Responder respond) {
   if (!is_our_cluster || gossip.to() != self().node()) return respond(not_the_addressee(), {});
   if (waiting_.size() >= kMaxWaitingPolls) return respond(reply_of(wire::Reply::UNAVAILABLE), {});
   poller_->heard_from(gossip.sender().member());
+  for (const wire::Rumour* rumour : {&gossip.sender(), &gossip.about_you()})
+    poller_->note_from_poller(*rumour, NodeId{gossip.sender().member().node()});
   hear(gossip.sender());
   // Its refutation may be far behind this poll in the queue of a flooded link.
   vouch_for(gossip.sender().member().address());

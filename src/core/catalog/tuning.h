@@ -109,6 +109,9 @@ inline constexpr int kTicksJustHeard = 2;
 inline constexpr int kTicksCutOff = 6;
 // How often a node contacts one member that it has as down, so that a healed partition is noticed.
 inline constexpr uint64_t kTicksPerDownProbe = 8;
+// How long a node goes on polling the member that told it of a suspicion. Pollers that cannot reach
+// it suspect it far more often than this.
+inline constexpr uint64_t kTicksLifelineKept = 240;
 // How long a suspected member has to hear of the suspicion and refute it, before it counts as down.
 inline constexpr Duration kSuspicionTimeout = 1250ms;
 // A member that is down is presumed dead after this much longer, in which no suspicion of any
