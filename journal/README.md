@@ -257,6 +257,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H43](bug-H43-python-read-timeout.md): Python's `read` could take twice its timeout.
 - [H70 and H71](bug-H70-H71-overload.md): overload costs more than its aims allow. **Open, at least in part.**
 - [H86](bug-H86-lost-changes.md): a change that was lost at several gateways waited 15 s for each.
+- [H101](bug-H101-stewards-that-disagree.md): two stewards moved a session to and fro after every write.
 - [H75](bug-H75-async-calls-wait-for-workers.md): an async graph's open threads waited behind new ones while etcd was away.
 - [H50](bug-H50-write-after-a-fork.md): in C++, a write in the child of a fork could hang.
 - [H51](bug-H51-restore-timeout.md): a `restore` could wait twice its timeout for the first block.

@@ -108,6 +108,36 @@ TEST_F(Fleet, StewardsThatDisagreeAboutWhoIsFlappingDoNotUndoEachOthersRollsForE
   EXPECT_LE(count("repair.rolls"), 10);
 }
 
+// Nodes that were down together know their own penalties, but not each other's. Each would move a
+// session to the other, which may then be its steward.
+TEST_F(Fleet, NodesThatFlappedTogetherDoNotPassBusySessionsToAndFro) {
+  Shape shape{.racks = 5, .arena_bytes = 4 * kMiB};
+  shape.server.founding.set_tolerance(1);
+  shape.server.founding.set_max_k(2);
+  start(shape);
+  std::vector<ScriptedSession> owners;
+  for (int i = 0; i < 60; ++i) owners.push_back(fill("s" + std::to_string(i), 1, 0));
+  ASSERT_EQ(holders("s0").size(), 4);
+  for (const int flapping : {0, 1}) {
+    Node& node = cluster().nodes()[flapping];
+    Request request;
+    request.mutable_penalty()->set_node(raw(node.id()));
+    request.mutable_penalty()->set_points(8);
+    request.mutable_penalty()->set_flapping(true);
+    ask(node, request);
+  }
+  const auto write_to_all = [&](int times) {
+    for (; times > 0; --times, run_for(3s)) {
+      for (ScriptedSession& owner : owners) ASSERT_TRUE(owner.append("more", {true}).ok());
+    }
+  };
+  write_to_all(4);
+  const uint64_t rolls = count("repair.rolls");
+  EXPECT_GT(rolls, 0);
+  write_to_all(8);
+  EXPECT_EQ(count("repair.rolls"), rolls);
+}
+
 TEST_F(Fleet, ARackThatKeepsLosingPowerIsRebuiltOnce) {
   start();
   leave_many(10);

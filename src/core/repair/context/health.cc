@@ -191,8 +191,12 @@ std::optional<wire::Penalty> Health::penalty(NodeId node) const {
 void Health::hear(const wire::Penalty& penalty) {
   const NodeId node{penalty.node()};
   const double points = std::min(penalty.points(), kMaxPenalty);
-  // Several nodes report each outage, so only a clearly higher penalty is taken.
-  if (!membership_.find(node) || !(points >= penalty_of(node) + kPoorPenalty / 2)) return;
+  // Several nodes report each outage, so only a clearly higher penalty is taken, or one that
+  // makes a difference to placement.
+  const double known = penalty_of(node);
+  const bool is_news =
+      points >= known + kPoorPenalty / 2 || (known < kPoorPenalty && points > kPoorPenalty);
+  if (!membership_.find(node) || !is_news) return;
   penalties_[node] = {points, now(), penalty.flapping()};
   changed_.insert(node);
   settle_soon();

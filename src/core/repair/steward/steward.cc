@@ -21,6 +21,23 @@ ptrdiff_t holders_down(const wire::Extent& extent, const Membership& membership)
   });
 }
 
+// Nodes that were down together do not know each other's penalties. A steward that knew fewer would
+// move the session back to a node that this one has left, after every write.
+void pass_on_penalties(RepairContext& ctx, const wire::Manifest& manifest) {
+  const std::optional<NodeId> next = steward_of(manifest, ctx.membership);
+  if (!next) return;
+  std::set<NodeId> flapping;
+  names_any(manifest, [&](NodeId node) {
+    if (ctx.health.is_flapping(node)) flapping.insert(node);
+    return false;
+  });
+  for (const NodeId node : flapping) {
+    wire::Request request;
+    *request.mutable_penalty() = ctx.health.penalty(node).value_or(wire::Penalty());
+    ctx.peer(*next).tell(request);
+  }
+}
+
 }  // namespace
 
 Steward::Steward(RepairContext& ctx, const LossNotes& loss_notes, DamageReporter& reporter)
@@ -210,7 +227,10 @@ void Steward::reconsider(const std::string& session) {
                               state.blocks.degraded > 0 || state.end != LogEndState::kKnown;
     if (!ours && !is_deleted && may_be_short) object_until_taken_on(session);
     if (!same || !ours) managed_.erase(found);
-    if (same && !ours) reporter_.hand_over(session);
+    if (same && !ours) {
+      pass_on_penalties(ctx_, *read->manifest);
+      reporter_.hand_over(session);
+    }
   }
   if (!ours) return;
   const auto [entry, is_new] = managed_.try_emplace(session);
