@@ -281,6 +281,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [T8](bug-T8-alerts-for-outages.md): no alert fired for two outages.
 - [T9](bug-T9-margin-of-headers.md): the margin in `status` ignored headers.
 - [T60](bug-T60-stale-token-keys.md): `ok-to-stop` counted on a node that lacked the newest token key.
+- [T102](bug-T102-idle-beside-an-unreachable-session.md): `status` said that repair is idle while a session could not be reached.
+- [T103](bug-T103-withheld-vote.md): `status` and `ok-to-stop` counted a vote that was withheld.
 
 ### The project's own tests
 

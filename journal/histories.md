@@ -53,6 +53,7 @@ Those recoveries and the *returned* pass since the fixes for restores of etcd.
 | `514e66c` | history 5500322 | *destroyed*, which was [L80](bug-L80-trim-after-a-wait.md) |
 | `72866c4` | 1,000 histories from 8100001, and 3,000 of the campaign from 8200001 | History 8100279, *snapshot*, which was [W81](bug-W81-roll-beside-an-alarm.md) |
 
-History 8101108 fails as *hang* with and without those fixes, and is a false alarm. One voter had not finished its survey after a restore
+History 8101108 failed as *hang* with and without those fixes, which was a false alarm. One voter had not finished its survey after a restore
 of etcd when two racks failed, so it withheld its vote, as R8 says. Two other voters then died, and the owner's write waited until its deadline.
-The checker takes a withheld vote for one that counts. It has been left so, since a vote that is withheld without need must still fail.
+The checker now leaves out a withheld vote, but only while so many racks are disturbed that no survey can end. So a vote that is withheld without need
+still fails. The same history then showed two real bugs, [T103](bug-T103-withheld-vote.md) and [L100](bug-L100-move-beside-a-gap.md).

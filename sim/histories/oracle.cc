@@ -1,6 +1,7 @@
 // Judges answers. No fault excuses one by itself: what counts is what the arenas of that block's
 // own holders contain.
 #include "core/placement/code.h"
+#include "core/store/storage.h"
 #include "sim/campaign/redundancy.h"
 #include "sim/histories/history.h"
 
@@ -89,6 +90,18 @@ void History::judge_error(Session& session, const char* call, const Error& error
   if (session.rescued_at > std::max(began, now() - 5s)) return;
   const Holdings held = on_calm_nodes(session, since);
   if (held.least_spare_votes < 0 || (!held.gaps.empty() && !index)) return;
+  // After a restore of etcd, a node must withhold its votes while it misses so many racks (R8).
+  std::set<std::string> unheard;
+  for (Node& node : cluster_.nodes()) {
+    if (!is_calm(node.host(), since)) unheard.insert(node.rack());
+  }
+  const auto votes = [&](Node& node) {
+    return is_calm(node.host(), since) &&
+           !(node.is_answering() && node.server().store().anchor().unchecked());
+  };
+  if (std::ssize(unheard) > fewest_racks(cluster_.settings()) / 2 &&
+      Holdings(cluster_, *session.manifest, votes).least_spare_votes < 0)
+    return;
   if (index && margin_of(held, session, *index) < 0) return;
   // The reserve for truncations is only a few hundred bytes in such small arenas.
   if (writes && ((is_lost && !is_end) || (fills_up_ && (call == std::string("a write") ||

@@ -1,4 +1,5 @@
 // What `shardkeep status` says about lost sessions and blocks.
+#include "core/repair/steward/safety.h"
 #include "tests/bugs/known_bug.h"
 #include "tests/bugs/procedures.h"
 #include "tests/scenarios/scenario.h"
@@ -127,6 +128,87 @@ TEST(Status, DoesNotSayThatAllIsWellWhenNearlyAllRacksAreDown) {
   }
   s.wait(10min);
   EXPECT_THAT(headline_of(status(s)), Not(HasSubstr("Everything is readable")));
+}
+
+class RepairIsIdle : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(s.create("a").append("a0").ok());
+    s.client("a").crash();
+    s.wait(10s);
+    holders = s.holders();
+  }
+  bool is_idle() { return RepairTotals(status(s)).is_idle(); }
+  void expect_it_only_after_the_return_of(size_t nodes) {
+    for (size_t i = 0; i < nodes; ++i) holders[i]->crash();
+    int times_idle = 0;
+    for (int i = 0; i < 20; ++i, s.wait(20s)) times_idle += is_idle() ? 1 : 0;
+    EXPECT_EQ(times_idle, 0);
+    for (size_t i = 0; i < nodes; ++i) holders[i]->start();
+    s.wait(2min);
+    EXPECT_TRUE(is_idle());
+  }
+
+  Scenario s{{.racks = 15, .nodes_per_rack = 2}};
+  std::vector<Node*> holders;
+};
+
+TEST_F(RepairIsIdle, NotWhileASessionHasNoSteward) {
+  expect_it_only_after_the_return_of(holders.size());
+}
+
+TEST_F(RepairIsIdle, NotWhileAStewardCannotReachItsSession) {
+  expect_it_only_after_the_return_of(holders.size() - 2);
+}
+
+TEST_F(RepairIsIdle, OnceADeadNodeHasBeenReplaced) {
+  holders[0]->power_off();
+  s.wait(3min);
+  EXPECT_TRUE(is_idle());
+}
+
+// After a restore of etcd, two nodes fail before one voter has made its survey. That survey
+// cannot end, so it withholds its vote (R8), and the session is one rack from losing its majority.
+class LateVoter : public testing::Test {
+ protected:
+  static Shape shape() {
+    Shape shape{.racks = 3, .nodes_per_rack = 2};
+    shape.server.founding.set_tolerance(1);
+    return shape;
+  }
+
+  Scenario s{shape()};
+};
+
+TEST_F(LateVoter, IsNotCountedBeforeItVotes) {
+  ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
+  s.client("a").crash();
+  s.wait(10s);
+  const Revision backup = s.etcd().keys().revision();
+  const std::vector<Node*> holders = s.holders();
+  for (Node& node : s.nodes()) node.crash();
+  s.wait(1min);
+  s.etcd().restore_backup(backup);
+  s.etcd().renew_id();
+  GatePtr no_survey = s.hold(from(holders[0]->host()) & requests(Request::kOkToStop));
+  std::vector<Node*> others;
+  for (Node& node : s.nodes()) {
+    node.settings().trust_catalog = true;
+    node.start();
+    if (std::ranges::count(holders, &node) == 0) others.push_back(&node);
+  }
+  s.wait(10s);
+  for (const int i : {0, 1}) others[i]->crash();
+  no_survey.reset();
+  s.wait(2min);
+  ASSERT_TRUE(holders[0]->server().store().anchor().unchecked());
+  ASSERT_EQ(s.holders(), holders);
+  EXPECT_FALSE(repair::is_safe(status(s).safety));
+  EXPECT_THAT(headline_of(status(s)), Not(HasSubstr("any 1 more rack")));
+
+  for (const int i : {0, 1}) others[i]->start();
+  s.wait(1min);
+  EXPECT_TRUE(repair::is_safe(status(s).safety));
 }
 
 }  // namespace

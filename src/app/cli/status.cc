@@ -57,6 +57,7 @@ std::string progress_of(const RepairTotals& totals, const wire::RepairSettings& 
   std::vector<std::string> parts;
   if (settings.paused()) parts.emplace_back("PAUSED");
   if (totals.is_idle()) parts.emplace_back("idle");
+  if (!totals.sees_all_sessions) parts.emplace_back("not all sessions are accounted for");
   if (totals.degraded_blocks > 0)
     parts.push_back(fmt::format("{} blocks degraded", totals.degraded_blocks));
   if (totals.busy_sessions > 0) {

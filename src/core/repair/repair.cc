@@ -15,6 +15,26 @@ const wire::SlotRef* slot_written_by(const wire::Request& request) {
   return request.has_promise() ? &request.promise().slot() : nullptr;
 }
 
+// Until its survey after a restore of etcd has ended, a node lists its slots but withholds their
+// votes (R8). Their stewards cannot tell, and would count them.
+void add_sessions_without_our_vote(const RepairContext& ctx, const std::set<NodeId>& stopping,
+                                   wire::Safety& safety) {
+  if (!ctx.store.anchor().unchecked() || stopping.contains(ctx.self())) return;
+  for (const auto& [session, holdings] : ctx.store.sessions()) {
+    const ManifestRead* read = ctx.cache.find(session);
+    if (!read || !read->manifest) continue;
+    const ExtentId open{open_extent(*read->manifest).id()};
+    const auto is_stopping = [&](NodeId node) {
+      return stopping.empty() || stopping.contains(node);
+    };
+    const auto lacks_the_vote = [&](HoldingKey key) {
+      return key.extent == open && is_withheld(ctx.store, ctx.store.find(key)->state);
+    };
+    if (std::ranges::any_of(holdings, lacks_the_vote) && names_any(*read->manifest, is_stopping))
+      add_unchecked(session, safety);
+  }
+}
+
 }  // namespace
 
 Repair::Repair(Context& client, Catalog& catalog, Membership& membership, Manifests& manifests,
@@ -78,6 +98,7 @@ wire::Safety Repair::judge(const std::string& stopping) {
     if (ctx_.now() - *alarm_seen_at_ < kTimeToNoticeAnAlarm)
       add_unchecked(ctx_.store.sessions().begin()->first, safety);
   }
+  add_sessions_without_our_vote(ctx_, nodes, safety);
   safety.set_covers_orphans(orphans_.knows_all());
   if (const auto parity = bulk_notes_.least_parity()) lower_margin(*parity, safety);
   add_sessions_in_doubt(safety);

@@ -42,6 +42,10 @@ std::string why_not_known(const wire::Safety& safety) {
 }  // namespace
 
 RepairTotals::RepairTotals(const ClusterReport& cluster) {
+  const wire::Safety& safety = cluster.safety;
+  sees_all_sessions = safety.unreachable_sessions() == 0 && safety.unchecked_sessions() == 0 &&
+                      safety.unseen_racks() == 0 && safety.silent_nodes().empty() &&
+                      safety.lagging_nodes().empty();
   for (const auto& name : cluster.settings.repair().drained()) drains[name] = {};
   std::map<uint64_t, uint32_t> lost_by_session;
   double recent_bytes = 0;

@@ -20,9 +20,11 @@ struct RepairTotals {
 
   explicit RepairTotals(const ClusterReport& cluster);
 
-  bool is_idle() const { return busy_sessions == 0 && degraded_blocks == 0; }
+  bool is_idle() const { return busy_sessions == 0 && degraded_blocks == 0 && sees_all_sessions; }
   std::optional<uint64_t> seconds_left() const;
 
+  // A session that cannot be reached, or whose steward is silent, is in none of the sums.
+  bool sees_all_sessions = true;
   uint64_t sessions = 0;
   uint64_t busy_sessions = 0;
   uint64_t waiting_sessions = 0;
