@@ -10,6 +10,9 @@ Compaction already repeats the latest demotion before it drops its extent, so it
 rejected, because compaction does not keep truncations.
 
 **What remains.** An append cannot demote a block that is lost together with its header, since that might be pinned. Such a block keeps its note.
+That matters only if the truncation which brings it back cannot promote it either, because the block is still lost or the cluster is full. Any other truncation
+promotes it whatever the note says. The block then stays in the class that its caller had asked for, and `info` says so. A record that ends the note
+without demoting would need a new field, which compaction would have to repeat while the block's own record is still unknown. That has not been tried.
 
 **Tests.** `DemotedInTheWindow`, and `Demotion.InsideTheWindowIsForgottenForGoodOnceTheBlockHasLeftIt` with compaction and a resume.
 
