@@ -124,6 +124,9 @@ inline constexpr Duration kCompactionHoldTimeout = 250ms;
 // The pause before trying again to make the critical window critical. In a full cluster each try
 // asks a gateway for room, and holds up the caller's writes until that has answered.
 inline constexpr Backoff kPromotionBackoff{.first = 1s, .longest = 20s};
+// A truncation's own promotion waits this long for a roll away from full nodes, and is then left to
+// the promoter. Without etcd no roll comes, and no gateway says that the cluster is full.
+inline constexpr Duration kPromotionWaitsForRoom = 5s;
 
 // Streaming reads (stream.cc).
 

@@ -145,7 +145,7 @@ void Writer::pump() {
     start_next(std::move(plan));
   }
   if (!owner_.is_open()) return;
-  if (is_held_up_by_a_late_promotion()) {
+  if (is_held_up_by_a_promotion()) {
     return on_full({ErrorCode::kUnavailable, "the promotion was holding up a caller's write"});
   }
   const bool drained = records_.empty() || records_.back().proposed;
@@ -329,11 +329,14 @@ bool Writer::is_stuck() {
 }
 
 // It has no deadline, and the roll that it waits for needs etcd. A truncation must not.
-bool Writer::is_held_up_by_a_late_promotion() {
+bool Writer::is_held_up_by_a_promotion() {
   const auto oldest = std::ranges::find(records_, false, &Record::proposed);
-  if (oldest == records_.end() || oldest->write.change.kind != Change::Kind::kPromoteLate) {
-    return false;
-  }
+  if (oldest == records_.end()) return false;
+  const Change::Kind kind = oldest->write.change.kind;
+  const bool has_waited_for_room =
+      kind == Change::Kind::kPromote && owner_.slots().is_short_of_room() &&
+      context_.runtime.clock.now() - oldest->sent >= kPromotionWaitsForRoom;
+  if (kind != Change::Kind::kPromoteLate && !has_waited_for_room) return false;
   const auto is_callers = [](const Write& write) { return write.timeout.has_value(); };
   return is_stuck() && (std::ranges::any_of(queue_, is_callers) ||
                         std::ranges::any_of(oldest, records_.end(), is_callers, &Record::write));
@@ -426,7 +429,22 @@ void Writer::on_full(const Error& full) {
   context_.runtime.counters.add("write.housekeeping_given_up");
   outbox_.post(std::exchange(stuck->write.done, nullptr), full);
   stuck->given_up = true;
+  if (stuck->write.change.kind == Change::Kind::kPromote) give_up_promotions();
   owner_.retake();
+}
+
+// Each further one would wait for room in vain, and a long window would outlast the truncation's
+// timeout. The Promoter makes up for them once the truncation has freed memory.
+void Writer::give_up_promotions() {
+  const auto promotes = [](const Write& write) {
+    return write.change.kind == Change::Kind::kPromote;
+  };
+  for (Record& record : records_) record.given_up |= !record.proposed && promotes(record.write);
+  std::erase_if(queue_, promotes);
+  for (Write& write : queue_) {
+    if (write.to_promote) write.to_promote->clear();
+  }
+  promotion_ = nullptr;
 }
 
 // Until its caller has been told, later writes count as queued behind the one that failed.

@@ -83,7 +83,8 @@ class Writer : Owner::Listener {
   void send(Write write, Plan plan);
   void propose_stored();
   bool is_stuck();
-  bool is_held_up_by_a_late_promotion();
+  bool is_held_up_by_a_promotion();
+  void give_up_promotions();
 
   void on_full(const Error& full);
   void note_failure(const Error& error);
