@@ -247,7 +247,9 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H28](bug-H28-undrain-and-update-racks.md): `undrain` did nothing, and `update-racks` stuck.
 - [H29](bug-H29-history-holds-up-a-run.md): a reader of lost history held up a run.
 - [H30](bug-H30-forgotten-extents.md): extents that a restored etcd had forgotten were never freed.
-- [H31](bug-H31-drain-at-the-fewest-racks.md): a drain at the fewest racks does not end without a new rack. **Open, at least in part.**
+- [H31](bug-H31-drain-at-the-fewest-racks.md): a drain at nine racks did not end without a new rack.
+- [H120](bug-H120-long-window-in-a-full-cluster.md): in a full cluster, a truncation under a long window timed out.
+- [H121](bug-H121-unequal-zones-refuse.md): unequal zones refused sessions and held up drains without need.
 - [H32](bug-H32-early-answer.md): an interrupt that was answered at once fenced a lone worker.
 - [H33 and H34](bug-H33-H34-silent-gateways.md): a client timed out before it came to a living node.
 - [H35](bug-H35-promotion-in-a-full-cluster.md): a late promotion in a full cluster held up truncations, eviction and expiry.

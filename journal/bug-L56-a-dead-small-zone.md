@@ -28,4 +28,4 @@ because its nodes answered too quickly (`SmallZonesFullAndDownWithSeveralWriters
 
 **The cost** (reasoned). The manifest has one more field, which earlier builds ignore. A roll waits half a second for the dead racks
 before it crowds a zone. While one small zone is down and several more are slow, a block can land on a crowding slot. It then depends on
-the large zone until repair has spread it. New sessions are still refused while a small zone is down.
+the large zone until repair has spread it. New sessions were still refused while a small zone was down, until [H121](bug-H121-unequal-zones-refuse.md).

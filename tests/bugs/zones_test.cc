@@ -1,6 +1,6 @@
 // Zones of unequal size.
-#include "io/monitor/cluster_report.h"
-#include "tests/core/repair/rig.h"
+#include "core/store/storage.h"
+#include "tests/bugs/one_large_zone.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -42,68 +42,24 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-// Each rack has one node, and the last zone is the large one.
-class OneLargeZone : public RepairTest {
- protected:
-  void start_with(const std::vector<int>& sizes, bool has_labels = true, Limits limits = {}) {
-    start({.racks = 0, .limits = limits});
-    for (size_t zone = 0; zone < sizes.size(); ++zone) {
-      large_zone_ = has_labels ? fmt::format("zone-{}", zone) : "";
-      for (int i = 0; i < sizes[zone]; ++i)
-        cluster().add_node(fmt::format("rack-{}-{}", zone, i), large_zone_);
-    }
-    run_for(30s);
-  }
-  void label(const std::vector<int>& sizes, int next = 0) {
-    for (size_t zone = 0; zone < sizes.size(); ++zone) {
-      large_zone_ = fmt::format("zone-{}", zone);
-      for (int i = 0; i < sizes[zone]; ++i, ++next) {
-        node(next).crash();
-        node(next).flags().zone = large_zone_;
-        node(next).start();
-        run_for(5s);
-      }
-    }
-    run_for(1min);
-  }
-  Node& node(int index) { return cluster().nodes()[index]; }
-  void leave_sessions() {
-    for (int i = 0; i < 12; ++i) leave(fmt::format("s{}", written_.size()), 1, 2);
-  }
-  std::string why_no_session() {
-    const auto created = ScriptedSession::create(cluster().client("creator"), "new");
-    return created.ok() ? "" : created.wait().error().message;
-  }
-
-  std::vector<std::string> alarms() {
-    Request request;
-    request.mutable_list_members();
-    const wire::Members members = ask(cluster().nodes().back(), request).members();
-    Process& process = cluster().client("operator").process();
-    std::optional<ClusterReport> seen;
-    const Pending collecting = collect_report(process.runtime(), process.transport(), members,
-                                              [&](ClusterReport all) { seen = std::move(all); });
-    cluster().world().run_until([&] { return seen.has_value(); });
-    return seen->alarms;
-  }
-
-  void expect_no_loss_with_the_large_zone() {
-    for (Node& node : cluster().nodes()) {
-      if (node.zone() == large_zone_) node.power_off();
-    }
-    for (const auto& [session, texts] : written_) expect_intact(session);
-  }
-
-  std::string large_zone_;
-};
-
-TEST_F(OneLargeZone, NewSessionsAreRefusedWhileASmallOneIsDownAndNoLonger) {
+TEST_F(OneLargeZone, IsNotNeededBySessionsThatAreCreatedWhileASmallOneIsDown) {
   start_with({1, 1, 1, 1, 1, 1, 1, 7});
   node(0).crash();
+  leave_sessions();
+  run_for(10s);
+  EXPECT_THAT(alarms(), IsEmpty());
+  expect_no_loss_with_the_large_zone();
+}
+
+TEST_F(OneLargeZone, NewSessionsAreRefusedWhileTwoSmallOnesAreDownAndNoLonger) {
+  start_with({1, 1, 1, 1, 1, 1, 1, 7});
+  node(0).crash();
+  node(1).crash();
   run_for(10s);
   EXPECT_THAT(why_no_session(), HasSubstr("too few zones"));
   EXPECT_THAT(alarms(), Contains(HasSubstr("too few zones")));
   node(0).start();
+  node(1).start();
   run_for(10s);
   leave_sessions();
   EXPECT_THAT(alarms(), IsEmpty());
@@ -194,6 +150,20 @@ TEST_F(OneLargeZone, SuchADrainEndsWithGuestsIfNoNewRacksCome) {
   expect_no_loss_with_the_large_zone();
 }
 
+// A zone may have three slots, so these count as ten racks, and the usual minimum is eleven.
+TEST_F(OneLargeZone, IsNoObstacleToAToleranceOfFour) {
+  Shape shape{.racks = 0};
+  shape.server.founding.set_tolerance(4);
+  start(shape);
+  large_zone_ = "zone-7";
+  for (int rack = 0; rack < 14; ++rack)
+    cluster().add_node(fmt::format("rack-{}", rack), fmt::format("zone-{}", std::min(rack, 7)));
+  run_for(30s);
+  ASSERT_EQ(why_no_session(), "");
+  leave_sessions();
+  expect_no_loss_with_the_large_zone();
+}
+
 // The parameter is the number of small zones that are dead.
 class DeadSmallZones : public OneLargeZone, public testing::WithParamInterface<int> {
  protected:
@@ -225,6 +195,30 @@ TEST_P(DeadSmallZones, LeaveTheFullToleranceOfRacksOnceRepaired) {
   run_for(10min);
   for (int rack = 4; rack < 7; ++rack) node(rack).power_off();
   for (const auto& [session, texts] : written_) expect_intact(session);
+}
+
+TEST_P(DeadSmallZones, DoNotHoldUpADrainInTheLargeOne) {
+  start_with({1, 1, 1, 1, 1, 1, 1, 7});
+  leave_sessions();
+  cut_their_power();
+  run_for(5min);
+  const std::vector<Node*> nodes = holders("s0");
+  Node& old = **std::ranges::find(nodes, large_zone_, &Node::zone);
+  steer([&](wire::Steer& s) { s.set_drain(old.name()); });
+  EXPECT_TRUE(within(6min, [&] { return !old.server().store().holding_from({}); }));
+  const uint64_t rolls = count("repair.rolls");
+  run_for(5min);
+  EXPECT_EQ(count("repair.rolls"), rolls);
+  if (GetParam() < 3) expect_no_loss_with_the_large_zone();
+}
+
+TEST_F(OneLargeZone, IsNotNeededAfterASmallOneHasBeenDrained) {
+  start_with({1, 1, 1, 1, 1, 1, 1, 7});
+  leave_sessions();
+  steer([&](wire::Steer& s) { s.set_drain(node(0).name()); });
+  ASSERT_TRUE(within(6min, [&] { return !node(0).server().store().holding_from({}); }));
+  node(0).power_off();
+  expect_no_loss_with_the_large_zone();
 }
 
 // The new extent has to crowd it, and repair has no time to spread what is written there.
@@ -414,157 +408,6 @@ TEST_F(OneLargeZone, NorIfTheOtherRacksAreFewerThanTheirCodeNeeds) {
   start_with({14}, /*has_labels=*/false);
   leave("s", 1, 2);
   label({1, 1, 1, 1, 1, 1, 1, 7});
-  expect_no_loss_with_the_large_zone();
-}
-
-// Sessions with k = 8 are older than labels that leave seven racks outside the large zone.
-class Guests : public OneLargeZone {
- protected:
-  void start_and_label(int large = 7) {
-    start_with({7 + large}, /*has_labels=*/false);
-    leave_sessions();
-    label({1, 1, 1, 1, 1, 1, 1, large});
-  }
-  std::vector<Node*> guests(const std::string& session) {
-    std::vector<Node*> nodes;
-    const wire::Manifest now = manifest(session);
-    for (const wire::Slot& slot : now.extents(0).slots()) {
-      if (is_guest(slot)) nodes.push_back(cluster().find_node(NodeId{slot.holder().node()}));
-    }
-    return nodes;
-  }
-  uint32_t least_margin() {
-    return std::ranges::min(status().margins(), {}, &wire::RepairReport::Margin::margin).margin();
-  }
-};
-
-TEST_F(Guests, AreNotAddedWhereAFreeRackWillDo) {
-  start_with({20}, /*has_labels=*/false);
-  leave_sessions();
-  label({1, 1, 1, 1, 1, 1, 2, 12});
-  for (const auto& [session, texts] : written_) EXPECT_THAT(guests(session), IsEmpty());
-  expect_no_loss_with_the_large_zone();
-}
-
-TEST_F(Guests, EndTheAlarmAndLetRepairRefillTheZone) {
-  start_and_label();
-  EXPECT_THAT(alarms(), IsEmpty());
-  EXPECT_EQ(guests("s0").size(), 1);
-  for (int rack = 7; rack < 14; ++rack) node(rack).power_off();
-  run_for(3min);
-  EXPECT_EQ(status().lost_blocks(), 0);
-  EXPECT_EQ(least_margin(), 0);
-  for (int rack = 7; rack < 14; ++rack) node(rack).power_on();
-  run_for(10min);
-  EXPECT_EQ(least_margin(), 2);
-  expect_no_loss_with_the_large_zone();
-}
-
-// Eight racks and a guest have nine fragments, but the guest's rack would take two of them.
-TEST_F(Guests, CountTowardsNoMarginOfRacks) {
-  start_with({14}, /*has_labels=*/false);
-  leave("s", 1, 0);
-  label({1, 1, 1, 1, 1, 1, 1, 7});
-  steer([](wire::Steer& s) { s.set_paused(true); });
-  const int racks = copies("s")[0];
-  EXPECT_GE(racks, kCriticalCopies);
-  const ArenaSnapshot snapshot(cluster());
-  int left = racks;
-  for (const auto& fragment : snapshot.fragments()) {
-    if (fragment.size > 0 && fragment.node->zone() == large_zone_ && left-- > 8)
-      cluster().find_node(fragment.node->id())->power_off();
-  }
-  run_for(3min);
-  EXPECT_EQ(least_margin(), 0);
-}
-
-TEST_F(Guests, AreRefilledAfterAReboot) {
-  start_and_label();
-  Node& host = *guests("s0")[0];
-  host.power_off();
-  host.power_on();
-  run_for(5min);
-  expect_no_loss_with_the_large_zone();
-}
-
-// No rack is free to replace it, so repair is stuck all the while.
-TEST_F(Guests, MakeUpForASmallZoneThatIsDead) {
-  start_and_label();
-  guests("s0")[0]->power_off();
-  run_for(10min);
-  expect_no_loss_with_the_large_zone();
-}
-
-TEST_F(Guests, LeaveANodeThatIsDrained) {
-  start_and_label(/*large=*/13);
-  Node& host = *guests("s0")[0];
-  cluster().add_node(host.rack(), host.zone());
-  steer([&](wire::Steer& s) { s.set_drain(host.name()); });
-  ASSERT_TRUE(within(2min, [&] { return fragment_bytes(host) == 0; }));
-  host.power_off();
-  expect_no_loss_with_the_large_zone();
-}
-
-// Every rack has a slot, so the drained one is given up, and it was the eighth outside the zone.
-TEST_F(Guests, AreFilledBeforeADrainGivesUpASlot) {
-  start_with({14}, /*has_labels=*/false);
-  leave_sessions();
-  label({1, 1, 1, 1, 1, 1, 2, 6});
-  steer([&](wire::Steer& s) { s.set_drain(node(6).name()); });
-  ASSERT_TRUE(within(10min, [&] {
-    EXPECT_EQ(status().crowded_sessions(), 0);
-    return fragment_bytes(node(6)) == 0;
-  }));
-  node(6).power_off();
-  expect_no_loss_with_the_large_zone();
-}
-
-// Three of the small zones have no room for their share.
-TEST_F(Guests, MakeUpForSmallZonesThatAreFull) {
-  start({.racks = 14, .arena_bytes = 4 * kMiB, .small_nodes = 3});
-  for (int i = 0; i < 12; ++i) {
-    const std::string name = fmt::format("s{}", i);
-    written_[name] = {text_of(name, 64 * kKiB)};
-    ASSERT_TRUE(fill(name, 0, 0).append(written_[name][0]).ok());
-  }
-  label({1, 1, 1, 1, 1, 1, 1, 7});
-  run_for(10min);
-  EXPECT_THAT(alarms(), IsEmpty());
-  expect_no_loss_with_the_large_zone();
-}
-
-TEST_F(Guests, AreFoundByHandlesThatWereOpenBefore) {
-  start_with({14}, /*has_labels=*/false);
-  ScriptedSession owner = fill("s", 1, 2);
-  const ScriptedSession reader = *ScriptedSession::open(cluster().client("reader"), "s");
-  label({1, 1, 1, 1, 1, 1, 1, 7});
-  for (int rack = 7; rack < 14; ++rack) node(rack).power_off();
-  EXPECT_TRUE(owner.blocks() == written_["s"]);
-  EXPECT_TRUE(ScriptedSession(reader).blocks() == written_["s"]);
-}
-
-TEST_F(Guests, SaveEvenTheWidestCode) {
-  Shape shape{.racks = 32};
-  shape.server.founding.set_max_k(26);
-  start(shape);
-  leave("s", 1, 2);
-  label({1, 1, 1, 1, 1, 1, 1, 25});
-  run_for(5min);
-  expect_no_loss_with_the_large_zone();
-}
-
-// No session has a slot on the node that brings the promise, and repair can do nothing for now.
-TEST_F(Guests, TheAlarmIsRaisedAsSoonAsAnEighthZoneJoins) {
-  start_with({1, 1, 1, 1, 1, 1, 8});
-  leave_sessions();
-  steer([](wire::Steer& s) { s.set_paused(true); });
-  run_for(1min);
-  cluster().add_node("eighth", "eighth");
-  run_for(20s);
-  EXPECT_THAT(alarms(), Contains(HasSubstr("12 sessions have more in one zone")));
-  steer([](wire::Steer& s) { s.set_paused(false); });
-  run_for(1min);
-  EXPECT_THAT(alarms(), IsEmpty());
   expect_no_loss_with_the_large_zone();
 }
 

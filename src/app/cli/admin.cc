@@ -101,10 +101,11 @@ void say_when_a_drain_ends(const wire::Members& members) {
       racks.insert(member.rack());
     }
   }
-  const int needed = fewest_racks(members.settings());
+  const wire::ClusterSettings settings = settings_for_extents(members);
+  const int needed = fewest_racks(settings);
   const Topology topology(all);
   const auto is_left = [&](size_t rack) { return racks.contains(topology.racks()[rack].name); };
-  if (code_for_zones(members.settings(), topology.count_by_zone(is_left))) {
+  if (code_for_zones(settings, topology.count_by_zone(is_left))) {
     return fmt::print("draining; `shardkeep status` says when it is empty\n");
   }
   if (std::ssize(racks) >= needed) {

@@ -252,11 +252,18 @@ bool Membership::ready() const {
          own_.registered_at() > 0;
 }
 
+int Membership::racks_ever() const {
+  std::set<std::string_view> racks;
+  for (const auto& [name, known] : member_list().by_name()) racks.insert(known.member().rack());
+  return static_cast<int>(racks.size());
+}
+
 wire::Members Membership::list(bool with_displaced) const {
   wire::Members members;
   members.set_cluster(raw(cluster()));
   *members.mutable_settings() = settings();
   members.set_settings_revision(settings_revision_);
+  members.set_racks_ever(racks_ever());
   for (const auto& [name, peer] : member_list().by_name()) {
     const bool is_awaited =
         (with_displaced || awaits_displaced_) && member_list_.is_displaced(peer);

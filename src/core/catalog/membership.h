@@ -43,6 +43,7 @@ class Membership : LocalMember {
   const KnownMember* find(NodeId node) const { return member_list().find(node); }
   bool is_up(NodeId node) const;
   bool is_drained(NodeId node) const;  // By its name or by its rack.
+  int racks_ever() const;              // Those of former members count too.
   // Whether a client may call a block lost for want of this member (R11).
   bool is_given_up(const KnownMember& peer) const;
 

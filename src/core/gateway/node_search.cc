@@ -15,6 +15,7 @@ NodeSearch::NodeSearch(const PlacementContext& ctx, const wire::Manifest& manife
                        Constraints constraints, std::function<void(Outcome)> done)
     : ctx_(ctx),
       manifest_(manifest),
+      settings_(settings_for_extents(*ctx.topology, ctx.membership)),
       constraints_(std::move(constraints)),
       done_(std::move(done)),
       salt_(ctx.runtime.random.next()),
@@ -64,12 +65,12 @@ void NodeSearch::step() {
   for (size_t rack = 0; rack < rack_fitness.size(); ++rack) rack_fitness[rack] = fitness_of(rack);
   const auto usable =
       static_cast<int>(std::ssize(rack_fitness) - std::ranges::count(rack_fitness, Fitness::kOut));
-  const wire::ClusterSettings& settings = ctx_.membership.settings();
   const auto is_usable = [&](size_t rack) { return rack_fitness[rack] != Fitness::kOut; };
-  auto code = code_for_zones(settings, ctx_.topology->count_by_zone(is_usable));
+  auto code = code_for_zones(settings_, ctx_.topology->count_by_zone(is_usable));
   // Racks may have turned out to be full since the search chose to crowd a zone.
   if (crowds_a_zone_ && !is_desperate_ && lacks_room_in_other_zones()) crowds_a_zone_ = false;
-  if (!code && crowds_a_zone_) code = code_for(settings, std::min(usable, fewest_racks(settings)));
+  if (!code && crowds_a_zone_)
+    code = code_for(settings_, std::min(usable, fewest_racks(settings_)));
   if (!code) {
     if (!std::exchange(last_resort_, true)) return step();
     if (constraints_.even_if_full && needs_room_) return fall_back_to_full_nodes();
@@ -290,15 +291,14 @@ bool NodeSearch::is_full(size_t rack) const {
 
 // Whether full racks would crowd a zone even if all the others were up.
 bool NodeSearch::lacks_room_in_other_zones() const {
-  const wire::ClusterSettings& settings = ctx_.membership.settings();
-  const int limit = racks_counted_in_a_zone(settings, ctx_.topology->zones());
+  const int limit = racks_counted_in_a_zone(settings_, ctx_.topology->zones());
   const auto count = [&](const auto& counts) {
     int sum = 0;
     for (const int racks : ctx_.topology->count_by_zone(counts)) sum += std::min(racks, limit);
     return sum;
   };
   return count([&](size_t rack) { return !is_full(rack); }) <
-         std::min(fewest_racks(settings), count([](size_t) { return true; }));
+         std::min(fewest_racks(settings_), count([](size_t) { return true; }));
 }
 
 wire::Reply NodeSearch::refusal(int usable_racks) const {
@@ -308,13 +308,12 @@ wire::Reply NodeSearch::refusal(int usable_racks) const {
     is_up[rack] = fitness_of(rack) != Fitness::kOut || is_full(rack);
     if (is_full(rack)) ++full_racks;
   }
-  const wire::ClusterSettings& settings = ctx_.membership.settings();
-  const int needed = fewest_racks(settings);
+  const int needed = fewest_racks(settings_);
   const auto up_by_zone = ctx_.topology->count_by_zone([&](size_t rack) { return is_up[rack]; });
   const bool could_roll_with_room = is_roll() && usable_racks + full_racks >= needed &&
                                     (usable_racks < needed || lacks_room_in_other_zones());
   wire::Reply reply;
-  if (code_for_zones(settings, up_by_zone) || could_roll_with_room) {
+  if (code_for_zones(settings_, up_by_zone) || could_roll_with_room) {
     reply.set_status(wire::Reply::FULL);
     reply.set_detail(fmt::format(
         "the cluster is full: new data needs room in {} racks, and {} have none; delete or "

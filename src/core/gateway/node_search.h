@@ -85,6 +85,7 @@ class NodeSearch : public Operation {
 
   const PlacementContext& ctx_;
   const wire::Manifest& manifest_;
+  const wire::ClusterSettings settings_;
   Constraints constraints_;
   std::function<void(Outcome)> done_;
   uint64_t salt_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 #include <numeric>
+#include <set>
 
 #include "wire/extent.h"
 
@@ -23,6 +24,13 @@ uint32_t critical_parity_of(const wire::ClusterSettings& settings) {
 // lowers the tolerance has few machines.
 uint32_t min_k_of(const wire::ClusterSettings& settings) {
   return std::min(max_k_of(settings), tolerance_of(settings) < kDefaultTolerance ? 1U : 3U);
+}
+
+// Two data fragments take one slot less than three, and the majority of the slots is the same. It
+// must not shrink, because a restore of etcd relies on it (R8).
+wire::ClusterSettings with_narrowest_code(wire::ClusterSettings settings) {
+  if (min_k_of(settings) == 3) settings.set_max_k(2);
+  return settings;
 }
 
 // Extra slots let a session be written through as many failures as its critical blocks can be read
@@ -58,6 +66,25 @@ int fewest_racks(const wire::ClusterSettings& settings) {
   return static_cast<int>(min_k_of(settings) + 2 * tolerance_of(settings));
 }
 
+wire::ClusterSettings settings_for_extents(const wire::ClusterSettings& settings, int racks_left,
+                                           int racks_ever) {
+  const int fewest = fewest_racks(settings);
+  return racks_left < fewest && racks_ever >= fewest ? with_narrowest_code(settings) : settings;
+}
+
+wire::ClusterSettings settings_for_extents(const wire::Members& members) {
+  const auto& drained = members.settings().repair().drained();
+  std::set<std::string_view> racks;
+  for (const auto& entry : members.entries()) {
+    const wire::Member& member = entry.member();
+    if (std::ranges::count(drained, member.name()) + std::ranges::count(drained, member.rack()) ==
+        0)
+      racks.insert(member.rack());
+  }
+  return settings_for_extents(members.settings(), static_cast<int>(racks.size()),
+                              static_cast<int>(members.racks_ever()));
+}
+
 std::optional<wire::Code> code_for(const wire::ClusterSettings& settings, int racks) {
   if (!validate(settings) || racks < fewest_racks(settings)) return std::nullopt;
   const uint32_t tolerance = tolerance_of(settings);
@@ -84,7 +111,8 @@ std::optional<wire::Code> code_for_zones(const wire::ClusterSettings& settings,
   std::optional<wire::Code> code = code_for(settings, racks);
   if (!code || racks_by_zone.size() < kZonesThatTolerateOne) return code;
   while (code && !fits(*code)) code = code_for(settings, --racks);
-  return code;
+  if (!code) code = code_for(with_narrowest_code(settings), racks);
+  return code && fits(*code) ? code : std::nullopt;
 }
 
 int racks_counted_in_a_zone(const wire::ClusterSettings& settings, size_t zones) {

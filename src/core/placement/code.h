@@ -26,10 +26,18 @@ Status validate(const wire::ClusterSettings& settings);
 uint32_t tolerance_of(const wire::ClusterSettings& settings);
 int fewest_racks(const wire::ClusterSettings& settings);
 
+// A cluster that has had its fewest racks can go on with one less, as a drain needs, if a narrower
+// code fits there. These are its settings for new extents. `racks_left` counts the racks that are
+// not drained, whether they are up or down.
+wire::ClusterSettings settings_for_extents(const wire::ClusterSettings& settings, int racks_left,
+                                           int racks_ever);
+wire::ClusterSettings settings_for_extents(const wire::Members& members);
+
 // Returns nothing if there are fewer racks than `fewest_racks`, or if the settings are not valid.
 std::optional<wire::Code> code_for(const wire::ClusterSettings& settings, int racks);
 // The same, given the usable racks in each of the cluster's zones. With eight zones or more it is
 // narrow enough that no zone needs more slots than a bulk block can lose, or else there is none.
+// If only that rule stands in the way, it may have one slot less than `fewest_racks`.
 std::optional<wire::Code> code_for_zones(const wire::ClusterSettings& settings,
                                          std::span<const int> racks_by_zone);
 // The most racks of one zone that count towards `fewest_racks`, in a cluster of so many zones.

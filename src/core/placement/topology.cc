@@ -47,6 +47,17 @@ std::optional<size_t> Topology::index_of(std::string_view rack) const {
   return found - racks_.begin();
 }
 
+wire::ClusterSettings settings_for_extents(const Topology& topology, const Membership& membership) {
+  const wire::ClusterSettings& settings = membership.settings();
+  int racks_left = 0;
+  for (const Rack& rack : topology.racks()) {
+    const auto is_drained = [&](const Rack::Node& node) { return membership.is_drained(node.id); };
+    if (!std::ranges::all_of(rack.nodes, is_drained)) ++racks_left;
+    if (racks_left == fewest_racks(settings)) return settings;
+  }
+  return settings_for_extents(settings, racks_left, membership.racks_ever());
+}
+
 std::shared_ptr<const Topology> TopologyCache::get() {
   if (!topology_ || version_ != member_list_.members_version()) {
     std::vector<const wire::Member*> members;

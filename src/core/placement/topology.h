@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "core/catalog/member_list.h"
+#include "core/catalog/membership.h"
 #include "core/placement/code.h"
 
 namespace shardkeep {
@@ -43,6 +43,9 @@ class Topology {
   std::vector<Rack> racks_;
   size_t zones_ = 0;
 };
+
+// As in code.h, for the cluster as this node knows it.
+wire::ClusterSettings settings_for_extents(const Topology& topology, const Membership& membership);
 
 // Caches the topology, and rebuilds it on demand when the members have changed.
 class TopologyCache {

@@ -147,7 +147,7 @@ class ReportCollector : public Operation {
                   std::function<void(ClusterReport)> done)
       : runtime_(runtime),
         transport_(transport),
-        cluster_{.cluster_id = members.cluster(), .settings = members.settings()},
+        cluster_{.cluster_id = members.cluster(), .settings = settings_for_extents(members)},
         done_(std::move(done)) {
     for (const auto& entry : members.entries()) cluster_.nodes.push_back({entry.member(), "down"});
     survey_ = repair::survey_safety(runtime, transport, members, "", [this](wire::Safety safety) {

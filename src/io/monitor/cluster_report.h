@@ -17,7 +17,7 @@ struct ClusterReport {
   };
 
   uint64_t cluster_id = 0;
-  wire::ClusterSettings settings;
+  wire::ClusterSettings settings;  // As they apply to new extents.
   bool catalog_answers = false;
   wire::Safety safety;  // Of stopping any node.
   std::vector<Node> nodes;

@@ -115,7 +115,7 @@ void add_members(MetricsBuilder& metrics, const wire::Members& members) {
   metrics.gauge("racks", help, racks_up, {{"state", "up"}});
   metrics.gauge("racks", help, racks.size() - racks_up, {{"state", "down"}});
   metrics.gauge("racks_needed", "The fewest racks that new data needs.",
-                fewest_racks(members.settings()));
+                fewest_racks(settings_for_extents(members)));
   metrics.gauge("repair_paused", "1 after `shardkeep repair --pause`.",
                 members.settings().repair().paused() ? 1 : 0);
 }

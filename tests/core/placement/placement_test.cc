@@ -54,7 +54,9 @@ TEST(Code, IsNarrowedUntilEightZonesCanHoldItAndNoFurther) {
   EXPECT_EQ(width_in({7, 7, 7}), 15);  // No code would outlast one of these.
   // Writes go on while a zone is down, unless they would crowd another.
   EXPECT_EQ(width_in({7, 2, 1, 1, 1, 1, 1, 0}), 9);
-  EXPECT_FALSE(code_for_zones({}, std::vector{7, 1, 1, 1, 1, 1, 1, 0}));
+  EXPECT_EQ(width_in({7, 1, 1, 1, 1, 1, 1, 0}), 8);
+  EXPECT_FALSE(code_for_zones({}, std::vector{7, 1, 1, 1, 1, 1, 0, 0}));
+  EXPECT_FALSE(code_for_zones({}, std::vector{2, 1, 1, 1, 1, 1, 1, 0}));  // Too few in any case.
 }
 
 TEST(Code, SettingsThatBreakThePromiseOrTheWidthAreInvalid) {

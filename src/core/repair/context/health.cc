@@ -277,8 +277,14 @@ bool Health::has_racks_for_an_extent(bool may_crowd_a_zone) const {
   const std::vector<int> usable = topology->count_by_zone([&](size_t rack) {
     return best_fitness(topology->racks()[rack], fitness_of) != Fitness::kOut;
   });
-  if (!may_crowd_a_zone) return code_for_zones(membership_.settings(), usable).has_value();
-  return std::reduce(usable.begin(), usable.end()) >= fewest_racks(membership_.settings());
+  const wire::ClusterSettings settings = settings_for_extents(*topology, membership_);
+  if (!may_crowd_a_zone) return code_for_zones(settings, usable).has_value();
+  return std::reduce(usable.begin(), usable.end()) >= fewest_racks(settings);
+}
+
+bool Health::is_below_the_fewest_racks() const {
+  return fewest_racks(settings_for_extents(*topology_.get(), membership_)) <
+         fewest_racks(membership_.settings());
 }
 
 }  // namespace shardkeep::repair

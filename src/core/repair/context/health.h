@@ -60,6 +60,7 @@ class Health {
 
   std::shared_ptr<const Topology> topology() const { return topology_.get(); }
   bool has_racks_for_an_extent(bool may_crowd_a_zone) const;
+  bool is_below_the_fewest_racks() const;  // So that a new extent gets the narrowest code.
 
  private:
   enum class Cause : uint8_t {

@@ -209,7 +209,6 @@ Pending plan_batch(RepairContext& ctx, const ScanResult& scan, RepairPlan& plan,
       task_list.assignments.push_back(assign_slots(planning));
       note_forgery(planning);
     }
-    plan.is_crowded |= planning.state.is_open && planning.state.zones.is_crowded();
     plan_gc(planning, step);
     RestorePlanner(planning).run(step);
     plan.has_work |= plan.roll || !plan.changes.empty() || task_list.has_tasks();

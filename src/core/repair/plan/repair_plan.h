@@ -59,7 +59,7 @@ struct RepairPlan {
   uint64_t bytes_left = 0;
   bool has_orphans = false;  // Some records are outside the log, but may still enter it.
   bool unsure = false;       // The member list and a holder's answer, or its silence, disagree.
-  // The loss of a crowded zone would lose a block, or might lose new ones.
+  // The loss of a crowded zone would lose a block.
   bool is_crowded = false;
   std::optional<Time> grace_ends;
   std::string blocked_reason;  // In words, for an operator.

@@ -136,8 +136,15 @@ class SlotAssigner : Planning {
     const bool should = length_of(state.mark) > 0 && ctx.health.is_flapping(holder.node);
     if (!must && !(should && has_replacement(slot, Fitness::kGood))) return false;
     // The tolerance of racks needs every vote, so a lost one is worth a crowded zone.
-    if (!ctx.health.has_racks_for_an_extent(/*may_crowd_a_zone=*/!votes)) {
+    // A drain is not, but it may leave a zone as crowded as it is.
+    if (!ctx.health.has_racks_for_an_extent(!votes || do_drains_keep_their_zones())) {
       plan.blocked_reason = ctx.health.has_racks_for_an_extent(true) ? kNoZones : kNoRacksToRoll;
+      return false;
+    }
+    // The narrowest code costs memory, so a drain first gives a new rack the time to start.
+    if (votes && must && ctx.health.is_below_the_fewest_racks() &&
+        !ctx.health.has_waited_for_a_successor(holder.node)) {
+      plan.blocked_reason = kNoRacksToRoll;
       return false;
     }
     if (!scan.may_roll) {
@@ -147,6 +154,27 @@ class SlotAssigner : Planning {
     plan.roll = scan.may_swap;
     if (plan.roll && length_of(state.mark) > 0) moves(slot, holder);
     return plan.roll;
+  }
+
+  // Whether the open extent has drained nodes, and each can be replaced without crowding a zone
+  // more than it is.
+  bool do_drains_keep_their_zones() const {
+    wire::Extent next = state.extent;
+    for (int slot = 0; slot < state.width(); ++slot) {
+      if (!ctx.health.is_drained(state.contents.slots[slot].holder.node)) continue;
+      const std::vector<NodeId> nodes = uncrowding_candidates(next, slot);
+      if (nodes.empty()) return false;
+      next.mutable_slots(slot)->mutable_incoming()->set_rack(
+          ctx.membership.find(nodes.front())->member().rack());
+    }
+    return std::ranges::any_of(next.slots(), &wire::Slot::has_incoming);
+  }
+
+  std::vector<NodeId> uncrowding_candidates(const wire::Extent& extent, int slot) const {
+    const FitnessOf fitness_of = [&](const Rack&, NodeId node) {
+      return ctx.health.fitness_for_repair(node);
+    };
+    return candidates_for(ctx, fitness_of, scan.manifest, extent, slot, 0, /*may_crowd=*/false);
   }
 
   // A node that came back empty takes its slot again, unless it is likely to fail again.
@@ -176,12 +204,7 @@ class SlotAssigner : Planning {
       kept[i] = state.answers[i] && !ctx.health.is_drained(incoming ? incoming->node : holder.node);
     }
     if (!state.zones.can_spread(state.answers) || state.zones.can_spread(kept)) return false;
-    const FitnessOf fitness_of = [&](const Rack&, NodeId node) {
-      return ctx.health.fitness_for_repair(node);
-    };
-    return candidates_for(ctx, fitness_of, scan.manifest, state.extent, slot, 0,
-                          /*may_crowd=*/false)
-        .empty();
+    return uncrowding_candidates(state.extent, slot).empty();
   }
 
   void assign_moving(int slot, const NodeInventory& holder, const NodeInventory& incoming) {

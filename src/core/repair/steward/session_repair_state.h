@@ -70,7 +70,7 @@ struct SessionRepairState {
   uint64_t bytes_left = 0;
   bool busy = true;
   bool waiting = false;
-  bool is_crowded = false;  // As in the plan.
+  bool is_crowded = false;  // As in the plan, or its open extent is.
   std::string blocked_reason;
 
   bool knows(ExtentId extent, const wire::Mark& other) const;
