@@ -24,8 +24,8 @@ and a wide code has too few of those.
 **Three more faults, found on the way.**
 
 - A drain that gave up a slot could take the last spare fragment from outside a zone. It now waits until a guest has taken its place.
-- If the eighth zone came with a node that had nothing of a session, the alarm could be ten minutes late. A change of the zones now
-  brings a pass for every session that has a crowded extent.
+- By reasoning, the alarm could be ten minutes late if the eighth zone came with a node that repair could not use. A change of the
+  zones now brings a pass for every session that has a crowded extent.
 - After a pause of repair, a crowded session could wait ten minutes to be spread.
 
 **What no fix can change.** Between the labelling and the end of the copying, the fragments lie where they were written, and the large zone

@@ -110,6 +110,16 @@ TEST_F(Guests, AreFilledBeforeADrainGivesUpASlot) {
   expect_no_loss_with_the_large_zone();
 }
 
+TEST_F(Guests, SuchADrainWaitsWhileNoneCanBeAdded) {
+  start_with({14}, /*has_labels=*/false);
+  leave_sessions();
+  label({1, 1, 1, 1, 1, 1, 2, 6});
+  steer([](wire::Steer& s) { s.set_paused(true); });
+  steer([&](wire::Steer& s) { s.set_drain(node(6).name()); });
+  run_for(10min);
+  expect_no_loss_with_the_large_zone();
+}
+
 // Three of the small zones have no room for their share.
 TEST_F(Guests, MakeUpForSmallZonesThatAreFull) {
   start({.racks = 14, .arena_bytes = 4 * kMiB, .small_nodes = 3});
