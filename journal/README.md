@@ -268,7 +268,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H131](bug-H131-silent-first-seeds.md): no operator's command worked while the first six seeds were silent.
 - [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks took no large ones.
 - [H49](bug-H49-full-after-a-reboot.md): after one reboot, a full cluster could not resume or delete some sessions.
-- [H87](bug-H87-late-verdict.md): with most racks out, *lost* sometimes takes over 15 s. **Open, at least in part.**
+- [H87](bug-H87-late-verdict.md): with most racks out, *lost* sometimes took over 15 s.
+- [H105](bug-H105-sixteen-survivors.md): with most racks out and 16 or more left, *lost* can take over 15 s. **Open, at least in part.**
 - [H85](bug-H85-gaps-in-a-busy-session.md): in a busy session, a block without a header was *unavailable* and not *lost*.
 
 ### What operators are told

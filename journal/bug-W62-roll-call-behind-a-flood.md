@@ -16,8 +16,8 @@ the 12 s keep within the promised 15 s.
 **Options that lost** (reasoned). Tracking the pauses between polls too would never forget an old flood, because a healthy node polls all the time. Waiting
 20 s after any vouch would break the 15 s for a node that has stalled once.
 
-**What remains.** A first pause of over 12 s, or of over 5 s once the node is suspected, is [W63](bug-W63-first-long-pause.md). A vouch for
-a member that nobody suspects reaches only the node that it is sent to, so another survivor's roll call does not know of it.
+**What remains.** A first pause of over 12 s, or of over 5 s once the node is suspected, is [W63](bug-W63-first-long-pause.md). Since
+[H87](bug-H87-late-verdict.md), a vouch for a member that nobody suspects reaches the other survivors too.
 
 **Tests.** `FloodedRack` in the simulator. Two of its tests fail without the fix, and three show that the verdict still comes in time. The
 tester's case failed 2 runs of 2 just before the fix, and passed 8 of 8 with it.

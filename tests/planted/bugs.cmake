@@ -189,6 +189,10 @@ plant(ReadersDoNotWriteTheMarkBack campaign core/session/log/log_end.cc
   [[tally.holding_highest >= majority_of(slots_->extent())]] [[true]])
 
 # R11
+plant(ARackWithoutEtcdIsAbsent GivesUpNoRackThatOnlyLacksEtcd core/catalog/roll_call.cc
+  [[sample_.is_silent_except(*present_)]] [[true]])
+plant(OnlySuspectsAreVouchedFor SparesMembersThatAnotherSurvivorHasNewsOf core/catalog/roll_call.cc
+  [[return round_ && member.rack() != rack_]] [[return false]])
 plant(AGatherGivesUpAHolderByItsOwnClock AHolderThatHasJustAnsweredIsNotCountedAsSilent core/stripe/sources.cc
   [[holder.peer->has_failed(*searching_since_, clock_.now())]] [[holder.has != Has::kYes && clock_.now() - *searching_since_ >= 2s]])
 plant(AHoldersSilencesAddUp AHolderThatAnswersNowAndThenIsNotGivenUpThoughTheOthersPresumeItDead

@@ -208,6 +208,76 @@ TEST_F(FloodedRack, ThatHasLongRecoveredIsGivenUpWithinFifteenSeconds) {
   EXPECT_LT(time_until_lost(), 15s);
 }
 
+// The holders that gateway tells clients not to wait for.
+std::set<Node*> given_up_by(Scenario& s, Node& gateway) {
+  Request lookup;
+  lookup.mutable_lookup()->set_session(kName);
+  const wire::Reply reply = ask(s.client("asker"), gateway, lookup);
+  EXPECT_TRUE(reply.has_view());
+  std::set<Node*> nodes;
+  for (const wire::Contact& contact : reply.view().contacts()) {
+    if (contact.presumed_dead()) nodes.insert(s.find_node(NodeId{contact.node()}));
+  }
+  return nodes;
+}
+
+// So many racks are dead that the roll is called, and only three of the living can sign.
+TEST(RollCall, GivesUpNoRackThatOnlyLacksEtcd) {
+  Scenario s({.racks = 18, .nodes_per_rack = 3});
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+  std::vector<Node*> signers;
+  std::vector<Host*> without_etcd;
+  for (Node& node : s.nodes()) {
+    const int rack = std::stoi(node.rack().substr(std::string("rack-").size()));
+    if (rack < 3) {
+      signers.push_back(&node);
+    } else if (rack < 12) {
+      without_etcd.push_back(&node.host());
+    } else {
+      node.process().pause();
+    }
+  }
+  std::vector<Host*> etcd;
+  for (int member = 0; member < s.etcd().size(); ++member) etcd.push_back(&s.etcd().host(member));
+  const GatePtr cut = s.network().cut(without_etcd, etcd);
+  for (int second = 0; second < 30; ++second, s.wait(1s)) {
+    for (Node* node : signers) {
+      for (Node* other : given_up_by(s, *node)) ASSERT_FALSE(other->is_answering()) << second;
+    }
+  }
+  EXPECT_GT(s.world().count("roll_call.most_absent"), 0);
+}
+
+// Two of 40 racks are left, so most others are not even suspected. Half of the holders are only
+// flooded, and the news of them goes to one survivor, which the other polls.
+TEST(RollCall, SparesMembersThatAnotherSurvivorHasNewsOf) {
+  Scenario s({.racks = 40});
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+  Node& told = s.nodes()[0];
+  GatePtr polls = s.hold(requests(Request::kGossip) & to(told.host()));
+  ASSERT_TRUE(s.until_held(polls));
+  Node& other = *std::ranges::find(s.nodes(), polls->held()[0]->from,
+                                   [](Node& node) { return &node.host(); });
+  polls.reset();
+  s.wait(10s);
+  std::set<Node*> flooded;
+  std::set<Node*> dead;
+  for (Node* node : s.holders()) {
+    if (node != &told && node != &other) (flooded.size() < 7 ? flooded : dead).insert(node);
+  }
+  for (Node& node : s.nodes()) {
+    if (&node != &told && &node != &other) node.process().pause();
+  }
+  for (int second = 0; second < 14; ++second, s.wait(1s)) {
+    for (Node* node : flooded) {
+      Request ping;
+      ping.mutable_ping()->set_vouches_for(node->host().address);
+      ask(s.client("reader"), told, ping);
+    }
+  }
+  EXPECT_EQ(given_up_by(s, other), dead);
+}
+
 // Each node of this fleet may let 15 s pass between two probes of etcd.
 TEST(RollCall, WaitsLongerForRacksThatHaveFewOfTheNodes) {
   Shape shape = shape_of(3);

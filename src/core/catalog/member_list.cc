@@ -1,6 +1,7 @@
 #include "core/catalog/member_list.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "base/hash.h"
@@ -90,6 +91,7 @@ bool MemberList::merge(const wire::Rumour& rumour) {
     return true;
   }
   peer.accused_at = clock_.now();
+  if (peer.rumour.accused() && !rumour.accused()) peer.alive_at = clock_.now();
   if (changed) {
     take_over(peer, rumour);
   } else {
@@ -155,10 +157,10 @@ void MemberList::note_direct_vouch(NodeId node) {
     found->second->direct.note(clock_.now());
 }
 
-bool MemberList::needs_a_vouch(const KnownMember& peer) const {
+bool MemberList::needs_a_vouch(const KnownMember& peer, bool is_awaited) const {
   const Time now = clock_.now();
-  return peer.rumour.accused() && peer.gossiped.last <= now - kVouchPeriod &&
-         peer.accused_at > now - kLongestVouching;
+  return peer.gossiped.last <= now - kVouchPeriod &&
+         (peer.rumour.accused() ? peer.accused_at > now - kLongestVouching : is_awaited);
 }
 
 uint64_t MemberList::collect(uint64_t sequence, int limit, wire::News& news) const {
@@ -217,12 +219,32 @@ void MemberList::unindex(const KnownMember& peer) {
   suspicion_timers_.erase(&peer);
 }
 
+bool MemberList::has_lately_been_wrong() const {
+  return last_false_alarm_ > clock_.now() - kCalmBeforePresumedDead;
+}
+
 bool MemberList::doubts_silence() const {
-  return last_false_alarm_ > clock_.now() - kCalmBeforePresumedDead || verdicts_.blames_itself();
+  return has_lately_been_wrong() || verdicts_.blames_itself();
+}
+
+bool MemberList::has_lately_suspected() const {
+  return last_suspicion_ > clock_.now() - kLongestPauseInSuspicions;
+}
+
+bool MemberList::are_many_racks_suspected() const {
+  if (!has_lately_suspected() || suspicion_timers_.size() * kManySuspectedFromOneIn < size())
+    return false;
+  std::set<std::string_view> racks;
+  for (const auto& [peer, timer] : suspicion_timers_) {
+    racks.insert(peer->member().rack());
+    if (racks.size() == kManySuspectedRacks) return true;
+  }
+  return false;
 }
 
 void MemberList::suspect(KnownMember& peer, Duration waited) {
   if (!peer.up) return;
+  if (waited == Duration{}) last_suspicion_ = clock_.now();
   suspicion_timers_[&peer] = clock_.after(kSuspicionTimeout, [this, &peer, waited] {
     if (doubts_silence() && waited < flow::kPatience) {
       return suspect(peer, waited + kSuspicionTimeout);

@@ -32,7 +32,7 @@ void Membership::join(const wire::Member& self) {
   poller_.emplace(peers_, member_list_, node);
   if (!is_well_formed(self)) return;
   registrar_.emplace(peers_, catalog_, member_list_, node);
-  roll_call_.emplace(runtime_, catalog_, member_list_, *poller_, self.rack());
+  roll_call_.emplace(peers_, catalog_, member_list_, *poller_, self);
 }
 
 wire::Gossip Membership::greeting() const {
@@ -106,7 +106,7 @@ void Membership::hear_vouch(const Address& address) {
   const KnownMember* peer = member_list_.find_address(address);
   if (peer) member_list_.note_direct_vouch(peer->id());
   if (peer && !peer->rumour.accused()) early_vouches_[peer->id()] = runtime_.clock.now();
-  vouch_for(address);
+  vouch_for(address, peer && roll_call_ && roll_call_->awaits(peer->member()));
 }
 
 // Only a suspicion can carry a vouch to the others, and the next bytes may be seconds away.
@@ -117,10 +117,10 @@ void Membership::repeat_early_vouch(const wire::Member& suspect) {
   }
 }
 
-void Membership::vouch_for(const Address& address) {
+void Membership::vouch_for(const Address& address, bool is_awaited) {
   const KnownMember* peer = member_list_.find_address(address);
   if (peer) member_list_.note_alive(peer->id());
-  if (!peer || !member_list_.needs_a_vouch(*peer)) return;
+  if (!peer || !member_list_.needs_a_vouch(*peer, is_awaited)) return;
   runtime_.counters.add("membership.vouched");
   wire::Rumour rumour = peer->rumour;
   rumour.set_vouches(rumour.vouches() + 1);

@@ -87,7 +87,7 @@ class Membership : LocalMember {
   // For a value of kRollCallKey that has just been read.
   void answer_roll_call(const Catalog::Item& item);
   // Somebody has just had late bytes from that address. If its member is suspected, now or very
-  // soon, all nodes are told.
+  // soon, or a roll call awaits it, all nodes are told.
   void hear_vouch(const Address& address);
 
  private:
@@ -102,7 +102,7 @@ class Membership : LocalMember {
   void hear(const wire::Rumour& rumour) override;
   void hear(const wire::ClusterSettings& settings, Revision revision) override;
   void announce_self(Revision registered_at, uint64_t epoch) override;
-  void vouch_for(const Address& address);
+  void vouch_for(const Address& address, bool is_awaited = false);
   void repeat_early_vouch(const wire::Member& suspect);
   void reclaim_address_from(NodeId rival);
   void forget_a_predecessor();

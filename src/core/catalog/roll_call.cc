@@ -24,13 +24,14 @@ std::set<std::string> signers_since(uint64_t round, const wire::Attendance& atte
 
 }  // namespace
 
-RollCall::RollCall(Runtime runtime, Catalog& catalog, const MemberList& member_list,
-                   const GossipPoller& poller, std::string rack)
-    : runtime_(runtime),
+RollCall::RollCall(Peers& peers, Catalog& catalog, const MemberList& member_list,
+                   const GossipPoller& poller, const wire::Member& self)
+    : runtime_(peers.runtime()),
       catalog_(catalog),
       member_list_(member_list),
       poller_(poller),
-      rack_(std::move(rack)) {
+      rack_(self.rack()),
+      sample_(peers, member_list, poller, self) {
   tick_after(pause());
 }
 
@@ -45,18 +46,33 @@ void RollCall::answer(const Catalog::Item& item) {
                              [this](const auto&) { const Pending finished = std::move(signing_); });
 }
 
+// Racks may merely lack etcd, so this node must miss them too.
 bool RollCall::is_absent(const wire::Member& member) const {
+  const Time now = runtime_.clock.now();
+  const bool has_long_missed_most =
+      poller_.has_lately_missed_most() && heard_sources_at_ <= now - kRollCallDuration;
   return present_ && !present_->contains(member.rack()) && member.signs_roll_calls() &&
-         poller_.has_lately_missed_most() &&
-         runtime_.clock.now() - read_at_ <= 2 * (pause() + kPromptRollCallRead);
+         (has_long_missed_most || sample_.is_silent_except(*present_)) &&
+         now - read_at_ <= 2 * (pause() + kPromptRollCallRead);
+}
+
+bool RollCall::awaits(const wire::Member& member) const {
+  return round_ && member.rack() != rack_ && !signers_.contains(member.rack());
 }
 
 void RollCall::tick_after(Duration pause) {
   step_ = runtime_.clock.after(pause, [this] { tick(); });
 }
 
+void RollCall::rest_until(Time end) {
+  if (have_more_failed()) doubts_ = false;
+  if (!doubts_ || runtime_.clock.now() >= end) return tick_after({});
+  step_ = runtime_.clock.after(kGossipTick, [this, end] { rest_until(end); });
+}
+
 void RollCall::tick() {
-  if (!poller_.has_lately_missed_most()) {
+  if (!poller_.has_lately_missed_most()) heard_sources_at_ = runtime_.clock.now();
+  if (!poller_.has_lately_missed_most() && !sample_.are_many_silent()) {
     doubts_ = false;
     forget();
     return tick_after(kGossipTick);
@@ -83,17 +99,27 @@ void RollCall::tick() {
 void RollCall::on_read(const Catalog::Item& item) {
   const wire::Attendance attendance = attendance_in(item);
   // Nobody would sign a round that somebody has deleted.
-  if (!round_ || attendance.round() < *round_) return call(attendance.round());
-  std::set<std::string> signers = signers_since(*round_, attendance);
-  signers.insert(rack_);
-  if (present_) present_->insert(signers.begin(), signers.end());
-  if (!are_few(present_.value_or(signers))) {
+  if (round_ &&
+      attendance.round() < (later_rounds_.empty() ? *round_ : later_rounds_.back().number))
+    forget();
+  if (!round_) return call(attendance.round());
+  signers_ = signers_since(*round_, attendance);
+  signers_.insert(rack_);
+  if (present_) present_->insert(signers_.begin(), signers_.end());
+  waited_ += pause();
+  for (LaterRound& later : later_rounds_) later.waited += pause();
+  if (!are_few(present_.value_or(signers_))) {
+    present_.reset();
+    if (!later_rounds_.empty()) {
+      take_next_round();
+      return tick_after(pause());
+    }
     runtime_.counters.add("roll_call.answered");
     forget();
-    return tick_after(write_probe_pause(member_list_.size()));
+    return rest_until(runtime_.clock.now() + write_probe_pause(member_list_.size()));
   }
-  waited_ += pause();
-  if (waited_ >= time_to_sign(signers)) return call(attendance.round(), /*concludes=*/true);
+  if (waited_ >= time_to_sign(signers_)) return call(attendance.round(), /*concludes=*/true);
+  if (have_more_failed() && later_rounds_.size() < kMaxLaterRounds) return call(attendance.round());
   answer(item);
   tick_after(pause());
 }
@@ -116,16 +142,34 @@ void RollCall::call(uint64_t after_round, bool concludes) {
       present_->insert(rack_);
       if (!are_few(*present_)) present_.reset();
     }
-    waited_ = {};
-    round_ = after_round + 1;
-    if (!outcome) forget();
+    outcome ? note_round(after_round + 1, concludes) : forget();
     tick_after(outcome ? pause() : write_probe_pause(member_list_.size()));
   };
   step_ = catalog_.update(std::string(kRollCallKey), edit, Urgency::kBackground, on_outcome);
 }
 
+void RollCall::note_round(uint64_t number, bool replaces) {
+  if (!replaces || later_rounds_.empty()) {
+    later_rounds_.push_back({number});
+    silent_at_last_call_ = sample_.silent();
+  }
+  if (!round_ || replaces) take_next_round();
+}
+
+void RollCall::take_next_round() {
+  round_ = later_rounds_.front().number;
+  waited_ = later_rounds_.front().waited;
+  later_rounds_.pop_front();
+}
+
+bool RollCall::have_more_failed() const {
+  return sample_.are_most_silent() && sample_.silent() > silent_at_last_call_;
+}
+
 void RollCall::forget() {
+  later_rounds_.clear();
   round_.reset();
+  signers_.clear();
   present_.reset();
 }
 

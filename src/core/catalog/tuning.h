@@ -165,8 +165,27 @@ inline constexpr Duration kRollCallDuration = 9s;
 // A rack behind a flooded link cannot sign, so any other sign of life spares a member for this
 // long. The verdict on a dead one takes about as long anyway, and is due within 15 s.
 inline constexpr Duration kSilenceOfTheAbsent = 12s;
+// The rounds that a node may begin while it waits for an earlier one.
+inline constexpr size_t kMaxLaterRounds = 3;
 // A round takes this many signatures, which bounds the writes. So many racks keep gossip going.
 inline constexpr int kMaxSignatures = 16;
+
+// The sample of racks (rack_sample.cc).
+
+// A node samples if at least so many racks have suspects, and these are such a part of the members.
+// Failures within the tolerance, or scattered over a fleet, then do not make all nodes dial others.
+inline constexpr size_t kManySuspectedRacks = 4;
+inline constexpr size_t kManySuspectedFromOneIn = 8;
+// Gossip finds dead members in waves, and a node that blames itself can take 16 s for each.
+inline constexpr Duration kLongestPauseInSuspicions = 20s;
+// The racks in a sample, how often it pings them, and how long the first answers may take.
+inline constexpr size_t kSampledRacks = 16;
+inline constexpr uint64_t kTicksPerSamplePing = 4;
+inline constexpr uint64_t kTicksPerPingOfTheSilent = 12;
+inline constexpr uint64_t kTicksToAnswerASample = 2;
+// A node calls the roll if more than this part of its sample is silent. That is well below a half,
+// because a sample can mislead, and above what three racks of 14 make.
+inline constexpr size_t kManySilentAboveOneIn = 4;
 
 // Gateways (core/gateway/).
 

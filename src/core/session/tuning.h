@@ -70,6 +70,9 @@ inline constexpr Duration kOrderlyDeletionTimeout = 6s;
 
 // The pause between rounds. It is jittered, so that competing proposers stop preempting each other.
 inline constexpr Backoff kRoundBackoff{.first = 4ms, .longest = 500ms};
+// While a round waits for slots that have failed, the manifest is read this often, for the verdict
+// on them. Only one session of a process does so each time.
+inline constexpr Duration kVerdictPollPeriod = 500ms;
 // How many headers one request asks for. A node serves that many in a fraction of a millisecond.
 inline constexpr uint32_t kHeadersPerPage = 512;
 // Enough for twice the records of a full extent. It bounds what a false outline can cause.

@@ -64,6 +64,10 @@ struct Context {
   CatalogClient catalog_client;
   LogCache closed_logs;
   size_t pipeline_bytes = 0;
+  // Sessions whose slots are silent take turns at asking for the verdict on them, and all ask once
+  // one has got it (log_end.cc).
+  Time asked_for_a_verdict_at = Time::min();
+  Time got_a_verdict_at = Time::min();
   // Whether a closed mark is enough to enter the successor that it names. A node has etcd record
   // the roll first, because a tenant can write any mark, and could point it at another tenant's
   // extent.

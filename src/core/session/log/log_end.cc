@@ -89,16 +89,16 @@ class FindLogEnd : public Operation {
     const auto on_peek = [this](const Tally& tally) { on_peeked(tally); };
     if (is<Salvage>()) {
       step_ = salvage_round(*slots_, on_peek);
-    } else if (is<Observe>()) {
-      step_ = peek_round(*slots_, on_peek);
-    } else if (is<Touch>()) {
-      step_ = touch_round(*slots_, on_peek);
+    } else if (is<Observe, Touch>()) {
+      step_ = is<Touch>() ? touch_round(*slots_, on_peek) : peek_round(*slots_, on_peek);
+      poll_during_the_round();
     } else {
       take_ballot();
     }
   }
 
   void on_peeked(const Tally& tally) {
+    poll_ = nullptr;
     forgotten_count_ = std::max(forgotten_count_, tally.forgotten_count);
     if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
     if (may_go_on_unseen(tally))
@@ -129,9 +129,11 @@ class FindLogEnd : public Operation {
     promised_ = ballot_above(promised_, context_.runtime.random);
     step_ = promise_round(*slots_, promised_,
                           [this, ballot = promised_](const Tally& t) { on_promised(ballot, t); });
+    poll_during_the_round();
   }
 
   void on_promised(Ballot ballot, const Tally& tally) {
+    poll_ = nullptr;
     if (tally.outcome == Outcome::kRefused) return on_refused(tally);
     if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
     if (may_go_on_unseen(tally))
@@ -193,10 +195,12 @@ class FindLogEnd : public Operation {
     last_answered_ = now();
     has_sent_deletion_ |= deletes() && mark.deletion();
     step_ = accept_round(*slots_, mark, [this, mark](const Tally& tally) {
+      poll_ = nullptr;
       if (tally.outcome == Outcome::kRefused) return on_refused(tally);
       if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
       on_chosen(mark);
     });
+    poll_during_the_round();
   }
 
   // A successor is used only after a majority hold the closed mark, so every majority includes a
@@ -251,7 +255,7 @@ class FindLogEnd : public Operation {
   void on_no_majority(const Tally& tally) {
     count("mark.no_majority");
     after_backoff([this] { begin(); });
-    if (reload_) return;
+    if (reload_ && !is_polling_) return;
     reload([this, tally, was_long = is_long_unanswered()](const auto&) {
       if (is<Salvage>()) return settle_for(tally.remembered);
       if (tally.outcome == Outcome::kImpossible) {
@@ -260,9 +264,47 @@ class FindLogEnd : public Operation {
         return;
       }
       if (!was_long || !is_long_unanswered()) return;
-      if (most_have_failed()) return end(silent_end());
+      if (most_have_failed()) return end_as_silent();
       if (most_have_failed(tally.withheld)) end(withheld_end());
     });
+  }
+
+  // A process that hears few nodes takes 6 s over each round, and the verdict must not wait for
+  // that. Nodes are in no hurry for it, and a fleet of them would burden etcd.
+  void poll_during_the_round() {
+    if (!context_.trusts_marks || is<Salvage>()) return;
+    poll_ = context_.runtime.clock.after(kVerdictPollPeriod, [this, set = now()] { poll(set); });
+  }
+
+  // A turn is worth taking before a verdict is due, because it also finds a live gateway.
+  void poll(Time last_tick) {
+    poll_during_the_round();
+    if (reload_ || !are_most_silent()) return;
+    const bool has_turn = context_.asked_for_a_verdict_at <= last_tick;
+    const bool follows = is_long_unanswered() &&
+                         context_.got_a_verdict_at > std::max(polled_at_, last_answered_) &&
+                         polled_at_ <= now() - flow::kSilenceBeforeLost;
+    if (!has_turn && !follows) return;
+    if (has_turn) context_.asked_for_a_verdict_at = now();
+    if (follows) polled_at_ = now();
+    count("mark.verdict_polls");
+    reload([this](const auto&) {
+      if (poll_ && is_long_unanswered() && most_have_failed()) end_as_silent();
+    });
+    is_polling_ = true;
+  }
+
+  bool are_most_silent() {
+    int present = 0;
+    for (int slot = 0; slot < slots_->size(); ++slot) {
+      present += !slots_->is_gone(slot) && !slots_->peer(slot).has_failed(last_answered_, now());
+    }
+    return present < majority_of(slots_->extent());
+  }
+
+  void end_as_silent() {
+    context_.got_a_verdict_at = now();
+    end(silent_end());
   }
 
   // A roll may have been chosen before the votes were lost, and its seal may be on its way.
@@ -344,6 +386,7 @@ class FindLogEnd : public Operation {
 
   // Runs `if_same` only if a linearizable read of the manifest has nothing new to try.
   void reload(std::function<void(const wire::SessionView&)> if_same, int64_t seen_revision = 0) {
+    is_polling_ = false;
     reload_ = context_.catalog_client.refresh(
         view_.manifest(), std::max(seen_revision, view_.revision()),
         [this, if_same = std::move(if_same)](Result<Refreshed> refreshed) {
@@ -395,6 +438,7 @@ class FindLogEnd : public Operation {
   void end(Result<LogEnd> result) {
     step_ = nullptr;
     reload_ = nullptr;
+    poll_ = nullptr;
     if (result) result->forgotten_count = forgotten_count_;
     // The outcome is open, because whoever finds the mark on a returning slot finishes the
     // deletion.
@@ -418,6 +462,9 @@ class FindLogEnd : public Operation {
   int retries_ = 0;
   Pending step_;
   Pending reload_;
+  bool is_polling_ = false;       // With that reload, which then yields to one that has a tally.
+  Pending poll_;                  // Set only during a round.
+  Time polled_at_ = Time::min();  // For another session's verdict.
 };
 
 }  // namespace

@@ -1,0 +1,9 @@
+# H105: with most racks out and 16 or more left, *lost* can take over 15 s (open)
+
+**How it shows.** It needs a cluster of at least 33 racks. In the simulator, with 16 of 100 racks left, the verdict took 19 to 22 s, and once more than the
+call's 30 s. With 25 of 100 or 16 of 40 left it was now and then a second late. No answer is wrong. It was found while [H87](bug-H87-late-verdict.md) was fixed.
+
+**The cause.** A round of the roll call takes only 16 signatures, which bounds its writes. Once it has them it shows nothing about the other racks, so
+the verdict is left to gossip, which finds the dead in waves.
+
+**Tests.** `SixteenSurvivors.ReportALossWithinFifteenSeconds` is expected to fail. Its control has 15 survivors.
