@@ -192,6 +192,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W63](bug-W63-first-long-pause.md): a link's first pause of over 5 s gives a false *lost*. **Open, at least in part.**
 - [W64](bug-W64-cut-off-with-etcd.md): a rack that is cut off with etcd's majority takes the others for dead. **Open, at least in part.**
 - [W50](bug-W50-chains-of-callbacks.md): in C++, a chain of writes that went on in callbacks could leave a hole.
+- [W105](bug-W105-chain-handed-over.md): in C++, a chain that is handed to another thread can leave a hole. **Open, at least in part.**
 - [W51](bug-W51-stale-exists.md): a stale read of etcd made a create say *exists*.
 - [W79](bug-W79-outage-between-steps.md): `bulk_update_state` failed as *unavailable* with its first steps stored.
 - [W80](bug-W80-shared-run-control.md): an overtaken run wrote into a subgraph if runs shared a `RunControl`.

@@ -13,7 +13,8 @@ fencing are unchanged, so the wait cannot cause a wrong state. LangGraph does no
 private attribute of the run's loop. If a later release renames that, the error returns and the tests fail.
 
 No saver can help in two cases, in which the stream must be read to its end first. With `durability="exit"`, LangGraph has not
-even queued the checkpoint yet. And another process cannot see this one's queue.
+even queued the checkpoint yet. And another process cannot see this one's queue. These are then two runs at once, and the one that
+is overtaken is *fenced*, as promised. LangGraph's own `InMemorySaver` does not take such an answer either, and reports nothing.
 
 **Tests.** `test_an_interrupt_may_be_answered_before_its_checkpoint_is_stored`, and the cases of
 `test_a_lone_worker_may_answer_an_interrupt_when_it_sees_it` with `async`. In 600 more such conversations, none failed.

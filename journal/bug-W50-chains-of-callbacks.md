@@ -11,7 +11,7 @@ the callbacks of the calls that it makes. Each thread has a number that is never
 that it does not grow with every thread that has ever written.
 
 **What remains.** The library cannot see a chain that the application hands to another thread, or to the callback of another handle. As
-documented, that write continues the last pipeline of the thread that makes it, or else the handle's latest.
+documented, that write continues the last pipeline of the thread that makes it, or else the handle's latest. That is [W105](bug-W105-chain-handed-over.md).
 
 **Tests.** `ChainOfCallbacks`, and `BadInput.ANewThreadDoesNotContinueThePipelineOfOneThatHasEnded`.
 

@@ -26,6 +26,29 @@ int in_a_child(const std::function<bool()>& work) {
   return status;
 }
 
+// A thread's write fails, and another thread goes on with its chain. Returns that write's result.
+Result<uint32_t> hand_over_a_failed_chain(Session& session, bool beside_a_third_thread) {
+  const Content small(10);
+  must(session.append(small, {.name = "taken"}));
+  std::thread([&] { EXPECT_FALSE(session.append(small, {.name = "taken"}).ok()); }).join();
+  if (beside_a_third_thread) must(session.append(small));
+  return std::async(std::launch::async, [&] { return session.append(small, {.pipelined = true}); })
+      .get();
+}
+
+using HandedOverChain = ClusterTest;
+
+TEST_F(HandedOverChain, LeavesNoHoleWhileAThirdThreadWrites) {
+  Session session = start();
+  KNOWN_BUG("W105", "hand_over_a_failed_chain.*Actual: true");
+  EXPECT_FALSE(hand_over_a_failed_chain(session, true).ok());
+}
+
+TEST_F(HandedOverChain, ControlInWhichNoOtherThreadWrites) {
+  Session session = start();
+  EXPECT_FALSE(hand_over_a_failed_chain(session, false).ok());
+}
+
 // Four bulk blocks, and a stream that delivers them into the caller's memory as in cpp.md.
 class PlacedStream : public ClusterTest {
  protected:
