@@ -6,4 +6,8 @@ call's 30 s. With 25 of 100 or 16 of 40 left it was now and then a second late. 
 **The cause.** A round of the roll call takes only 16 signatures, which bounds its writes. Once it has them it shows nothing about the other racks, so
 the verdict is left to gossip, which finds the dead in waves.
 
+**A fix that was not made** (reasoned). Rounds could take signatures from half of the racks. But nodes of the last release stop signing at 16, so a
+caller would count their living racks as absent, and a client that is cut off would hear *lost*. A member's record would have to say how far it signs. Each
+round would also make up to eight times the writes to one key, just when many nodes doubt at once. A late verdict seemed the smaller harm.
+
 **Tests.** `SixteenSurvivors.ReportALossWithinFifteenSeconds` is expected to fail. Its control has 15 survivors.

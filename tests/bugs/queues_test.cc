@@ -283,7 +283,15 @@ class FullCache : public testing::Test {
       std::ignore = ScriptedSession::remove(open->client(), name, {.force = true}).wait();
     }
     s->wait(5min);
-    return store_sessions("new", capacity) == capacity;
+    const int stored = store_sessions("new", capacity);
+    if (stored == capacity) return true;
+    // Sessions that outrun the eviction get narrower codes, so fewer of them fill the cluster. It
+    // may then refuse, but only once all old ones are gone, and only until a new one is idle.
+    for (int i = 0; i < capacity; ++i) {
+      if (s->manifest("old" + std::to_string(i))) return false;
+    }
+    s->wait(5s);
+    return store_sessions("later", capacity - stored) == capacity - stored;
   }
 
   const std::string block = std::string(32 * kKiB, 'x');
