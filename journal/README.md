@@ -135,6 +135,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L66](bug-L66-restore-undoes-a-deletion.md): a restore of etcd undid a forced deletion.
 - [L67](bug-L67-forgotten-members-after-a-restore.md): members that were forgotten after a restore were never asked.
 - [L68](bug-L68-stale-note-of-a-deletion.md): an old note of a deletion made an intact session lost.
+- [L111](bug-L111-votes-under-an-alarm.md): `ok-to-stop` and `status` counted the votes that a node with the alarm of a restore withholds.
 - [L110](bug-L110-what-a-survey-missed.md): three more ways in which a restore of etcd undid a forced change.
 - [H110](bug-H110-put-without-a-majority.md): `put` to a session that exists failed while etcd had no majority.
 - [L69](bug-L69-restore-undoes-a-move.md): after a restore, a machine that had changed clusters could not rejoin.

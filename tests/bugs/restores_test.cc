@@ -1,5 +1,8 @@
 // What a restore of etcd makes the cluster forget: a forced recovery or deletion, or a member.
+#include <ranges>
+
 #include "core/holder/tuning.h"
+#include "core/repair/steward/safety.h"
 #include "core/store/storage.h"
 #include "sim/etcd/exchange.h"
 #include "tests/bugs/known_bug.h"
@@ -465,6 +468,71 @@ TEST(RestoreAlarm, OfOneNodeDoesNotKeepOthersFromGettingReady) {
   s.wait(2min);
   EXPECT_TRUE(s.nodes().front().is_caught_up());
   EXPECT_THAT(headline_of(status(s)), testing::StartsWith("Everything is readable"));
+}
+
+// Some machines were off during the restore, and start by themselves. Every node has a slot.
+class AlarmBesideAnOlderSession : public testing::Test {
+ protected:
+  void restore_without(
+      int late, const std::function<void()>& before_they_start = [] {}) {
+    ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
+    s.client("a").crash();
+    s.wait(10s);
+    for (Node& node : s.nodes()) node.crash();
+    s.etcd().restore_backup(s.etcd().keys().revision());
+    s.etcd().renew_id();
+    for (Node& node : s.nodes() | std::views::drop(late)) {
+      node.settings().trust_catalog = true;
+      node.start();
+    }
+    s.wait(3s);
+    before_they_start();
+    for (Node& node : s.nodes() | std::views::take(late)) node.start();
+    s.wait(5s);
+    std::ignore = status(s);
+    s.wait(1min);
+  }
+
+  void expect_the_full_tolerance() {
+    EXPECT_TRUE(repair::is_safe(status(s).safety));
+    for (Node& node : s.nodes()) EXPECT_TRUE(node.is_caught_up());
+    s.nodes().back().crash();
+    EXPECT_EQ(s.resume("b").outcome(), "ok");
+  }
+
+  static Shape three_racks() {
+    Shape shape{.racks = 3};
+    shape.server.founding.set_tolerance(1);
+    return shape;
+  }
+
+  Scenario s{three_racks()};
+};
+
+TEST_F(AlarmBesideAnOlderSession, CostsItNoVoteForLong) {
+  restore_without(1);
+  expect_the_full_tolerance();
+}
+
+TEST_F(AlarmBesideAnOlderSession, NorIfTheNodeReachesEtcdOnlyLater) {
+  GatePtr cut;
+  restore_without(1, [&] {
+    cut = s.hold(from(s.nodes()[0].host()) & [](const Packet& packet) { return !packet.request; });
+  });
+  cut.reset();
+  s.wait(15s);
+  ASSERT_TRUE(s.nodes()[0].server().store().anchor().went_back());
+  std::ignore = status(s);
+  s.wait(35s);
+  expect_the_full_tolerance();
+}
+
+TEST_F(AlarmBesideAnOlderSession, IsNotCountedAsAVoteWhileTheSessionCannotRoll) {
+  GatePtr rolls;
+  restore_without(1, [&] { rolls = s.hold(requests(Request::kAgree)); });
+  const wire::Safety safety = status(s).safety;
+  EXPECT_FALSE(repair::is_safe(safety));
+  EXPECT_EQ(safety.margin(), 0);
 }
 
 // The snapshot has the machine in the cluster that it has left since.

@@ -279,6 +279,8 @@ Answer Holder::list(const wire::List& request) {
   Answer answer;
   *answer.reply.mutable_listing() = listing_of(store_, key, request);
   answer.reply.mutable_listing()->set_incarnation(self_.incarnation());
+  answer.reply.mutable_listing()->set_withheld(store_.anchor().went_back() &&
+                                               is_withheld(store_, store_.find(key)->state));
   return answer;
 }
 

@@ -246,6 +246,8 @@ inline constexpr Duration kOrphanSweepTimeout = 1s;
 inline constexpr uint32_t kHandicapShutIn = 32;
 inline constexpr uint32_t kHandicapWithoutEtcd = 64;
 inline constexpr uint32_t kHandicapNotReady = 128;
+// A grade of its own, because the change is what makes stewards look at the node's votes again.
+inline constexpr uint32_t kHandicapAlarm = 256;
 // How often a node looks for obstacles to its work as a steward.
 inline constexpr Duration kHandicapTick = 2500ms;
 // A node that is still not ready after so many ticks leaves its sessions to others.

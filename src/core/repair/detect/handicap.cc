@@ -24,8 +24,8 @@ void Handicap::tick() {
                                         (is_shut_in_ || does_another_miss_a_member()));
   if (is_shut_in_) handicap += kHandicapShutIn;
   if (failures_alone_ == kFailuresWithoutEtcd) handicap += kHandicapWithoutEtcd;
-  if (ticks_not_ready_ == kTicksNotReady || !catalog_.alarm().empty())
-    handicap += kHandicapNotReady;
+  if (ticks_not_ready_ == kTicksNotReady) handicap += kHandicapNotReady;
+  if (!catalog_.alarm().empty()) handicap += kHandicapAlarm;
   ctx_.membership.set_handicap(handicap, missed_members());
 }
 

@@ -46,6 +46,7 @@ struct NodeInventory {
   bool is_incoming = false;
   Answer answer = Answer::kSilent;
   Incarnation incarnation{};
+  bool withholds_its_vote = false;  // As in wire::Listing.
 
   bool is_listed() const { return answer == Answer::kListed; }
   bool is_silent() const { return answer == Answer::kSilent; }

@@ -349,7 +349,8 @@ uint64_t view_of(const Membership& membership) {
 void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
                    const SessionRepairState* state, wire::Safety& safety) {
   const wire::Extent& open = open_extent(manifest);
-  const int votes = votes_of(open, ctx.membership);
+  const bool has_seen_it = state && state->end_sought_in == ExtentId{open.id()};
+  const int votes = votes_of(open, ctx.membership) - (has_seen_it ? state->withheld_votes : 0);
   if (!state || state->changes_scanned < state->changes)
     return add_unchecked(manifest.name(), safety);
   if (state->end != LogEndState::kKnown && state->end_sought_in != ExtentId{open.id()})
