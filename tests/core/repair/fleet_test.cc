@@ -300,7 +300,9 @@ TEST_F(Fleet, EveryRackOfASmallClusterIsDrainedAfterItsSuccessorHasStarted) {
 }
 
 TEST_F(Fleet, ADrainThatHasNowhereToGoSaysSoAndAnUnknownNameIsRefused) {
-  start({.racks = 9});
+  Shape shape{.racks = 5};  // Nine racks could go on with eight.
+  shape.server.founding.set_tolerance(2);
+  start(shape);
   leave("s", 0, 1);
   EXPECT_EQ(steer([](wire::Steer& s) { s.set_drain("no such rack"); }).status(),
             wire::Reply::INVALID);
