@@ -57,3 +57,8 @@ History 8101108 failed as *hang* with and without those fixes, which was a false
 of etcd when two racks failed, so it withheld its vote, as R8 says. Two other voters then died, and the owner's write waited until its deadline.
 The checker now leaves out a withheld vote, but only while so many racks are disturbed that no survey can end. So a vote that is withheld without need
 still fails. The same history then showed two real bugs, [T103](bug-T103-withheld-vote.md) and [L100](bug-L100-move-beside-a-gap.md).
+
+Two more were false alarms on `69e8d8b`, and the checker now knows both cases. In history 9101878, a truncation timed out while it waited for a block
+that it brought back into the critical window. That block needed a node which the client could not reach but others could, so it was neither readable nor lost.
+In history 9101804, a block stayed one fragment short, because the only other racks were kept for silent nodes that might bring lost blocks back (R13).
+`status` said that a rack was lacking.

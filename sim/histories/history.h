@@ -98,7 +98,7 @@ class History {
   void excuse(Session& session);
   void check_that_nothing_is_destroyed();
   void judge_error(Session& session, const char* call, const Error& error, Duration began,
-                   std::optional<uint32_t> index);
+                   std::optional<uint32_t> index, uint32_t truncated_to = 0);
 
   // Once nothing has changed for a while, every call gets its answer, even if that is *lost*.
   bool is_a_hang(Session& session, const Error& error, Duration began, bool needs_room);

@@ -4,8 +4,27 @@
 #include "core/store/storage.h"
 #include "sim/campaign/redundancy.h"
 #include "sim/histories/history.h"
+#include "wire/extent.h"
 
 namespace shardkeep::sim::histories {
+namespace {
+
+// A silent node that may bring a lost block back keeps its rack, beside its successor's (R13).
+void leave_out_kept_racks(Cluster& cluster, const wire::Extent& extent,
+                          std::set<std::string>& racks) {
+  for (const wire::Slot& slot : extent.slots()) {
+    std::set<std::string> kept;
+    std::set<std::string> used;
+    for (const wire::Holder* named : named_in(slot)) {
+      const Node* node = cluster.find_node(NodeId{named->node()});
+      (node && node->is_up() ? used : kept).insert(named->rack());
+    }
+    if (used.empty()) continue;
+    std::erase_if(racks, [&](auto& rack) { return kept.contains(rack) && !used.contains(rack); });
+  }
+}
+
+}  // namespace
 
 bool History::is_calm(Host& host, Duration since) {
   return health_[&host].faults == 0 && health_[&host].since <= since;
@@ -47,7 +66,7 @@ void History::check_that_nothing_is_destroyed() {
 }
 
 void History::judge_error(Session& session, const char* call, const Error& error, Duration began,
-                          std::optional<uint32_t> index) {
+                          std::optional<uint32_t> index, uint32_t truncated_to) {
   const bool is_lost = error.code == ErrorCode::kLost, is_end = error.lost_blocks.empty();
   const std::string what = fmt::format("{} of {} says {}", call, session.name, error.message);
   if (error.code == ErrorCode::kFenced || (is_lost && is_end && !error.may_return))
@@ -103,6 +122,11 @@ void History::judge_error(Session& session, const char* call, const Error& error
       Holdings(cluster_, *session.manifest, votes).least_spare_votes < 0)
     return;
   if (index && margin_of(held, session, *index) < 0) return;
+  // A truncation first reads what it brings back into the window, or waits until that is lost.
+  const uint32_t window = std::min(truncated_to, session.manifest->critical_last());
+  for (uint32_t i = truncated_to - window; i < truncated_to && !is_lost; ++i) {
+    if (i < session.blocks.size() && margin_of(held, session, i) < 0) return;
+  }
   // The reserve for truncations is only a few hundred bytes in such small arenas.
   if (writes && ((is_lost && !is_end) || (fills_up_ && (call == std::string("a write") ||
                                                         what.find("full") != std::string::npos))))
@@ -183,8 +207,11 @@ void History::check_at_the_end(Session& session) {
   if (session.handle.expired() || fills_up_) return;
   const auto shortfall = [&]() -> std::string {
     if (session.handle.expired()) return "";
+    const bool has_lost = std::ranges::any_of(session.blocks, &Block::excused);
     for (const wire::Extent& extent : session.manifest->extents()) {
-      if (extent.slots_size() - guests_of(extent).count() > calm_racks(now()).size()) return "";
+      std::set<std::string> racks = calm_racks(now());
+      if (has_lost) leave_out_kept_racks(cluster_, extent, racks);
+      if (extent.slots_size() - guests_of(extent).count() > racks.size()) return "";
     }
     const Future<ScriptedSession> fresh =
         ScriptedSession::open(cluster_.client("checker"), session.name);
