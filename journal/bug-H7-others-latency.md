@@ -1,44 +1,55 @@
-# H7: other sessions' reads slow down when racks lose power (improved, but open)
+# H7: other sessions' reads slow down when racks lose power (fixed for repair, open for large resumes)
 
 **How it showed.** On links of 10 Gbit/s with TLS, their read p99 was 2.6 to 3.6 times the usual. The guarantees promise at most
 twice the usual value in any five seconds. Found by the outside review of `0f9f5e8`.
 
-**The cause.** The slow reads come in three groups. In the first 0.3 s, the displaced sessions' resumes fill links and cores. There is a
-burst in the half second in which repair begins. Then repair takes much of the nodes' threads, which no flow's window can see.
+**The causes.** The slow reads came in three groups. In the first 0.3 s, the displaced sessions' resumes filled links and cores. Repair
+took much of the nodes' threads, which no flow's window can see. And all nodes stood still in the moment in which repair began:
 
-**The fix, in part.** Both now give way to working sessions. [A small resume](../docs/internals/flow-control.md#small-resumes) is paced and
-keeps its queue short. A node that serves reads decodes at most 100 MB/s, except for blocks without margin. Only the pace changes, so no
-answer depends on it. A holder tells a critical stream of working sessions in a field that older clients ignore there.
+- Repair's connections took each node past 128 descriptors. The kernel then doubles its table, which stops a process with several threads
+  for about 30 ms. A trace of context switches showed all 21 nodes waiting there. A shell that passes on a high descriptor hides this.
+- A node's first blocks were decoded into fresh huge pages. Clearing one took 6 ms in a virtual machine.
+- Nearly all sessions rolled at once.
 
-**What it measured.** The workloads ran as they are, with TLS and in turn with `0f9f5e8`, on an otherwise idle machine with 32 cores.
-These are all the runs. Latencies are the p99 over its usual value. The first series had the two rules above, with a limit of 250 MB
-for a small resume in place of 125 MB. The second also spread the rolls, which was not kept. The exact code that was kept has not been measured.
+**The fix.** [A small resume](../docs/internals/flow-control.md#small-resumes) is paced and keeps its queue short. A node that serves reads decodes at most
+100 MB/s, and [spreads its rolls](../docs/internals/repair.md#sharing-a-node-with-its-clients) over 2 s. Blocks without margin are exempt from both, and the margin is that of
+a fresh scan. A node reserves its descriptors when it starts, and its buffers have small pages. Only times change, so no answer depends on any of this.
 
-| power-fast | Aim | `0f9f5e8` | First series | `0f9f5e8` | Second series |
-|---|---|---|---|---|---|
-| Reads, until repair ends | 1.2 | 4.21, 3.99, 3.12 | 1.36, 1.80, 1.71 | 3.32, 4.40, 3.79 | 2.01, 1.90, 1.81 |
-| Reads, in the worst 5 s | 1.5 | 4.36, 4.35, 3.24 | 1.41, 2.02, 1.87 | 3.36, 4.59, 4.10 | 2.41, 2.36, 2.01 |
-| Appends | 1.5 | 5.19, 5.68, 7.34 | 1.73, 1.96, 1.98 | 4.41, 7.56, 4.63 | 1.84, 2.29, 1.72 |
-| Repair ends after, s | | 5.8, 6.1, 5.9 | 8.1, 7.2, 7.1 | 5.2, 5.7, 5.8 | 7.5, 7.5, 8.2 |
-| The median resume, ms | | 236, 244, 250 | 460, 472, 462 | 237, 317, 273 | 463, 467, 482 |
+**What it measured.** The workloads ran as they are, with TLS and seeds 9301 to 9303, in turn with `0f9f5e8`, on an otherwise idle virtual machine with 32 cores.
+These are all the runs. Latencies are the p99 over its usual value, and a figure that misses the workload's aim is in bold.
 
-| power | Aim | `0f9f5e8` | Second series |
-|---|---|---|---|
-| Reads, until repair ends, over their settled p99 | 1.2 | 1.11, 1.17, 1.16 | 1.13, 1.05, 1.21 |
-| Reads, in the worst 5 s | 2 | 1.49, 1.31, 1.31 | 1.31, 1.30, 1.40 |
-| Appends, over their settled p99 | 1.5 | 1.88, 1.55, 1.42 | 1.61, 1.75, 1.97 |
-| Repair ends after, s | | 11.4, 10.5, 11.5 | 10.0, 9.7, 10.9 |
-| Bulk blocks lost, all beyond their tolerance | | 68, 71, 78 | 113, 76, 168 |
+| power-fast | Promise | Aim | `0f9f5e8` | `8341abe` |
+|---|---|---|---|---|
+| Reads, in the worst 5 s | 2 | 1.5 | **4.24, 4.20, 3.52** | **1.62, 1.63, 1.63** |
+| Reads, until repair ends | | 1.2 | **4.22, 3.80, 3.25** | **1.53, 1.63, 1.48** |
+| Appends | | 1.5 | **5.85, 7.19, 2.92** | **2.21, 1.59, 1.81** |
+| Repair over its wire time | | 15 | 9.0, 9.0, 8.8 | 13.7, 13.5, **16.4** |
 
-Nobody has traced the difference in the last row. Those blocks are lost at the instant of the failure, before any repair.
+| power | Promise | Aim | `0f9f5e8` | `8341abe` |
+|---|---|---|---|---|
+| Reads, in the worst 5 s | 2 | 2 | 1.38, 1.47, 1.35 | 1.45, 1.51, 1.40 |
+| Reads, until repair ends, over their settled p99 | | 1.2 | 1.13, 1.18, 1.17 | 1.09, 1.13, **1.22** |
+| Appends, over their settled p99 | | 1.5 | **1.87, 1.52, 1.65** | **1.72, 1.67, 1.59** |
+| Bulk blocks lost, all beyond their tolerance | | | 74, 146, 76 | 107, 106, 169 |
+| Sessions that lost none, % | | | 96, 94, 94 | 95, 94, 94 |
 
-**The cost.** In power-fast, repair runs for about 4.5 s in place of 2.8, and a resume takes about twice as long. By reasoning, the cost is
-larger on faster links: a resume of 125 MB takes half a second on any of them, and the design's failure needs about 30 s of decoding.
+So the promise held in all six runs, and the stricter aims of power-fast are still missed. No run had a violation, a failed call or a lost critical block.
 
-**What failed.** Stewards put off the rolls of sessions whose blocks all had a margin, by up to 2 s. The burst at the start of repair
-stayed as it was. So its cause may be the scans, new connections or the owners' own rolls, and it has not been traced.
+**The lost bulk blocks are chance.** Earlier runs had lost 68, 71 and 78 on `0f9f5e8`, and 113, 76 and 168 on a trial of this fix. A session loses its bulk
+blocks if all three racks are among its ten lowest slots, which is so for 6% of them, and real nodes place at random whatever the seed. In the simulator
+the seed decides that too. Over seeds 1 to 60, both `0f9f5e8` and a trial build of this fix lost 116 blocks on average, from 13 to about 240, and no seed differed by more than two.
 
-**Tests.** `PowerFailure.*TheDisplacedSessionsResume`, `GivingWay.*` and `FlowTest.OnlyASmallResume*`.
+**The cost.** In power-fast, a resume takes about twice as long, and in both workloads repair ends about 2 s later ([figures](cost-of-fixes.md#racks-that-lose-power)).
+By reasoning, the cost is larger on faster links: a resume of 125 MB takes half a second on any of them, and the design's failure needs about 30 s of decoding.
+A node's table of descriptors takes up to 256 KiB of the kernel's memory.
 
-**Still open.** The aims are missed, and four runs of six also missed the guarantee. Resumes of over 125 MB are not paced, because quick
-resumes of large sessions are what the store is for. `PowerFailure.*LargerSessionsResume` shows what they do, and is expected to fail.
+**What failed.** The pacing alone (`69e8d8b`) left the worst 5 s at 2.57, 2.30 and 2.77 in shortened runs. In 33 further ones, with resumes down to
+60 MB/s, decoding down to 25 MB/s, spread rolls or small pages, they were 1.75 to 3.17. The burst at the start of repair stayed in all of them, which led to the
+descriptors. So that is the part that decided it. What the spread rolls and the small pages add to it has not been measured.
+
+**Tests.** `PowerFailure.*TheDisplacedSessionsResume`, `GivingWay.*`, `RollsAfterAFailure.*`, `FlowTest.OnlyASmallResume*`, and `test_a_node_does_not_stop_*` in
+tests/cli/test_repair.py.
+
+**Still open.** Resumes of over 125 MB are not paced, because quick resumes of large sessions are what the store is for. If such sessions are displaced, others' reads
+slow down as in a storm, which the guarantee excepts. `PowerFailure.*LargerSessionsResume` shows 1.4 times the usual p99 against an aim of 1.2, and is expected to fail.
+A client's table of descriptors is its program's, and is left to grow.

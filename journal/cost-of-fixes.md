@@ -21,18 +21,49 @@ that [each request is inspected](bug-S1-nested-marks.md), and that it [names its
 
 ## Racks that lose power
 
-**On fast links, a resume beside working sessions takes about twice as long, and repair ends about 2 s later.** That is the price of
-[halving those sessions' latency](bug-H7-others-latency.md). These are runs of power-fast.toml with TLS, in turn with `0f9f5e8`. Both series are of
-trial builds of that fix, and `d7e944f`, which was kept, has not been measured. The first (`33893cc`) paced resumes of up to 250 MB, and the second (`a923970`) also put off rolls.
+**On fast links, a small resume beside working sessions takes about twice as long, and repair ends about 2 s later.** That is the price of
+[those sessions' latency](bug-H7-others-latency.md). In a storm, the slowest resume is ready about as soon as before, but the whole state may come later.
 
-| | `0f9f5e8` | First trial | `0f9f5e8` | Second trial |
-|---|---|---|---|---|
-| The median resume, ms | 236, 244, 250 | 460, 472, 462 | 237, 317, 273 | 463, 467, 482 |
-| Repair ends after, s | 5.8, 6.1, 5.9 | 8.1, 7.2, 7.1 | 5.2, 5.7, 5.8 | 7.5, 7.5, 8.2 |
-| Others' read p99 in the worst 5 s, over before | 4.36, 4.35, 3.24 | 1.41, 2.02, 1.87 | 3.36, 4.59, 4.10 | 2.41, 2.36, 2.01 |
+The two commits took turns on an otherwise idle virtual machine with 32 cores, with TLS and seeds 9301 to 9303. These are all the runs, and none had a
+violation or a failed call. Each was `tools/lab run workloads/NAME.toml --tls --seed N`. The storms also had `--quick`, which neither awaits repair nor reads everything back.
+"Others" are the sessions that go on working, and their figures are a p99 over that before the fault.
 
-On the slower links of power.toml, the median resume took 337, 363 and 327 ms on `0f9f5e8`, and 362, 345 and 331 ms in the second trial.
-The lab's storms have not been run again since these fixes.
+| storm | `0f9f5e8` | `8341abe` |
+|---|---|---|
+| Ready, p99, ms | 2,762, 1,864, 2,223 | 2,467, 1,955, 2,163 |
+| The same over wire time | 1.18, 1.35, 1.37 | 1.22, 1.42, 1.31 |
+| Ready, median, ms | 1,112, 1,029, 1,115 | 1,126, 1,008, 1,099 |
+| Full state, p99 over wire time | 1.00, 1.07, 0.99 | 1.06, 1.25, 1.30 |
+| Others' reads in the worst 5 s | 5.03, 4.59, 4.12 | 3.37, 3.24, 4.60 |
+| Others' appends during repair | 1.85, 1.85, 2.53 | 2.87, 2.63, 2.64 |
+| Repair ends after, s | 30.7, 26.7, 27.2 | 31.0, 24.6, 26.8 |
+
+| storm-fast | `0f9f5e8` | `8341abe` |
+|---|---|---|
+| Ready, p99, ms | 352, 335, 348 | 365, 368, 364 |
+| The same over wire time | 1.81, 1.72, 1.76 | 1.87, 1.89, 1.84 |
+| Ready, median, ms | 157, 147, 113 | 340, 341, 339 |
+| Full state, p99 over wire time | 1.26, 1.24, 1.21 | no session was whole, 1.12, 1.29 |
+| Others' reads in the worst 5 s | 2.93, 3.36, 2.08 | 1.55, 1.46, 1.46 |
+| Others' appends during repair | 0.63, 1.03, 0.78 | 2.30, 1.59, 1.09 |
+| Repair ends after, s | 20.5, 17.8, not within the run | 20.6, not within the run, 9.8 |
+
+| power | `0f9f5e8` | `8341abe` |
+|---|---|---|
+| Ready, p99, ms | 494, 508, 450 | 450, 466, 431 |
+| Ready, median, ms | 314, 323, 341 | 317, 365, 337 |
+| Others' reads in the worst 5 s | 1.38, 1.47, 1.35 | 1.45, 1.51, 1.40 |
+| Repair ends after, s | 10.2, 10.6, 11.1 | 12.3, 12.4, 13.4 |
+
+| power-fast | `0f9f5e8` | `8341abe` |
+|---|---|---|
+| Ready, p99, ms | 282, 290, 297 | 521, 513, 510 |
+| Ready, median, ms | 251, 254, 236 | 473, 471, 464 |
+| Others' reads in the worst 5 s | 4.24, 4.20, 3.52 | 1.62, 1.63, 1.63 |
+| Repair ends after, s | 5.8, 5.8, 6.3 | 7.9, 7.6, 8.4 |
+
+Before the faults, the p99s of reads and appends overlap between the commits, except in storm-fast, where reads took 7.4 to 7.6 ms in place of 6.5 to 7.4. Memory for
+each byte stored is the same. Nobody has traced the later full state in storm, or the slower appends during the storms' repairs. Nothing was done to win any of this back.
 
 ## Overload
 
