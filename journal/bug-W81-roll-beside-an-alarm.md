@@ -26,7 +26,8 @@ repeated then, so some blocks may read as *lost* where the whole session did bef
 overlooked would cost a rack. Answering *unavailable* during the alarm would only have put the false *lost* off until `trust_catalog`.
 
 **A history that only looked the same.** In history 9101587 of `69e8d8b5`, a recovery sealed into a successor that the session had left before the restore, and then ran out of time. The next resume
-rightly said *lost*, but the checker took the recovery for complete. It now remembers such successors.
+rightly said *lost*, but the checker took the recovery for complete. It now remembers the successors that a snapshot had reserved. In history 8200011, such a successor had
+been closed by a recovery that failed before the restore.
 
 **Tests.** `RollBesideAnAlarm.*`, of which two are twins with a second restore, `ForgottenRoll.IsNotFollowedIfOnlyAMinorityMissedIt`, and `spec/doubting.pml`.
 

@@ -335,11 +335,7 @@ void History::restore_etcd() {
     session.is_restored = session.manifest.has_value();
     if (session.manifest) {
       for (const wire::Extent& next : session.manifest->successors()) {
-        const bool was_still_open =
-            before && before->id() == session.manifest->id() &&
-            open_extent(*before).position() + (before->successors().empty() ? 0 : 1) <=
-                next.position();
-        if (!was_still_open) session.left_before_restore.insert(next.id());
+        session.reserved_at_restore.insert(next.id());
       }
     }
     session.used_at = {};

@@ -43,9 +43,9 @@ class History {
     size_t shortest = 0;  // Less than blocks.size() after a write in doubt.
     bool may_be_deleted = false, is_restored = false, was_forced = false, end_called_lost = false,
          recovered = false, end_excused = false, end_called_lost_for_good = false;
-    // Successors that a snapshot had reserved, and that the session may have left before the
+    // Successors that a snapshot had reserved. A roll or a recovery may have closed them before the
     // restore.
-    std::set<uint64_t> left_before_restore;
+    std::set<uint64_t> reserved_at_restore;
     int life = 0;  // Rises when it expires or is recovered.
     int calls_left = 0;
     Duration used_at{};

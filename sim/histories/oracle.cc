@@ -98,7 +98,7 @@ void History::judge_error(Session& session, const char* call, const Error& error
   if (is_lost && !session.is_restored && what.find("snapshot") != std::string::npos) {
     // A recovery that ended in doubt may have got only as far as such an extent.
     if (session.manifest &&
-        session.left_before_restore.contains(open_extent(*session.manifest).id()))
+        session.reserved_at_restore.contains(open_extent(*session.manifest).id()))
       return;
     fail("snapshot", "{}", what);
   }
