@@ -205,7 +205,8 @@ plant(FalseAlarmsTeachNothing NoSilentHolderIsGivenUpWhileSuspicionsOfOthersKeep
 plant(AVouchIgnoresEarlierPauses AHolderWhosePausesGrowIsNotGivenUp
   core/catalog/member_list.cc [[kVouchLifetimeInPauses * longest_pause]] [[Duration{}]])
 plant(TheRollCallIgnoresEarlierPauses IsNotGivenUpWhenItsPausesGrow
-  core/catalog/membership.cc [[if (peer) member_list_.note_direct_vouch(peer->id());]] [[]])
+  core/catalog/member_list.cc
+  [[peer.gossiped.have_run_out(now) && peer.direct.have_run_out(now) &&]] [[]])
 plant(AVouchBeforeTheSuspicionIsDropped BytesThatCameJustBeforeTheSuspicionCountToo
   core/catalog/membership.cc [[if (rumour.accused()) repeat_early_vouch(rumour.member());]] [[]])
 plant(VouchingNeedsTheBudget AClientWhoseBudgetIsSpentStillVouches
