@@ -48,10 +48,12 @@ class Records:
         self.by_key: dict[str, list[range]] = {}
         self.key_of: dict[range, str] = {}
         self._erased: set[str] = set()
+        self.last_erased = -1
         for block in blocks:
             first, _, key = block.name.partition(" ")
             if key == _ERASED:
                 self._erased.add(first.partition(":")[2])
+                self.last_erased = block.index
             elif key:
                 self._note(key, range(int(first), block.index + 1))
 
@@ -130,13 +132,13 @@ class Records:
         self.session.append(b"", critical=True)  # Readers notice changes by the length.
         self._load()
 
+    def stray_blocks(self) -> list[int]:
+        """What is left of a record whose writing or erasure was cut short, or is under way."""
+        used = {index for record in self.key_of for index in record}
+        return [index for index, size in enumerate(self._sizes) if size and index not in used]
+
     def drop_unfinished(self) -> None:
-        """Removes the blocks of a record whose writer died before it was complete."""
-        end = len(self._sizes)
-        last_named = max((record.stop for record in self.key_of), default=0)
-        while end > last_named and self._sizes[end - 1] > 0:
-            end -= 1
-        for index in range(end, len(self._sizes)):
+        for index in self.stray_blocks():
             self.session.write(index, b"", critical=False)
             self._sizes[index] = 0
             self.critical.discard(index)

@@ -230,6 +230,10 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             for name in unfinished.intersection(values):
                 histories[name]["seed"] = values[name]
             unfinished.difference_update(values)
+            # A prune keeps nothing from before a release of the graph that lacked the channel.
+            counted: Any = ancestor.metadata.get("counters_since_delta_snapshot") or ()
+            unknown = unfinished.difference(counted, ancestor.checkpoint["channel_versions"])
+            unfinished -= unknown.intersection(start.checkpoint["channel_versions"])
             parent = ancestor.parent_config
             # A channel without a version had never been written, so nothing of it can be missing.
             is_written = not unfinished.isdisjoint(ancestor.checkpoint["channel_versions"])
@@ -384,7 +388,9 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             ]
 
         def has_any(thread: Thread | None) -> bool:
-            return bool(thread and (of_runs(thread) or thread.writes_of(runs)))
+            return bool(
+                thread and (of_runs(thread) or thread.writes_of(runs) or thread.is_half_erased())
+            )
 
         def remove(thread: Thread) -> None:
             thread.remove(of_runs(thread), thread.writes_of(runs), on_erased)

@@ -413,9 +413,24 @@ class Thread:
                 with suppress(Lost):  # A read will report it.
                     self._promote(space, self._needed_by(space, next_head))
         parts = {record for id_, space in doomed for record in self._parts(space, id_)}
-        self._erase((parts - shared) | writes, on_erased)
+        self._erase((parts - shared) | writes | self._stray_values(), on_erased)
         for space in self._ids:
             self.set_classes(space)
+
+    def is_half_erased(self) -> bool:
+        strays = self.records.stray_blocks()
+        return bool(self._stray_values() or (strays and strays[0] < self.records.last_erased))
+
+    def _stray_values(self) -> set[range]:
+        """Those whose checkpoints are erased. One that still awaits its checkpoint comes later."""
+        values = {
+            record
+            for record, key in self.records.key_of.items()
+            if key.startswith("v ") and record.start < self.records.last_erased
+        }
+        for id_, space in self.checkpoints() if values else ():
+            values.difference_update(self._parts(space, id_))
+        return values
 
     def _erase(self, records: set[range], on_erased: Callable[[], None]) -> None:
         """Checkpoints go first and newest first, so that all that are left at any point are whole."""
