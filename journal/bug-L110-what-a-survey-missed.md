@@ -17,7 +17,7 @@ that are replaced at once years later would never be forgotten.
 **Slots that a node took during an alarm were never checked.** They counted as younger than the restore. But a node with the alarm does not notice a second restore, and
 so voted for them at once when it was told to trust that one. `trust_catalog` now makes every slot old.
 
-**Why this is safe.** All three only make nodes wait, or end votes. Nothing is freed, and a recovery gives such a session back whole.
+**Why this is safe.** All three only make nodes wait, or end votes. Nothing is freed, so a session that was ended needlessly can be recovered whole. One that was really deleted may come back empty.
 
 **What is left** is listed in L31.
 

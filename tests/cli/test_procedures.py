@@ -167,6 +167,32 @@ def test_a_put_to_a_session_that_exists_needs_no_majority_of_etcd(shell):
     assert shell.run("get", "s") == DATA + b"more"
 
 
+def test_a_forced_deletion_does_not_wait_for_a_learner_of_etcd(shell):
+    cluster = up(shell, 3)
+    (member,), address, peers = cluster["etcd"], shell.free_address(), shell.free_address()
+    add = ("member", "add", "learner", "--learner", f"--peer-urls=http://{peers}")
+    shell.until(lambda: etcdctl(member, *add).returncode == 0)
+    flags = flags_of(member)
+    shell.start_other(
+        member["command"][0],
+        "--name=learner",
+        f"--data-dir={flags['--data-dir']}-learner",
+        *(f"--{flag}-client-urls=http://{address}" for flag in ("listen", "advertise")),
+        *(f"--{flag}-peer-urls=http://{peers}" for flag in ("listen", "initial-advertise")),
+        f"--initial-cluster={flags['--initial-cluster']},learner=http://{peers}",
+        "--initial-cluster-state=existing",
+    )
+    shell.until(lambda: ", started, learner," in etcdctl(member, "member", "list").stdout)
+    # The reason why it may be left out: it does not even serve a transaction that only reads.
+    read = ["etcdctl", f"--endpoints={address}", "--command-timeout=2s", "txn"]
+    txn = b"\nget k --consistency=s\n\n\n"
+    shell.until(lambda: b"learner" in subprocess.run(read, input=txn, capture_output=True).stderr)
+
+    for node in cluster["nodes"][1:]:
+        shell.stop(node, signal.SIGKILL)
+    shell.run("rm", "s", "--force", "--timeout=50")
+
+
 def test_an_etcd_member_moves_to_a_new_address_that_a_node_takes_at_its_restart(shell):
     cluster = up(shell, 3, "--etcd-members", 3)
     old, kept, _ = cluster["etcd"]

@@ -93,7 +93,8 @@ class EtcdMember : public Kv {
         return done(named({ErrorCode::kUnavailable, "it names no members"}));
       std::vector<uint64_t> ids;
       for (const auto& member : response.members()) {
-        if (!member.name().empty()) ids.push_back(member.id());
+        // A learner refuses all transactions, so nobody can resume a session from its copy.
+        if (!member.name().empty() && !member.is_learner()) ids.push_back(member.id());
       }
       done(std::move(ids));
     };
