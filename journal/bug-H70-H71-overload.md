@@ -28,18 +28,19 @@ Counting reads and writes apart confirms the second. In the overload, 410 writes
 backlog was gone. Refusing them would end it, but only reads may be refused as *overloaded*. In H70 the core is full, and moved 13,000 to 15,500 packets a second in the
 overload, and 15,000 in its best span. That span comes when no new calls compete for the core, so even a machine that wastes nothing falls short of it.
 
-**Other shares for the writes** were tried on `8341abe`, one run after another on four cores of a very busy machine. These are all the runs. The first row includes two of each form on `69e8d8b`.
+**Other shares for the writes** (`kPiecesBesideBacklog`, which is four) were tried on `8341abe`, one run after another on four cores of a very busy machine. These are all the runs. The first row includes two of each form on `69e8d8b`.
 
 | | H71: timely again after, s | Its worst goodput, % | H70: worst goodput, % |
 |---|---|---|---|
-| Four pieces beside a backlog of reads | 9, 6, 9, 12, 10 | 76, 88, 88, 96, 79 | 70, 72, 0, 80 |
+| Four pieces beside a backlog of reads | 9, 6, 9, 12, 10, 5 | 76, 88, 88, 96, 79, 83 | 70, 72, 0, 80 |
 | Two pieces | 14 | 93 | 48 |
 | Four, and late reads rest while writes are late | 14, 12 | 58, 90 | 64, 44 |
 | Eight, and late reads rest | 5, 9 | 82, 93 | 81 |
-| Eight | 4, 6, 4 | 77, 78, 75 | 49 |
+| Eight | 4, 6, 4, 12 | 77, 78, 75, 52 | 49, 66 |
 
-The run with 0% had not recovered 40 s after the overload, and 1,865 of its calls failed. It has not been traced. Eight pieces help H71 on real processes, but not in its
-model, whose one client already has that many in flight. H70 scatters too much here to tell whether they harm it.
+The run with 0% had not recovered 40 s after the overload, and 1,865 of its calls failed. It has not been traced. With eight pieces, about 250 writes a second were done in one overload, and
+recovery was mostly quicker. But one run missed both aims, H71's model failed as before, and H70 scatters too much here to tell whether they harm it. So they were not kept, and deserve
+a comparison on an idle machine. With them, a starved core was timely again after 2 s and a capped link after 9 s, in one run each.
 
 **What failed.** [The work on H1](bug-H1-starved-readers.md#goodput-and-recovery-under-overload) tried fewer pieces in flight, and no hedges while calls wait. Neither
 stood out from the noise. It also let writes pass late reads. Far fewer calls fail since, but recovery is no quicker.
