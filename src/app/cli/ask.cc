@@ -127,7 +127,9 @@ wire::Reply ask_any(EventLoop& loop, const std::vector<Address>& nodes,
 wire::Members list_members(EventLoop& loop, const ClientOptions& cluster) {
   wire::Request request;
   request.mutable_list_members();
-  const std::vector<Address> seeds = or_throw(find_seeds(cluster.seeds));
+  std::vector<Address> seeds = or_throw(find_seeds(cluster.seeds));
+  // Otherwise all that are polled may be dead, and the first reply would decide alone.
+  if (seeds.size() > kMostSeedsPolled) std::ranges::shuffle(seeds, loop.runtime().random.engine());
   Peers peers(loop.runtime(), loop.transport());
   SeedPoll poll(peers, seeds);
   poll.insist_on(cluster_name(cluster));

@@ -5,6 +5,7 @@ import subprocess
 import time
 
 import pytest
+import shardkeep
 from rig import PROGRAM, Site, fill
 
 
@@ -30,3 +31,13 @@ def test_commands_work_while_the_first_seeds_are_silent(silent):
             for words in commands
         ]
         assert [one.stderr for one in done if one.returncode] == []
+
+
+def test_a_foreign_seed_is_outvoted_although_more_seeds_are_dead_than_are_polled():
+    with Site(14) as site, shardkeep.LocalCluster(racks=9, memory="16MiB") as foreign:
+        fill(site, 1)
+        site.settle()
+        dead = [f"127.0.0.1:{port}" for port in range(1, 33)]
+        site.seeds = ",".join([*dead, foreign.nodes[0]["address"], site.seeds])
+        for _ in range(20):
+            assert " 14 racks" in site.status()
