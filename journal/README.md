@@ -199,6 +199,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W80](bug-W80-shared-run-control.md): an overtaken run wrote into a subgraph if runs shared a `RunControl`.
 - [W52](bug-W52-refusals-of-a-deposed-owner.md): a deposed owner's writes were refused from its old table.
 - [W81](bug-W81-roll-beside-an-alarm.md): one node with the alarm of a restore made a later session *lost*.
+- [W111](bug-W111-roll-that-was-not-chosen.md): after a restore, a session was called lost for good that silent nodes could bring back.
 - [W110](bug-W110-every-copy.md): a load balancer, an older gateway or a retry let a forced deletion seem final too soon.
 - [W85](bug-W85-closed-output.md): `get` without a standard output succeeded.
 - [W130](bug-W130-denied-after-the-fact.md): a deletion failed as *denied*, and had taken effect.

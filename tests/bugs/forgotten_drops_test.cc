@@ -246,5 +246,47 @@ TEST(ForgottenRoll, IsNotFollowedIfOnlyAMinorityMissedIt) {
   EXPECT_THAT(resumed.wait().error().message, testing::HasSubstr("snapshot"));
 }
 
+// The owner had sent its closed mark to only some slots, and two of the others are down.
+Error error_after_a_roll_that_reached(size_t slots, Scenario& s) {
+  ScriptedSession a = s.create("a");
+  EXPECT_TRUE(a.append("a0").ok());
+  const Revision backup = s.etcd().keys().revision();
+  const std::vector<Node*> first = s.holders();
+  const GatePtr missed = s.hold(closed_marks() & to(hosts_of(first, slots, 14 - slots)));
+  const auto appends = {a.append("a1"), a.append("a2")};
+  EXPECT_TRUE(s.until_held(missed));
+  s.wait(5ms);
+  s.client("a").crash();
+  for (Node& node : s.nodes()) node.crash();
+  missed->drop();
+  s.etcd().restore_backup(backup);
+  s.etcd().renew_id();
+  for (Node& node : s.nodes()) {
+    node.settings().trust_catalog = true;
+    if (&node != first[12] && &node != first[13]) node.start();
+  }
+  s.wait(10s);
+  const auto resumed = s.resume("b").wait();
+  for (const int slot : {12, 13}) first[slot]->start();
+  s.wait(10s);
+  return resumed ? Error() : resumed.error();
+}
+
+TEST(ForgottenRoll, ThatMayNotHaveBeenChosenLeavesTheSessionLostOnlyForNow) {
+  Scenario s(with_extents_of(2));
+  const Error error = error_after_a_roll_that_reached(6, s);
+  EXPECT_EQ(error.code, ErrorCode::kLost);
+  EXPECT_TRUE(error.may_return);
+  EXPECT_EQ(s.resume("c").outcome(), "ok");
+}
+
+TEST(ForgottenRoll, ControlThatNoMajorityCanHaveMissed) {
+  Scenario s(with_extents_of(2));
+  const Error error = error_after_a_roll_that_reached(7, s);
+  EXPECT_EQ(error.code, ErrorCode::kLost);
+  EXPECT_FALSE(error.may_return);
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

@@ -113,6 +113,7 @@ class Round : public Operation {
     if (sound && reply.status() == wire::Reply::OK) {
       if (sets_aside_ && reply.vote().closed_before_restore() && reply.vote().has_mark()) {
         set_aside_.push_back(reply.vote());
+        tally_.doubting.set(slot);
       } else if (grant(reply.vote(), mark)) {
         return;
       }
@@ -122,7 +123,9 @@ class Round : public Operation {
       ask_the_rest();
     }
     const int unanswered = slots_.size() - static_cast<int>(answered_.count());
-    if (granted_ + unanswered < needed_ && grant_those_set_aside()) return;
+    const bool needs_them =
+        unanswered == 0 || blocks_majority(gone_ + static_cast<int>(tally_.doubting.count()));
+    if (needs_them && grant_those_set_aside()) return;
     if (ends_voting_ && blocks_majority(granted_ + gone_)) return end(Outcome::kImpossible);
     if (unanswered == 0 || (!hear_all_ && blocks_majority(gone_))) end(failure());
   }

@@ -32,6 +32,14 @@ Error withheld_end() {
           .may_return = true};
 }
 
+Error doubted_end() {
+  return {.code = ErrorCode::kLost,
+          .message =
+              "the session may have moved on after the snapshot from which etcd was restored, and "
+              "only its silent nodes can tell: start them, or `shardkeep forget` them",
+          .may_return = true};
+}
+
 Error lost_end() {
   return {
       ErrorCode::kLost,
@@ -221,7 +229,9 @@ class FindLogEnd : public Operation {
       const bool is_reserved =
           std::ranges::count(latest.manifest().successors(), mark.successor().extent().id(),
                              &wire::Extent::id) > 0;
-      is_same_etcd && (is_reserved || !mark.has_successor()) ? go_on(tally) : give_up_at(mark);
+      is_same_etcd && (is_reserved || !mark.has_successor())
+          ? go_on(tally)
+          : give_up_at(mark, may_outvote(tally.doubting));
     });
   }
 
@@ -230,8 +240,19 @@ class FindLogEnd : public Operation {
     reload([this, mark](const auto&) { give_up_at(mark); });
   }
 
-  void give_up_at(const wire::Mark& mark) {
-    is<Salvage>() ? end_salvage_at(mark) : end(forgotten_end());
+  void give_up_at(const wire::Mark& mark, bool may_return = false) {
+    is<Salvage>() ? end_salvage_at(mark) : end(may_return ? doubted_end() : forgotten_end());
+  }
+
+  // Whether slots that are silent could yet show, with the others, that the mark was never chosen.
+  // Forgotten and replaced nodes have no address, and count as gone.
+  bool may_outvote(SlotMask doubting) const {
+    int others = 0;
+    for (int slot = 0; slot < slots_->size(); ++slot) {
+      const NodeId node{slots_->extent().slots(slot).holder().node()};
+      others += !doubting[slot] && !slots_->is_gone(slot) && !address_of(view_, node).empty();
+    }
+    return doubting.any() && others >= majority_of(slots_->extent());
   }
 
   // The first refusal usually just reveals the current ballot. A second one means a competing
