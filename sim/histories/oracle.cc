@@ -145,9 +145,13 @@ bool History::is_a_hang(Session& session, const Error& error, Duration began, bo
   }
   const auto seeds =
       cluster_.nodes().begin() + cluster_.shape().racks * cluster_.shape().nodes_per_rack;
-  if (std::none_of(cluster_.nodes().begin(), seeds,
-                   [&](Node& node) { return is_calm(node.host(), since); }))
-    return false;
+  // A client's seeds are the first nodes' original addresses, which may have changed hands.
+  const auto is_a_calm_seed = [&](Node& node) {
+    return is_calm(node.host(), since) && node.is_up() &&
+           std::any_of(cluster_.nodes().begin(), seeds,
+                       [&](Node& first) { return first.name() == node.host().name; });
+  };
+  if (std::ranges::none_of(cluster_.nodes(), is_a_calm_seed)) return false;
   const int racks = calm_racks(since).size();
   return needs_room ? !fills_up_ && racks >= fewest_racks(cluster_.settings()) : racks > 1;
 }
