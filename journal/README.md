@@ -289,6 +289,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [T60](bug-T60-stale-token-keys.md): `ok-to-stop` counted on a node that lacked the newest token key.
 - [T102](bug-T102-idle-beside-an-unreachable-session.md): `status` said that repair is idle while a session could not be reached.
 - [T103](bug-T103-withheld-vote.md): `status` and `ok-to-stop` counted a vote that was withheld.
+- [T104](bug-T104-stale-note-of-a-loss.md): `status` went on counting a lost block of a deleted session.
 
 ### The project's own tests
 

@@ -62,3 +62,6 @@ Two more were false alarms on `69e8d8b`, and the checker now knows both cases. I
 that it brought back into the critical window. That block needed a node which the client could not reach but others could, so it was neither readable nor lost.
 In history 9101804, a block stayed one fragment short, because the only other racks were kept for silent nodes that might bring lost blocks back (R13).
 `status` said that a rack was lacking.
+
+On `7fc44d71`, history 9300799 was [T104](bug-T104-stale-note-of-a-loss.md), and 9300569 was a false alarm. A new client got no answer, because no node
+was running at any of its seed addresses. The checker had counted a node as a seed although it had moved to another address.

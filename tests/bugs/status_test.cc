@@ -211,5 +211,29 @@ TEST_F(LateVoter, IsNotCountedBeforeItVotes) {
   EXPECT_TRUE(repair::is_safe(status(s).safety));
 }
 
+// One holder has not been told to trust a restored etcd, so it never learns of the deletion.
+TEST(Status, ForgetsTheLossesOfADeletedSessionBesideANodeWithAnAlarm) {
+  Scenario s({.racks = 14});
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+  s.client("a").crash();
+  const std::vector<Node*> holders = s.holders();
+  power_cycle({holders[0], holders[1], holders[2]});
+  s.wait(1min);
+  const Revision backup = s.etcd().keys().revision();
+  for (Node& node : s.nodes()) node.crash();
+  s.wait(1min);
+  s.etcd().restore_backup(backup);
+  s.etcd().renew_id();
+  for (Node& node : s.nodes()) {
+    node.settings().trust_catalog = &node != holders[5];
+    node.start();
+  }
+  s.wait(1min);
+  ASSERT_EQ(RepairTotals(status(s)).lost_blocks, 1);
+  ASSERT_TRUE(ScriptedSession::remove(s.client("b"), kName).ok());
+  s.wait(1min);
+  EXPECT_EQ(RepairTotals(status(s)).lost_blocks, 0);
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

@@ -53,8 +53,10 @@ void LossNotes::check() {
   if (!notes_.empty()) check_later();
 }
 
-// Null if the session has been deleted, or has left this node.
+// Null if the session has been deleted, or has left this node. A node that does not trust etcd
+// would never learn that, so it keeps no notes.
 const wire::Manifest* LossNotes::manifest_of(const std::string& session, const Note& note) const {
+  if (ctx_.membership.has_etcd_gone_back()) return nullptr;
   const ManifestRead* read = ctx_.cache.find(session);
   const bool is_same = read && read->manifest && read->manifest->id() == raw(note.id);
   return is_same && ctx_.store.sessions().contains(session) ? read->manifest.get() : nullptr;
