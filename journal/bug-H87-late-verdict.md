@@ -31,7 +31,8 @@ Polling more sources would not shorten the waves of nodes that blame themselves,
 **Tests.** `ManySessionsOfOneClient.*` and two of `SeveralSurvivors.*` fail without the fix. The third, with two stages, failed on a first version of it that
 began no further rounds. `RollCall.GivesUpNoRackThatOnlyLacksEtcd` and
 `RollCall.SparesMembersThatAnotherSurvivorHasNewsOf` show its limits, and each has a planted bug. In some 600 simulated outages of 14 to 100 racks, with
-fewer than half and at most 15 left, the verdict usually took 11 s, and at most 12.4 s. That was measured before the further rounds were added.
+fewer than half and at most 15 left, the verdict usually took 11 s, and at most 12.4 s. That was before the further rounds were added.
+With them, 633 outages of 18 racks, 400 of them in two stages, took at most 12.8 s.
 
 **The cost** (reasoned). A sampling node sends up to 16 pings a second, and stops if suspicions are refuted, as under overload. If three racks of a small cluster fail, some nodes do that for a few seconds, and
 in a fleet hardly any. A client that waits for a verdict makes two more look-ups a second, and one more for each session. No format changes.
