@@ -124,7 +124,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L30](bug-L30-unequal-zones.md): the loss of one of eight unequal zones lost every session.
 - [L31](bug-L31-late-nodes-after-a-restore.md): a restore undoes a recovery until the newer nodes have started. **Open, at least in part.**
 - [L35](bug-L35-window-without-an-owner.md): a window that a truncation has left bulk stayed so while the session had no owner.
-- [L36](bug-L36-demoted-in-the-window.md): a block that was demoted inside the window stayed bulk after it had left and come back.
+- [L36](bug-L36-demoted-in-the-window.md): a block that was demoted inside the window stayed bulk after it had left and come back. **Open, at least in part.**
 - [L37](bug-L37-demoted-outside-the-window.md): a late promotion passed over blocks that were demoted outside the window.
 - [L38](bug-L38-reboots-beside-a-damaged-manifest.md): allowed reboots destroyed a session whose manifest was damaged.
 - [L39](bug-L39-node-that-is-shut-in.md): repair preferred the one node that nobody could call.

@@ -13,6 +13,7 @@ rejected, because compaction does not keep truncations.
 That matters only if the truncation which brings it back cannot promote it either, because the block is still lost or the cluster is full. Any other truncation
 promotes it whatever the note says. The block then stays in the class that its caller had asked for, and `info` says so. A record that ends the note
 without demoting would need a new field, which compaction would have to repeat while the block's own record is still unknown. That has not been tried.
+`DemotedInTheWindow.IsCriticalAgainIfItLeftAndCameBackBehindAGap` shows the case, and is expected to fail.
 
 **Tests.** `DemotedInTheWindow`, and `Demotion.InsideTheWindowIsForgottenForGoodOnceTheBlockHasLeftIt` with compaction and a resume.
 

@@ -1,4 +1,5 @@
 // Blocks that a truncation brings into the critical window during an outage, and that stayed bulk.
+#include "tests/bugs/known_bug.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -77,6 +78,45 @@ TEST(DemotedInTheWindow, IsCriticalAgainAfterATruncationDuringAnOutage) {
 }
 
 TEST(DemotedInTheWindow, ControlIsSoWithoutTheOutage) { EXPECT_TRUE(is_critical_again(false)); }
+
+// The same, but the block is lost together with its header from before it leaves the window until
+// after it has come back. The owner cannot end the demotion then, since the block might be pinned.
+bool is_critical_after_a_gap(bool is_demoted) {
+  constexpr uint32_t kWindow = 40;
+  Shape shape{.racks = 3, .nodes_per_rack = 4, .limits = {.extent_records = 2}};
+  shape.server.founding.set_tolerance(1);
+  Scenario s(shape);
+  ScriptedSession a = s.create("a", {.critical_last = kWindow});
+  const std::vector<Node*> first = s.holders();
+  EXPECT_TRUE(a.append("a0").ok());
+  EXPECT_TRUE(!is_demoted || a.demote(0).ok());
+  const auto uses_the_first = [&] {
+    const std::vector<Node*> open = s.holders();
+    return std::ranges::find_first_of(open, first) != open.end();
+  };
+  uint32_t blocks = 1;
+  for (; blocks < kWindow && uses_the_first(); ++blocks, s.wait(10ms))
+    EXPECT_TRUE(a.append("more").ok());
+  a.close();
+  for (Node* node : first) node->crash();
+  s.wait(1min);
+  ScriptedSession b = *s.resume("b");
+  for (; blocks <= kWindow; ++blocks) EXPECT_TRUE(b.append("more").ok());
+  EXPECT_TRUE(b.truncate(kWindow).ok());
+  for (Node* node : first) node->start();
+  s.wait(10min);
+  EXPECT_EQ(b.read(0).outcome(), "ok");
+  return b.handle().log().table().info(0).critical;
+}
+
+TEST(DemotedInTheWindow, IsCriticalAgainIfItLeftAndCameBackBehindAGap) {
+  KNOWN_BUG("L36", "is_critical_after_a_gap.*Actual: false");
+  EXPECT_TRUE(is_critical_after_a_gap(true));
+}
+
+TEST(DemotedInTheWindow, ControlBehindAGapWithoutTheDemotion) {
+  EXPECT_TRUE(is_critical_after_a_gap(false));
+}
 
 }  // namespace
 }  // namespace shardkeep::sim
