@@ -65,3 +65,5 @@ In history 9101804, a block stayed one fragment short, because the only other ra
 
 On `7fc44d71`, history 9300799 was [T104](bug-T104-stale-note-of-a-loss.md), and 9300569 was a false alarm. A new client got no answer, because no node
 was running at any of its seed addresses. The checker had counted a node as a seed although it had moved to another address.
+History 9301745 was another. A resume was *unavailable* because the restored etcd had forgotten a drop, and the node with the stub could not finish its
+survey while four racks were dead (R8). Nothing was lost, and the alarm said which nodes to start or to forget.

@@ -152,6 +152,19 @@ bool History::is_a_hang(Session& session, const Error& error, Duration began, bo
                        [&](Node& first) { return first.name() == node.host().name; });
   };
   if (std::ranges::none_of(cluster_.nodes(), is_a_calm_seed)) return false;
+  // After a restore of etcd, a node lists no stub until its survey has ended (R8). Nothing is lost
+  // meanwhile, so no verdict is due while too many racks have a node that is down.
+  std::set<std::string> unheard;
+  bool withholds_a_stub = false;
+  for (Node& node : cluster_.nodes()) {
+    if (!is_calm(node.host(), since)) unheard.insert(node.rack());
+    if (!node.is_answering() || !node.server().store().anchor().unchecked()) continue;
+    const Storage& store = node.server().store();
+    if (!store.sessions().contains(session.name)) continue;
+    for (const HoldingKey key : store.sessions().at(session.name))
+      withholds_a_stub |= store.find(key)->state.vote().dropped_in() != 0;
+  }
+  if (withholds_a_stub && std::ssize(unheard) > fewest_racks(cluster_.settings()) / 2) return false;
   const int racks = calm_racks(since).size();
   return needs_room ? !fills_up_ && racks >= fewest_racks(cluster_.settings()) : racks > 1;
 }
