@@ -137,6 +137,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L68](bug-L68-stale-note-of-a-deletion.md): an old note of a deletion made an intact session lost.
 - [L111](bug-L111-votes-under-an-alarm.md): `ok-to-stop` and `status` counted the votes that a node with the alarm of a restore withholds.
 - [L110](bug-L110-what-a-survey-missed.md): three more ways in which a restore of etcd undid a forced change.
+- [H111](bug-H111-rivals-without-a-majority.md): rivals kept a deletion from learning that the session's end was lost.
 - [H110](bug-H110-put-without-a-majority.md): `put` to a session that exists failed while etcd had no majority.
 - [L69](bug-L69-restore-undoes-a-move.md): after a restore, a machine that had changed clusters could not rejoin.
 - [L50](bug-L50-window-behind-a-gap.md): a window stayed bulk if its owner had resumed during the outage.

@@ -194,6 +194,23 @@ TEST_F(DeletionAcrossAPartition, ThatIsOvertakenByAnotherWaitsAsThatDoes) {
   EXPECT_EQ(second.outcome(), "in_doubt");
 }
 
+// Half of the slots are gone, and the resumes' ballots keep refusing those of the deletion.
+TEST(DeletionBesideRivals, ComesToItsVerdict) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+  s.client("a").crash();
+  const std::vector<Node*> holders = s.holders();
+  for (int slot = 0; slot < 7; ++slot) holders[slot]->crash();
+  s.wait(30s);
+  std::optional<Status> removed;
+  s.client("operator").remove(kName, {}, 30s, [&](const Status& status) { removed = status; });
+  while (!removed) {
+    s.client("rival").resume(kName, 1s, [](const auto&) {});
+    s.wait(1s);
+  }
+  EXPECT_TRUE(removed->is(ErrorCode::kLost)) << removed->error().message;
+}
+
 // Twice as many racks, so that the recovery finds room for a new extent.
 class RecoveryAcrossAPartition : public DeletionAcrossAPartition {
  protected:

@@ -260,7 +260,9 @@ class FindLogEnd : public Operation {
   // then counts from the start. Otherwise later resumes could starve it.
   void on_refused(const Tally& tally) {
     count("mark.refusals");
-    last_answered_ = now();
+    // One slot can refuse. So once a round has found no majority, rivals must not put off the
+    // verdict.
+    if (last_failed_ <= last_answered_) last_answered_ = now();
     if (is<Retake>() && deposes(tally.highest, as<Retake>()->handle, own_)) {
       return end(fenced_error());
     }
@@ -275,6 +277,7 @@ class FindLogEnd : public Operation {
   // be down.
   void on_no_majority(const Tally& tally) {
     count("mark.no_majority");
+    last_failed_ = now();
     after_backoff([this] { begin(); });
     if (reload_ && !is_polling_) return;
     reload([this, tally, was_long = is_long_unanswered()](const auto&) {
@@ -479,7 +482,8 @@ class FindLogEnd : public Operation {
   bool has_successors_ = false;  // Reserved ones, as of the last reload.
   uint32_t forgotten_count_ = 0;
   int refusals_ = 0;
-  Time last_answered_{};  // By a majority.
+  Time last_answered_{};            // By a majority.
+  Time last_failed_ = Time::min();  // A round has ended without one.
   int retries_ = 0;
   Pending step_;
   Pending reload_;
