@@ -129,7 +129,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L38](bug-L38-reboots-beside-a-damaged-manifest.md): allowed reboots destroyed a session whose manifest was damaged.
 - [L39](bug-L39-node-that-is-shut-in.md): repair preferred the one node that nobody could call.
 - [L60](bug-L60-partial-firewall.md): a firewall that spared one neighbour hid a node that was shut in.
-- [L90](bug-L90-node-cut-off-from-half.md): blocks stayed without margin beside a node that half of the cluster could not reach.
+- [L90](bug-L90-node-cut-off-from-half.md): blocks stayed without margin beside a node that half of the cluster could not reach. **Open, at least in part.**
 - [L61](bug-L61-end-known-again.md): `ok-to-stop` did not wait for the repair of a session whose end had been unknown.
 - [L65](bug-L65-move-or-mistake.md): a new machine in the wrong cluster reports ready. **Open, at least in part.**
 - [L66](bug-L66-restore-undoes-a-deletion.md): a restore of etcd undid a forced deletion.

@@ -64,3 +64,4 @@ any broken link to a poller, the refuted suspicions make the cluster doubt silen
 
 **Limits.** The node finds its first lifeline by the usual random probes, about one a second, and counts as down until then. A block is rebuilt
 only if some holder of the session's open extent reaches the node, because only those can be its steward. Otherwise `status` names the session.
+That case is still open, and no cure has been tried. `BrokenLinksToAllPollers.NorIfNoHolder*` is its expected failure.

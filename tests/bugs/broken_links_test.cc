@@ -1,5 +1,6 @@
 // A block that has no margin left needs every one of its holders. It must be rebuilt even if many
 // nodes cannot reach one of those, as long as some node can.
+#include "tests/bugs/known_bug.h"
 #include "tests/core/repair/rig.h"
 
 namespace shardkeep::sim {
@@ -97,6 +98,19 @@ class BrokenLinksToAllPollers : public BrokenLinks {
 
 TEST_P(BrokenLinksToAllPollers, DoNotStopRepair) {
   lose_two_racks_with_links_cut(all_but_one_or_two());
+  EXPECT_TRUE(within(2min, [&] { return has_its_margin(); }));
+}
+
+// Only holders can be stewards. Whether the spared node becomes one depends on the seed.
+TEST_P(BrokenLinksToAllPollers, NorIfNoHolderOfTheSessionReachesTheNode) {
+  KNOWN_BUG_MAY_PASS("L90", "within.*has_its_margin");
+  std::vector<Node*> nodes = rest;
+  const auto spared =
+      std::ranges::find_if(nodes, [&](Node* node) { return std::ranges::count(old, node) == 0; });
+  ASSERT_NE(spared, nodes.end());
+  nodes.erase(spared);
+  nodes.insert(nodes.end(), pollers.begin(), pollers.end());
+  lose_two_racks_with_links_cut(nodes);
   EXPECT_TRUE(within(2min, [&] { return has_its_margin(); }));
 }
 

@@ -285,6 +285,7 @@ class FullCache : public testing::Test {
     s->wait(5min);
     const int stored = store_sessions("new", capacity);
     if (stored == capacity) return true;
+    if (removes_by_force || stored < capacity * 3 / 4) return false;
     // Sessions that outrun the eviction get narrower codes, so fewer of them fill the cluster. It
     // may then refuse, but only once all old ones are gone, and only until a new one is idle.
     for (int i = 0; i < capacity; ++i) {

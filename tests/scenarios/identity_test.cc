@@ -231,7 +231,7 @@ TEST(RestoredEtcd, WithholdsOldSessionsOnlyWhileTooManyRacksAreSilent) {
   s.nodes()[1].start();
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("a0"));
   // Each node asks for itself, about five times a second, and the resume needs only most of them.
-  s.wait(400ms);
+  s.wait(1s);
   for (size_t i = 5; i < s.nodes().size(); ++i) {
     EXPECT_THAT(s.nodes()[i].server().report().alarms(), testing::IsEmpty()) << i;
   }

@@ -65,4 +65,5 @@ def test_a_create_or_deletion_that_is_denied_has_not_happened(case, tmp_path, mo
             for name, call, outcome in [call.result() for call in calls]:
                 seen[call, outcome, exists(name) == (call == "create")] += 1
         print("(call, outcome, has happened):", seen)
+        assert "control" in case or any(key[1] in ("Denied", "InDoubt") for key in seen)
         assert [key for key in seen if key[1] not in ("ok", "InDoubt") and key[2]] == []

@@ -1,12 +1,12 @@
 """Operators' commands need only one seed that lives, wherever it is in the list."""
 
+import re
 import signal
 import subprocess
-import time
 
 import pytest
 import shardkeep
-from rig import PROGRAM, Site, fill
+from rig import PROGRAM, Site, fill, until
 
 
 @pytest.mark.parametrize(
@@ -23,7 +23,13 @@ def test_commands_work_while_the_first_seeds_are_silent(silent):
         fill(site, 1)
         for place in silent:
             site.processes[order[place]].send_signal(signal.SIGSTOP)
-        time.sleep(8)
+        living = ["--seeds", site.address(0)]
+
+        def nodes_down():
+            shown = subprocess.run([PROGRAM, "status", *living], capture_output=True, text=True)
+            return len(re.findall(r"^node-\d+ .* down\b", shown.stdout, re.MULTILINE))
+
+        until(lambda: nodes_down() == len(silent), 120)
         assert site.connect().resume("s0").read(0) == b"s0"
         commands = [["status"], ["drain", "rack-big"], ["repair", "--pause"], ["forget", "node-14"]]
         done = [
