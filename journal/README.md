@@ -147,6 +147,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L55](bug-L55-older-than-the-zones.md): blocks that are older than the zones were too wide for them.
 - [L80](bug-L80-trim-after-a-wait.md): a trim that had waited for etcd freed what a block had come to need.
 - [L130](bug-L130-channel-added-after-a-loss.md): adding a `DeltaChannel` made a thread unreadable if its history was lost.
+- [L131](bug-L131-owner-after-a-forced-recovery.md): an old owner's write is acknowledged after a forced recovery. **Open, at least in part.**
+- [L132](bug-L132-window-on-full-nodes.md): a truncation on full nodes leaves the window bulk. **Open, at least in part.**
 - [L100](bug-L100-move-beside-a-gap.md): a drain destroyed records that a gap had left undecided.
 
 ### Wrong answers
@@ -207,6 +209,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W131](bug-W131-skipped-intact-block.md): `skip_lost` marked an intact block as lost.
 - [W132](bug-W132-read-beside-a-deleted-run.md): a read beside `delete_for_runs` gave a state that had never existed.
 - [W133](bug-W133-half-deleted-run.md): `delete_for_runs` failed as *unavailable* with half of the run erased.
+- [W134](bug-W134-foreign-seed-among-dead-ones.md): one foreign seed can decide if nearly all seeds are dead. **Open, at least in part.**
 
 ### Security
 
@@ -270,6 +273,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H76](bug-H76-pruned-subgraph-state.md): a pruned state of a subgraph was *unavailable* for ever.
 - [H130](bug-H130-truncation-beyond-the-share.md): a tenant at its quota could not truncate.
 - [H131](bug-H131-silent-first-seeds.md): no operator's command worked while the first six seeds were silent.
+- [H132](bug-H132-write-beside-withheld-votes.md): a write times out beside withheld votes. **Open, at least in part.**
 - [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks took no large ones.
 - [H49](bug-H49-full-after-a-reboot.md): after one reboot, a full cluster could not resume or delete some sessions.
 - [H87](bug-H87-late-verdict.md): with most racks out, *lost* sometimes took over 15 s.

@@ -1,4 +1,5 @@
 // What a cluster must still do when it takes no more appends.
+#include "tests/bugs/known_bug.h"
 #include "tests/core/repair/rig.h"
 
 namespace shardkeep::sim {
@@ -32,6 +33,16 @@ TEST_F(LongWindowInAFullCluster, IsTruncatedAndThenBecomesCritical) {
 TEST_F(LongWindowInAFullCluster, IsTruncatedWhileEtcdIsDown) {
   for (int member = 0; member < cluster().etcd().size(); ++member) cluster().etcd().freeze(member);
   EXPECT_EQ(session_->truncate(kWindow).outcome(), "ok");
+}
+
+// Only the session's own nodes are full, and without etcd it cannot move to the empty ones.
+TEST_F(LongWindowInAFullCluster, IsCriticalAtOnceIfOtherNodesHaveRoom) {
+  KNOWN_BUG("L132", "info.*critical");
+  for (int rack = 0; rack < 14; ++rack) cluster().add_node(fmt::format("empty-{}", rack));
+  run_for(3s);
+  for (int member = 0; member < cluster().etcd().size(); ++member) cluster().etcd().freeze(member);
+  ASSERT_EQ(session_->truncate(kWindow).outcome(), "ok");
+  EXPECT_TRUE(session_->handle().log().table().info(kWindow - 1).critical);
 }
 
 // A reboot makes every session roll, and each roll needs one more slot on each of its nodes.

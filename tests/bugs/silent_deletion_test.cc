@@ -1,4 +1,5 @@
 // A forced deletion or recovery of a session whose nodes may be alive behind a partition (R6, R8).
+#include "tests/bugs/known_bug.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -237,6 +238,18 @@ TEST_F(RecoveryAcrossAPartition, LeavesAloneASessionThatCanBeResumedBehindIt) {
   partition.reset();
   s.wait(30s);
   EXPECT_THAT((*s.resume("next")).blocks(), ElementsAre("a0", "a1"));
+}
+
+// The returning nodes are a majority of the old extent before they have read the manifest.
+TEST_F(RecoveryAcrossAPartition, FencesAnOwnerThatWritesJustAsThePartitionHeals) {
+  KNOWN_BUG_MAY_PASS("L131", "old_owner.append");
+  ScriptedSession old_owner = *s.resume("old");
+  s.wait(1s);
+  cut_off(/*with_a_member_of_etcd=*/false);
+  ASSERT_EQ(recover_by_force().outcome(), "ok");
+  ASSERT_TRUE((*s.resume("new")).append("new").ok());
+  partition.reset();
+  EXPECT_NE(old_owner.append("too late").outcome(), "ok");
 }
 
 TEST_F(RecoveryAcrossAPartition, SucceedsIfAllOfEtcdIsOnItsSide) {

@@ -47,3 +47,14 @@ def test_a_foreign_seed_is_outvoted_although_more_seeds_are_dead_than_are_polled
         site.seeds = ",".join([*dead, foreign.nodes[0]["address"], site.seeds])
         for _ in range(20):
             assert " 14 racks" in site.status()
+
+
+@pytest.mark.known_bug("W134", "no session is stored")
+def test_nor_if_nearly_all_seeds_are_dead():
+    with Site(3) as site, shardkeep.LocalCluster(racks=9, memory="16MiB") as foreign:
+        fill(site, 1)
+        site.settle()
+        dead = [f"127.0.0.1:{port}" for port in range(1, 151)]
+        site.seeds = ",".join([*dead, foreign.nodes[0]["address"], site.seeds])
+        for _ in range(40):
+            assert "node-00" not in site.status(), "the foreign one, where no session is stored"
