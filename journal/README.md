@@ -124,12 +124,12 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L30](bug-L30-unequal-zones.md): the loss of one of eight unequal zones lost every session.
 - [L31](bug-L31-late-nodes-after-a-restore.md): a restore undoes a recovery until the newer nodes have started. **Open, at least in part.**
 - [L35](bug-L35-window-without-an-owner.md): a window that a truncation has left bulk stayed so while the session had no owner.
-- [L36](bug-L36-demoted-in-the-window.md): a block that was demoted inside the window stayed bulk after it had left and come back. **Open, at least in part.**
+- [L36](bug-L36-demoted-in-the-window.md): a block that was demoted inside the window stayed bulk after it had left and come back.
 - [L37](bug-L37-demoted-outside-the-window.md): a late promotion passed over blocks that were demoted outside the window.
 - [L38](bug-L38-reboots-beside-a-damaged-manifest.md): allowed reboots destroyed a session whose manifest was damaged.
 - [L39](bug-L39-node-that-is-shut-in.md): repair preferred the one node that nobody could call.
 - [L60](bug-L60-partial-firewall.md): a firewall that spared one neighbour hid a node that was shut in.
-- [L90](bug-L90-node-cut-off-from-half.md): blocks stayed without margin beside a node that half of the cluster could not reach. **Open, at least in part.**
+- [L90](bug-L90-node-cut-off-from-half.md): blocks stayed without margin beside a node that half of the cluster could not reach.
 - [L61](bug-L61-end-known-again.md): `ok-to-stop` did not wait for the repair of a session whose end had been unknown.
 - [L65](bug-L65-move-or-mistake.md): a new machine in the wrong cluster reports ready. **Open, at least in part.**
 - [L66](bug-L66-restore-undoes-a-deletion.md): a restore of etcd undid a forced deletion.
@@ -137,6 +137,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L68](bug-L68-stale-note-of-a-deletion.md): an old note of a deletion made an intact session lost.
 - [L111](bug-L111-votes-under-an-alarm.md): `ok-to-stop` and `status` counted the votes that a node with the alarm of a restore withholds.
 - [L110](bug-L110-what-a-survey-missed.md): three more ways in which a restore of etcd undid a forced change.
+- [L180](bug-L180-displaced-members.md): members whose addresses older members had taken counted as gone for good.
+- [H181](bug-H181-status-without-etcd.md): `status` called everything readable while all of etcd was down.
 - [H111](bug-H111-rivals-without-a-majority.md): rivals kept a deletion from learning that the session's end was lost.
 - [H110](bug-H110-put-without-a-majority.md): `put` to a session that exists failed while etcd had no majority.
 - [L69](bug-L69-restore-undoes-a-move.md): after a restore, a machine that had changed clusters could not rejoin.
@@ -146,9 +148,25 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L57](bug-L57-trimmed-while-silent.md): repair freed the fragments that kept blocks safe from a zone while one rack was stopped.
 - [L55](bug-L55-older-than-the-zones.md): blocks that are older than the zones were too wide for them.
 - [L80](bug-L80-trim-after-a-wait.md): a trim that had waited for etcd freed what a block had come to need.
+- [L170](bug-L170-expiry-with-a-shared-control.md): a thread expired under a short run if runs shared a `RunControl`.
+- [L171](bug-L171-failed-copy-deletes-a-thread.md): a failed `copy_thread` deleted another worker's thread.
+- [L156](bug-L156-late-task.md): a block that a late task had brought back stayed unrepaired for minutes.
+- [L157](bug-L157-retirement-after-a-wait.md): a pass that had waited retired a holder in favour of a dead node.
+- [L187](bug-L187-corruption-before-a-late-swap.md): a late swap freed the good copy of a fragment whose new one had become corrupt.
+- [L175](bug-L175-moves-onto-full-nodes.md): repair stayed stuck on full nodes beside empty ones.
 - [L130](bug-L130-channel-added-after-a-loss.md): adding a `DeltaChannel` made a thread unreadable if its history was lost.
 - [L131](bug-L131-owner-after-a-forced-recovery.md): an old owner's write is acknowledged after a forced recovery. **Open, at least in part.**
-- [L132](bug-L132-window-on-full-nodes.md): a truncation on full nodes leaves the window bulk. **Open, at least in part.**
+- [L132](bug-L132-window-on-full-nodes.md): a truncation on full nodes left the window bulk. **Open, at least in part.**
+- [L196](bug-L196-room-only-in-a-zone-at-its-limit.md): repair stayed stuck on full nodes if the only room was in a zone at its limit.
+- [L197](bug-L197-silent-spare-given-up.md): a move gave up a spare fragment for unverified ones.
+- [L215](bug-L215-parked-as-it-returns.md): a node that was parked just as it returned was not recalled. **Open, at least in part.**
+- [L205](bug-L205-patience-used-up-ahead.md): a process that asked etcd ahead believed old slots unchecked.
+- [L206](bug-L206-patience-used-up-in-a-pause.md): a process that was paused after a cancelled check believed old slots unchecked.
+- [L190](bug-L190-hidden-update.md): a LangGraph update was hidden by writes that its task id already had.
+- [L191](bug-L191-wrong-erasures.md): a wrong call of the saver erased other threads.
+- [L210](bug-L210-hidden-writes-of-a-run.md): leftover writes hid a LangGraph run's write to a `DeltaChannel`.
+- [L226](bug-L226-patience-used-up-while-cut-off.md): a process that is cut off after a cancelled check believes old slots unchecked. **Open, at least in part.**
+- [L140](bug-L140-absence-that-goes-unnoticed.md): nodes that did not notice their absence serve the owner after a forced change. **Open, at least in part.**
 - [L100](bug-L100-move-beside-a-gap.md): a drain destroyed records that a gap had left undecided.
 
 ### Wrong answers
@@ -196,7 +214,15 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W63](bug-W63-first-long-pause.md): a link's first pause of over 5 s gives a false *lost*. **Open, at least in part.**
 - [W64](bug-W64-cut-off-with-etcd.md): a rack that is cut off with etcd's majority takes the others for dead. **Open, at least in part.**
 - [W50](bug-W50-chains-of-callbacks.md): in C++, a chain of writes that went on in callbacks could leave a hole.
+- [W185](bug-W185-thread-copied-anew.md): a run was not fenced if its thread was copied anew from the same source.
 - [W105](bug-W105-chain-handed-over.md): in C++, a chain that is handed to another thread can leave a hole. **Open, at least in part.**
+- [W192](bug-W192-erased-base.md): a run on an erased checkpoint returned a question.
+- [W193](bug-W193-spared-answer.md): a deleted run's answer came back.
+- [W211](bug-W211-answer-in-another-branch.md): an answer to an old question entered another branch's `DeltaChannel`.
+- [W212](bug-W212-fenced-after-a-prune.md): a prune fenced a run whose checkpoint was in doubt.
+- [W213](bug-W213-prune-during-a-retry.md): a prune ended a run while its write was tried again.
+- [W230](bug-W230-routes-of-two-tries.md): a resumed LangGraph step followed the routes of two tries.
+- [W235](bug-W235-routes-of-a-task-and-an-update.md): a LangGraph step followed the routes of a task and of its update.
 - [W51](bug-W51-stale-exists.md): a stale read of etcd made a create say *exists*.
 - [W79](bug-W79-outage-between-steps.md): `bulk_update_state` failed as *unavailable* with its first steps stored.
 - [W80](bug-W80-shared-run-control.md): an overtaken run wrote into a subgraph if runs shared a `RunControl`.
@@ -209,7 +235,16 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W131](bug-W131-skipped-intact-block.md): `skip_lost` marked an intact block as lost.
 - [W132](bug-W132-read-beside-a-deleted-run.md): a read beside `delete_for_runs` gave a state that had never existed.
 - [W133](bug-W133-half-deleted-run.md): `delete_for_runs` failed as *unavailable* with half of the run erased.
-- [W134](bug-W134-foreign-seed-among-dead-ones.md): one foreign seed can decide if nearly all seeds are dead. **Open, at least in part.**
+- [W134](bug-W134-foreign-seed-among-dead-ones.md): one foreign seed could decide if nearly all seeds were dead.
+- [W165](bug-W165-stray-founder-behind-silent-seeds.md): a stray founder answered a command while the first seeds were silent.
+- [W166](bug-W166-stream-of-a-closed-client.md): a stream gave further blocks after its client was closed.
+- [W194](bug-W194-command-taken-by-a-stray.md): a stray founder answered and took commands if the poll of the seeds was undecided.
+- [W198](bug-W198-former-holder.md): a block that was lost for good comes back from a former holder. **Open, at least in part.**
+- [W241](bug-W241-lost-beside-unfinished-moves.md): a block is called lost although nodes that are up have enough of it. **Open, at least in part.**
+- [W242](bug-W242-fenced-after-failed-recoveries.md): an owner is fenced after recoveries that failed. **Open, at least in part.**
+- [W225](bug-W225-lead-by-the-shuffle.md): a command could go to the cluster with fewer seeds.
+- [W168](bug-W168-writes-left-by-a-repeated-erasure.md): a repeated `delete_for_runs` left writes on the erased checkpoints.
+- [W169](bug-W169-new-thread-of-the-same-length.md): a run on a deleted thread wrote into the new thread of that name.
 
 ### Security
 
@@ -272,13 +307,26 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H51](bug-H51-restore-timeout.md): a `restore` could wait twice its timeout for the first block.
 - [H76](bug-H76-pruned-subgraph-state.md): a pruned state of a subgraph was *unavailable* for ever.
 - [H130](bug-H130-truncation-beyond-the-share.md): a tenant at its quota could not truncate.
+- [H167](bug-H167-connect-without-descriptors.md): `connect` threw an exception if the process had no descriptor left.
+- [H172](bug-H172-lost-history-stops-a-deletion.md): lost history in one thread kept `delete_for_runs` from all later ones.
 - [H131](bug-H131-silent-first-seeds.md): no operator's command worked while the first six seeds were silent.
-- [H132](bug-H132-write-beside-withheld-votes.md): a write times out beside withheld votes. **Open, at least in part.**
+- [H132](bug-H132-write-beside-withheld-votes.md): a write timed out beside withheld votes.
+- [H155](bug-H155-no-verdict-beside-a-stub.md): a resume timed out without a verdict while a stub was withheld.
+- [H158](bug-H158-successor-at-the-address.md): an old handle never reported a loss if a holder's machine had been replaced.
+- [H141](bug-H141-restarts-without-etcd.md): restarts during an outage of etcd delay a client by 5 s. **Open, at least in part.**
+- [H182](bug-H182-move-without-etcd.md): a member that moves while etcd has no majority can count as replaced. **Open, at least in part.**
+- [H188](bug-H188-one-id-for-two-extents.md): a manifest with one id for two extents crashed its reader.
+- [H189](bug-H189-chunks-out-of-order.md): chunks that vLLM offered out of order were stored twice, and hid a branch.
+- [H195](bug-H195-bare-oserror.md): without a free descriptor, a Python call raised a bare `OSError`.
+- [H186](bug-H186-one-live-seed.md): a new client misses the only live seed of a long list. **Open, at least in part.**
+- [H240](bug-H240-no-verdict-on-a-damaged-block.md): a read of a damaged block can time out in place of a verdict. **Open, at least in part.**
+- [H159](bug-H159-own-eviction.md): a promotion rolls without end while it awaits its own session's eviction. **Open, at least in part.**
 - [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks took no large ones.
 - [H49](bug-H49-full-after-a-reboot.md): after one reboot, a full cluster could not resume or delete some sessions.
 - [H87](bug-H87-late-verdict.md): with most racks out, *lost* sometimes took over 15 s.
 - [H105](bug-H105-sixteen-survivors.md): with most racks out and 16 or more left, *lost* can take over 15 s. **Open, at least in part.**
 - [H85](bug-H85-gaps-in-a-busy-session.md): in a busy session, a block without a header was *unavailable* and not *lost*.
+- [H220](bug-H220-parked-beside-an-open-move.md): a drain never ended if its node was parked beside a move that stayed open.
 
 ### What operators are told
 
@@ -295,9 +343,11 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [T102](bug-T102-idle-beside-an-unreachable-session.md): `status` said that repair is idle while a session could not be reached.
 - [T103](bug-T103-withheld-vote.md): `status` and `ok-to-stop` counted a vote that was withheld.
 - [T104](bug-T104-stale-note-of-a-loss.md): `status` went on counting a lost block of a deleted session.
+- [T200](bug-T200-readable-as-a-loss-is-found.md): `status` called everything readable at the moment that a loss was found.
 
 ### The project's own tests
 
 - [A test of the lab guessed how long its machines take to start](bug-lab-fixed-leads.md).
 - [Tests of placed blocks did not allow for spare slots](bug-flaky-placed-stream.md).
 - [A test of witnesses counted those of dead processes](bug-flaky-witness-test.md).
+- [Four more tests failed now and then](bug-flaky-tests-under-load.md).

@@ -1,11 +1,18 @@
-# H132: a write times out beside withheld votes (open)
+# H132: a write timed out beside withheld votes
 
-**How it shows.** Random history 155 fails as *hang* on `4328405`. A minute after a restore of etcd, a demotion was *unavailable* after 30 s. One node of 22 was down.
-Four of the open extent's nine nodes still withheld their votes, and the session did not roll. No answer was wrong.
+**How it showed.** Random history 155 failed as *hang* on `4328405`. A minute after a restore of etcd, a demotion was *unavailable* after 30 s. Seven nodes were
+partly cut off, so some surveys took minutes, and four of the open extent's nine nodes still withheld their votes. The other five were a majority, so a resume worked.
 
-**The cause** has not been traced, so it may also be a false alarm of the checker. No fix has been tried.
+**The cause.** A slot that withholds its vote takes no record either, and a record needs more slots than a majority. An owner rolls when too few slots are fit for
+a write, but it counted only those that were gone, full or silent. These four answered at once, so it asked them again until its deadline.
 
-**How it was found.** The test of the planted bug `ASilentReplacementIsDropped` stops at the first history that fails, and this one came before the one that catches that bug.
-Those tests now pass over hangs, as they did over other violations that say nothing of lost data. They still demand *destroyed* or *lost* within the same 400 histories.
+**The fix.** A slot that still withholds its vote 150 ms after the record was sent counts as unfit, provided that the others are a majority and so can close the extent.
+The same nodes may take slots of the new extent, because only older votes are withheld.
 
-**Tests.** `WithheldVotes.*` is expected to fail.
+**Why it is safe.** An owner may roll at any time, and the roll rests on the votes of a majority that is not withheld.
+
+**An option that lost.** If such slots counted as failed everywhere, one late survey would make every busy session of that node roll. They count only for a write that is stuck.
+
+**Tests.** `WithheldVotes.*`, of which two show that no needless roll is made.
+
+**The cost** (reasoned). A write that would have waited for a late survey now costs a roll.

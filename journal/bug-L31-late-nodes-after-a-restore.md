@@ -41,8 +41,9 @@ refuse in 2, a design must give up one of these:
   recovery is found then (`ForgottenRecovery.NorIfThoseMachines*`).
 - *The note is gone,* in one of [the ways that L66 lists](bug-L66-restore-undoes-a-deletion.md). The folders are then as if it had never been sent. More room or more
   copies would make that rarer, but only the silent nodes themselves could rule it out.
-- *A note by name meets a session whose creator's clock was ahead* by more than the session's age. It looks like a session that was created after the deletion, which must
-  open (`ForgottenDeletionOfADamagedManifest.*FarAhead`). This holds for what manifests record today: [L110](bug-L110-what-a-survey-missed.md) says what else was considered.
+
+The argument was also made for a damaged manifest whose creator's clock was far ahead. It overlooked what etcd itself records, and that case
+[is fixed](bug-L110-what-a-survey-missed.md#without-a-clock).
 
 **Tests.** `ForgottenRecovery.*`, with a twin in which the session opens once the newer nodes have started or are forgotten.
 

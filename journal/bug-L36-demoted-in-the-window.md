@@ -9,12 +9,17 @@ brought it back. It stayed bulk for good. It was noticed in the code during the 
 Compaction already repeats the latest demotion before it drops its extent, so it needed no change. Ending the note with the truncation was
 rejected, because compaction does not keep truncations.
 
-**What remains.** An append cannot demote a block that is lost together with its header, since that might be pinned. Such a block keeps its note.
-That matters only if the truncation which brings it back cannot promote it either, because the block is still lost or the cluster is full. Any other truncation
-promotes it whatever the note says. The block then stays in the class that its caller had asked for, and `info` says so. A record that ends the note
-without demoting would need a new field, which compaction would have to repeat while the block's own record is still unknown. That has not been tried.
-`DemotedInTheWindow.IsCriticalAgainIfItLeftAndCameBackBehindAGap` shows the case, and is expected to fail.
+**The second fix.** An append cannot demote a block that is lost together with its header, since that might be pinned. Such a block kept its note,
+and stayed bulk if the truncation that brought it back could not promote it either. That append now says, in the header's new field `departs`, that the
+block and those before it have left the window. This ends their notes and changes no class. Owners, readers and stewards all follow it.
 
-**Tests.** `DemotedInTheWindow`, and `Demotion.InsideTheWindowIsForgottenForGoodOnceTheBlockHasLeftIt` with compaction and a resume.
+Compaction keeps the extent of the last such record while a block that it covers is hidden. A later record stands for the earlier ones, so a growing
+session keeps one extent more, whatever its window. Once the block's header is back, a plain demotion ends the note before that extent is dropped.
 
-**The cost** (reasoned). Such an append gets no receipt, like any other that moves the window. No format changes.
+**Why it is safe.** The field can only make a bulk block of the window critical. Only an append behind a gap has it. The last release ignores it, and
+behaves as it did before. Its compaction may drop the record.
+
+**Tests.** `DemotedInTheWindow`, `DepartedBehindAGap`, and `Demotion.InsideTheWindowIsForgottenForGoodOnceTheBlockHasLeftIt` with compaction and a resume.
+
+**The cost** (reasoned). Such an append gets no receipt, like any other that moves the window. It also counts as a demotion for the lowest block that its
+extent changes, so a gap there hides as many blocks as it would have without the first one. A header has one more field.

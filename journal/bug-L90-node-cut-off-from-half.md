@@ -62,6 +62,29 @@ Most of that time the session passes from steward to steward. One more took 149 
 **Cost (reasoned).** A node that was suspected may poll one more member for a minute, and sends one message for each suspicion meanwhile. As with
 any broken link to a poller, the refuted suspicions make the cluster doubt silence, so *lost* takes as long as under overload.
 
-**Limits.** The node finds its first lifeline by the usual random probes, about one a second, and counts as down until then. A block is rebuilt
-only if some holder of the session's open extent reaches the node, because only those can be its steward. Otherwise `status` names the session.
-That case is still open, and no cure has been tried. `BrokenLinksToAllPollers.NorIfNoHolder*` is its expected failure.
+**Limits.** The node finds its first lifeline by the usual random probes, about one a second, and counts as down until then.
+
+## Out of every holder's reach
+
+**The cause.** Only holders of the open extent can be stewards, and only holders of a block's extent could read it. If none of them reached the
+node, the block stayed without margin, although other members did.
+
+**The fix** (`rebuild/helpers.h`). A steward that finds blocks missing beside such a node asks other members whether they reach it. It has one that does read those
+blocks, with the silent node among the sources. That helper needs no slot, and keeps nothing. If the open extent has a majority only with the silent node, the
+helper first rolls it. The session still passes from steward to steward as before, but the first of them can now repair it.
+
+**Why it is safe.** Any client may roll. A rebuild verifies the block's checksum, and only adds fragments. The steward still counts the node as silent,
+and frees or retires only by its own listings. So the models are unchanged.
+
+**Options that lost** (reasoned). Giving that member a slot needs a free rack, and the session would still have to pass through all holders. Relaying the steward's
+listings would make it count fragments that it cannot reach.
+
+**Tests.** `BrokenLinksToAllPollers.NorIf*`, and `*IfNoNodeHelps`.
+
+**Runs (simulated).** If only one member reached the node, and that was no holder, all of 100 seeds had their margin back within 101 s, and half within 36 s. Where one or two
+holders reached it, half now take 34 s in place of 61. With seven racks dead and the node's vote needed, 99 of 100 seeds were repaired within three minutes.
+In the last, no search began for that long, probably because the node had yet to find its lifeline.
+
+**Cost** (reasoned). There is one new request, which the last release refuses, so only upgraded nodes help. A search delays a pass by up to 2 s, and serves its node for 20 s.
+If the silent node lacks the fragment too, each retry starts a read in vain. In a large cluster it may take many searches to find one of very few members that reach the node.
+A pass has one helper, so a block that needs two such nodes waits for a member that reaches both.

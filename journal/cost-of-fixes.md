@@ -65,6 +65,56 @@ violation or a failed call. Each was `tools/lab run workloads/NAME.toml --tls --
 Before the faults, the p99s of reads and appends overlap between the commits, except in storm-fast, where reads took 7.4 to 7.6 ms in place of 6.5 to 7.4. Memory for
 each byte stored is the same. Nobody has traced the later full state in storm, or the slower appends during the storms' repairs. Nothing was done to win any of this back.
 
+## The same runs on a later commit
+
+**`1e190c58` costs about what `8341abe` did.** While three racks were repaired, others' read p99 rose 1.7 times at most, and the promise is twice.
+The storms are outside that promise.
+
+The method, the seeds and the kind of machine are those of the section above, and `0f9f5e8` ran again in turn. These are all the runs.
+One of the 24 gave no figures: in power with seed 9301 on `1e190c58`, the lab stopped before the timed part with "the recorders did not start".
+Its logs were not kept, the cause is unknown, and the run was not repeated. None of the other 23 had a violation, a failed call or a crash.
+
+| storm | `0f9f5e8` | `1e190c58` |
+|---|---|---|
+| Ready, p99, ms | 2,678, 1,849, 2,237 | 2,957, 1,732, 2,152 |
+| The same over wire time | 1.25, 1.35, 1.40 | 1.26, 1.26, 1.33 |
+| Ready, median, ms | 1,141, 1,027, 1,081 | 1,136, 1,077, 1,162 |
+| Full state, p99 over wire time | 1.13, 1.33, 1.28 | 1.23, 0.99, 1.33 |
+| Others' reads in the worst 5 s | 2.91, 3.23, 3.82 | 3.46, 3.89, 4.37 |
+| Others' appends during repair | 3.79, 2.49, 2.64 | 2.39, 2.27, 4.44 |
+| Repair ends after, s | 30.7, 27.3, 28.3 | 31.9, 24.7, 26.9 |
+
+| storm-fast | `0f9f5e8` | `1e190c58` |
+|---|---|---|
+| Ready, p99, ms | 341, 366, 374 | 356, 373, 384 |
+| The same over wire time | 1.75, 1.88, 1.89 | 1.83, 1.91, 1.94 |
+| Ready, median, ms | 130, 153, 146 | 349, 351, 351 |
+| Full state, p99 over wire time | 1.26, no figure, no figure | no figure, 1.30, no figure |
+| Others' reads in the worst 5 s | 2.16, 2.66, 2.83 | 1.64, 1.61, 1.41 |
+| Others' appends during repair | 1.35, 0.52, 1.48 | 0.91, 1.06, 1.29 |
+| Repair ends after, s | 9.0, 20.9, not within the run | 20.1, 8.8, not within the run |
+
+| power | `0f9f5e8` | `1e190c58` |
+|---|---|---|
+| Ready, p99, ms | 483, 509, 440 | no run, 498, 491 |
+| Ready, median, ms | 345, 337, 309 | no run, 341, 328 |
+| Others' reads in the worst 5 s | 1.66, 1.45, 1.28 | no run, 1.38, 1.30 |
+| Others' appends during repair | 1.87, 1.64, 1.77 | no run, 1.78, 1.86 |
+| Repair ends after, s | 10.6, 9.6, 11.7 | no run, 11.9, 11.5 |
+| Bulk blocks lost, all beyond their tolerance | 172, 141, 219 | no run, 47, 191 |
+
+| power-fast | `0f9f5e8` | `1e190c58` |
+|---|---|---|
+| Ready, p99, ms | 291, 273, 291 | 523, 513, 509 |
+| Ready, median, ms | 243, 253, 255 | 470, 465, 469 |
+| Others' reads in the worst 5 s | 4.17, 3.99, 3.98 | 1.49, 1.66, 1.38 |
+| Others' appends during repair | 5.41, 7.12, 3.76 | 1.46, 1.69, 1.46 |
+| Repair ends after, s | 5.6, 5.6, 6.0 | 7.8, 7.7, 8.1 |
+
+In storm, others' worst 5 s were worse on `1e190c58` with every seed, though `0f9f5e8` itself had 4.1 to 5.0 in the section above. Before the faults, the p99s overlap
+between the commits, except in storm-fast. There reads took 7.5 to 8.5 ms in place of 6.7 to 7.5, and appends 13.7 to 14.4 ms in place of 12.0 to 13.7. Memory for each byte stored is the same.
+Each of the eleven runs of `1e190c58` with figures missed at least one of its workload's aims for speed, which are stricter than the promise, and so did ten of the twelve of `0f9f5e8`.
+
 ## Overload
 
 **A machine catches up about 2 s later than it did.** For 10 s it lost most of its core, or its link was capped at 5 Mbit/s. The figures are the seconds until

@@ -23,10 +23,9 @@ extent lacked a vote, and the operator takes its first step without asking. The 
 Plain histories met L3 once in 2,000 seeds, which is too rare for a test. So every fourth seed now aims deaths at an
 extent's first holders, and crashes at their replacements. Every eighth exchanges the nodes' addresses.
 
-| Fix taken out | Planted bug | Of the first 400 histories |
-|---|---|--:|
-| [L3](bug-L3-parked-nodes.md) | `ASilentReplacementIsDropped` | 6 fail |
-| L5 | `ANodeAnswersInAnothersPlace` | 11 fail |
+The histories must catch two planted bugs within their first 400: `NoSlotKeepsASilentNodeBesideALoss`, for
+[L3](bug-L3-parked-nodes.md), and `ANodeAnswersInAnothersPlace`, for L5. L3's exact form, `ASilentReplacementIsDropped`, was at first caught by
+six of them and later by only one, so any change could have broken that test. It now has a scenario of its own.
 
 ## Runs for the fixes of repair's plans
 
@@ -65,5 +64,27 @@ In history 9101804, a block stayed one fragment short, because the only other ra
 
 On `7fc44d71`, history 9300799 was [T104](bug-T104-stale-note-of-a-loss.md), and 9300569 was a false alarm. A new client got no answer, because no node
 was running at any of its seed addresses. The checker had counted a node as a seed although it had moved to another address.
-History 9301745 was another. A resume was *unavailable* because the restored etcd had forgotten a drop, and the node with the stub could not finish its
-survey while four racks were dead (R8). Nothing was lost, and the alarm said which nodes to start or to forget.
+History 9301745 was taken for another, but was [H155](bug-H155-no-verdict-beside-a-stub.md), and its excuse is gone.
+
+On `8134435`, history 155 was [H132](bug-H132-write-beside-withheld-votes.md), 9405183 was [L156](bug-L156-late-task.md), and 9406752 was
+[L157](bug-L157-retirement-after-a-wait.md). Seeds 9529230 and 9532412 of the campaign were [H158](bug-H158-successor-at-the-address.md) and [H159](bug-H159-own-eviction.md).
+History 9402185 was a false alarm. A holder had changed its address while etcd was down, and registered 6 s after etcd was back. Until then nobody could find it, so a block
+stayed *lost* with `may_return`. The checker now leaves out such a node for that answer, but for no longer than one pause between two attempts to register.
+
+The excuse for *snapshot*, after a recovery that ended in doubt, now ends with the next recovery that succeeds.
+
+On `aaa91a4`, history 13001814 was a false alarm. A client restarted while all of its seeds were down, and rightly said so, although newer nodes held its session.
+So was seed 12016500 of the campaign. Records 3 to 7 of an extent were lost beyond the tolerance, and the only link to record 2 was an undecided header on a node that was then replaced.
+The gap thus grew by one record without a rack being out. No answer changed, since a gap hides every earlier record of its extent anyway. Both checkers are unchanged, so these two seeds still fail on that commit.
+
+On `3f380b0`, 10,000 seeds from 14000001 passed, and of 2,000 histories from 15000001 only 15001405 failed. That was a false alarm: the checker's own resume made the session roll,
+and its last look came 0.6 ms after repair had begun a move in the extent that this closed. The checker is unchanged.
+
+On `581d63c`, 40,000 seeds from 16000001 passed, and of 10,000 histories from 17000001 only 17004530 failed, as *stop*. A node that a lost block needed had started 0.2 s before
+`ok-to-stop` said yes, and the block was then readable without margin. This was not traced further. It fits what remains of [L215](bug-L215-parked-as-it-returns.md): blocks that count as lost hold up no stop.
+
+On `916811b`, seed 18020281 and history 19003949 are [H240](bug-H240-no-verdict-on-a-damaged-block.md), and history 19004204 is [W241](bug-W241-lost-beside-unfinished-moves.md).
+Three more were judged from their stories alone. In 19000333, etcd committed the end of a move late, 0.4 s after the new holder had died, which is what remains of
+[L157](bug-L157-retirement-after-a-wait.md). In 19003959 and 19004779, a client got no answer after the cluster's first nodes had died, which fits the false alarm of 13001814.
+History 19008458 is [W242](bug-W242-fenced-after-failed-recoveries.md). Seed 18036836 seems to be a false alarm: two power failures had left a bulk block five of the six
+fragments that it needed, and the checker had forgotten that loss when a later read met it. These are all the failures of 40,000 seeds from 18000001 and 10,000 histories from 19000001.

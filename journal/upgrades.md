@@ -25,7 +25,7 @@ The first form of the test had ten racks, too few to create a session while two 
 
 ## The baseline for 0.2.0
 
-0.1.0 cannot run beside 0.2.0, so `LAST_RELEASE` names the first commit with the formats of 0.2.0, `981fefa`. Until the next release, the
+0.1.0 cannot run beside 0.2.0, so `LAST_RELEASE` names a commit with the final formats of 0.2.0, `916811b`. It was `981fefa` and `f9bf82f` before. Until the next release, the
 test therefore shows little. These runs are the evidence for mixed versions.
 
 | Older build | Result |

@@ -1,5 +1,5 @@
-/* R13 for one slot and one record that cannot be rebuilt from the other slots, so that this slot's
-   fragment must not be lost. Nodes fall silent and return at any time, with their memory. Stewards
+/* R13 for one slot and one record. Unless the other slots have enough intact fragments, this slot's
+   must not be lost. Nodes fall silent and return at any time, with their memory. Stewards
    name new nodes for the slot, copy the fragment, and take nodes out of the slot's two places. */
 
 #define NODES 3
@@ -7,6 +7,7 @@
 #define GOOD 1
 #define CORRUPT 2
 byte fragment[NODES];
+byte others;  /* What the other slots have. If CORRUPT, they only seem to have enough. */
 
 /* The manifest. A node that is not named may free its fragment at once. */
 #define UNNAMED 0
@@ -22,6 +23,12 @@ byte revision;
 #define lists(n) (fragment[n] != NONE)
 #else
 #define lists(n) (fragment[n] == GOOD)
+#endif
+
+#ifdef BUG_OTHERS_ARE_NOT_VERIFIED
+#define others_suffice (others != NONE)
+#else
+#define others_suffice (others == GOOD)
 #endif
 
 /* Any node may be silent for any one listing. Parked nodes are not asked. */
@@ -41,7 +48,7 @@ inline swap(to) {
   :: to == UNNAMED -> fragment[x] = NONE
   :: else
   fi;
-  assert(is_kept(0) || is_kept(1) || is_kept(2))
+  assert(others == GOOD || is_kept(0) || is_kept(1) || is_kept(2))
 }
 
 proctype Steward() {
@@ -56,6 +63,7 @@ proctype Steward() {
        :: revision == seen && role[x] != ACTIVE && active < 2 -> swap(ACTIVE)  /* Or a recall. */
        :: revision == seen && role[x] == ACTIVE && (is_kept(0) || is_kept(1) || is_kept(2)) -> fragment[x] = GOOD
        :: revision == seen && role[x] != UNNAMED && (found & ~(1 << x)) -> swap(UNNAMED)
+       :: revision == seen && role[x] != UNNAMED && others_suffice -> swap(UNNAMED)
        :: revision == seen && role[x] == ACTIVE && active == 2 && !(answered & (1 << x)) ->
 #ifdef BUG_SILENT_NODE_IS_DROPPED
           swap(UNNAMED)
@@ -74,6 +82,7 @@ init {
     role[0] = ACTIVE; role[1] = ACTIVE;
     fragment[0] = GOOD;
     if :: fragment[1] = CORRUPT :: true fi;
+    if :: others = GOOD :: others = CORRUPT :: true fi;
     run Steward(); run Steward()
   }
 }

@@ -233,6 +233,7 @@ PLANTED = [
     MOVES.planted("BUG_RETIRE_COMPARES_NODE_ONLY", "the second swap checks only who is incoming"),
     PARKING.planted("BUG_SILENT_NODE_IS_DROPPED", "a silent node that makes way is dropped"),
     PARKING.planted("BUG_LISTING_DOES_NOT_VERIFY", "a move ends on the word of a corrupt copy"),
+    PARKING.planted("BUG_OTHERS_ARE_NOT_VERIFIED", "a spare fragment goes for corrupt ones"),
     WITNESS.planted("BUG_ANY_ARENA_WILL_DO", "a witness matches any arena"),
     WITNESS.planted("BUG_ONLY_THE_FINISHED_DIGEST_MATCHES", "a half-made change voids the witness"),
     WITNESS.planted("BUG_DIGEST_BEFORE_INCARNATION", "the witness takes the old arena's digest"),

@@ -45,7 +45,7 @@ class Client {
 
   // Validates the options and starts the client's thread. It contacts no node, because connections
   // are opened by the first call that needs them. An unreachable cluster therefore shows as a
-  // failure of that call.
+  // failure of that call. Fails with kUnavailable if the process has no descriptor or thread left.
   static Result<Client> connect(const ClientOptions& options = {});
 
   // Creates an empty session and returns the handle that owns it. Fails with kExists if the name is

@@ -62,6 +62,7 @@ FakeStorage::FakeStorage(Runtime runtime, Memory& memory, double repair_reserve)
     : runtime_(runtime), memory_(memory), repair_reserve_(repair_reserve) {
   for (auto& [key, holding] : memory.holdings) {
     holding.generation = holding.stamp = 0;
+    holding.created_at = Time::min();
     holding.adopted_at = runtime.clock.now();
   }
 }
@@ -88,6 +89,7 @@ bool FakeStorage::adopt(HoldingKey key, const wire::StoredHolding& state) {
   const auto [entry, is_new] = memory_.holdings.try_emplace(key);
   FakeHolding& adopted = entry->second;
   if (is_new) adopted.state = state;
+  if (is_new) adopted.created_at = runtime_.clock.now();
   adopted.generation = ++generations_;
   adopted.adopted_at = runtime_.clock.now();
   memory_.sessions[adopted.state.session()].insert(key);

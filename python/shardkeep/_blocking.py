@@ -13,7 +13,7 @@ from typing import Any, Concatenate, ParamSpec, Self, cast
 
 from . import _native, aio
 from ._arguments import Seconds
-from ._errors import Error, Invalid
+from ._errors import Error, Invalid, NoDescriptor
 from ._handles import BlocksBase, ClientBase, SessionBase, T, connect_native
 from ._waiting import OnBlock, wait
 
@@ -97,6 +97,8 @@ class Blocks(BlocksBase):
         self._is_awaited = True
         try:
             item = self._deliver(wait(self._ask, kept=True))
+        except NoDescriptor:
+            raise  # It is not the outcome of this block, which an earlier wait may have asked for.
         except Error:
             self._taken += 1
             raise

@@ -1,6 +1,8 @@
 """What calls raise, besides TypeError for an argument of the wrong type."""
 
-from collections.abc import Sequence
+import errno
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 
@@ -38,6 +40,10 @@ class Overloaded(Unavailable):
     """This process refused the call, because it has more calls than it can serve."""
 
 
+class NoDescriptor(Unavailable, OSError):
+    """The call did not begin, because the system gave this process no file descriptor for it."""
+
+
 class InDoubt(Error):
     """A write may or may not take effect. Resume the session to find out."""
 
@@ -60,6 +66,17 @@ class Invalid(Error, ValueError):
 
 class Denied(Error):
     """The cluster does not allow this client to do that."""
+
+
+@contextmanager
+def needing_descriptors() -> Iterator[None]:
+    """For code that opens files for itself. Its other failures stay as they are."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.EMFILE, errno.ENFILE):
+            raise
+        raise NoDescriptor(*error.args) from None
 
 
 # The binding makes its errors from this, without calling their constructors.

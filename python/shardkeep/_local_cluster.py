@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from ._blocking import Client, connect
-from ._errors import Invalid, Unavailable
+from ._errors import Invalid, NoDescriptor, Unavailable, needing_descriptors
 
 PROGRAM = Path(__file__).parent / "bin" / "shardkeep"
 
@@ -31,13 +31,11 @@ class LocalCluster:
     """
 
     def __init__(self, racks: int = 20, nodes_per_rack: int = 1, memory: str | int = "64MiB"):
-        self.directory = Path(tempfile.mkdtemp(prefix="shardkeep-"))
-        keeper = subprocess.Popen(
-            ["/bin/sh", "-c", _KEEPER, PROGRAM, self.directory],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.DEVNULL,
-            start_new_session=True,
-        )
+        try:
+            self.directory = Path(tempfile.mkdtemp(prefix="shardkeep-"))
+        except OSError as error:  # Without a descriptor, Python finds no folder usable.
+            raise NoDescriptor(*error.args) from None
+        keeper = _start_keeper(self.directory)
         self._stop = weakref.finalize(self, _stop, keeper, os.getpid())
         try:
             record = _start(self.directory, racks, nodes_per_rack, memory)
@@ -66,16 +64,32 @@ class LocalCluster:
         doomed = set(racks)
         if unknown := doomed - set(self.racks):
             raise Invalid(f"{sorted(unknown)} are not among the running racks, {self.racks}")
-        self.racks = [rack for rack in self.racks if rack not in doomed]
         if doomed:
             command = [str(PROGRAM), "kill", f"--dir={self.directory}", *doomed]
-            subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+            with needing_descriptors():
+                subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+        self.racks = [rack for rack in self.racks if rack not in doomed]
 
     def close(self) -> None:
         """Stops the cluster and deletes its data."""
         self._stop()
 
 
+@needing_descriptors()
+def _start_keeper(directory: Path) -> subprocess.Popen[bytes]:
+    try:
+        return subprocess.Popen(
+            ["/bin/sh", "-c", _KEEPER, PROGRAM, directory],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            start_new_session=True,
+        )
+    except OSError:
+        directory.rmdir()
+        raise
+
+
+@needing_descriptors()
 def _start(directory: Path, racks: int, nodes_per_rack: int, memory: str | int) -> Any:
     flags = [f"--racks={racks}", f"--nodes-per-rack={nodes_per_rack}", f"--memory={memory}"]
     command = [str(PROGRAM), "up", "--detach", f"--dir={directory}", *flags]

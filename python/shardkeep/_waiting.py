@@ -13,6 +13,7 @@ import select
 from collections.abc import Callable
 from typing import Protocol, TypeAlias, TypeVar
 
+from ._errors import NoDescriptor
 from ._native import Call, Notifier
 
 T = TypeVar("T")
@@ -32,10 +33,17 @@ def wait(start: Callable[[], Call[T]], *, kept: bool = False, on_block: OnBlock 
     return _run(start, kept, on_block).result()
 
 
+def _new_notifier() -> Notifier:
+    try:
+        return Notifier()
+    except OSError as error:
+        raise NoDescriptor(*error.args) from None
+
+
 # An error keeps the variables of the functions that raised it, and these hold a descriptor and the
 # caller's buffers. So the wait has a function of its own, which returns before the error is raised.
 def _run(start: Callable[[], Call[T]], kept: bool, on_block: OnBlock | None) -> Call[T]:
-    call, notifier = None, Notifier()
+    call, notifier = None, _new_notifier()
     try:
         poll = select.poll()
         poll.register(notifier, select.POLLIN)
@@ -66,10 +74,13 @@ class _Listener:
     """One notifier for all the calls that one event loop waits for."""
 
     def __init__(self, loop: asyncio.AbstractEventLoop):
-        self.notifier = Notifier()
+        self.notifier = _new_notifier()
         self.keys = itertools.count()
         self.waiting: dict[int, asyncio.Future[None]] = {}
-        loop.add_reader(self.notifier.fileno(), self._on_notify)
+        try:
+            loop.add_reader(self.notifier.fileno(), self._on_notify)
+        except OSError as error:
+            raise NoDescriptor(*error.args) from None
 
     def _on_notify(self) -> None:
         for key in self.notifier.take():

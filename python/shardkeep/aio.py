@@ -21,7 +21,7 @@ from typing import Any, Self
 from . import _arguments as check
 from . import _native
 from ._arguments import Buffer, Seconds
-from ._errors import Error, Invalid, Unavailable
+from ._errors import Error, Invalid, NoDescriptor, Unavailable
 from ._handles import BlockInfo, BlocksBase, ClientBase, SessionBase, T, checked, connect_native
 from ._waiting import OnBlock, Wait, Waiter
 
@@ -171,6 +171,8 @@ class Blocks(BlocksBase):
         self._is_awaited = True
         try:
             item = self._deliver(await self._session._wait(self._ask, kept=True))
+        except NoDescriptor:
+            raise  # It is not the outcome of this block, which an earlier wait may have asked for.
         except Error:
             self._taken += 1
             raise

@@ -1,10 +1,12 @@
 """The installed package, against real clusters."""
 
+import ast
 import os
 import select
 import subprocess
 import sys
 import textwrap
+import threading
 import time
 import uuid
 from contextlib import ExitStack
@@ -13,6 +15,21 @@ from pathlib import Path
 import faults
 import pytest
 import shardkeep
+
+
+@pytest.fixture(autouse=True, scope="session")
+def one_parse_at_a_time():
+    """Building a graph calls `ast.parse`. In Debian 12's Python that raises a SystemError if one
+    thread calls it while the collector of cycles has interrupted another's call (gh-106905)."""
+    parse, lock = ast.parse, threading.RLock()
+
+    def parse_alone(*arguments, **options):
+        with lock:
+            return parse(*arguments, **options)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(ast, "parse", parse_alone)
+        yield
 
 
 @pytest.fixture(scope="session")

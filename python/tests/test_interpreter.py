@@ -152,6 +152,34 @@ def test_a_write_that_lacks_a_descriptor_to_wait_on_is_not_made(script, cluster,
     assert script(source, cluster.seeds, name).split() == ["refused", "1", "refused", "2"]
 
 
+def test_connecting_without_descriptors_is_unavailable_and_leaks_none(script, cluster):
+    source = """
+        import os, resource, sys, shardkeep
+        resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128))
+
+        def take_all():
+            taken = []
+            try:
+                while True:
+                    taken.append(os.dup(1))
+            except OSError:
+                return taken
+
+        for free in (0, 1):
+            taken = take_all()
+            for _ in range(free):
+                os.close(taken.pop())
+            try:
+                shardkeep.connect(sys.argv[1])
+            except shardkeep.Unavailable as error:
+                print("open files" in str(error), len(again := take_all()))
+            for descriptor in taken + again:
+                os.close(descriptor)
+        shardkeep.connect(sys.argv[1]).sessions()
+    """
+    assert script(source, cluster.seeds).split() == ["True", "0", "True", "1"]
+
+
 def test_a_forked_child_must_connect_again_and_leaves_its_parent_alone(script):
     assert script("""
         import os, sys, shardkeep

@@ -77,6 +77,7 @@ class History {
   void use_deposed(Session& session);
   void remove(Session& session);
   void recover(Session& session);
+  static void on_recovered(Session& session);
   void resume(Session& session, std::function<void()> then);
   void write(Session& session, Change::Kind kind, uint32_t index);
 
@@ -99,6 +100,7 @@ class History {
   void check_that_nothing_is_destroyed();
   void judge_error(Session& session, const char* call, const Error& error, Duration began,
                    std::optional<uint32_t> index, uint32_t truncated_to = 0);
+  bool needs_a_node_that_has_moved(Session& session, uint32_t index, Duration since);
 
   // Once nothing has changed for a while, every call gets its answer, even if that is *lost*.
   bool is_a_hang(Session& session, const Error& error, Duration began, bool needs_room);

@@ -122,6 +122,8 @@ void History::judge_error(Session& session, const char* call, const Error& error
       Holdings(cluster_, *session.manifest, votes).least_spare_votes < 0)
     return;
   if (index && margin_of(held, session, *index) < 0) return;
+  if (index && is_lost && error.may_return && needs_a_node_that_has_moved(session, *index, since))
+    return;
   // A truncation first reads what it brings back into the window, or waits until that is lost.
   const uint32_t window = std::min(truncated_to, session.manifest->critical_last());
   for (uint32_t i = truncated_to - window; i < truncated_to && !is_lost; ++i) {
@@ -133,6 +135,17 @@ void History::judge_error(Session& session, const char* call, const Error& error
     return;
   if (writes && std::ssize(calm_racks(since)) < fewest_racks(cluster_.settings())) return;
   fail(is_lost ? "lost" : "hang", "{}, after {} ms", what, (now() - began) / 1ms);
+}
+
+// Nobody can find a node that has changed its address while etcd was down, until it next tries to
+// register. That may be one pause after etcd is back, and a pause lasts up to 12 s.
+bool History::needs_a_node_that_has_moved(Session& session, uint32_t index, Duration since) {
+  if (is_calm(cluster_.etcd().host(0), now() - 12s)) return false;
+  const auto can_be_found = [&](Node& node) {
+    const std::optional<wire::Member> member = cluster_.member(node.name());
+    return is_calm(node.host(), since) && (!member || member->address() == node.host().address);
+  };
+  return margin_of(Holdings(cluster_, *session.manifest, can_be_found), session, index) < 0;
 }
 
 bool History::is_a_hang(Session& session, const Error& error, Duration began, bool needs_room) {
@@ -152,19 +165,6 @@ bool History::is_a_hang(Session& session, const Error& error, Duration began, bo
                        [&](Node& first) { return first.name() == node.host().name; });
   };
   if (std::ranges::none_of(cluster_.nodes(), is_a_calm_seed)) return false;
-  // After a restore of etcd, a node lists no stub until its survey has ended (R8). Nothing is lost
-  // meanwhile, so no verdict is due while too many racks have a node that is down.
-  std::set<std::string> unheard;
-  bool withholds_a_stub = false;
-  for (Node& node : cluster_.nodes()) {
-    if (!is_calm(node.host(), since)) unheard.insert(node.rack());
-    if (!node.is_answering() || !node.server().store().anchor().unchecked()) continue;
-    const Storage& store = node.server().store();
-    if (!store.sessions().contains(session.name)) continue;
-    for (const HoldingKey key : store.sessions().at(session.name))
-      withholds_a_stub |= store.find(key)->state.vote().dropped_in() != 0;
-  }
-  if (withholds_a_stub && std::ssize(unheard) > fewest_racks(cluster_.settings()) / 2) return false;
   const int racks = calm_racks(since).size();
   return needs_room ? !fills_up_ && racks >= fewest_racks(cluster_.settings()) : racks > 1;
 }

@@ -82,8 +82,17 @@ void History::recover(Session& session) {
                             say("{} recover: {}", session.name, outcome(result));
                             if (!result && is_a_hang(session, result.error(), began, true))
                               fail("verdict", "recover {}: {}", session.name, outcome(result));
+                            if (result) on_recovered(session);
                             work(session);
                           });
+}
+
+// The session now goes on in its open extent, so only what is still reserved can have been closed.
+void History::on_recovered(Session& session) {
+  std::erase_if(session.reserved_at_restore, [&](uint64_t id) {
+    return !session.manifest ||
+           std::ranges::count(session.manifest->successors(), id, &wire::Extent::id) == 0;
+  });
 }
 
 void History::resume(Session& session, std::function<void()> then) {

@@ -77,9 +77,9 @@ const Address& address_of(const wire::SessionView& view, NodeId node) {
   return (found == view.contacts().end() ? wire::Contact::default_instance() : *found).address();
 }
 
-bool may_be_alive(const wire::SessionView& view, const Address& address) {
+bool may_be_alive(const wire::SessionView& view, NodeId node) {
   return std::ranges::any_of(view.contacts(), [&](const wire::Contact& contact) {
-    return !contact.presumed_dead() && contact.address() == address;
+    return !contact.presumed_dead() && contact.node() == raw(node);
   });
 }
 

@@ -77,8 +77,9 @@ const wire::Extent* find_extent(const wire::Manifest& manifest, ExtentId id);
 // with UNREACHABLE.
 const Address& address_of(const wire::SessionView& view, NodeId node);
 
-// Whether the node at that address was a member, and not presumed dead, when the view was made.
-bool may_be_alive(const wire::SessionView& view, const Address& address);
+// Whether the node was a member, and not presumed dead, when the view was made. Its address would
+// not do, because a handle remembers that of a node whose successor has taken it.
+bool may_be_alive(const wire::SessionView& view, NodeId node);
 
 wire::SlotRef slot_ref(const wire::Extent& extent, int slot);
 wire::RecordRef record_ref(RecordId id);

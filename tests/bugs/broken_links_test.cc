@@ -1,6 +1,5 @@
 // A block that has no margin left needs every one of its holders. It must be rebuilt even if many
 // nodes cannot reach one of those, as long as some node can.
-#include "tests/bugs/known_bug.h"
 #include "tests/core/repair/rig.h"
 
 namespace shardkeep::sim {
@@ -101,9 +100,8 @@ TEST_P(BrokenLinksToAllPollers, DoNotStopRepair) {
   EXPECT_TRUE(within(2min, [&] { return has_its_margin(); }));
 }
 
-// Only holders can be stewards. Whether the spared node becomes one depends on the seed.
+// Only holders can be stewards, so the spared node has to help.
 TEST_P(BrokenLinksToAllPollers, NorIfNoHolderOfTheSessionReachesTheNode) {
-  KNOWN_BUG_MAY_PASS("L90", "within.*has_its_margin");
   std::vector<Node*> nodes = rest;
   const auto spared =
       std::ranges::find_if(nodes, [&](Node* node) { return std::ranges::count(old, node) == 0; });
@@ -112,6 +110,42 @@ TEST_P(BrokenLinksToAllPollers, NorIfNoHolderOfTheSessionReachesTheNode) {
   nodes.insert(nodes.end(), pollers.begin(), pollers.end());
   lose_two_racks_with_links_cut(nodes);
   EXPECT_TRUE(within(2min, [&] { return has_its_margin(); }));
+}
+
+// The drained node reaches it, and is never given a slot. The odd node has the deciding vote, too.
+TEST_P(BrokenLinksToAllPollers, NorIfTheOpenExtentNeedsItsVote) {
+  leave("critical", 3, 0);
+  const std::vector<Node*> voters = holders("critical");
+  odd = voters[0];
+  std::vector<Node*> nodes;
+  Node* spared = nullptr;
+  for (Node& node : cluster().nodes()) {
+    if (!spared && std::ranges::count(voters, &node) == 0) {
+      spared = &node;
+    } else if (&node != odd) {
+      nodes.push_back(&node);
+    }
+  }
+  ASSERT_EQ(steer([&](wire::Steer& change) { change.set_drain(spared->name()); }).status(),
+            wire::Reply::OK);
+  run_for(10s);
+  cut_off_from(nodes);
+  for (size_t slot = 8; slot < voters.size(); ++slot) voters[slot]->power_off();
+  ASSERT_EQ(std::ranges::min(copies("critical")), 8);
+  // Of the 20 racks, seven are dead, one is drained and one is out of reach.
+  EXPECT_TRUE(within(3min, [&] { return std::ranges::min(copies("critical")) >= 11; }));
+  odd->power_off();
+  expect_intact("critical");
+}
+
+// As with nodes of the last release.
+TEST_P(BrokenLinksToAllPollers, LoseNothingIfNoNodeHelps) {
+  const GatePtr unanswered = cluster().network().hold(requests(wire::Request::kHelp));
+  lose_two_racks_with_links_cut(all_but_one_or_two());
+  run_for(90s);
+  cut.reset();
+  EXPECT_TRUE(within(5min, [&] { return all_are_whole(); }));
+  for (const auto& [session, texts] : written_) expect_intact(session);
 }
 
 TEST_P(BrokenLinksToAllPollers, LeaveNobodyDownAndHideNoDeath) {

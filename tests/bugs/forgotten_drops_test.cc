@@ -107,6 +107,81 @@ TEST(ForgottenDrop, LeavesNoStubOnceTheNodesHaveRoomAgain) {
   EXPECT_EQ(stubs(), 0);
 }
 
+// The nodes with the stubs cannot end their surveys, so they neither repeat the drop nor list.
+class WithheldStubs : public testing::Test {
+ protected:
+  void restore(Limits limits) {
+    s.emplace(Shape{.racks = 14, .nodes_per_rack = 4, .limits = limits});
+    leave_a_needless_extent(*s);
+    const std::vector<Node*> with_stubs = holders_of(*s, s->manifest(kName)->extents(1));
+    roll_away_from(with_stubs);
+    const Revision backup = s->etcd().keys().revision();
+    const GatePtr notes = s->hold(requests(Request::kNoteDrops));
+    drop_it_while_full(*s, {});
+    notes->drop();
+    no_survey = s->hold(from(hosts_of(with_stubs)) & requests(Request::kOkToStop));
+    restore_etcd(*s, backup);
+    ASSERT_EQ(s->manifest(kName)->extents_size(), 4);
+    began = s->world().now();
+  }
+
+  void roll_away_from(const std::vector<Node*>& nodes) {
+    const uint64_t next = s->position() + 1;
+    Request request = prepare_successor(*s, nodes);
+    request.mutable_prepare()->set_position(next);
+    ASSERT_EQ(ask(s->client("a"), s->nodes()[0], request).status(), wire::Reply::OK);
+    restart_without_witness(*s->holders()[0]);
+    ASSERT_TRUE(s->until_rolled_to(next));
+    s->wait(30s);
+    for (Node* node : s->holders()) ASSERT_EQ(std::ranges::count(nodes, node), 0);
+  }
+
+  template <typename T>
+  void expect_a_verdict(const Future<T>& call) {
+    ASSERT_EQ(call.outcome(), "lost");
+    EXPECT_TRUE(call.wait().error().may_return);
+    EXPECT_THAT(call.wait().error().message, testing::HasSubstr("etcd was restored"));
+    EXPECT_LT(s->world().now() - began, 15s);
+  }
+
+  void let_the_surveys_end() {
+    no_survey.reset();
+    s->wait(10s);
+  }
+
+  std::optional<Scenario> s;
+  GatePtr no_survey;
+  Duration began{};
+};
+
+TEST_F(WithheldStubs, LeaveASessionLostForNowInPlaceOfATimeout) {
+  restore({});
+  expect_a_verdict(s->resume("c"));
+  let_the_surveys_end();
+  EXPECT_THAT((*s->resume("c")).blocks(), ElementsAre("state 2", "history"));
+}
+
+TEST_F(WithheldStubs, DoNotEndAHandleThatIsStillListing) {
+  restore({.records_listed_at_once = 0});
+  ScriptedSession c = *s->resume("c");
+  const Future<Ok> listed(s->world());
+  c.handle().await_listing(kScriptTimeout, listed.callback());
+  expect_a_verdict(c.append("refused"));
+  expect_a_verdict(listed);
+  let_the_surveys_end();
+  EXPECT_TRUE(c.append("more").ok());
+  EXPECT_THAT(c.blocks(), ElementsAre("state 2", "history", "more"));
+}
+
+TEST_F(WithheldStubs, ControlThatAreWaitedForIfTheSurveysEndSoon) {
+  restore({});
+  const Future<ScriptedSession> resumed = s->resume("c");
+  s->wait(1s);
+  ASSERT_FALSE(resumed.is_ready());
+  no_survey.reset();
+  EXPECT_THAT((*resumed).blocks(), ElementsAre("state 2", "history"));
+}
+
 TEST(ForgottenDrop, ControlWithRoom) {
   EXPECT_THAT(blocks_after_a_forgotten_drop(false), ElementsAre("state 2", "history"));
 }

@@ -14,7 +14,7 @@ set_for_tests("^(PowerFailure|CrowdOfWriters)\\." PROCESSORS 3)
 
 # The preset `asan` leaves these out, because they would take minutes there.
 set_for_tests("^(PowerFailure|CrowdOfWriters|CrawlingRepair|FormerMembers)\\." LABELS unsanitized)
-set_for_tests("^(FullCache|FullCluster|RisingLoad|ShortFragments|Zones)\\." LABELS unsanitized)
+set_for_tests("^(FullCache|FullCluster|MovesInVain|OwnEviction|RisingLoad|ShortFragments|Zones)\\." LABELS unsanitized)
 # And these, because they fork beside other threads, which may hold a lock of the sanitizer's.
 set_for_tests("^(PlacedStream.MayBeDropped|Api.AHandleThatAChild|Api.AnEmptyCallback)"
   LABELS unsanitized)

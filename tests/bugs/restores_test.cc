@@ -419,12 +419,29 @@ TEST_F(ForgottenDeletionOfADamagedManifest, SparesALaterSessionOfThatName) {
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("acknowledged"));
 }
 
-// The session then looks like that later one.
+// By its time, the session then looks like that later one.
 TEST_F(ForgottenDeletionOfADamagedManifest, IsFoundEvenIfTheCreatorsClockWasFarAhead) {
-  KNOWN_BUG("L31", "outcome.*\"ok\".*\"lost\"");
   s.client("a").host().wall_clock_ahead = 24h;
   restore_etcd(s, create_and_delete());
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
+  ASSERT_EQ(s.resume("c").outcome(), "lost");
+  ASSERT_TRUE(recover(s).ok());
+  s.wait(1min);
+  restore_etcd(s, s.etcd().keys().revision());
+  EXPECT_THAT((*s.resume("d")).blocks(), ElementsAre("deleted"));
+}
+
+// The restored etcd uses its revisions again, so that session's is lower than the deleted one's.
+TEST_F(ForgottenDeletionOfADamagedManifest, SparesASessionThatWasCreatedAfterARestoreToBeforeIt) {
+  s.wait(5s);
+  const Revision backup = s.etcd().keys().revision();
+  for (int i = 0; i < 500; ++i) s.etcd().commit({.writes = {{"other", "x"}}});
+  create_and_delete();
+  restore_etcd(s, backup);
+  s.wait(1min);
+  ASSERT_TRUE(s.create("c").append("later", kCritical).ok());
+  ASSERT_LT(s.etcd().keys().revision(), backup + 500);
+  restore_etcd(s, s.etcd().keys().revision());
+  EXPECT_THAT((*s.resume("d")).blocks(), ElementsAre("later"));
 }
 
 TEST(RestoreAlarm, KeepsStatusFromSayingThatEverythingIsReadable) {

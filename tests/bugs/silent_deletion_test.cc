@@ -242,7 +242,6 @@ TEST_F(RecoveryAcrossAPartition, LeavesAloneASessionThatCanBeResumedBehindIt) {
 
 // The returning nodes are a majority of the old extent before they have read the manifest.
 TEST_F(RecoveryAcrossAPartition, FencesAnOwnerThatWritesJustAsThePartitionHeals) {
-  KNOWN_BUG_MAY_PASS("L131", "old_owner.append");
   ScriptedSession old_owner = *s.resume("old");
   s.wait(1s);
   cut_off(/*with_a_member_of_etcd=*/false);

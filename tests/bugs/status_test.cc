@@ -130,6 +130,40 @@ TEST(Status, DoesNotSayThatAllIsWellWhenNearlyAllRacksAreDown) {
   EXPECT_THAT(headline_of(status(s)), Not(HasSubstr("Everything is readable")));
 }
 
+class StatusWithoutEtcd : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(s.create("a").append("a0").ok());
+    s.wait(1min);
+  }
+
+  std::string headline() {
+    s.wait(10s);
+    return headline_of(status(s));
+  }
+
+  Scenario s;
+};
+
+TEST_F(StatusWithoutEtcd, DoesNotSayThatEverythingIsReadableIfAllMembersHaveStopped) {
+  for (int member = 0; member < s.etcd().size(); ++member) s.etcd().stop(member);
+  EXPECT_THAT(headline(), HasSubstr("no member of etcd answers"));
+  EXPECT_EQ(s.resume("b").outcome(), "unavailable");
+  for (int member = 0; member < s.etcd().size(); ++member) s.etcd().start(member);
+  EXPECT_THAT(headline(), HasSubstr("Everything is readable"));
+}
+
+TEST_F(StatusWithoutEtcd, NorIfAllAreSilent) {
+  s.stop_etcd();
+  EXPECT_THAT(headline(), HasSubstr("no member of etcd answers"));
+}
+
+TEST_F(StatusWithoutEtcd, ControlInWhichOneMemberIsLeft) {
+  for (int member = 1; member < s.etcd().size(); ++member) s.etcd().freeze(member);
+  EXPECT_THAT(headline(), HasSubstr("Everything is readable"));
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0"));
+}
+
 class RepairIsIdle : public testing::Test {
  protected:
   void SetUp() override {

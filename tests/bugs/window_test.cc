@@ -1,5 +1,6 @@
 // Blocks that a truncation brings into the critical window during an outage, and that stayed bulk.
-#include "tests/bugs/known_bug.h"
+#include "core/repair/scan/block_table.h"
+#include "tests/scenarios/hidden_headers.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -110,12 +111,117 @@ bool is_critical_after_a_gap(bool is_demoted) {
 }
 
 TEST(DemotedInTheWindow, IsCriticalAgainIfItLeftAndCameBackBehindAGap) {
-  KNOWN_BUG("L36", "is_critical_after_a_gap.*Actual: false");
   EXPECT_TRUE(is_critical_after_a_gap(true));
 }
 
 TEST(DemotedInTheWindow, ControlBehindAGapWithoutTheDemotion) {
   EXPECT_TRUE(is_critical_after_a_gap(false));
+}
+
+// Blocks 1 and 2 are demoted inside a window of three. Their headers are hidden from the next
+// owner, which moves the window past block 1 alone, and back.
+class DepartedBehindAGap : public testing::Test {
+ protected:
+  void leave_and_return(uint32_t critical_first = 0) {
+    ScriptedSession a = s.create("a", {.critical_first = critical_first, .critical_last = 3});
+    for (int i = 0; i < 4; ++i) ASSERT_TRUE(a.append(block).ok());
+    ASSERT_TRUE(a.demote(1).ok() && a.demote(2).ok());
+    ASSERT_TRUE(a.write(0, block).ok() && a.write(3, block).ok());
+    ASSERT_TRUE(s.until_rolled_to(1));
+    a.close();
+    s.wait(1min);
+    unlisted = hide_headers(s, "b");
+    b.emplace(*s.resume("b"));
+    ASSERT_FALSE(b->handle().log().certain_version(1));
+    ASSERT_TRUE(b->append("a4").ok() && b->truncate(4).ok());
+  }
+  void fill_extents(ScriptedSession& owner, uint32_t index) {
+    for (int i = 0; i < 40; ++i, s.wait(1s))
+      ASSERT_TRUE(owner.write(index, "again", {.critical = false}).ok());
+  }
+  std::vector<bool> classes_seen_by(const Future<ScriptedSession>& opened) {
+    const Table& table = (*opened).handle().log().table();
+    s.wait(1min);
+    return {table.info(1).critical, table.info(2).critical};
+  }
+
+  const std::string block = std::string(1000, 'x');
+  Scenario s{Shape{.limits = {.extent_records = 8, .sparse_extents = 0, .dead_record_slack = 0}}};
+  GatePtr unlisted;
+  std::optional<ScriptedSession> b;
+};
+
+TEST_F(DepartedBehindAGap, IsPromotedByTheNextOwnerAfterCompaction) {
+  leave_and_return();
+  fill_extents(*b, 3);
+  b->close();
+  EXPECT_LE(s.manifest(kName)->extents_size(), 4);
+  EXPECT_THAT(classes_seen_by(s.resume("c")), ElementsAre(true, false));
+}
+
+TEST_F(DepartedBehindAGap, GetsItsParityWithoutAnOwner) {
+  leave_and_return();
+  b->close();
+  s.wait(10min);
+  EXPECT_THAT(classes_seen_by(s.open("reader")), ElementsAre(true, false));
+}
+
+TEST_F(DepartedBehindAGap, GetsItFromAStewardThatHasRestarted) {
+  leave_and_return();
+  b->close();
+  for (Node& node : s.nodes()) node.crash();
+  for (Node& node : s.nodes()) node.start();
+  s.wait(10min);
+  EXPECT_THAT(classes_seen_by(s.open("reader")), ElementsAre(true, false));
+}
+
+TEST_F(DepartedBehindAGap, StaysBulkIfItIsDemotedAgain) {
+  leave_and_return();
+  ASSERT_TRUE(b->demote(1).ok());
+  fill_extents(*b, 3);
+  b->close();
+  EXPECT_THAT(classes_seen_by(s.resume("c")), ElementsAre(false, false));
+}
+
+TEST_F(DepartedBehindAGap, StaysBulkAmongTheCriticalFirstWhichNeverLeave) {
+  leave_and_return(2);
+  ASSERT_TRUE(b->append("a4").ok() && b->append("a5").ok() && b->truncate(4).ok());
+  b->close();
+  s.wait(10min);
+  EXPECT_THAT(classes_seen_by(s.open("reader")), ElementsAre(false, true));
+  EXPECT_THAT(classes_seen_by(s.resume("c")), ElementsAre(false, true));
+}
+
+// Block 1 is outside the window while the extent with its departure is compacted away.
+TEST_F(DepartedBehindAGap, IsStillOwedAPromotionOnceItsDepartureHasBeenDropped) {
+  leave_and_return();
+  ASSERT_TRUE(b->append("a4").ok());
+  const ExtentId departure{open_extent(b->handle().log().manifest()).id()};
+  b->close();
+  ScriptedSession c = *s.resume("c");
+  fill_extents(c, 4);
+  c.close();
+  ASSERT_FALSE(find_extent(*s.manifest(kName), departure));
+  EXPECT_FALSE((*s.resume("d")).handle().log().is_bulk_on_request(1));
+}
+
+TEST(Departure, EndsOnlyEarlierRequestsForAStewardThatFollowsTheLog) {
+  wire::RecordHeader request;
+  request.set_demotes(0);
+  request.set_bulk_on_request(true);
+  wire::RecordHeader append;
+  append.mutable_block()->set_index(0);
+  repair::BlockTable table;
+  table.set_window(0, 1);
+  table.resize(1);
+  table.learn_newer(ExtentId{1}, append);
+  table.learn_newer(ExtentId{1}, request);
+  append.mutable_block()->set_index(1);
+  append.set_departs(0);
+  table.learn_newer(ExtentId{1}, append);
+  EXPECT_TRUE(table.is_critical(0));
+  table.learn_newer(ExtentId{1}, request);
+  EXPECT_FALSE(table.is_critical(0));
 }
 
 }  // namespace

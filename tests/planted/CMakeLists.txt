@@ -40,7 +40,7 @@ function(plant name catcher file old new)
   elseif(catcher STREQUAL histories)
     target_link_libraries(${program} PRIVATE planted_campaign)
     add_test(NAME Planted.${name} COMMAND ${program} --histories --seeds 400 --max-failures 1
-      --ignore hang,status,stop,verdict)
+      --ignore status,stop,verdict)
     set(caught "seed [0-9]+ fails: (destroyed|lost)")
   else()
     target_link_libraries(${program} PRIVATE planted_scenarios)

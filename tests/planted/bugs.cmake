@@ -185,7 +185,8 @@ plant(ADemotionOutlivesAnOverwrite campaign core/session/records/table.cc
 # R10
 plant(OwnersReadWithoutConfirming campaign core/session/handle.cc
   [[if (writer_) return writer_->owner().confirm(std::move(done));]] [[]])
-plant(ReadersDoNotWriteTheMarkBack campaign core/session/log/log_end.cc
+plant(ReadersDoNotWriteTheMarkBack AWriteThatAReaderFoundOnOneSlotOutlivesThatSlot
+  core/session/log/log_end.cc
   [[tally.holding_highest >= majority_of(slots_->extent())]] [[true]])
 
 # R11
@@ -272,7 +273,9 @@ plant(TheLastHopeOfABlockIsRetired AHolderWhoseReturnWouldBringABlockBackIsNotRe
   [[!holder.is_silent() || !state.needs_silent_nodes()]] [[true]])
 plant(ASilentNodeThatMakesWayIsDropped AParkedNodeThatReturnsBringsTheLostBlockBack
   core/repair/rebuild/manifest_changes.cc [[if (change.parks)]] [[if (false)]])
-plant(ASilentReplacementIsDropped histories core/repair/plan/slot_assignment.cc
+plant(NoSlotKeepsASilentNodeBesideALoss histories core/repair/plan/slot_assignment.cc
+  [[return needs_place(slot, holder) && park(slot, incoming);]] [[return end_move(slot, Kind::kCancel);]])
+plant(ASilentReplacementIsDropped NoSilentNodeIsDroppedWhenTheReplacementsCrashToo core/repair/plan/slot_assignment.cc
   [[return needs_place(slot, holder) && park(slot, incoming);]]
   [[return holder.is_silent() && is_short_of_slots() && end_move(slot, Kind::kCancel);]])
 plant(AHolderIsRetiredThoughATaskFailed ADrainedHolderIsNotRetiredWhileOneOfItsCopiesFails

@@ -113,6 +113,9 @@ class TwoClusters : public testing::Test {
     std::vector<Address> seeds;
     for (size_t i = 0; i < own_seeds; ++i) seeds.push_back(s.nodes()[i].host().address);
     for (size_t i = 0; i < other_seeds; ++i) seeds.push_back(strangers[i]->host().address);
+    return client_with(seeds);
+  }
+  Client& client_with(const std::vector<Address>& seeds) {
     return clients.emplace_back(s.world(), fmt::format("client-{}", clients.size()), seeds,
                                 Limits());
   }
@@ -131,6 +134,21 @@ TEST_F(TwoClusters, AClientFollowsMostOfItsSeeds) {
     EXPECT_EQ(resume(client_with(2, 1)), "ok");
     EXPECT_EQ(resume(client_with(14, 2)), "ok");
     EXPECT_EQ(resume(client_with(1, 2)), "not_found");
+  }
+}
+
+TEST_F(TwoClusters, AForeignSeedIsOutvotedAmongFarMoreDeadOnes) {
+  std::vector<Address> seeds{strangers[0]->host().address};
+  for (size_t i = 0; i < 3; ++i) seeds.push_back(s.nodes()[i].host().address);
+  std::vector<Node*> dead;
+  for (int i = 0; i < 100; ++i) {
+    dead.push_back(&add_stranger(s, "dead"));
+    dead.back()->crash();
+    seeds.push_back(dead.back()->host().address);
+  }
+  for (const bool are_silent : {false, true}) {
+    for (Node* node : are_silent ? dead : std::vector<Node*>()) node->power_off();
+    for (int i = 0; i < 30; ++i) EXPECT_EQ(resume(client_with(seeds)), "ok") << are_silent;
   }
 }
 

@@ -356,22 +356,6 @@ TEST_F(TwoClosedMarks, TheSuccessorIsKeptAndItsOwnerFencedIfNothingWasWrittenBet
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0", "a1"));
 }
 
-TEST(Entrance, IsProvedOnlyByARecordAndNamesTheBallotAsWellAsTheLength) {
-  wire::Mark in_successor;
-  EXPECT_FALSE(continues(in_successor, {}));
-  add_record(in_successor);
-  EXPECT_TRUE(continues(in_successor, {}));
-
-  wire::Mark chosen;
-  add_record(chosen);
-  *in_successor.mutable_entrance() = chosen.last_run();
-  EXPECT_TRUE(continues(in_successor, chosen));
-  wire::Mark as_long;
-  as_long.set_ballot(1);
-  add_record(as_long);
-  EXPECT_FALSE(continues(in_successor, as_long));
-}
-
 // The nodes miss every release, so they keep the bytes of all versions.
 class SupersededByTheOpenExtent : public testing::Test {
  protected:
@@ -470,6 +454,13 @@ TEST(Recover, ByForceEndsOldHandlesEvenIfTheSilentNodesReturnWithTheirVotes) {
   EXPECT_EQ(reader.read(0).outcome(), "fenced");
   EXPECT_FALSE(a.append("a2").ok());
   EXPECT_EQ(a.read(0).outcome(), "fenced");
+  // The handles' check of the manifest would hide slots that still vote.
+  const wire::Extent lost = s.manifest(kName)->extents(0);
+  for (int slot = 0; slot < 8; ++slot) {
+    Request peek;
+    *peek.mutable_peek()->mutable_slot() = slot_ref(lost, slot);
+    EXPECT_NE(ask(s.client("r"), *holders[slot], peek).status(), wire::Reply::OK);
+  }
 }
 
 TEST(Recover, ByForceIsNotUndoneInSilenceByARestoreOfEtcd) {

@@ -41,7 +41,8 @@ PARTS = {
     "core/repair/scan": {"log_summary", "extent_state", "slot_zones"},
     "core/repair/plan": {"guests", "repair_plan", "slot_assignment", "task_list"},
     "core/repair/rebuild": {
-        *("rebuilder", "repair_tasks", "manifest_changes", "trim", "balance", "zones")
+        *("rebuilder", "repair_tasks", "manifest_changes", "trim", "balance", "zones", "helpers"),
+        "verify_again",
     },
     "core/repair/steward": {"steward", "safety", "readiness"},
     "core/repair/eviction": {"evictor"},

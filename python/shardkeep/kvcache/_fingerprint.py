@@ -7,7 +7,7 @@ import json
 from collections.abc import Mapping
 from pathlib import Path
 
-from .._errors import Invalid
+from .._errors import Invalid, needing_descriptors
 
 # Hashing all the weights would add minutes to a server's start. Training changes them throughout,
 # so a large file is represented by its size and by evenly spaced samples.
@@ -16,6 +16,7 @@ _SAMPLE_BYTES = 4096
 _WEIGHTS = {".safetensors", ".bin", ".pt", ".pth"}
 
 
+@needing_descriptors()
 def fingerprint(model: str, revision: str | None, layout: Mapping[str, object]) -> str:
     """A digest of everything that the bytes of a KV cache depend on, other than the tokens.
 

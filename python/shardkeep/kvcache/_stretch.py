@@ -9,6 +9,10 @@ can then be searched at once, and a prefix that is in use keeps only a short tai
 
 Requests do not coordinate, even within a process. They read through read-only handles, and take a
 branch over only to change it. One that is fenced looks again at what is there.
+
+A request stores its chunks in the order of their tokens. If "a" held "ab" and then the "d" of "abcd",
+a request with "abcX" could not tell that it shares "c". It would begin the branch "abc", which
+nobody finds once "c" has been added to "a".
 """
 
 from __future__ import annotations
@@ -16,6 +20,7 @@ from __future__ import annotations
 import asyncio
 import random
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
 from itertools import takewhile
@@ -26,6 +31,9 @@ from .._errors import Exists, Fenced, InDoubt, Lost, NotFound
 from .._handles import BlockInfo
 from ._branch import Branch, Chunk, Key, Rows, seconds_until
 from ._outcomes import Outcomes
+
+# The share of its time for which a store waits for earlier chunks. The engine may never offer them.
+_PATIENCE = 0.1
 
 
 class Shared(NamedTuple):
@@ -60,6 +68,9 @@ class Stretch:
         self._shared, self._prompt_tokens, self._lost = shared, prompt_tokens, lost
         self._has_failed = False  # Nothing more is stored.
         self._writing = asyncio.Lock()
+        self._stores: list[tuple[Sequence[Chunk], float]] = []  # Those running, with deadlines.
+        self._offers: dict[int, asyncio.Future[None]] = defaultdict(asyncio.Future)  # By end.
+        self._settled = 0  # No store waits for a chunk that ends here or earlier.
 
     async def find(self, deadline: float) -> None:
         """Opens the branches, which keeps them from eviction."""
@@ -68,6 +79,7 @@ class Stretch:
             while start := self._end_after(reach):
                 await self._attach("open", start, deadline, touch=True)
                 reach = self._reach(start)
+                self._settled = max(self._settled, reach)
         except NotFound:
             self._shared.outcomes.add("open", "not_found")
         except Lost as lost:
@@ -80,18 +92,34 @@ class Stretch:
         self._has_failed = False
 
     async def store(self, chunks: Sequence[Chunk], deadline: float) -> set[Chunk]:
-        """Adds the chunks that the branches lack, and returns all that they then have."""
+        """Adds the sorted chunks that the branches lack, and returns all that they then have."""
         self.ends.update((chunk.key.prefix, chunk.end) for chunk in chunks)
+        self._stores.append((chunks, deadline))
+        await self._wait_for_earlier_chunks(chunks, deadline)
         async with self._writing:
-            began = time.monotonic()
+            # The other stores keep their rows meanwhile, because they need the lock to end.
+            due = {c.key: c for its, _ in self._stores for c in its if c.end <= chunks[-1].end}
+            ordered = sorted(due.values(), key=lambda chunk: chunk.end)
+            began, earliest = time.monotonic(), min(its for _, its in self._stores)
+            self._stores.remove((chunks, deadline))
             try:
-                while (missing := self._missing(chunks)) and not self._has_failed:
-                    await self._try_a_step(missing, began, deadline)
-                self._shared.outcomes.add("store", "skipped", len(missing))
+                while (missing := self._missing(ordered)) and not self._has_failed:
+                    await self._try_a_step(missing, began, earliest)
+                self._shared.outcomes.add("store", "skipped", len(self._missing(chunks)))
             except Exception as error:  # noqa: BLE001
-                self._has_failed, missing = True, self._missing(chunks)
-                self._shared.outcomes.add_failure("store", error, len(missing))
-        return set(chunks).difference(missing)
+                self._has_failed = True
+                self._shared.outcomes.add_failure("store", error, len(self._missing(chunks)))
+            return set(chunks).difference(self._missing(chunks))
+
+    async def _wait_for_earlier_chunks(self, chunks: Sequence[Chunk], deadline: float) -> None:
+        """An engine offers a chunk late if it was still copying it for another request."""
+        for chunk in chunks:
+            if not self._offers[chunk.end].done():
+                self._offers[chunk.end].set_result(None)
+        earlier = [end for end in self.ends.values() if self._settled < end < chunks[-1].end]
+        if late := [self._offers[end] for end in earlier if not self._offers[end].done()]:
+            await asyncio.wait(late, timeout=_PATIENCE * seconds_until(deadline))
+        self._settled = max(self._settled, chunks[-1].end)
 
     async def _try_a_step(self, missing: Sequence[Chunk], began: float, deadline: float) -> None:
         try:

@@ -99,6 +99,9 @@ class Lineage:
 
     def allows_task_writes(self, thread: Thread | None) -> bool:
         """Late ones must be kept out too, because a DeltaChannel is rebuilt from old writes."""
+        is_erased = thread and thread.was_pruned(self._space, self._base)
+        if is_erased and self._run and self._base not in self._run.left_behind:
+            return False  # Nobody would read them, and the run's next checkpoint would be refused.
         return not self._is_too_late(thread) and self.is_at_its_step(thread)
 
     def is_being_answered(self, thread: Thread | None) -> bool:

@@ -105,7 +105,8 @@ class Hold:
                     if isinstance(error, InDoubt):
                         doubt = error
                     spent = time.monotonic() - began
-                    is_contest = isinstance(error, Fenced | InDoubt)
+                    # A rival may also erase a record that the test or the change is reading.
+                    is_contest = isinstance(error, Fenced | InDoubt | NotFound)
                     if not is_contest or (tries >= _TRIES and spent > _CONTEST_S):
                         # An earlier try may have taken effect, whatever became of this one.
                         if doubt and doubt is not error:

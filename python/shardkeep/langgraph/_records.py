@@ -6,18 +6,24 @@ are a line of JSON, `[header, sizes of the blobs]`, and then the blobs.
 
 An erased record leaves the name "<index>:<digest of its key> erased", so that it can be told from
 one that has yet to be stored. The first block of a copy has the name "copying" until all are there.
+Its last block is empty, and has a name that tells it from any other copy of the same source.
+
+An empty block named "doomed-<index of the first>" marks a record that is to be erased later.
 """
 
 import hashlib
 import json
+import secrets
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from typing import Any
 
-from .. import USUAL_BLOCK_BYTES, NotFound, Session, Unavailable
+from .. import USUAL_BLOCK_BYTES, BlockInfo, Error, InDoubt, NotFound, Session, Unavailable
 
 _ERASED = "erased"
 _COPYING = "copying"
+_COPY = "copy-"
+_DOOMED = "doomed-"
 
 
 class UnfinishedCopy(Unavailable):
@@ -49,6 +55,8 @@ class Records:
         self.key_of: dict[range, str] = {}
         self._erased: set[str] = set()
         self.last_erased = -1
+        self.copy_name: str | None = None
+        marked = set()
         for block in blocks:
             first, _, key = block.name.partition(" ")
             if key == _ERASED:
@@ -56,6 +64,11 @@ class Records:
                 self.last_erased = block.index
             elif key:
                 self._note(key, range(int(first), block.index + 1))
+            elif first.startswith(_COPY):
+                self.copy_name = first
+            elif first.startswith(_DOOMED):
+                marked.add(int(first.removeprefix(_DOOMED)))
+        self.doomed = {record for record in self.key_of if record.start in marked}
 
     def _note(self, key: str, record: range) -> None:
         self.by_key.setdefault(key, []).append(record)
@@ -132,6 +145,14 @@ class Records:
         self.session.append(b"", critical=True)  # Readers notice changes by the length.
         self._load()
 
+    def doom(self, records: set[range], on_marked: Callable[[], None]) -> None:
+        """Marks them, so that any worker can erase them later."""
+        if unmarked := records - self.doomed:
+            for record in unmarked:
+                self.session.append(b"", critical=True, name=f"{_DOOMED}{record.start}")
+                on_marked()
+            self._load()
+
     def stray_blocks(self) -> list[int]:
         """What is left of a record whose writing or erasure was cut short, or is under way."""
         used = {index for record in self.key_of for index in record}
@@ -147,17 +168,45 @@ class Records:
         """Fills an empty session with the source as it is at the call.
 
         Records refer to each other by place, so places are kept. Returns False if the source has
-        been pruned meanwhile, which is all that changes the bytes of a block.
+        been pruned meanwhile, which is all that changes the bytes of a block. A part of a thread
+        would look like an older state of it, so a copy that fails is emptied again.
         """
         infos = source.session.list()
+        is_finishing = False
+        try:
+            is_whole = self._append_copies(source, infos)
+            if is_whole and infos:
+                self.session.append(b"", critical=True, name=_COPY + secrets.token_hex(8))
+                # A write without a name would keep the old one, and "-" is part of no record.
+                name, data, is_finishing = infos[0].name or "-", self.session.view(0), True
+                self.session.write(0, data, critical=infos[0].critical, name=name)
+        except InDoubt:
+            if not is_finishing:  # Otherwise somebody may have read the copy already.
+                self._discard_copy()
+            raise
+        except Error:
+            if len(self.session):
+                self._discard_copy()
+            raise
+        if not is_whole:
+            self._discard_copy()
+        self._load()
+        return is_whole
+
+    def _append_copies(self, source: "Records", infos: Sequence[BlockInfo]) -> bool:
         for info, (_, data) in zip(infos, source.session.blocks(copy=False)):
             if len(data) != info.size:
                 return False
             name = info.name if info.index else _COPYING
             self.session.append(data, critical=info.critical, name=name)
-        if infos:
-            # A write without a name would keep the old one, and "-" is part of no record.
-            name = infos[0].name or "-"
-            self.session.write(0, self.session.view(0), critical=infos[0].critical, name=name)
-        self._load()
         return True
+
+    def _discard_copy(self) -> None:
+        """Unlike a deletion by name, this is fenced if the thread is another worker's by now."""
+        try:
+            self.session.truncate(0)
+        except Error as error:
+            raise InDoubt(
+                f"the copy failed, and '{self.session.name}' may have a part of it, or belong to "
+                f"another worker by now: {error}"
+            ) from error

@@ -73,21 +73,38 @@ class Run:
         self.may_show = False  # A later run may have acted on what this one has written.
         # The records of writes that it has read or stored, by the space and id of their checkpoint.
         self.applies: defaultdict[tuple[str, str | None], set[range]] = defaultdict(set)
+        self._see(thread)
+
+    def _see(self, thread: Thread | None) -> None:
         self._blocks_seen = thread.records.blocks() if thread else 0
+        self._key_seen = next(reversed(thread.records.key_of.values()), None) if thread else None
+        self._copy_seen = thread.records.copy_name if thread else None
 
     @property
     def is_an_update(self) -> bool:
         return self.runtime is None
 
     def note_write(self, thread: Thread, *, may_show: bool = True) -> None:
-        self.has_written, self._blocks_seen = True, thread.records.blocks()
+        self._see(thread)
+        self.has_written = True
         self.may_show |= may_show
 
     def is_overtaken(self, thread: Thread | None) -> bool:
-        if self._blocks_seen > (thread.records.blocks() if thread else 0):
-            return True  # The thread has been deleted.
+        if self._was_deleted(thread):
+            return True
         # The run's own record can be among the new ones, if storing it ended in doubt.
         return bool(thread and thread.last_run_since(self._blocks_seen) not in (None, self.id))
+
+    def _was_deleted(self, thread: Thread | None) -> bool:
+        """A new thread of that name may be just as long, but it has other records."""
+        if not thread or self._blocks_seen > thread.records.blocks():
+            return self._blocks_seen > 0
+        records = thread.records
+        if self._blocks_seen and self._copy_seen != records.copy_name:
+            return True
+        if self._key_seen:
+            return self._key_seen not in records.by_key and not records.was_erased(self._key_seen)
+        return any(record.stop <= self._blocks_seen for record in records.key_of)
 
 
 class Runs:
@@ -105,14 +122,18 @@ class Runs:
         if update := calling_update():
             self._by_update.setdefault(update, Run(None, str(keys["thread_id"]), thread))
             return
-        runtime = keys.get(IN_A_RUN)
-        if runtime is None or IN_A_TASK in keys:
-            return
-        run = keys.get(_RUN)
-        if not (run and run in self._all and run.runtime is runtime):
-            run = keys[_RUN] = Run(runtime, str(keys["thread_id"]), thread)
+        if self.is_first_read(config):
+            run = keys[_RUN] = Run(keys[IN_A_RUN], str(keys["thread_id"]), thread)
             self._by_control[_control_of(keys)] = run
             self._all.add(run)
+
+    def is_first_read(self, config: RunnableConfig) -> bool:
+        """`of` cannot tell, because it may find an earlier run that had the same RunControl."""
+        keys = config["configurable"]
+        runtime, run = keys.get(IN_A_RUN), keys.get(_RUN)
+        if runtime is None or IN_A_TASK in keys:
+            return False
+        return not (run and run in self._all and run.runtime is runtime)
 
     def of(self, config: RunnableConfig) -> Run | None:
         keys = config["configurable"]

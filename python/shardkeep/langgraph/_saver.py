@@ -8,7 +8,7 @@ import secrets
 import time
 import uuid
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from itertools import islice
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
@@ -32,13 +32,16 @@ from ._ownership import Hold, Holds
 from ._queues import Queues
 from ._records import UnfinishedCopy, digest
 from ._runs import CALLING_UPDATE, IN_A_RUN, Run, Runs, calling_update, pass_on_to_subgraphs
-from ._thread import Author, Stored, Thread, only_asks
+from ._thread import Author, Origin, Stored, Thread, only_asks
 from ._workers import Workers
 
 P = ParamSpec("P")
 T = TypeVar("T")
 
 _COPY_TRIES = 3
+# In the config of a parent: the origin of the child that it was reached from. Only the walk through
+# a DeltaChannel's ancestors is given it, and an update, which stores a copy with that config.
+_CHILD = "__shardkeep_child"
 
 
 def _config(thread_id: Any, namespace: str, checkpoint_id: str) -> RunnableConfig:
@@ -165,7 +168,8 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         thread_id, space = config["configurable"]["thread_id"], digest(_namespace(config))
         named, hold = get_checkpoint_id(config), self._hold(thread_id)
-        is_in_a_run = IN_A_RUN in config["configurable"]
+        keys = config["configurable"]
+        is_in_a_run, is_traced = IN_A_RUN in keys, _CHILD in keys or bool(calling_update())
         for pause in self._queues.pauses(config, is_blocking=True):
             time.sleep(pause)
 
@@ -178,7 +182,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
 
         def load(found: tuple[str, str | None, Stored]) -> CheckpointTuple:
             wanted, head, stored = found
-            loaded = self._load(thread_id, wanted, stored)
+            loaded = self._load(thread_id, wanted, stored, keys.get(_CHILD), is_traced)
             self._writer.meet(thread_id, space, wanted)
             if wanted != head:
                 loaded.config["configurable"][HEAD_WHEN_READ] = head
@@ -193,7 +197,8 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
 
         if named and not is_in_a_run and not calling_update():
             return hold.read_unlocked(find, load)  # It may be history that is lost.
-        if is_in_a_run and self._ttl and not _namespace(config) and not self._runs.of(config):
+        may_expire = is_in_a_run and self._ttl and not _namespace(config)
+        if may_expire and (self._runs.is_first_read(config) or not self._runs.of(config)):
             hold.touch()  # The run may store nothing until its end.
         with self._as_part_of_an_update(config):
             latest = hold.read(look)
@@ -214,7 +219,8 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         unfinished = set(channels)
         if not channels:
             return histories
-        start = self._get_ancestor(config)
+        keys = {**config["configurable"], _CHILD: None}
+        start = self._get_ancestor({**config, "configurable": keys})
         parent, is_written, needed = start.parent_config, True, [start.config]
         while parent and unfinished:
             try:
@@ -289,6 +295,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         lineage = Lineage(config, self._writer, run)
         author = self._author(config, run)
         stored = get_checkpoint_metadata(config, metadata)
+        original = config["configurable"].get(_CHILD)
         may_be_stored = False
 
         def is_allowed(thread: Thread | None) -> bool:
@@ -311,13 +318,13 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             if not (may_be_stored and thread.has(space, checkpoint["id"])):
                 may_be_stored = not thread.has(space, checkpoint["id"])
                 with _noting_doubt(run):
-                    thread.put(
-                        self.serde, namespace, parent, checkpoint, stored, new_versions, author
-                    )
+                    contents = checkpoint, stored, new_versions
+                    thread.put(self.serde, namespace, parent, *contents, author, original)
                 if run:
                     run.note_write(thread)
-                    run.left_behind.add(parent)
                     run.applies.pop((space, parent), None)
+            if run:
+                run.left_behind.add(parent)
             self._writer.meet(thread_id, space, checkpoint["id"])
             try:
                 thread.set_classes(space)
@@ -378,7 +385,11 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
 
     def delete_for_runs(self, run_ids: Sequence[str]) -> None:
         """Runs are not indexed, so this reads every checkpoint and write under the prefix."""
+        if isinstance(run_ids, str | bytes):
+            raise Invalid(f"run_ids is a list of ids, not {run_ids!r}")
         runs = {str(run) for run in run_ids}
+        if "None" in runs:  # It would match all that was stored without a run id.
+            raise Invalid("None is not the id of a run")
 
         def of_runs(thread: Thread) -> Sequence[tuple[str, str]]:
             return [
@@ -395,11 +406,24 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         def remove(thread: Thread) -> None:
             thread.remove(of_runs(thread), thread.writes_of(runs), on_erased)
 
+        damaged: dict[str, Lost] = {}
         with _doubting_a_partial_erasure() as on_erased:
             for thread_id in self._thread_ids() if runs else ():
-                with suppress(UnfinishedCopy):
+                try:
                     if self._hold(thread_id).read(has_any):
                         self._hold(thread_id).edit(remove)
+                except UnfinishedCopy:
+                    pass
+                except Lost as lost:
+                    damaged[thread_id] = lost
+            if damaged:
+                first = next(iter(damaged.values()))
+                raise Lost(
+                    f"the runs may be left in the threads {sorted(damaged)} and in no others, so "
+                    f"prune or delete those: {first}",
+                    first.blocks,
+                    any(lost.may_return for lost in damaged.values()),
+                ) from first
 
     def copy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
         """Copies the thread as it is at the call. The target must be new."""
@@ -411,36 +435,24 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         raise Unavailable(f"thread '{source_thread_id}' kept being pruned while it was copied")
 
     def _copy(self, original: Thread, target_thread_id: str) -> bool:
-        """A part of a thread would look like an older state of it, so none is left behind."""
-        has_begun = is_whole = False
+        is_whole = False
 
         def fill(target: Thread) -> None:
-            nonlocal has_begun, is_whole
+            nonlocal is_whole
             if len(target.records.session) > 0:
                 raise Exists(f"thread '{target_thread_id}' exists: delete it first")
-            has_begun = True
             is_whole = target.copy_from(original)
 
         try:
             self._hold(target_thread_id).edit(fill, create=True)
         except Fenced as error:  # Whatever the other worker has stored there must stay.
             raise InDoubt(f"another worker used '{target_thread_id}' during the copy") from error
-        except Error:
-            if has_begun:
-                self._discard_copy(target_thread_id)
-            raise
-        if not is_whole:
-            self._discard_copy(target_thread_id)
         return is_whole
-
-    def _discard_copy(self, thread_id: str) -> None:
-        try:
-            self.delete_thread(thread_id)
-        except Error as error:
-            raise InDoubt(f"the copy failed, so delete '{thread_id}': {error}") from error
 
     def prune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
         """`keep_latest` also keeps the ancestors that a DeltaChannel is rebuilt from."""
+        if isinstance(thread_ids, str | bytes):
+            raise Invalid(f"thread_ids is a list of ids, not {thread_ids!r}")
         if strategy not in ("keep_latest", "delete"):
             raise Invalid(f"the strategy is 'keep_latest' or 'delete', not {strategy!r}")
         with _doubting_a_partial_erasure() as on_erased:
@@ -516,9 +528,18 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             return found
         raise _missing_ancestor(f"checkpoint {get_checkpoint_id(config)}")
 
-    def _load(self, thread_id: Any, wanted: str, stored: Stored) -> CheckpointTuple:
-        namespace, parent, checkpoint, metadata, writes = stored.load(self.serde)
+    def _load(
+        self,
+        thread_id: Any,
+        wanted: str,
+        stored: Stored,
+        child: Origin | None = None,
+        is_traced: bool = False,
+    ) -> CheckpointTuple:
+        namespace, parent, checkpoint, metadata, writes, origin = stored.load(self.serde, child)
         parent_config = _config(thread_id, namespace, parent) if parent else None
+        if parent_config and is_traced:
+            parent_config["configurable"][_CHILD] = origin
         config = _config(thread_id, namespace, wanted)
         return CheckpointTuple(config, checkpoint, metadata, parent_config, writes)
 

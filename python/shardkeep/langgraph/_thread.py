@@ -19,11 +19,13 @@ from langgraph.checkpoint.base import (
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
-from .. import Lost, NotFound
+from .. import Error, InDoubt, Lost, NotFound
 from ._records import Records, digest
 
 # A value this small is cheaper to repeat in every checkpoint than to write, demote and read apart.
 _INLINE_BYTES = 16 * 1024
+
+_NULL_TASK = "00000000-0000-0000-0000-000000000000"
 
 _Typed = tuple[str, bytes]
 
@@ -35,12 +37,28 @@ class Author(NamedTuple):
     run_id: str | None  # The application's own name for the run, which `delete_for_runs` is given.
 
 
+class Origin(NamedTuple):
+    """Where and by which run a checkpoint was stored. A copy has the origin of its original."""
+
+    place: int
+    run: str | None
+
+    @classmethod
+    def of(cls, record: range, header: Any) -> "Origin":
+        return cls(*header.get("origin", (record.start, header.get("run"))))
+
+    def builds_on(self, writes: range, header: Any) -> bool:
+        """What another run stores on its parent afterwards belongs to another branch."""
+        return writes.start < self.place or header.get("run") == self.run
+
+
 class Loaded(NamedTuple):
     namespace: str
     parent: str | None
     checkpoint: Checkpoint
     metadata: CheckpointMetadata
     writes: list[tuple[str, str, Any]]
+    origin: Origin
 
 
 class Stored(NamedTuple):
@@ -54,7 +72,8 @@ class Stored(NamedTuple):
         header, blobs = self.records.read(self.checkpoint)
         return serde.loads_typed((header["types"][0], blobs[0]))
 
-    def load(self, serde: SerializerProtocol) -> Loaded:
+    def load(self, serde: SerializerProtocol, child: Origin | None = None) -> Loaded:
+        """With `child`, it gives only the writes from which that checkpoint is rebuilt."""
         header, blobs = self.records.read(self.checkpoint)
         metadata, checkpoint, *small = map(serde.loads_typed, zip(header["types"], blobs))
         checkpoint["channel_values"] = dict(zip(header["inline"], small))
@@ -62,16 +81,34 @@ class Stored(NamedTuple):
             checkpoint["channel_values"][channel] = serde.loads_typed(
                 _value_at(self.records, range(*place))
             )
-        writes = self._load_writes(serde)
-        return Loaded(header["namespace"], header["parent"], checkpoint, metadata, writes)
+        writes, origin = self._load_writes(serde, child), Origin.of(self.checkpoint, header)
+        return Loaded(header["namespace"], header["parent"], checkpoint, metadata, writes, origin)
 
-    def _load_writes(self, serde: SerializerProtocol) -> list[tuple[str, str, Any]]:
-        """Of a task's repeated writes the first counts; of its errors and interrupts, the last."""
-        found = {}
+    def _load_writes(
+        self, serde: SerializerProtocol, child: Origin | None
+    ) -> list[tuple[str, str, Any]]:
+        """Of a task's repeated writes the first counts; of its errors and interrupts, the last.
+
+        A run or an update shares its task ids with earlier ones, so it adds the channels that they
+        lack. LangGraph stores the whole value of those that they have. It adds them only for its
+        own child: a step that is resumed would follow the routes of both results.
+        """
+        found: dict[tuple[str, int], tuple[str, str, int, str, _Typed]] = {}
+        first_run: dict[str, str | None] = {}
         for record in self.writes:
             header, blobs = self.records.read(record)
+            if child and not child.builds_on(record, header):
+                continue
             path, task = header["task"]
-            for position, ((channel, kind), blob) in enumerate(zip(header["writes"], blobs)):
+            writes, start = list(zip(header["writes"], blobs)), 0
+            is_of_another_run = first_run.setdefault(task, header.get("run")) != header.get("run")
+            # The null task repeats its earlier writes in place.
+            is_own = child and child.run and child.run == header.get("run") and task != _NULL_TASK
+            if is_of_another_run and is_own:
+                taken = {n: it[3] for (of, n), it in found.items() if of == task and n >= 0}
+                writes = [write for write in writes if write[0][0] not in taken.values()]
+                start = max(taken, default=-1) + 1
+            for position, ((channel, kind), blob) in enumerate(writes, start):
                 number = WRITES_IDX_MAP.get(channel, position)
                 if number < 0 or (task, number) not in found:
                     found[task, number] = (path, task, number, channel, (kind, blob))
@@ -142,8 +179,11 @@ class Thread:
         if not self.records.copy_from(source.records):
             return False
         self._load()
-        for space in self._ids:  # The source's writer may have been halfway through this.
-            self.set_classes(space)
+        try:
+            for space in self._ids:  # The source's writer may have been halfway through this.
+                self.set_classes(space)
+        except Error as error:
+            raise InDoubt(f"the copy is stored, but not its classes: {error}") from error
         return True
 
     def head(self, space: str) -> str | None:
@@ -233,8 +273,9 @@ class Thread:
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
         author: Author,
+        original: Origin | None,
     ) -> None:
-        """Stores it, and leaves `set_classes` to the caller."""
+        """Stores it, and leaves `set_classes` to the caller. Only a copy has an `original`."""
         space = digest(namespace)
         values = checkpoint["channel_values"]
         # Only a run changes values while they are stored, so others can do without lost history.
@@ -267,7 +308,7 @@ class Thread:
 
         bare = {**checkpoint, "channel_values": {}}
         typed = [serde.dumps_typed(metadata), serde.dumps_typed(bare), *inline.values()]
-        header = {
+        header: dict[str, Any] = {
             "namespace": namespace,
             "parent": parent,
             "writer": author.saver,
@@ -278,6 +319,8 @@ class Thread:
             "from_ancestors": deltas,
             "valueless": sorted(checkpoint["channel_versions"].keys() - {*inline, *apart}),
         }
+        if original:
+            header["origin"] = original
         if parent != self.head(space):  # It must be safe from the moment that it is the latest.
             self._promote(space, self._ancestors_needed(space, header))
         record = self._add(f"c {space} {checkpoint['id']}", header, [blob for _, blob in typed])
@@ -349,6 +392,10 @@ class Thread:
             "run_id": author.run_id,
             "inert": only_asks(writes) or self._has_gone_past(author.run, space, checkpoint_id),
         }
+        if self.was_pruned(space, checkpoint_id):
+            header["late"] = True
+        if author.run and not author.is_in_a_run and checkpoint_id == self.head(space):
+            header["adds"] = True  # Without this, an older worker would miss the update.
         return self._add(f"w {space} {checkpoint_id}", header, [blob for _, _, blob in typed])
 
     def _has_gone_past(self, run: str, space: str, checkpoint_id: str) -> bool:
@@ -401,25 +448,52 @@ class Thread:
         """Erases checkpoints, given as (id, space), with their writes and their own values.
 
         It also erases `writes`, except those from which a checkpoint that stays is rebuilt.
+        Those are marked, and go with the last such checkpoint, or they would be pending again.
         """
         kept = set(self.checkpoints()) - set(doomed)
         shared = {record for id_, space in kept for record in self._parts(space, id_)}
-        for id_, space in kept:
-            header = self._header(space, id_)
-            if header["from_ancestors"] and (header["parent"], space) in kept:
-                writes = writes.difference(self._writes(space, header["parent"]))
+        writes = writes | self.records.doomed
+        spared = writes & self._writes_built_on(kept)
         for space, ids in self._ids.items():
             if next_head := next((id_ for id_ in reversed(ids) if (id_, space) in kept), None):
                 with suppress(Lost):  # A read will report it.
                     self._promote(space, self._needed_by(space, next_head))
         parts = {record for id_, space in doomed for record in self._parts(space, id_)}
-        self._erase((parts - shared) | writes | self._stray_values(), on_erased)
+        strays = self._stray_values() | self._stray_writes()
+        self._erase((parts - shared) | (writes - spared) | strays, on_erased)
+        self.records.doom(spared, on_erased)
         for space in self._ids:
             self.set_classes(space)
 
+    def _writes_built_on(self, kept: set[tuple[str, str]]) -> set[range]:
+        """Those from which one of these checkpoints rebuilds a DeltaChannel."""
+        writes: set[range] = set()
+        for id_, space in kept:
+            header = self._header(space, id_)
+            if header["from_ancestors"] and (header["parent"], space) in kept:
+                child = Origin.of(self._checkpoint(space, id_), header)
+                for record in self._writes(space, header["parent"]):
+                    if child.builds_on(record, self.records.read(record)[0]):
+                        writes.add(record)
+        return writes
+
     def is_half_erased(self) -> bool:
+        doomed = self.records.doomed
+        if doomed and not doomed <= self._writes_built_on(set(self.checkpoints())):
+            return True
         strays = self.records.stray_blocks()
-        return bool(self._stray_values() or (strays and strays[0] < self.records.last_erased))
+        has_stray_blocks = strays and strays[0] < self.records.last_erased
+        return bool(self._stray_values() or self._stray_writes() or has_stray_blocks)
+
+    def _stray_writes(self) -> set[range]:
+        """Those whose checkpoints were erased after they had been stored."""
+        return {
+            record
+            for record, key in self.records.key_of.items()
+            if key.startswith("w ")
+            and self.was_pruned(*key.split(" ", 2)[1:])
+            and not self.records.read(record)[0].get("late")
+        }
 
     def _stray_values(self) -> set[range]:
         """Those whose checkpoints are erased. One that still awaits its checkpoint comes later."""

@@ -1,7 +1,10 @@
 #include "app/cli/ask.h"
 
 #include <algorithm>
+#include <functional>
+#include <iterator>
 #include <list>
+#include <map>
 
 #include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
@@ -33,14 +36,15 @@ class SeedQuestion {
     ask();
   }
 
-  bool has_failed() const { return is_denied_ || replies_ == kTriesAtASeed; }
+  bool has_replied() const { return replies_ > 0; }
+  bool is_over() const { return is_settled_ || replies_ == kTriesAtASeed; }
 
  private:
   void ask() {
     if (!calls_.empty()) loop_.transport().reconnect(seed_);
     calls_.push_back(loop_.transport().call(seed_, request_, {}, [this](wire::Reply& reply) {
       ++replies_;
-      is_denied_ |= reply.status() == wire::Reply::DENIED;
+      is_settled_ |= reply.status() == wire::Reply::DENIED || (is_ok(reply) && reply.has_cluster());
       ask_again_after(kPauseAfterAFailure);
       on_reply_(reply);
     }));
@@ -48,8 +52,8 @@ class SeedQuestion {
   }
 
   void ask_again_after(Duration pause) {
-    const bool is_over = is_denied_ || calls_.size() == kTriesAtASeed;
-    timer_ = is_over ? nullptr : loop_.runtime().clock.after(pause, [this] { ask(); });
+    const bool is_last = is_settled_ || calls_.size() == kTriesAtASeed;
+    timer_ = is_last ? nullptr : loop_.runtime().clock.after(pause, [this] { ask(); });
   }
 
   EventLoop& loop_;
@@ -58,34 +62,73 @@ class SeedQuestion {
   ReplyHandler on_reply_;
   std::vector<Pending> calls_;
   size_t replies_ = 0;
-  bool is_denied_ = false;
+  bool is_settled_ = false;
   Pending timer_;
 };
 
-// The latest reply of each seed, once one is OK or all have failed.
+// `have_had_their_say` is set once every seed has replied, or has had the time to.
+using IsEnough = std::function<bool(const std::vector<wire::Reply>&, bool have_had_their_say)>;
+
+// The best reply of each seed, once they are enough or no seed will be asked again.
 std::vector<wire::Reply> ask_seeds(EventLoop& loop, const std::vector<Address>& seeds,
-                                   const wire::Request& request, Duration timeout) {
+                                   const wire::Request& request, Duration timeout,
+                                   const IsEnough& is_enough) {
   std::vector<wire::Reply> replies(seeds.size());
   if (seeds.empty()) return replies;
   std::list<SeedQuestion> questions;
+  bool is_late = false;
+  const auto stop_if_done = [&] {
+    if (is_enough(replies, is_late || std::ranges::all_of(questions, &SeedQuestion::has_replied)) ||
+        std::ranges::all_of(questions, &SeedQuestion::is_over)) {
+      loop.stop();
+    }
+  };
   for (size_t i = 0; i < seeds.size(); ++i) {
     replies[i] = no_answer_from(seeds[i]);
     questions.emplace_back(loop, seeds[i], request, [&, i](wire::Reply& reply) {
-      if (!is_ok(replies[i])) replies[i] = std::move(reply);
-      if (is_ok(replies[i]) || std::ranges::all_of(questions, &SeedQuestion::has_failed)) {
-        loop.stop();
-      }
+      if (!is_ok(replies[i]) || (is_ok(reply) && reply.has_cluster()))
+        replies[i] = std::move(reply);
+      stop_if_done();
     });
   }
+  const Pending patience = loop.runtime().clock.after(kSeedPollPatience, [&] {
+    is_late = true;
+    stop_if_done();
+  });
   const Pending deadline = loop.runtime().clock.after(timeout, [&] { loop.stop(); });
   loop.run();
   return replies;
 }
 
+// A list of members from the cluster that has more than half of the seeds, if there is one.
+const wire::Reply* answer_of_most(const std::vector<wire::Reply>& replies) {
+  std::map<uint64_t, size_t> counts;
+  for (const wire::Reply& reply : replies) {
+    if (is_ok(reply) && 2 * ++counts[reply.members().cluster()] > replies.size()) return &reply;
+  }
+  return nullptr;
+}
+
+// A cluster that has never had enough racks has no vote, because it may have been founded by
+// mistake (R15). An operator must be able to watch it being set up, so it answers if it has most of
+// the seeds and no rival. Its replies do not give its name.
+wire::Members members_without_a_vote(const std::vector<wire::Reply>& replies, const SeedPoll& poll,
+                                     bool is_named) {
+  for (const wire::Reply& reply : replies) {
+    if (reply.has_cluster())
+      throw FatalError(ErrorCode::kUnavailable, poll.objection_to(reply.cluster()));
+  }
+  const wire::Reply* most = answer_of_most(replies);
+  if (most && !is_named) return most->members();
+  throw FatalError(ErrorCode::kUnavailable,
+                   "the seeds that answer are in a new cluster with too few racks, which may have "
+                   "been founded by mistake: to see it, give only its nodes as seeds, and unset "
+                   "SHARDKEEP_CLUSTER");
+}
+
 // Throws if no reply is OK.
-size_t place_of_an_answer(const std::vector<wire::Reply>& replies) {
-  const auto good = std::ranges::find_if(replies, is_ok);
-  if (good != replies.end()) return good - replies.begin();
+void require_an_answer(const std::vector<wire::Reply>& replies) {
+  if (std::ranges::any_of(replies, is_ok)) return;
   for (const wire::Reply& reply : replies) {
     if (reply.status() == wire::Reply::DENIED) throw FatalError(ErrorCode::kDenied, reply.detail());
   }
@@ -120,34 +163,54 @@ std::vector<wire::Reply> ask_all(EventLoop& loop, const std::vector<Address>& no
 
 wire::Reply ask_any(EventLoop& loop, const std::vector<Address>& nodes,
                     const wire::Request& request, Duration timeout) {
-  auto replies = ask_seeds(loop, nodes, request, timeout);
-  return std::move(replies[place_of_an_answer(replies)]);
+  auto replies = ask_seeds(loop, nodes, request, timeout,
+                           [](const auto& all, bool) { return std::ranges::any_of(all, is_ok); });
+  require_an_answer(replies);
+  return std::move(*std::ranges::find_if(replies, is_ok));
 }
 
 wire::Members list_members(EventLoop& loop, const ClientOptions& cluster) {
   wire::Request request;
   request.mutable_list_members();
   std::vector<Address> seeds = or_throw(find_seeds(cluster.seeds));
-  // Otherwise all that are polled may be dead, and the first reply would decide alone.
-  if (seeds.size() > kMostSeedsPolled) std::ranges::shuffle(seeds, loop.runtime().random.engine());
+  // Seeds are often listed rack by rack, and racks fail together or change hands together.
+  std::ranges::shuffle(seeds, loop.runtime().random.engine());
   Peers peers(loop.runtime(), loop.transport());
   SeedPoll poll(peers, seeds);
   poll.insist_on(cluster_name(cluster));
+  const auto is_accepted = [&](const wire::Reply& reply) {
+    return is_ok(reply) && poll.accepts(reply.cluster());
+  };
+  const auto is_enough = [&](const std::vector<wire::Reply>& replies, bool have_had_their_say) {
+    const wire::Reply* most = answer_of_most(replies);
+    if (most && is_accepted(*most)) return true;
+    return have_had_their_say && (most || std::ranges::any_of(replies, is_accepted));
+  };
+  const auto replies = ask_seeds(loop, seeds, request, cluster.timeout, is_enough);
+  require_an_answer(replies);
+  const wire::Reply* most = answer_of_most(replies);
+  if (most && is_accepted(*most)) return most->members();
+
+  // The poll would end at a lead of three among the first replies that it hears.
+  std::vector<wire::Reply> votes;
+  std::ranges::copy_if(replies, std::back_inserter(votes), is_accepted);
+  const wire::Reply* leader = answer_of_most(votes);
+  if (leader && votes.size() >= kClearLeadOfSeeds) return leader->members();
+
   poll.begin();
-  const std::vector<wire::Reply> replies = ask_seeds(loop, seeds, request, cluster.timeout);
-  const size_t place = place_of_an_answer(replies);
-  const wire::Reply& first = replies[place];
-  poll.hear(seeds[place], first);  // All seeds that the poll has asked so far may be silent.
+  // The poll does not get past silent seeds without a vote.
+  for (size_t i = 0; i < seeds.size(); ++i) poll.hear(seeds[i], replies[i]);
   if (seeds.size() > 1 && !poll.is_decided()) {
     const Pending decided = poll.await([&] { loop.stop(); });
-    const Pending deadline = loop.runtime().clock.after(kLongestSeedPoll, [&] { loop.stop(); });
+    const Duration limit =
+        kLongestSeedPoll + kSeedPollPatience * static_cast<int>(seeds.size() / kSeedsPolledLater);
+    const Pending deadline = loop.runtime().clock.after(limit, [&] { loop.stop(); });
     loop.run();
   }
-  if (!poll.is_decided()) {
-    if (!first.has_cluster()) return first.members();  // The cluster is still being set up.
-    throw FatalError(ErrorCode::kUnavailable, poll.objection_to(first.cluster()));
-  }
-  if (poll.accepts(first.cluster())) return first.members();
+  if (!poll.is_decided())
+    return members_without_a_vote(replies, poll, !cluster_name(cluster).empty());
+  const auto answer = std::ranges::find_if(replies, is_accepted);
+  if (answer != replies.end()) return answer->members();
   return ask_any(loop, seeds, addressed(request, {}, peers.cluster()), cluster.timeout).members();
 }
 

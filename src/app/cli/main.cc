@@ -160,7 +160,7 @@ void add_node(CLI::App& app, Invocation& in) {
   node.add_option("--cluster", config.cluster, "Tells apart clusters that share an etcd")
       ->capture_default_str();
   node.add_option("--repair-reserve", config.repair_reserve, "The share that only repair may fill")
-      ->check(CLI::Range(0.0, 0.9))
+      ->check(CLI::Range(0.0, 0.5))
       ->capture_default_str();
   node.add_flag("--trust-catalog", config.trust_catalog,
                 "After etcd was restored: take it as it is, and free what it does not name");

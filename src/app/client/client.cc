@@ -1,5 +1,7 @@
 #include "shardkeep/client.h"
 
+#include <stdexcept>
+
 #include "app/client/engine.h"
 #include "app/client/settings.h"
 #include "core/session/sessions.h"
@@ -62,7 +64,12 @@ Result<Client> Client::connect(const ClientOptions& options) {
   const Result<DscpMarks> marks = parse_dscp(given_or_inherited(options.dscp, "SHARDKEEP_DSCP"));
   if (!marks) return marks.error();
   const LoopOptions loop{.threads = {.most_threads = net::usable_cores()}, .dscp = *marks};
-  auto impl = std::make_shared<Impl>(*std::move(seeds), options.timeout, *credentials, loop);
+  Engine impl;
+  try {
+    impl = std::make_shared<Impl>(*std::move(seeds), options.timeout, *credentials, loop);
+  } catch (const std::runtime_error& refusal) {  // The system has no descriptor or thread left.
+    return Error{ErrorCode::kUnavailable, std::string("cannot start a client: ") + refusal.what()};
+  }
   impl->post([&context = impl->context(), name = cluster_name(options)] {
     context.catalog_client.insist_on_cluster(name);
   });
@@ -150,6 +157,7 @@ Status Client::remove(const std::string& name, RemoveOptions options) {
 }
 
 void Client::close() {
+  impl_->is_closing = true;
   if (impl_->is_own_thread()) return impl_->post([client = impl_] { client->close(); });
   impl_->call([this] { impl_->close(); });
 }

@@ -66,6 +66,8 @@ struct Client::Impl {
   std::string short_name(const std::string& name) const {
     return name.starts_with(prefix_) ? name.substr(prefix_.size()) : name;
   }
+  // Set as soon as `Client::close` is called, whereas the client's thread gets to it in its turn.
+  std::atomic<bool> is_closing = false;
   void release(std::shared_ptr<Handle> handle);  // Closes an adopted handle, and forgets it.
   uint64_t new_call_id() { return next_call_++; }
   Duration timeout_or_default(Timeout timeout) const;
@@ -151,6 +153,8 @@ struct Session::Impl {
     this->client->adopt(this->handle);
   }
   ~Impl();
+
+  bool is_closed() const { return closed || client->is_closing; }
 
   const std::shared_ptr<Client::Impl> client;
   const std::string name;

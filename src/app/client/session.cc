@@ -199,25 +199,25 @@ struct BlockStream::Impl {
 BlockStream::BlockStream(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
 Call BlockStream::next_async(Callback<std::optional<Block>> done) {
-  return launch(impl_->session, "stream", impl_->timeout, std::move(done),
-                [id = impl_->id, ready = impl_->ready_blocks, session = impl_->session](
-                    Handle& handle, Duration limit, auto end) {
-                  if (std::optional<Block> block = session->closed ? std::nullopt : ready->take()) {
-                    handle.skip_to(id, block->info.index + 1);
-                    return end(std::move(block));
-                  }
-                  handle.skip_to(id, ready->withdraw());
-                  handle.next(id, limit,
-                              [&handle, id, ready, end](Result<std::optional<Block>> block) {
-                                if (block) ready->offer(handle.ready_blocks(id));
-                                end(std::move(block));
-                              });
-                });
+  return launch(
+      impl_->session, "stream", impl_->timeout, std::move(done),
+      [id = impl_->id, ready = impl_->ready_blocks, session = impl_->session](
+          Handle& handle, Duration limit, auto end) {
+        if (std::optional<Block> block = session->is_closed() ? std::nullopt : ready->take()) {
+          handle.skip_to(id, block->info.index + 1);
+          return end(std::move(block));
+        }
+        handle.skip_to(id, ready->withdraw());
+        handle.next(id, limit, [&handle, id, ready, end](Result<std::optional<Block>> block) {
+          if (block) ready->offer(handle.ready_blocks(id));
+          end(std::move(block));
+        });
+      });
 }
 
 Result<std::optional<Block>> BlockStream::next() {
   if (impl_->session->client->is_inherited()) return inherited_error();
-  if (auto block = impl_->session->closed ? std::nullopt : impl_->ready_blocks->take())
+  if (auto block = impl_->session->is_closed() ? std::nullopt : impl_->ready_blocks->take())
     return block;
   return impl_->session->client->wait<std::optional<Block>>([&](auto done) { next_async(done); });
 }

@@ -66,7 +66,8 @@ Result<Catalog::Item> unwrap(const KvEntry& entry, Revision as_of, wire::Stored&
   if (!stored.ParseFromString(entry.value)) {
     return unavailable(fmt::format("the value of {} in etcd is damaged", entry.key));
   }
-  return Catalog::Item{entry.key, std::move(*stored.mutable_value()), entry.revision, as_of};
+  return Catalog::Item{entry.key, std::move(*stored.mutable_value()), entry.revision, as_of,
+                       entry.created_at};
 }
 
 Result<Catalog::Item> item_in(const KvPage& page, Revision as_of, wire::Stored& stored) {
@@ -388,7 +389,7 @@ Pending Catalog::get_even_if_damaged(std::string key, Callback<Item> done) {
     const Result<Item> item = item_in(reply->pages[0], reply->revision, stored);
     if (item) return done(*item);
     const KvEntry& entry = reply->pages[0].entries.front();
-    done(Item{entry.key, "", entry.revision, reply->revision});
+    done(Item{entry.key, "", entry.revision, reply->revision, entry.created_at});
   });
 }
 

@@ -47,6 +47,7 @@ class Catalog {
     std::optional<std::string> value;
     Revision changed_at = 0;
     Revision as_of = 0;  // Of the whole catalog, when this was read.
+    Revision created_at = 0;
   };
   struct Page {
     std::vector<Item> items;
@@ -121,6 +122,7 @@ class Catalog {
   // See WritePacer. Background updates, proofs and `try_a_write` wait for a turn by themselves.
   [[nodiscard]] Pending in_turn(Urgency urgency, std::function<Pending()> begin);
   bool is_cut_off() const { return client_.is_cut_off(); }
+  bool is_silent() const { return client_.is_silent(); }
 
   // Finds out whether etcd takes writes, and changes nothing. The error is kFull if etcd is full.
   // Its history is then compacted, so that an operator can release that space.

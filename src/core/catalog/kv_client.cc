@@ -69,6 +69,7 @@ class KvClient::LocalRead : public Operation {
   }
 
   void end(Result<KvReply> reply) {
+    client_.is_silent_ = reply.is(ErrorCode::kUnavailable);
     calls_.clear();
     hedge_ = nullptr;
     deadline_ = nullptr;

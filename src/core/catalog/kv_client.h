@@ -36,6 +36,8 @@ class KvClient {
   WritePacer& pacer() { return pacer_; }
   // Whether a call has timed out, and since then no member has answered even a cheap read in time.
   bool is_cut_off() const { return is_cut_off_; }
+  // Whether no member answered the latest read that any of them could have answered.
+  bool is_silent() const { return is_silent_; }
 
   void set_fleet_size(uint64_t nodes) { fleet_size_ = nodes; }
   uint64_t fleet_size() const { return fleet_size_; }
@@ -70,6 +72,7 @@ class KvClient {
   size_t background_in_flight_ = 0;
   uint64_t fleet_size_ = 0;
   bool is_cut_off_ = false;
+  bool is_silent_ = false;
   Pending measuring_;
   WritePacer pacer_{runtime_, fleet_size_};
 };

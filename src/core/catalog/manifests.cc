@@ -35,7 +35,8 @@ std::string tombstone_value() {
 
 Result<ManifestRead> parse(const Catalog::Item& item,
                            ErrorCode if_damaged = ErrorCode::kUnavailable) {
-  ManifestRead read{.changed_at = item.changed_at, .as_of = item.as_of};
+  ManifestRead read{
+      .changed_at = item.changed_at, .as_of = item.as_of, .created_at = item.created_at};
   if (!item.value) return read;
   google::protobuf::Arena arena;
   auto& manifest = *google::protobuf::Arena::CreateMessage<wire::Manifest>(&arena);
@@ -184,10 +185,11 @@ Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgenc
   return swap(std::string(name), attempt, std::move(edit_item), urgency, std::move(done));
 }
 
-Pending Manifests::find_damage(std::string_view name, Callback<Revision> done) {
+Pending Manifests::find_damage(std::string_view name, Callback<DamagedValue> done) {
   return catalog_.get_even_if_damaged(key_of(name), [done](const Result<Catalog::Item>& item) {
     if (!item) return done(item.error());
-    done(parse(*item, ErrorCode::kLost).is(ErrorCode::kLost) ? item->changed_at : 0);
+    const bool is_damaged = parse(*item, ErrorCode::kLost).is(ErrorCode::kLost);
+    done(is_damaged ? DamagedValue{item->changed_at, item->created_at} : DamagedValue{});
   });
 }
 

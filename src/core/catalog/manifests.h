@@ -11,7 +11,14 @@ namespace shardkeep {
 struct ManifestRead {
   std::shared_ptr<const wire::Manifest> manifest;  // Null if there is no such session.
   Revision changed_at = 0;
-  Revision as_of = 0;  // Of the whole catalog.
+  Revision as_of = 0;       // Of the whole catalog.
+  Revision created_at = 0;  // Of its key. It is 0 in a copy that has not come straight from etcd.
+};
+
+// The revisions of a key whose value is damaged. Both are 0 for any other key.
+struct DamagedValue {
+  Revision changed_at = 0;
+  Revision created_at = 0;
 };
 
 using ManifestReads = std::vector<Result<ManifestRead>>;
@@ -74,9 +81,8 @@ class Manifests {
                                Callback<ManifestOutcome> done,
                                std::vector<KvCondition> only_if = {});
 
-  // The revision of the name's value if that is damaged, or else 0. One in a later release's format
-  // is not damaged.
-  [[nodiscard]] Pending find_damage(std::string_view name, Callback<Revision> done);
+  // A value in a later release's format is not damaged.
+  [[nodiscard]] Pending find_damage(std::string_view name, Callback<DamagedValue> done);
   // Deletes the value of that revision, and no later one. Ends with whether the name is free.
   [[nodiscard]] Pending erase_damaged(std::string_view name, Revision damaged_at,
                                       Callback<bool> done);

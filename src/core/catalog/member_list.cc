@@ -40,6 +40,11 @@ bool is_same_run(const wire::Rumour& a, const wire::Rumour& b) {
          a.member().forgotten() == b.member().forgotten();
 }
 
+// Both have the same address.
+bool replaces(const wire::Rumour& a, const wire::Rumour& b) {
+  return replaces_before(a.member(), a.registered_at()) > b.registered_at();
+}
+
 }  // namespace
 
 void Vouches::note(Time now) {
@@ -59,6 +64,17 @@ bool is_well_formed(const wire::Member& member) {
 }
 
 bool supersedes(const wire::Rumour& a, const wire::Rumour& b) { return rank_of(a) > rank_of(b); }
+
+// A record that a node remembers from before a restore of etcd may name a later revision.
+int64_t replaces_before(const wire::Member& member, int64_t registered_at) {
+  return member.has_replaces_before() ? std::min(member.replaces_before(), registered_at)
+                                      : registered_at;
+}
+
+int64_t replaces_before(const wire::Rumour& last, const Address& address) {
+  const bool has_moved = last.member().address() != address;
+  return has_moved ? 0 : replaces_before(last.member(), last.registered_at());
+}
 
 bool MemberList::merge(const wire::Rumour& rumour) {
   // Most records are known already, so check for that first.
@@ -130,8 +146,17 @@ const KnownMember* MemberList::find_name(const std::string& name) const {
 }
 
 const KnownMember* MemberList::find_address(const Address& address) const {
+  const KnownMember* latest = nullptr;
+  for (const KnownMember* peer : all_at(address)) {
+    if (!latest || rank_of(peer->rumour) > rank_of(latest->rumour)) latest = peer;
+  }
+  return latest;
+}
+
+const std::vector<KnownMember*>& MemberList::all_at(const Address& address) const {
+  static const std::vector<KnownMember*> kNone;
   const auto found = by_address_.find(address);
-  return found == by_address_.end() ? nullptr : found->second;
+  return found == by_address_.end() ? kNone : found->second;
 }
 
 bool MemberList::is_given_up(const KnownMember& peer) const {
@@ -187,22 +212,20 @@ void MemberList::take_over(KnownMember& peer, const wire::Rumour& rumour) {
   peer.presumed_dead = false;
   if (peer.replaced) return;  // Its address may be another's by now.
 
-  const auto contest = [&](auto& index, const auto& key) {
-    const auto rival = index.find(key);
-    if (rival == index.end()) return;
-    if (rival->second->rumour.registered_at() > rumour.registered_at()) {
-      peer.replaced = true;
-    } else {
-      retire(*rival->second);
-    }
-  };
-  contest(by_id_, peer.id());
-  contest(by_address_, std::string_view(peer.member().address()));
+  if (const auto rival = by_id_.find(peer.id()); rival != by_id_.end()) {
+    peer.replaced = rival->second->rumour.registered_at() > rumour.registered_at();
+    if (!peer.replaced) retire(*rival->second);
+  }
+  const std::vector<KnownMember*> rivals = all_at(peer.member().address());  // Retiring changes it.
+  for (KnownMember* rival : rivals) {
+    peer.replaced |= replaces(rival->rumour, rumour);
+    if (!rival->replaced && replaces(rumour, rival->rumour)) retire(*rival);
+  }
 
   peer.up = !peer.replaced;
   if (peer.replaced) return;
   by_id_[peer.id()] = &peer;
-  by_address_[peer.member().address()] = &peer;
+  by_address_[peer.member().address()].push_back(&peer);
 }
 
 void MemberList::retire(KnownMember& peer) {
@@ -215,7 +238,9 @@ void MemberList::retire(KnownMember& peer) {
 
 void MemberList::unindex(const KnownMember& peer) {
   by_id_.erase(peer.id());
-  by_address_.erase(peer.member().address());
+  const auto here = by_address_.find(peer.member().address());
+  std::erase(here->second, &peer);
+  if (here->second.empty()) by_address_.erase(here);
   suspicion_timers_.erase(&peer);
 }
 

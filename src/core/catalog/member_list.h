@@ -7,6 +7,7 @@
 #include <map>
 #include <string>
 #include <unordered_map>
+#include <vector>
 
 #include "base/ids.h"
 #include "core/flow/peers.h"
@@ -31,7 +32,7 @@ struct KnownMember {
   wire::Rumour rumour;
   bool up = true;                 // A hint. Confirm it with a probe before acting on it.
   bool presumed_dead = false;     // It is down, and no refutation can be expected any more.
-  bool replaced = false;          // It is forgotten, or a later member has its address, id or name.
+  bool replaced = false;          // It is forgotten, or a new member has its address, id or name.
   uint64_t sequence = 0;          // When this copy last changed it.
   Time emptied_at = Time::min();  // When this copy saw its incarnation change.
   Time accused_at = Time::min();  // When this copy heard of the present suspicion.
@@ -46,6 +47,11 @@ struct KnownMember {
 bool is_well_formed(const wire::Member& member);
 bool supersedes(const wire::Rumour& a, const wire::Rumour& b);
 
+// The record replaces the members that registered at its address before this revision (R15).
+int64_t replaces_before(const wire::Member& member, int64_t registered_at);
+// The same for the record that follows `last`, of the same node, at that address.
+int64_t replaces_before(const wire::Rumour& last, const Address& address);
+
 class MemberList {
  public:
   // `on_change` runs when a member joins, changes, goes down, comes up or is replaced.
@@ -57,7 +63,9 @@ class MemberList {
   // Pointers stay valid, but a name may pass to another node.
   const KnownMember* find(NodeId node) const;  // Null if unknown or replaced.
   const KnownMember* find_name(const std::string& name) const;
-  const KnownMember* find_address(const Address& address) const;
+  const KnownMember* find_address(const Address& address) const;  // The last to register there.
+  // The others have lost the address to a member that moved, and may yet start at another.
+  const std::vector<KnownMember*>& all_at(const Address& address) const;
   // Includes replaced members.
   const std::map<std::string, KnownMember>& by_name() const { return peers_; }
   // How many members there are, up or down, without those that are replaced.
@@ -67,7 +75,7 @@ class MemberList {
   // Of all that `by_name` has. It also changes when a member that was remembered or forgotten
   // registers, or a name passes to another node, but not when a member restarts.
   uint64_t names_digest() const { return names_digest_; }
-  // Whether the member has only lost its address, and so may yet start at another.
+  // Whether a new machine has only taken the member's address, so that it may yet start at another.
   bool is_displaced(const KnownMember& peer) const {
     return peer.replaced && !peer.member().forgotten() && !find(peer.id());
   }
@@ -111,7 +119,7 @@ class MemberList {
   std::function<void(const KnownMember&)> on_change_;
   std::map<std::string, KnownMember> peers_;
   boost::unordered_flat_map<NodeId, KnownMember*> by_id_;
-  std::unordered_map<std::string_view, KnownMember*> by_address_;
+  std::unordered_map<Address, std::vector<KnownMember*>> by_address_;
   std::map<uint64_t, const KnownMember*> by_sequence_;
   std::unordered_map<const KnownMember*, Pending> suspicion_timers_;
   Time last_false_alarm_ = Time::min();  // When a suspicion of any member proved wrong.
@@ -131,7 +139,7 @@ class LocalMember {
   virtual wire::Gossip greeting() const = 0;  // The fields that are the same for all sources.
   virtual void hear(const wire::Rumour& rumour) = 0;
   virtual void hear(const wire::ClusterSettings& settings, int64_t revision) = 0;
-  virtual void announce_self(int64_t registered_at, uint64_t epoch) = 0;
+  virtual void announce_self(int64_t registered_at, uint64_t epoch, int64_t replaces_before) = 0;
 };
 
 }  // namespace shardkeep

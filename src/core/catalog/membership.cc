@@ -65,7 +65,8 @@ void Membership::hear(const wire::Rumour& rumour) {
       twin_ = rumour.member().address();
       forgetting_twin_ = runtime_.clock.after(kTwinAlarmDuration, [this] { twin_.clear(); });
     }
-    announce_self(rumour.registered_at(), rumour.epoch() + 1);
+    announce_self(rumour.registered_at(), rumour.epoch() + 1,
+                  replaces_before(rumour, self().address()));
   }
 }
 
@@ -90,6 +91,7 @@ void Membership::handle(const wire::Gossip& gossip, Responder respond) {
   vouch_for(gossip.sender().member().address());
   if (gossip.has_about_you()) hear(gossip.about_you());
   forget_a_predecessor();
+  accuse_the_displaced();
 
   const uint64_t number = ++requests_;
   Waiting& waiting = waiting_[number];
@@ -131,11 +133,13 @@ void Membership::answer_roll_call(const Catalog::Item& item) {
   if (roll_call_) roll_call_->answer(item);
 }
 
-void Membership::announce_self(Revision registered_at, uint64_t epoch) {
+void Membership::announce_self(Revision registered_at, uint64_t epoch, Revision replaces_before) {
   if (std::pair(registered_at, epoch) <= std::pair(own_.registered_at(), own_.epoch())) return;
   may_have_predecessor_ |= registered_at > own_.registered_at();
   own_.set_registered_at(registered_at);
   own_.set_epoch(epoch);
+  own_.mutable_member()->clear_replaces_before();
+  if (replaces_before < registered_at) own_.mutable_member()->set_replaces_before(replaces_before);
   if (member_list_.merge(own_)) send_updates();
 }
 
@@ -153,7 +157,8 @@ void Membership::set_handicap(uint32_t handicap, const std::vector<uint64_t>& mi
   if (handicap != own_.handicap()) runtime_.counters.add("membership.handicap_changed");
   own_.set_handicap(handicap);
   own_.mutable_missed()->Assign(missed.begin(), missed.end());
-  if (own_.registered_at() > 0) announce_self(own_.registered_at(), own_.epoch() + 1);
+  if (own_.registered_at() == 0) return;
+  announce_self(own_.registered_at(), own_.epoch() + 1, replaces_before(own_, self().address()));
 }
 
 // An address belongs to the latest registration. But that of a dead node can commit after that of
@@ -164,8 +169,29 @@ void Membership::reclaim_address_from(NodeId rival) {
   const KnownMember* known = member_list_.find(rival);
   const KnownMember* own = member_list_.find_name(self().name());
   if (!known || known->member().address() != self().address()) return;
-  if (!own || own->id() != NodeId{self().node()} || !registrar_) return;
+  if (!own || own->id() != NodeId{self().node()} || !registrar_ || has_its_address()) return;
   if (registrar_->register_again()) runtime_.counters.add("membership.address_reclaimed");
+}
+
+bool Membership::has_its_address() const {
+  const KnownMember* own = find(NodeId{self().node()});
+  return own && member_list_.find_address(own->member().address()) == own;
+}
+
+// A poll has just arrived here, so no other member can be reached at this address. Their pollers
+// would find that out too, but those of older releases take them for replaced, and poll others.
+void Membership::accuse_the_displaced() {
+  if (!has_its_address()) return;
+  for (const KnownMember* known : member_list_.all_at(self().address())) {
+    if (known->id() == NodeId{self().node()} || known->rumour.accused() ||
+        !displaced_accused_.insert(known->id()).second) {
+      continue;
+    }
+    wire::Rumour accusation = known->rumour;
+    accusation.set_accused(true);
+    accusation.clear_vouches();
+    return hear(accusation);
+  }
 }
 
 // That a member was replaced at its address follows only from its successor's record. Once that had
@@ -293,7 +319,7 @@ std::string Membership::alarm() const {
         "stop the copy, delete its folder and its arena, and give it a name of its own",
         twin_);
   }
-  if (own_.registered_at() == 0 || find(NodeId{self().node()})) return "";
+  if (own_.registered_at() == 0 || has_its_address()) return "";
   return fmt::format(
       "another node has joined under the name {} or at the address {}, and has replaced this one; "
       "give each node its own",
@@ -362,6 +388,8 @@ Pending Membership::forget_if(const wire::Member& member,
     }
     if (!still_applies(registered)) return std::nullopt;
     registered.set_forgotten(true);
+    // If it returns, it must not pass for a machine that was new at this write.
+    registered.set_replaces_before(replaces_before(registered, item.changed_at));
     return Catalog::Change{registered.SerializeAsString()};
   };
   auto on_outcome = [=, this](const Result<Catalog::Outcome>& outcome) {

@@ -43,7 +43,8 @@ class Membership : LocalMember {
   const KnownMember* find(NodeId node) const { return member_list().find(node); }
   bool is_up(NodeId node) const;
   bool is_drained(NodeId node) const;  // By its name or by its rack.
-  int racks_ever() const;              // Those of former members count too.
+  bool has_lately_missed_most() const { return poller_ && poller_->has_lately_missed_most(); }
+  int racks_ever() const;  // Those of former members count too.
   // Whether a client may call a block lost for want of this member (R11).
   bool is_given_up(const KnownMember& peer) const;
 
@@ -101,10 +102,12 @@ class Membership : LocalMember {
   wire::Gossip greeting() const override;
   void hear(const wire::Rumour& rumour) override;
   void hear(const wire::ClusterSettings& settings, Revision revision) override;
-  void announce_self(Revision registered_at, uint64_t epoch) override;
+  void announce_self(Revision registered_at, uint64_t epoch, Revision replaces_before) override;
   void vouch_for(const Address& address, bool is_awaited = false);
   void repeat_early_vouch(const wire::Member& suspect);
   void reclaim_address_from(NodeId rival);
+  bool has_its_address() const;  // It is a member, and no other has registered there since.
+  void accuse_the_displaced();
   void forget_a_predecessor();
   Revision vacated_at(const Address& address) const;
   void on_change(const KnownMember& peer);
@@ -137,6 +140,7 @@ class Membership : LocalMember {
   bool may_have_predecessor_ = true;       // A member whose record has this node's address.
   std::set<uint64_t> predecessors_tried_;  // By their records' sequence.
   Pending forgetting_predecessor_;
+  std::set<NodeId> displaced_accused_;  // Once each, since one that is running refutes it.
   bool awaits_displaced_ = false;
   std::function<bool()> may_forget_;
 };

@@ -22,11 +22,13 @@ std::string key_of(NodeId node) { return fmt::format("stops/{:016x}", raw(node))
 // a record that moves keeps the address, until that member has been forgotten.
 void keep_addresses_of(const wire::Rumour& last, wire::Member& record) {
   auto& vacated = *record.mutable_vacated() = last.member().vacated();
-  if (last.member().address() == record.address() || last.member().forgotten()) return;
+  const Revision taken_at = replaces_before(last.member(), last.registered_at());
+  if (last.member().address() == record.address() || last.member().forgotten() || taken_at == 0)
+    return;
   if (vacated.size() >= kMaxVacatedAddresses) vacated.DeleteSubrange(0, 1);
   wire::Member::Vacated& entry = *vacated.Add();
   entry.set_address(last.member().address());
-  entry.set_taken_at(last.registered_at());
+  entry.set_taken_at(taken_at);
 }
 
 }  // namespace
@@ -85,7 +87,10 @@ void Registrar::register_self() {
       if (may_be_running && !is_silent) return std::nullopt;
     }
     record_ = node_.self();
+    record_.clear_replaces_before();
     if (item.value) keep_addresses_of(*predecessor_, record_);
+    is_new_ |= !item.value || predecessor_->member().node() != record_.node();
+    if (!is_new_) record_.set_replaces_before(replaces_before(*predecessor_, record_.address()));
     return Catalog::Change{record_.SerializeAsString()};
   };
   const auto on_outcome = [this](const Result<Catalog::Outcome>& outcome) {
@@ -99,7 +104,8 @@ void Registrar::register_self() {
       }
       // Another node of the same name may already have overwritten this registration.
       const bool ours = outcome->item.value == record_.SerializeAsString();
-      node_.announce_self(outcome->item.changed_at - (ours ? 0 : 1), 0);
+      const Revision registered_at = outcome->item.changed_at - (ours ? 0 : 1);
+      node_.announce_self(registered_at, 0, replaces_before(record_, registered_at));
       return expected_ ? read_settings(Consistency::kLinearizable)
                        : count(Consistency::kLinearizable);
     }

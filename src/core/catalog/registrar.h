@@ -39,7 +39,7 @@ class Registrar {
   // never registers, or it would take that member's place at the member's next restart.
   const Address& namesake() const { return namesake_; }
 
-  // The revision at which this node's name took an address that it has since left, or 0.
+  // The revision at which a new node of this name took an address that it has since left, or 0.
   Revision has_vacated(const Address& address) const;
 
  private:
@@ -66,6 +66,7 @@ class Registrar {
   uint64_t next_page_;
   int retries_ = 0;
   bool is_registered_ = false;
+  bool is_new_ = false;  // etcd had no record of this node before this run.
   Pending registering_;
   Pending reading_;
 };

@@ -149,6 +149,7 @@ class Peers {
   void set_cluster(ClusterId cluster) { cluster_ = cluster; }
 
   Runtime& runtime() { return runtime_; }
+  Transport& transport() { return transport_; }  // For calls that no verdict should rest on.
   Batcher& batcher() { return batcher_; }
   void reconnect(const Address& seed) { transport_.reconnect(seed); }
 

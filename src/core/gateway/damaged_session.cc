@@ -20,9 +20,9 @@ class FindRemains : public Operation {
         session_(std::move(session)),
         otherwise_(std::move(otherwise)),
         done_(std::move(done)) {
-    step_ = manifests_.find_damage(session_, [this](const Result<Revision>& damaged_at) {
-      if (!damaged_at || *damaged_at == 0) return finish(done_, std::move(otherwise_));
-      remains_.set_damaged_at(*damaged_at);
+    step_ = manifests_.find_damage(session_, [this](const Result<DamagedValue>& damage) {
+      if (!damage || damage->changed_at == 0) return finish(done_, std::move(otherwise_));
+      remains_.set_damaged_at(damage->changed_at);
       ask_the_members();
     });
   }
@@ -80,8 +80,8 @@ class FindRemains : public Operation {
 
   // This shows that no slot is of a later session of that name.
   void read_again() {
-    step_ = manifests_.find_damage(session_, [this](const Result<Revision>& damaged_at) {
-      if (!damaged_at || *damaged_at != remains_.damaged_at())
+    step_ = manifests_.find_damage(session_, [this](const Result<DamagedValue>& damage) {
+      if (!damage || damage->changed_at != remains_.damaged_at())
         return finish(done_, std::move(otherwise_));
       wire::Reply reply = reply_of(wire::Reply::CORRUPT);
       *reply.mutable_remains() = std::move(remains_);

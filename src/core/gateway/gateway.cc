@@ -441,14 +441,15 @@ void Gateway::remove_damaged(Job& job) {
     answer(job, is_free ? reply_of(*is_free ? Reply::OK : Reply::CONFLICT)
                         : refusal_for(is_free.error()));
   };
-  job.step = manifests_.find_damage(remove.session(), [=, this, &job, &remove](const auto& at) {
-    if (!at) return answer(job, refusal_for(at.error()));
+  job.step = manifests_.find_damage(remove.session(), [=, this, &job, &remove](const auto& found) {
+    if (!found) return answer(job, refusal_for(found.error()));
+    const bool is_meant = found->changed_at == remove.damaged_at();
     // It is noted beforehand, because a request that finds the value gone has nothing to go by.
-    if (*at == remove.damaged_at() && on_forced_)
-      on_forced_(remove.session(), SessionId{}, count_by_the_clock());
+    if (is_meant && on_erasing_)
+      on_erasing_(remove.session(), found->created_at, count_by_the_clock());
     // No key has a revision below 0, so that only finds out whether the name is free.
-    job.step = manifests_.erase_damaged(remove.session(), *at == remove.damaged_at() ? *at : -1,
-                                        on_erased);
+    job.step =
+        manifests_.erase_damaged(remove.session(), is_meant ? found->changed_at : -1, on_erased);
   });
 }
 

@@ -28,10 +28,13 @@ class Gateway {
           MakeRoom make_room = nullptr);
 
   // Runs when etcd has recovered a session or deleted it by force, with a count of recoveries that
-  // is above that of every earlier manifest. It may run several times for one such change. The id
-  // is zero if the manifest is damaged.
+  // is above that of every earlier manifest. It may run several times for one such change.
   using OnForced = std::function<void(const std::string& session, SessionId, uint32_t recoveries)>;
   void on_forced(OnForced forced) { on_forced_ = std::move(forced); }
+  // The same before a damaged manifest is deleted. It has no id, but etcd knows when its key was
+  // created.
+  using OnErasing = std::function<void(const std::string& session, Revision created_at, uint32_t)>;
+  void on_erasing(OnErasing erasing) { on_erasing_ = std::move(erasing); }
 
   // This node knows that etcd has been restored, even if the settings do not say so yet.
   void note_restore() { knows_of_restore_ = true; }
@@ -90,6 +93,7 @@ class Gateway {
   OnReserved on_reserved_;
   MakeRoom make_room_;
   OnForced on_forced_;
+  OnErasing on_erasing_;
   TopologyCache topology_;
   bool reservation_failed_ = false;
   bool knows_of_restore_ = false;

@@ -267,8 +267,11 @@ Answer Holder::list(const wire::List& request) {
   const HoldingKey key = key_of(request.slot());
   if (!store_.find(key)) return plain(Reply::NO_SLOT);
   // After a restore, a stub's node is about to repeat the drop. Until then it must not show a gap.
-  if (vote_of(request.slot()).dropped_in() != 0 && is_withheld(store_, store_.find(key)->state))
-    return plain(Reply::UNAVAILABLE);
+  if (vote_of(request.slot()).dropped_in() != 0 && is_withheld(store_, store_.find(key)->state)) {
+    Answer answer = plain(Reply::UNAVAILABLE);
+    answer.reply.mutable_listing()->set_withheld(true);
+    return answer;
+  }
   if (request.stamp() != 0) store_.set_stamp(key, request.stamp());
   // A recovery may have made superseded fragments live again. The sender is about to count on them.
   if (request.recoveries() > vote_of(request.slot()).recoveries()) {

@@ -76,7 +76,9 @@ wire::Listing listing_of(Storage& store, HoldingKey key, const wire::List& reque
     auto outline = outline_of(*store.find(key), numbers, request.outline_beyond());
     if (outline) return *std::move(outline);
   }
-  return page_of(store, key, numbers, request.verify());
+  wire::Listing page = page_of(store, key, numbers, request.verify());
+  if (request.verify() || request.stamp() != 0) page.set_integrity(store.find(key)->integrity);
+  return page;
 }
 
 }  // namespace shardkeep

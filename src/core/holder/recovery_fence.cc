@@ -21,6 +21,13 @@ bool is_left_behind(ExtentId extent, const wire::StoredHolding& state,
 
 }  // namespace
 
+// A closed mark already says that the log has moved on, and where to.
+bool has_a_vote_to_end(ExtentId extent, const wire::StoredHolding& state,
+                       const wire::Manifest& manifest) {
+  return manifest.recoveries() > 0 && !state.vote().ended() && !state.vote().mark().closed() &&
+         is_left_behind(extent, state, manifest);
+}
+
 RecoveryFence::RecoveryFence(Runtime runtime, Storage& store, ManifestCache& cache)
     : runtime_(runtime),
       store_(store),
@@ -48,9 +55,7 @@ bool RecoveryFence::end_votes_of(const std::string& session) {
   bool stored = true;
   for (const HoldingKey key : held->second) {
     const wire::StoredHolding& state = store_.find(key)->state;
-    // A closed mark already says that the log has moved on, and where to.
-    if (state.vote().ended() || state.vote().mark().closed()) continue;
-    if (!is_left_behind(key.extent, state, *manifest)) continue;
+    if (!has_a_vote_to_end(key.extent, state, *manifest)) continue;
     wire::Vote vote = state.vote();
     vote.set_ended(true);
     stored &= store_.set_vote(key, vote);

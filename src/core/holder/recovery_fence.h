@@ -9,6 +9,10 @@
 
 namespace shardkeep {
 
+// Whether the manifest shows a recovery for which the holding has yet to end its vote.
+bool has_a_vote_to_end(ExtentId extent, const wire::StoredHolding& state,
+                       const wire::Manifest& manifest);
+
 class RecoveryFence {
  public:
   RecoveryFence(Runtime runtime, Storage& store, ManifestCache& cache);

@@ -111,6 +111,7 @@ class Round : public Operation {
       return end(Outcome::kRefused);
     }
     if (sound && reply.status() == wire::Reply::OK) {
+      tally_.all_away_at = std::min(tally_.all_away_at, away_at(reply));
       if (sets_aside_ && reply.vote().closed_before_restore() && reply.vote().has_mark()) {
         set_aside_.push_back(reply.vote());
         tally_.doubting.set(slot);
@@ -128,6 +129,12 @@ class Round : public Operation {
     if (needs_them && grant_those_set_aside()) return;
     if (ends_voting_ && blocks_majority(granted_ + gone_)) return end(Outcome::kImpossible);
     if (unanswered == 0 || (!hear_all_ && blocks_majority(gone_))) end(failure());
+  }
+
+  Time away_at(const wire::Reply& reply) const {
+    if (!reply.has_away_ms_ago()) return Time::min();
+    const auto ms = static_cast<int64_t>(std::min<uint64_t>(reply.away_ms_ago(), UINT32_MAX));
+    return slots_.peers().runtime().clock.now() - ms * 1ms;
   }
 
   // Returns whether that has ended the round.

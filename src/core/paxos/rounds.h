@@ -30,6 +30,8 @@ struct Tally {
   bool closed_before_restore = false;  // Whether any slot that counted reported this.
   uint32_t forgotten_count = 0;        // The highest from any node, even one without a vote.
   uint64_t untouched_ms = UINT64_MAX;  // Since the latest touch of any slot that counted.
+  // The latest time at which all slots that granted the request may have been away (R8).
+  Time all_away_at = Time::max();
 };
 
 using TallyHandler = std::function<void(const Tally&)>;

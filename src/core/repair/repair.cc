@@ -49,7 +49,8 @@ Repair::Repair(Context& client, Catalog& catalog, Membership& membership, Manife
       steward_(ctx_, loss_notes_, damage_reporter_),
       orphans_(ctx_, catalog),
       evictor_(ctx_, catalog),
-      rebuilder_(ctx_),
+      rebuilder_(ctx_, damage_reporter_),
+      help_(ctx_),
       scrubber_(runtime_, store),
       handicap_(ctx_, catalog),
       admin_(membership) {
@@ -157,6 +158,8 @@ bool Repair::handle(const wire::Request& request, Responder& respond) {
   if (request.has_gossip()) handicap_.on_poll();
   if (request.has_restore()) {
     rebuilder_.handle(request, std::move(respond));
+  } else if (request.has_help()) {
+    help_.handle(request.help(), std::move(respond));
   } else if (request.has_steer()) {
     admin_.handle(request.steer(), std::move(respond));
   } else if (request.has_penalty()) {

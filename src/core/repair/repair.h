@@ -9,6 +9,7 @@
 #include "core/repair/detect/orphan_sweeper.h"
 #include "core/repair/detect/scrubber.h"
 #include "core/repair/eviction/evictor.h"
+#include "core/repair/rebuild/helpers.h"
 #include "core/repair/rebuild/rebuilder.h"
 #include "core/repair/steward/steward.h"
 
@@ -57,6 +58,7 @@ class Repair {
   OrphanSweeper orphans_;
   Evictor evictor_;
   Rebuilder rebuilder_;
+  HelpService help_;
   Scrubber scrubber_;
   Handicap handicap_;
   AdminService admin_;

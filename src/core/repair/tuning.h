@@ -44,6 +44,12 @@ inline constexpr size_t kFlappersOneIn = 4;
 inline constexpr uint64_t kPenaltyReporters = 16;
 // How long repair avoids a node that was full or silent, so that a retry goes elsewhere.
 inline constexpr Duration kBannedFor = 20s;
+// A node that is up, and has been silent where a block needs it, is asked again after this long.
+inline constexpr Duration kAskAgainAfter = 20s;
+// Its sessions wait for it while it has not been silent for longer than this, so that one which
+// never answers does not hold up every stop. A silence after a long pause counts as a new one.
+inline constexpr Duration kWaitForSilentMember = 1min;
+inline constexpr Duration kForgetSilenceAfter = 5min;
 
 // When a steward runs a repair pass (steward.cc, repair_pass.cc, session_scan.cc).
 
@@ -105,7 +111,7 @@ inline constexpr uint32_t kBlocksCutAtOnce = 65'536;
 inline constexpr Duration kTrimTimeout = 2s;
 inline constexpr Duration kRetryTrimAfter = 10s;
 // A trim that has taken longer than this verifies again before it frees anything. Most take a few
-// round trips.
+// round trips. Likewise, a pass then has a slot's node verify again before the other one goes.
 inline constexpr Duration kVerifyAgainAfter = 250ms;
 // How long to wait for nodes to report their free memory. Silent ones are left out.
 inline constexpr Duration kFreeMemoryTimeout = 500ms;
@@ -173,6 +179,8 @@ inline constexpr Duration kMinBalancePause = 20s;
 inline constexpr Duration kBalancePausePerMember = 150ms;
 // The nodes sampled as targets of a move. Asking all would not scale.
 inline constexpr int kBalanceCandidates = 32;
+// A session that is stuck on full nodes looks for room on this many.
+inline constexpr size_t kShortageCandidates = 64;
 // A move must leave its source fuller than its target by these shares of a node's capacity and of
 // the source's fill, added together, so that no later move undoes it.
 inline constexpr double kBalanceGapOfCapacity = 0.01;
@@ -267,6 +275,17 @@ inline constexpr size_t kMaxMissedNamed = 4;
 inline constexpr int kFailuresWithoutEtcd = 2;
 inline constexpr size_t kNodesAskedAboutEtcd = 3;
 inline constexpr Duration kEtcdQuestionTimeout = 2s;
+
+// Members that help a steward with holders which it cannot reach (helpers.cc).
+
+// A search asks so many members, chosen at random, and its result is used for so long.
+inline constexpr size_t kMembersAskedForHelp = 32;
+inline constexpr Duration kHelperKnownFor = 20s;
+// How long a member waits for those holders, and the steward for the member.
+inline constexpr Duration kHelperPingTimeout = 1s;
+inline constexpr Duration kHelperReplyTimeout = 2s;
+// A node refuses further requests for help while it works on so many.
+inline constexpr size_t kMaxRequestsForHelp = 64;
 
 // Finding out whether it is safe to stop a node (safety.cc, readiness.cc).
 

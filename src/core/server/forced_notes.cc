@@ -27,17 +27,33 @@ void forget_one(google::protobuf::RepeatedPtrField<wire::NoteForced>& notes) {
 
 }  // namespace
 
+uint64_t key_of_creation(const std::string& session, Revision created_at) {
+  return key_of_session(session, SessionId{static_cast<uint64_t>(created_at)});
+}
+
 ForcedNotes::ForcedNotes(Peers& peers, IdentityStore& disk, const Membership& membership)
     : peers_(peers), disk_(disk), membership_(membership) {
   if (!stored_.ParseFromString(disk.read_note(kNote))) stored_.Clear();
 }
 
-// Each session begins at another member, so that all share the notes.
 void ForcedNotes::spread(const std::string& session, SessionId id, uint32_t recoveries) {
+  send(session, key_of_session(session, id), recoveries, /*by_name=*/false);
+}
+
+// The first note needs no clock. The second also finds a manifest that was removed and put back by
+// hand, which has given its key another revision.
+void ForcedNotes::spread_by_name(const std::string& session, Revision created_at, uint32_t time_s) {
+  send(session, key_of_creation(session, created_at), time_s, /*by_name=*/true);
+  send(session, key_of_session(session, SessionId{}), time_s, /*by_name=*/true);
+}
+
+// Each note begins at another member, so that all share them.
+void ForcedNotes::send(const std::string& session, uint64_t key, uint32_t recoveries,
+                       bool by_name) {
   wire::Request request;
-  request.mutable_note_forced()->set_key(key_of_session(session, id));
+  request.mutable_note_forced()->set_key(key);
   request.mutable_note_forced()->set_recoveries(recoveries);
-  request.mutable_note_forced()->set_by_name(id == SessionId{});
+  request.mutable_note_forced()->set_by_name(by_name);
   if (const size_t slash = session.find('/'); slash != std::string::npos)
     request.mutable_note_forced()->set_tenant(hash_of(session.substr(0, slash)));
   std::vector<const wire::Member*> up;

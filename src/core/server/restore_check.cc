@@ -7,6 +7,7 @@
 #include "core/holder/restores.h"
 #include "core/placement/code.h"
 #include "core/repair/tuning.h"
+#include "core/server/forced_notes.h"
 
 namespace shardkeep {
 namespace {
@@ -131,7 +132,7 @@ void RestoreCheck::check_next() {
     if (!reads) return go_on(false);
     // A manifest that is damaged opens nothing, and must not hold up the other sessions.
     const Result<ManifestRead>& read = reads->front();
-    read && read->manifest ? check(*read->manifest) : go_on(true);
+    read && read->manifest ? check(*read) : go_on(true);
   };
   step_ = manifests_.get_many({to_check_.back()}, Consistency::kLinearizable, on_read);
 }
@@ -146,8 +147,9 @@ void RestoreCheck::watch_for_latecomers() {
   });
 }
 
-void RestoreCheck::check(wire::Manifest manifest) {
-  if (!end_votes(manifest)) return go_on(false);
+void RestoreCheck::check(const ManifestRead& read) {
+  if (!end_votes(read)) return go_on(false);
+  wire::Manifest manifest = *read.manifest;
   if (!repeat_drops(store_, manifest)) return go_on(true);
   const auto edit = [this](wire::Manifest& latest) {
     return repeat_drops(store_, latest) ? Manifests::EditAction::kSwap
@@ -165,17 +167,22 @@ void RestoreCheck::go_on(bool is_checked) {
 }
 
 // The highest count of the session's recoveries and deletions that the survey has found.
-uint32_t RestoreCheck::count_known_of(const wire::Manifest& manifest) const {
-  const auto by_id = recoveries_.find(key_of_session(manifest.name(), SessionId{manifest.id()}));
-  const auto by_name = erased_.find(key_of_session(manifest.name(), SessionId{}));
-  const bool is_meant = by_name != erased_.end() && manifest.created_s() < by_name->second;
-  return std::max(by_id == recoveries_.end() ? 0 : by_id->second, is_meant ? by_name->second : 0);
+uint32_t RestoreCheck::count_known_of(const ManifestRead& read) const {
+  const auto count_in = [](const std::map<uint64_t, uint32_t>& counts, uint64_t key) {
+    return counts.contains(key) ? counts.at(key) : 0;
+  };
+  const wire::Manifest& manifest = *read.manifest;
+  const uint32_t erased_s = count_in(erased_, key_of_session(manifest.name(), SessionId{}));
+  return std::max({count_in(recoveries_, key_of_session(manifest.name(), SessionId{manifest.id()})),
+                   count_in(erased_, key_of_creation(manifest.name(), read.created_at)),
+                   manifest.created_s() < erased_s ? erased_s : 0});
 }
 
 // Returns false if there was no memory for that.
-bool RestoreCheck::end_votes(const wire::Manifest& manifest) {
+bool RestoreCheck::end_votes(const ManifestRead& read) {
+  const wire::Manifest& manifest = *read.manifest;
   const auto held = store_.sessions().find(manifest.name());
-  const uint32_t known = count_known_of(manifest);
+  const uint32_t known = count_known_of(read);
   if (held == store_.sessions().end() || known <= manifest.recoveries()) return true;
   bool stored = true;
   for (const HoldingKey key : held->second) {

@@ -39,10 +39,10 @@ class RestoreCheck {
   void on_survey(const wire::Safety& sum);
   void check_next();
   void watch_for_latecomers();
-  void check(wire::Manifest manifest);
+  void check(const ManifestRead& read);
   void go_on(bool is_checked);
-  uint32_t count_known_of(const wire::Manifest& manifest) const;
-  bool end_votes(const wire::Manifest& manifest);
+  uint32_t count_known_of(const ManifestRead& read) const;
+  bool end_votes(const ManifestRead& read);
   void publish_restore();
 
   Runtime runtime_;

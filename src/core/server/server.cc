@@ -20,6 +20,7 @@
 #include "core/repair/repair.h"
 #include "core/repair/steward/readiness.h"
 #include "core/repair/steward/safety.h"
+#include "core/server/absence.h"
 #include "core/server/forced_notes.h"
 #include "core/server/restore_check.h"
 #include "core/server/roster.h"
@@ -128,6 +129,7 @@ struct Server::Roles {
         holder(runtime, store, as_holder(self)),
         cache(runtime, store, manifests, membership),
         recovery_fence(runtime, store, cache),
+        absence(runtime.clock, store, cache, manifests, membership),
         roster(disk, store, membership),
         forced_notes(client.peers, disk, membership),
         restore_check(runtime, transport, store, manifests, membership, roster),
@@ -136,6 +138,7 @@ struct Server::Roles {
         repair(client, catalog, membership, manifests, cache, store, repair_batch_records),
         readiness(runtime, transport, membership) {
     gateway.on_forced(std::bind_front(&ForcedNotes::spread, &forced_notes));
+    gateway.on_erasing(std::bind_front(&ForcedNotes::spread_by_name, &forced_notes));
     if (store.anchor().restores() > 0) gateway.note_restore();
     self.set_origin(roster.origin());
     membership.join(self);
@@ -149,6 +152,7 @@ struct Server::Roles {
   Holder holder;
   ManifestCache cache;
   RecoveryFence recovery_fence;
+  Absence absence;
   Roster roster;
   ForcedNotes forced_notes;
   RestoreCheck restore_check;
@@ -235,6 +239,7 @@ void Server::keep_saving_anchor() {
   record_cluster();
   save_anchor();
   if (serving()) roles_->roster.save();
+  if (serving()) roles_->absence.tick();
   if (racks_to_come() > 0) roles_->session_watch.look();
   step_ = runtime_.clock.after(kAnchorPeriod, [this] { keep_saving_anchor(); });
 }
@@ -337,6 +342,7 @@ wire::NodeReport Server::report() const {
     if (std::string alarm = roles_->restore_check.alarm(); !alarm.empty())
       report.add_alarms(std::move(alarm));
     report.set_etcd_out_of_reach(roles_->write_probe.is_out_of_reach());
+    report.set_etcd_is_silent(catalog_.is_silent());
     report.set_etcd_refuses_writes(!roles_->write_probe.alarm().empty());
     if (report.etcd_refuses_writes()) report.add_alarms(roles_->write_probe.alarm());
   }
@@ -438,6 +444,7 @@ void Server::route(const wire::Request& request, const Bytes& payload, Responder
   if (roles_->repair.handle(request, respond)) return;
   if (auto answer = roles_->holder.answer(request, payload)) {
     roles_->repair.observe(request, *answer);
+    roles_->absence.disclose(request, answer->reply);
     return respond(answer->reply, std::move(answer->payload));
   }
   if (request.has_gossip()) return roles_->membership.handle(request.gossip(), std::move(respond));

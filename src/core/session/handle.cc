@@ -42,8 +42,13 @@ Pending Handle::start(const wire::SessionView& view, log_end::Action action, Hea
     } else {
       log_.trust_fragments();
       observer_.emplace(context_.runtime.clock, [this](Callback<Ok> observed) {
+        if (is_recovered_)
+          return context_.runtime.clock.after({}, [observed] { observed(recovered_error()); });
         return catch_up(context_, log_, lister_, log_.view(), log_end::Observe{}, Headers::kAll,
-                        std::move(observed));
+                        [this, observed](const Status& outcome) {
+                          is_recovered_ = outcome.is(ErrorCode::kFenced);
+                          observed(outcome);
+                        });
       });
     }
     done(status);
@@ -73,6 +78,12 @@ Pending Handle::finish_listing(Callback<Ok> done) {
   }
   const auto confirm_log = [this](Callback<Ok> confirmed) { return confirm(std::move(confirmed)); };
   return list_the_rest(context_, log_, lister_, confirm_log, [this, done](const Status& outcome) {
+    // Those who wait are told, and the listing goes on.
+    if (!outcome && outcome.error().may_return) {
+      writer_->cancel({0, next_id_}, outcome.error());
+      listing_->kick();
+      return done(outcome);
+    }
     writer_->hold_callers(false);
     on_listing_ended(outcome.is(ErrorCode::kNotFound) ? fenced_error() : outcome);
     done(*listing_outcome_);

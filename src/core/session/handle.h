@@ -89,6 +89,7 @@ class Handle {
   std::unique_ptr<Compactor> compactor_;
   std::unique_ptr<Promoter> promoter_;
   std::optional<Coalescer<Ok>> observer_;  // Refreshes the log of a read-only handle.
+  bool is_recovered_ = false;  // That has found a recovery, which fences the handle for good.
   std::optional<Status> listing_outcome_ = Ok{};
   std::optional<Coalescer<Ok>> listing_;
   Pending listing_watch_;

@@ -1,3 +1,4 @@
+#include <list>
 #include <set>
 
 #include "core/paxos/mark.h"
@@ -37,7 +38,7 @@ bool may_vote_elsewhere(const wire::SessionView& view) {
     const Address& address = address_of(view, NodeId{slot.holder().node()});
     if (address.empty()) continue;
     ++members;
-    is_any_silent |= !may_be_alive(view, address);
+    is_any_silent |= !may_be_alive(view, NodeId{slot.holder().node()});
   }
   return members == open.slots_size() || (is_any_silent && members >= majority_of(open));
 }
@@ -187,6 +188,7 @@ class Recover : public MultiStepCall<Recovery> {
   // that misses the recovery. All members must answer before it begins, and have it before it ends.
   void await_every_copy(const wire::SessionView& view, const wire::Roll& roll) {
     needs_every_copy_ = true;
+    lost_slots_.emplace_back(context_.peers, view);
     step_ = context_.catalog_client.reload(view.manifest(), Freshness::kInEveryCopy,
                                            [this, view, roll](const auto& now) {
                                              now ? close_successors(view, roll) : end(now.error());
@@ -200,7 +202,24 @@ class Recover : public MultiStepCall<Recovery> {
     step_ = context_.catalog_client.reload(
         view.manifest(),
         needs_every_copy_ ? Freshness::kInEveryCopy : Freshness::kInEveryCopyIfManyAreDown,
-        [this, recovery](const auto& now) { now ? end(recovery) : end(now.error()); });
+        [this, recovery](const auto& now) { now ? outlast_rechecks(recovery) : end(now.error()); });
+  }
+
+  // An older handle may have read the manifest just before it changed (recheck.h).
+  void outlast_rechecks(Recovery recovery) {
+    for (Slots& slots : lost_slots_) warn(slots);
+    step_ = context_.runtime.clock.after(kWaitForRechecks, [this, recovery] { end(recovery); });
+  }
+
+  // The gateway's hint may be lost. A single slot that neither has it nor was away would spare a
+  // majority its check.
+  static void warn(Slots& slots) {
+    wire::Request request;
+    request.mutable_peek()->set_warns_of_recovery(true);
+    for (int slot = 0; slot < slots.size(); ++slot) {
+      *request.mutable_peek()->mutable_slot() = slot_ref(slots.extent(), slot);
+      slots.peer(slot).tell(request);
+    }
   }
 
   // Closes every other reserved successor. The log may have continued in any of them, and an owner
@@ -289,6 +308,7 @@ class Recover : public MultiStepCall<Recovery> {
   bool may_return_ = false;  // Of the majority that was last found missing.
   bool needs_every_copy_ = false;
   bool has_published_ = false;
+  std::list<Slots> lost_slots_;  // Of each lost extent whose majority may return.
 };
 
 }  // namespace

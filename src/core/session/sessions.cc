@@ -213,8 +213,8 @@ class Delete : public MultiStepCall<Ok> {
   bool are_most_presumed_dead() const {
     const wire::Extent& open = open_extent(view_.manifest());
     const auto is_presumed_dead = [&](const wire::Slot& slot) {
-      const Address& address = address_of(view_, NodeId{slot.holder().node()});
-      return !address.empty() && !may_be_alive(view_, address);
+      const NodeId node{slot.holder().node()};
+      return !address_of(view_, node).empty() && !may_be_alive(view_, node);
     };
     return std::ranges::count_if(open.slots(), is_presumed_dead) >= majority_of(open);
   }
@@ -251,7 +251,11 @@ class Delete : public MultiStepCall<Ok> {
   }
 
   void end_if_final() {
-    if (voters_.empty() && (has_fenced_all_ || is_gone_from_every_copy_)) end(Ok{});
+    if (!voters_.empty()) return;
+    if (has_fenced_all_) return end(Ok{});
+    if (!is_gone_from_every_copy_) return;
+    // A handle may have read the manifest just before it went (recheck.h).
+    step_ = context_.runtime.clock.after(kWaitForRechecks, [this] { end(Ok{}); });
   }
 
   // A deletion reports success as kNotFound.

@@ -1,4 +1,5 @@
-// The timeouts and thresholds of a client's sessions. They affect latency and load, never safety.
+// The timeouts and thresholds of a client's sessions. They affect latency and load, and not safety,
+// except for those of recheck.cc.
 // The size limits that a test may override are in `Limits` (context.h).
 #pragma once
 
@@ -17,9 +18,11 @@ inline constexpr size_t kMaxGatewayAttempts = 8;
 // never mislead it. It pings enough of them to get that lead while three racks are silent.
 inline constexpr size_t kClearLeadOfSeeds = 3;
 inline constexpr size_t kSeedsPolledFirst = 6;
-// Without such a lead it asks up to this many, waits this long for them, and takes any lead. After
-// a tie it pauses and asks again.
-inline constexpr size_t kMostSeedsPolled = 32;
+// Without such a lead it asks this many, and then the rest in groups, so that silent ones do not
+// use up its descriptors. It waits this long for each group, and after the last it takes any lead.
+// After a tie it pauses and asks again.
+inline constexpr size_t kSeedsPolledNext = 32;
+inline constexpr size_t kSeedsPolledLater = 128;
 inline constexpr Duration kSeedPollPatience = 500ms;
 inline constexpr Duration kSeedPollPause = 1s;
 // How many more gateways a new client pings beside the one that it asks. It asks only one at a
@@ -31,6 +34,10 @@ inline constexpr int kGatewayGraceRoundTrips = 2;
 // How long to wait, for each attempt in flight, for a gateway that answers pings but not the
 // request. It is probably waiting for a busy etcd, and any other gateway would wait too.
 inline constexpr Duration kGatewaySlowAfter = 1s;
+// The same for the first attempts of the one request by which a process finds out whether etcd is
+// silent (recheck.h). After a partition, most gateways may be yet to reach it again.
+inline constexpr Duration kGatewaySlowInHasteAfter = 150ms;
+inline constexpr int kGatewaysAskedInHaste = 24;
 // The same for a request that writes to etcd. A gateway that cannot reach etcd says so much sooner,
 // so this one is waiting for its turn, and a second gateway would do the work again.
 inline constexpr Duration kGatewaySlowToChangeAfter = 15s;
@@ -65,6 +72,23 @@ inline constexpr Duration kTooFewRacksTimeout = 3s;
 // A forced deletion gives the usual way this long, if the slots answer. It takes two round trips
 // unless the session's tenant has forged a mark that cannot be outbid.
 inline constexpr Duration kOrderlyDeletionTimeout = 6s;
+
+// Checking the manifest for slots that were away (recheck.cc).
+
+// A check holds for this long. A forced recovery or deletion that leaves slots unfenced waits that
+// out before it returns, with room for clocks that run at different rates.
+inline constexpr Duration kRecheckLifetime = 1s;
+inline constexpr Duration kWaitForRechecks = 1250ms;
+// A process waits this long for any member of etcd, which lets it get past gateways that have just
+// been away too. It then stops waiting, until etcd answers or no round has needed it for a while.
+inline constexpr Duration kRecheckPatience = 5s;
+inline constexpr Duration kEtcdSilenceRemembered = 1min;
+// The wait begins anew if the process itself has not run for this long.
+inline constexpr Duration kRecheckPause = 2s;
+// The probe that notices such an answer starts after a healthy check would have ended.
+inline constexpr Duration kRecheckProbeDelay = 500ms;
+// The sessions whose last check a process remembers. Forgetting one costs another check.
+inline constexpr size_t kMaxRecheckedSessions = 65'536;
 
 // Finding the end of the log, and reading its headers (log_end.cc, catch_up.cc, header_lister.cc).
 
@@ -127,8 +151,9 @@ inline constexpr Duration kCompactionHoldTimeout = 250ms;
 // The pause before trying again to make the critical window critical. In a full cluster each try
 // asks a gateway for room, and holds up the caller's writes until that has answered.
 inline constexpr Backoff kPromotionBackoff{.first = 1s, .longest = 20s};
-// A truncation's own promotion waits this long for a roll away from full nodes, and is then left to
-// the promoter. Without etcd no roll comes, and no gateway says that the cluster is full.
+// A truncation's own promotion waits this long for a roll away from full nodes, and is then put off
+// until memory has been freed. Without etcd no roll comes, and no gateway says that the cluster is
+// full.
 inline constexpr Duration kPromotionWaitsForRoom = 5s;
 
 // Streaming reads (stream.cc).

@@ -50,8 +50,11 @@ class HoldingView {
   wire::StoredHolding state;
   // Changes whenever the holding is adopted, which voids every earlier proof that it is garbage.
   uint64_t generation = 0;
-  Time adopted_at;     // Or when this process started.
-  uint64_t stamp = 0;  // Of the last steward that listed it. Not kept in the arena.
+  // When it was first adopted. That is Time::min() if an earlier process did so.
+  Time created_at = Time::min();
+  Time adopted_at;         // Or when this process started.
+  uint64_t stamp = 0;      // Of the last steward that listed it. Not kept in the arena.
+  uint64_t integrity = 0;  // As in wire::Listing. Not kept in the arena.
 
  protected:
   ~HoldingView() = default;

@@ -103,6 +103,7 @@ bool Store::adopt(HoldingKey key, const wire::StoredHolding& state) {
     Holding& holding = holdings_[key];
     holding.state = state;
     holding.entry = *entry;
+    holding.created_at = runtime_.clock.now();
   }
   begin_generation(key, holdings_.at(key));
   return true;
@@ -186,7 +187,7 @@ std::optional<wire::RecordHeader> Store::header(HoldingKey key, RecordId id) {
     return std::move(*entry->mutable_header());
   }
   runtime_.counters.add("store.corrupt_headers");
-  damaged_.insert(holdings_.at(key).state.session());
+  note_damage(holdings_.at(key));
   erase_record(key, id);
   return std::nullopt;
 }
@@ -211,9 +212,14 @@ bool Store::verify(HoldingKey key, RecordId id) {
     return true;
   }
   runtime_.counters.add("store.corrupt_fragments");
-  damaged_.insert(holdings_.at(key).state.session());
+  note_damage(holdings_.at(key));
   drop_fragment(key, id);
   return false;
+}
+
+void Store::note_damage(Holding& holding) {
+  damaged_.insert(holding.state.session());
+  ++holding.integrity;
 }
 
 void Store::drop_fragment(HoldingKey key, RecordId id) {
@@ -278,6 +284,8 @@ const HeldRecord* Store::find_record(HoldingKey key, RecordId id) const {
 void Store::begin_generation(HoldingKey key, Holding& holding) {
   holding.generation = ++generations_;
   holding.adopted_at = runtime_.clock.now();
+  // The time only serves as a value that no earlier process or holding has had.
+  if (holding.integrity == 0) holding.integrity = runtime_.clock.wall_time().count();
   sessions_[holding.state.session()].insert(key);
 }
 

@@ -89,6 +89,7 @@ class Store final : public Storage {
 
   const HeldRecord* find_record(HoldingKey key, RecordId id) const;
   void begin_generation(HoldingKey key, Holding& holding);
+  void note_damage(Holding& holding);
   // Writes the next version of an entry, then removes the one at `place`.
   bool replace_entry(wire::StoredEntry entry, Place& place, uint64_t& version, Purpose purpose);
   void release_fragment(Holding& holding, HeldRecord& record);

@@ -16,7 +16,7 @@ std::vector<Source> sources_of(const wire::SessionView& view, const wire::Extent
 bool may_still_answer(Peers& peers, const wire::SessionView& view, const Source& source,
                       Time since) {
   return !peers.at(source.address, source.node).has_failed(since, peers.runtime().clock.now()) ||
-         may_be_alive(view, source.address);
+         may_be_alive(view, source.node);
 }
 
 Sources::Sources(Peers& peers, const std::vector<Source>& sources, SlotMask likely,

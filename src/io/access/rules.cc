@@ -71,6 +71,7 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kLoss:
     case Request::kEvict:
     case Request::kMakeRoom:
+    case Request::kHelp:
     case Request::kFindSlots:
     case Request::kPenalty:
       break;

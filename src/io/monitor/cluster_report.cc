@@ -150,11 +150,11 @@ class ReportCollector : public Operation {
         cluster_{.cluster_id = members.cluster(), .settings = settings_for_extents(members)},
         done_(std::move(done)) {
     for (const auto& entry : members.entries()) cluster_.nodes.push_back({entry.member(), "down"});
+    // The survey waits for scans but counts no lost blocks, so the reports must not be older.
     survey_ = repair::survey_safety(runtime, transport, members, "", [this](wire::Safety safety) {
       cluster_.safety = std::move(safety);
-      end_one_part();
+      ask_more_nodes();
     });
-    ask_more_nodes();
   }
 
  private:
@@ -206,11 +206,6 @@ class ReportCollector : public Operation {
   void end() {
     calls_.clear();
     timer_ = nullptr;
-    end_one_part();
-  }
-
-  void end_one_part() {
-    if (--parts_left_ > 0) return;
     sum_up(cluster_);
     finish(done_, std::move(cluster_));
   }
@@ -221,7 +216,6 @@ class ReportCollector : public Operation {
   std::function<void(ClusterReport)> done_;
   std::vector<Pending> calls_;
   size_t answers_ = 0;
-  int parts_left_ = 2;  // The nodes' reports, and the survey.
   Pending timer_;
   Pending survey_;
 };

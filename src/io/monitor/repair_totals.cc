@@ -39,6 +39,12 @@ std::string why_not_known(const wire::Safety& safety) {
   return fmt::format("nodes in {} are down", counted(safety.unseen_racks(), "rack", "racks"));
 }
 
+// A session opens without a majority of etcd, but not without any member.
+bool may_lack_all_of_etcd(const ClusterReport& cluster) {
+  const auto hears_none = [](const auto& node) { return node.report.etcd_is_silent(); };
+  return !cluster.catalog_answers && std::ranges::any_of(cluster.nodes, hears_none);
+}
+
 }  // namespace
 
 RepairTotals::RepairTotals(const ClusterReport& cluster) {
@@ -105,8 +111,11 @@ std::string headline_of(const ClusterReport& cluster) {
     harms.push_back(counted(sessions, "session", "sessions") + " cannot be reached");
   const std::string harm = fmt::format("{}", fmt::join(harms, " and "));
 
-  if (!repair::is_certain(safety)) {
-    const std::string cause = why_not_known(safety);
+  const bool lacks_etcd = safety.has_margin() && may_lack_all_of_etcd(cluster);
+  if (lacks_etcd || !repair::is_certain(safety)) {
+    const std::string cause = lacks_etcd
+                                  ? "no member of etcd answers, and sessions need one to open"
+                                  : why_not_known(safety);
     return harm.empty()
                ? fmt::format("It is not known whether everything is readable, because {}.", cause)
                : fmt::format("{}, and the rest is not known, because {}.", harm, cause);

@@ -49,6 +49,24 @@ TEST_F(HandedOverChain, ControlInWhichNoOtherThreadWrites) {
   EXPECT_FALSE(hand_over_a_failed_chain(session, false).ok());
 }
 
+// A call for one block brings along some that are ready, and the next calls take those.
+TEST_F(Api, AStreamOfAClosedClientGivesNoFurtherBlock) {
+  Session owner = start();
+  for (int i = 0; i < 64; ++i) append(owner, 100);
+  for (const bool is_blocking : {true, false}) {
+    for (int blocks = 1; blocks < 16; ++blocks) {
+      Client client = cluster->connect();
+      BlockStream stream = must(client.open("s")).blocks();
+      for (int i = 0; i < blocks; ++i) must(stream.next());
+      client.close();
+      std::promise<Result<std::optional<Block>>> next;
+      if (is_blocking) next.set_value(stream.next());
+      if (!is_blocking) stream.next_async([&](auto block) { next.set_value(std::move(block)); });
+      EXPECT_THAT(next.get_future().get(), FailsWith(ErrorCode::kInvalid)) << is_blocking;
+    }
+  }
+}
+
 // Four bulk blocks, and a stream that delivers them into the caller's memory as in cpp.md.
 class PlacedStream : public ClusterTest {
  protected:

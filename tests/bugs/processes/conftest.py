@@ -3,16 +3,33 @@
 ../README.md has the rules.
 """
 
+import ast
 import itertools
 import pickle
 import re
 import tempfile
+import threading
 
 import pytest
 from _pytest.runner import runtestprotocol
 from isolation import run_contained
 
 DEADLINE_S = 1800
+
+
+@pytest.fixture(autouse=True, scope="session")
+def one_parse_at_a_time():
+    """Building a graph calls `ast.parse`. In Debian 12's Python that raises a SystemError if one
+    thread calls it while the collector of cycles has interrupted another's call (gh-106905)."""
+    parse, lock = ast.parse, threading.RLock()
+
+    def parse_alone(*arguments, **options):
+        with lock:
+            return parse(*arguments, **options)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(ast, "parse", parse_alone)
+        yield
 
 
 @pytest.hookimpl(trylast=True)

@@ -56,3 +56,26 @@ def test_a_run_without_a_checkpoint_is_deleted_and_later_states_stay(saver, stat
     if not is_built_on:
         graph.invoke(Command(resume={a: "second", b: "b"}), named("later"), durability="sync")
     assert graph.get_state(named("")).values == {"log": ["first" if is_built_on else "second", "b"]}
+
+
+def test_lost_history_in_one_thread_does_not_keep_a_run_in_another(saver, monkeypatch):
+    builder = StateGraph(Plain).add_node("n", lambda _: {}).add_edge(START, "n")
+    graph, read_into = builder.compile(checkpointer=saver), shardkeep.Session.read_into
+    for name in "abc":
+        for run in ("kept", "doomed"):
+            graph.invoke({"log": [run]}, named(run) | {"configurable": {"thread_id": name}})
+
+    def lose_history(session, index, *arguments, **options):
+        if session.name.endswith("/b") and not session.info(index).critical:
+            raise shardkeep.Lost("the block is lost", [index], False)
+        return read_into(session, index, *arguments, **options)
+
+    monkeypatch.setattr(shardkeep.Session, "read_into", lose_history)
+    for error in (shardkeep.InDoubt, shardkeep.Lost):
+        with pytest.raises(error) as raised:
+            saver.delete_for_runs(["doomed"])
+        for name in "ac":
+            assert graph.get_state({"configurable": {"thread_id": name}}).values["log"] == ["kept"]
+        assert "['b']" in str(raised.value)
+    saver.prune(["b"])
+    saver.delete_for_runs(["doomed"])

@@ -111,6 +111,7 @@ def test_the_operator_can_switch_to_a_newer_snapshot_of_etcd(case):
         assert outcomes(site, [*names, "later"]) == {"ok": 21}
 
 
+@pytest.mark.alone
 @pytest.mark.takes(60)
 def test_sessions_that_have_not_moved_open_after_a_restore_in_a_well_filled_cluster():
     """Nodes once rewrote every closed vote to note the restore. With names of this length the new

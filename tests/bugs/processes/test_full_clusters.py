@@ -120,3 +120,25 @@ def test_the_critical_window_survives_three_racks_after_a_truncation_in_a_full_c
         site.cut_power(*holders(site, "s0", extent=0)[:3])
         session = site.connect(30).resume("s0")
         assert [session.read(3), session.read(4)] == [block(3), block(4)]
+
+
+@pytest.mark.takes(40)
+def test_a_truncation_on_full_nodes_makes_the_window_critical_without_etcd():
+    block = lambda i: bytes([i % 256]) * (1 << 18)
+    with Site(memory="8MiB") as site:
+        session = site.connect(30).create("s", critical_last=2)
+        session.append_batch(map(block, range(10)))
+        time.sleep(10)
+        first = holders(site, "s", extent=0)
+        with site.connect(30).create("filler") as filler:
+            for size in (1 << 18, 1 << 15):
+                assert until_refused(
+                    lambda _, size=size: filler.append(bytes(size), critical=True), 1000
+                )
+        site.start(*range(14, 28))
+        site.kill("etcd")
+        session.truncate(5)
+        assert [session.info(i).critical for i in range(5)] == [False] * 3 + [True] * 2
+
+        site.cut_power(*first[:3])
+        assert [session.read(3), session.read(4)] == [block(3), block(4)]

@@ -233,3 +233,69 @@ def test_a_plain_channel_outlives_turns_on_a_worker_without_it(cluster, how, siz
     saver.prune(["t"])
     assert len(list(saver.list(thread("t")))) == 1
     assert new.invoke({"log": [4]}, thread("t")) == {"log": [1, 2, 3, 4], "memory": [word] * 2}
+
+
+@pytest.mark.parametrize("case", ["begun_again", "reset_to_a_copy", "control_that_is_pruned"])
+def test_a_run_on_a_deleted_thread_adds_nothing_to_a_new_one_of_the_same_length(cluster, case):
+    other, seen = ShardkeepSaver(cluster.connect()), []
+
+    def turn(graph, word):
+        graph.invoke({"log": [word]}, thread("t"), durability="exit")
+
+    def meanwhile(word):
+        if word == "stale" and "control" in case:
+            other.prune(["t"])
+        elif word == "stale":
+            other.delete_thread("t")
+            other.copy_thread("template", "t")
+            turn(agent(other), "new")
+
+    if case == "reset_to_a_copy":
+        agent(other).invoke({"log": ["start"]}, thread("template"), durability="exit")
+        other.copy_thread("template", "t")
+    graph = agent(
+        ShardkeepSaver(cluster.connect()), lambda word: contextvars.Context().run(meanwhile, word)
+    )
+    turn(graph, "old")
+    with contextlib.nullcontext() if "control" in case else pytest.raises(shardkeep.Fenced):
+        turn(graph, "stale")
+    turn(agent(other, seen=seen), "later")
+    assert seen[-2:] == ["stale" if "control" in case else "new", "later"]
+
+
+@pytest.mark.parametrize("durability", ["exit", "sync"], ids=["exit", "control"])
+def test_nor_to_a_new_copy_of_the_same_source(cluster, durability):
+    other = ShardkeepSaver(cluster.connect())
+
+    def reset():
+        other.delete_thread("t")
+        other.copy_thread("template", "t")
+
+    def work(state):
+        time.sleep(1)  # The run's first checkpoints are stored meanwhile, if it makes any.
+        contextvars.Context().run(reset)
+
+    agent(other).invoke({"log": ["start"]}, thread("template"))
+    other.copy_thread("template", "t")
+    builder = StateGraph(State).add_node(work).add_edge(START, "work")
+    graph = builder.compile(checkpointer=ShardkeepSaver(cluster.connect()))
+    with pytest.raises(shardkeep.Fenced):
+        graph.invoke({"log": ["stale"]}, thread("t"), durability=durability)
+
+
+@pytest.mark.takes(40)
+@pytest.mark.parametrize("is_shared", [True, False], ids=["shared", "control"])
+def test_a_thread_does_not_expire_under_a_short_run_if_runs_share_a_control(cluster, is_shared):
+    configs = []  # The earlier run may live on until the collector of cycles comes.
+
+    def work(state, config):
+        configs.append(config)
+        time.sleep(15 if state["log"][-1] == "slow" else 0)
+
+    builder = StateGraph(State).add_node(work).add_edge(START, "work")
+    graph = builder.compile(checkpointer=ShardkeepSaver(cluster.connect(), ttl=20))
+    options = {"durability": "exit", "control": RunControl() if is_shared else None}
+    graph.invoke({"log": ["first"]}, thread("t"), **options)
+    time.sleep(18)
+    graph.invoke({"log": ["slow"]}, thread("t"), **options)
+    assert graph.get_state(thread("t")).values == {"log": ["first", "slow"]}

@@ -72,12 +72,12 @@ def three_machines_hang_and_are_rebooted(tls):
             for i in range(12):
                 other.create(f"s{i}", critical_first=0, critical_last=0).append(b"bulk" * 1000)
         sessions = [client.resume(f"s{i}") for i in range(12)]
-        with contextlib.suppress(TimeoutError):  # The documents allow 20 s.
+        deadline = time.time() + 45  # The documents allow 20 s.
+        with contextlib.suppress(TimeoutError):
             until(lambda: outcomes(sessions) == {"ok": 12}, 45)
-        assert site.is_whole()
-        assert (seen := outcomes(sessions)) == {"ok": 12}, (
-            f"{seen}, although all is well:\n{site.status()}"
-        )
+        assert (seen := outcomes(sessions)) == {"ok": 12}, f"{seen}:\n{site.status()}"
+        # The stewards' own handshakes may be given up later than the client's.
+        assert site.is_whole() or until(site.is_whole, deadline - time.time())
 
 
 @pytest.mark.parametrize("case", ["tls", "control_without_tls"])

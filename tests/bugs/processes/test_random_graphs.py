@@ -11,6 +11,8 @@ import random
 import re
 import time
 import uuid
+from collections import Counter
+from types import SimpleNamespace
 from typing import Annotated, TypedDict
 
 import pytest
@@ -26,6 +28,7 @@ from langgraph.types import Command, Interrupt, Send, StateSnapshot, interrupt
 from shardkeep.langgraph import ShardkeepSaver
 
 FIRST, COUNT = map(int, os.environ.get("SEEDS", "0:30").split(":"))
+ADDRESS = ("thread_id", "checkpoint_ns", "checkpoint_id")
 
 
 class State(TypedDict):
@@ -271,18 +274,41 @@ def story(seed, savers):
 
 class Reference(InMemorySaver):
     """Where LangGraph's savers disagree, this follows SqliteSaver: a checkpoint has only the values
-    that it was stored with, and its config has only its address."""
+    that it was stored with, and its config has only its address.
 
-    get_delta_channel_history = BaseCheckpointSaver.get_delta_channel_history
+    All of them have W211. Here a checkpoint is rebuilt only from the writes that its parent had
+    when it was stored, or for a copy, when its original was.
+    """
 
     def __init__(self, delay=0):
         super().__init__()
-        self.delay, self.channels = delay, {}
+        self.delay, self.channels, self.built_on, self.originals = delay, {}, {}, {}
 
     def put(self, config, checkpoint, *more):
         time.sleep(random.uniform(0, self.delay))
         self.channels[checkpoint["id"]] = list(checkpoint["channel_values"])
+        parent = tuple(map(config["configurable"].get, ADDRESS))
+        writes = Counter(write[:2] for write in self.writes.get(parent, {}).copy().values())
+        state = parent, frozenset(checkpoint["channel_versions"].items())  # A copy has the same.
+        self.built_on[checkpoint["id"]] = self.originals.setdefault(state, writes)
         return super().put(config, checkpoint, *more)
+
+    def get_delta_channel_history(self, **options):
+        left = Counter()
+
+        def get_tuple(config):
+            nonlocal left
+            if not (found := self.get_tuple(config)):
+                return None
+            writes = []
+            for write in found.pending_writes:
+                left[write[:2]] -= 1
+                writes += [write] * (left[write[:2]] >= 0)
+            left = self.built_on[found.checkpoint["id"]].copy()
+            return found._replace(pending_writes=writes)
+
+        walker = SimpleNamespace(get_tuple=get_tuple)
+        return BaseCheckpointSaver.get_delta_channel_history(walker, **options)
 
     def get_tuple(self, config):
         return next(

@@ -242,6 +242,47 @@ TEST_F(MembershipTest, ANodeThatChangesItsAddressRaisesNoAlarm) {
             nodes[0]->self.address());
 }
 
+TEST_F(MembershipTest, AMemberThatMovesToTheAddressOfAnotherReplacesNobodyEvenWithoutAMajority) {
+  start(10);
+  const wire::Member displaced = nodes.back()->self;
+  const wire::Member mover = nodes[0]->self;
+  nodes[0] = nullptr;
+  nodes[0] = make_node("node-0", mover);  // It is now the later one to have registered.
+  world.run_for(10s);
+  for (int member = 1; member < etcd.size(); ++member) etcd.freeze(member);
+  nodes.pop_back();
+  nodes[0] = nullptr;
+  nodes[0] = make_node("node-9", mover, nodes[1]->catalog.stamp());
+  const auto knows_both = [&](TestNode& node) {
+    const Membership& list = node.membership;
+    const KnownMember* there = list.member_list().find_address(displaced.address());
+    return there && there->up && there->id() == NodeId{mover.node()} && list.alarm().empty() &&
+           list.find(NodeId{displaced.node()}) && !list.is_up(NodeId{displaced.node()});
+  };
+  world.run_for(1min);
+  EXPECT_TRUE(eventually(knows_both));
+  for (int member = 1; member < etcd.size(); ++member) etcd.thaw(member);
+  world.run_for(1min);
+  EXPECT_TRUE(eventually(knows_both));
+}
+
+TEST_F(MembershipTest, AMemberThatAdvertisesTheAddressOfARunningOneRaisesAnAlarm) {
+  start(10);
+  const wire::Member owner = nodes[1]->self;
+  nodes[1] = nullptr;
+  nodes[1] = make_node("node-1", owner);
+  world.run_for(10s);
+  wire::Member mistaken = nodes[2]->self;
+  mistaken.set_address(owner.address());
+  nodes[2] = nullptr;
+  nodes[2] = std::make_unique<TestNode>(world.spawn("node-2"), etcd, mistaken, founding);
+  world.run_for(1min);
+  EXPECT_NE(nodes[2]->membership.alarm().find(owner.address()), std::string::npos);
+  EXPECT_EQ(nodes[1]->membership.alarm(), "");
+  EXPECT_TRUE(nodes[0]->membership.is_up(NodeId{owner.node()}));
+  EXPECT_EQ(world.count("membership.address_reclaimed"), 1);
+}
+
 // A server refuses a new name, but a folder from before it recorded names cannot tell.
 TEST_F(MembershipTest, NodesGetReadyThoughEtcdHasOneIdUnderTwoNames) {
   start(4);

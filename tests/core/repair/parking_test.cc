@@ -67,6 +67,23 @@ TEST_F(Parking, ParkedNodesAreLetGoOnceTheLostBlockIsWrittenAgain) {
   EXPECT_TRUE(within(2min, [&] { return is_whole("s") && !names("s", *old[0]); }));
 }
 
+// Four slots then have two silent nodes each. The others are too few, so those need a third.
+TEST_F(Parking, NoSilentNodeIsDroppedWhenTheReplacementsCrashToo) {
+  old[3]->crash();
+  run_for(10min);
+  const std::vector<Node*> replacements = holders_of(cluster(), manifest("s").extents(0));
+  for (int slot = 0; slot < 4; ++slot) replacements[slot]->crash();
+  run_for(10min);
+  for (int slot = 0; slot < 4; ++slot) {
+    const wire::Slot named = manifest("s").extents(0).slots(slot);
+    EXPECT_EQ(named_in(named).size(), 3);
+    EXPECT_TRUE(names("s", *old[slot]) && names("s", *replacements[slot]));
+  }
+  for (int slot = 0; slot < 4; ++slot) old[slot]->start();
+  EXPECT_TRUE(within(2min, [&] { return is_whole("s"); }));
+  expect_intact("s");
+}
+
 TEST_F(Parking, AFullListHoldsUpADrainOnlyUntilOneOfItsNodesIsForgotten) {
   drain_first_holder();
   for (int i = 0; i < kMaxParked; ++i) {

@@ -43,6 +43,7 @@ class Capture {
     const sockaddr_in address{AF_INET, 0, {inet_addr(host)}};
     (void)(from_it ? connect : bind)(fd_, reinterpret_cast<const sockaddr*>(&address),
                                      sizeof address);
+    take(0);  // Until now it has captured all traffic, which may have filled its buffer.
   }
   Capture(const Capture&) = delete;
   ~Capture() { close(fd_); }
@@ -75,7 +76,8 @@ class DscpOnTheWire : public testing::WithParamInterface<DscpMarks>, public Rig 
 };
 
 TEST_P(DscpOnTheWire, LongTrafficHasTheMarksOfItsClassAndTheSharedConnectionKeepsTheMostUrgent) {
-  const std::string host = "127.0.46.1";
+  // With an address in common, the cases that run beside this one would fill its captures.
+  const std::string host = inet_ntoa({htonl((127U << 24) | (1U << 23) | getpid())});
   const Capture requests(host.c_str(), false);
   const Capture replies(host.c_str(), true);
   if (!requests.is_permitted()) GTEST_SKIP() << "capturing packets needs root";

@@ -46,6 +46,7 @@ void Health::on_member(const KnownMember& member) {
     shut_in_since_.erase(member.id());
   }
   banned_until_.erase(member.id());
+  silences_.erase(member.id());
   if (member.replaced) slow_until_.erase(member.id());
   if (!member.up || member.replaced) needed_until_.erase(member.id());
   changed_.insert(member.id());
@@ -252,6 +253,25 @@ void Health::ban(NodeId node) {
 bool Health::is_banned(NodeId node) const {
   const auto found = banned_until_.find(node);
   return found != banned_until_.end() && now() < found->second;
+}
+
+void Health::note_silent(NodeId node) {
+  if (!membership_.is_up(node)) return;
+  Silence& silence = silences_.try_emplace(node, Silence{now(), now()}).first->second;
+  if (now() - silence.last > kForgetSilenceAfter) silence.first = now();
+  silence.last = now();
+}
+
+std::optional<Time> Health::ask_again_at(NodeId node) const {
+  const auto found = silences_.find(node);
+  if (found == silences_.end() || found->second.last + kAskAgainAfter <= now()) return std::nullopt;
+  return found->second.last + kAskAgainAfter;
+}
+
+bool Health::has_long_been_silent(NodeId node) const {
+  const auto found = silences_.find(node);
+  return found != silences_.end() &&
+         found->second.last - found->second.first >= kWaitForSilentMember;
 }
 
 void Health::note_slow(NodeId node) {

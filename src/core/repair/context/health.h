@@ -52,6 +52,11 @@ class Health {
   // Avoids a node for a while, because it was full or silent when repair wanted to use it.
   void ban(NodeId node);
   bool is_banned(NodeId node) const;
+  // The node did not list a slot in which it may be needed. News of it wipes that out.
+  void note_silent(NodeId node);
+  // When to ask such a node again. Empty if nothing speaks against asking it now.
+  std::optional<Time> ask_again_at(NodeId node) const;
+  bool has_long_been_silent(NodeId node) const;
   // For a while, the node gets only the tasks that no other can do, and gets those last.
   void note_slow(NodeId node);
   bool is_slow(NodeId node) const;
@@ -74,6 +79,10 @@ class Health {
     Cause cause = Cause::kNotKnownYet;
     // Of the process that stopped. An earlier stop notice belongs to an earlier process.
     Revision registered_at = 0;
+  };
+  struct Silence {
+    Time first;
+    Time last;
   };
   struct Penalty {
     double points = 0;
@@ -102,6 +111,7 @@ class Health {
   std::map<NodeId, Penalty> penalties_;
   std::map<NodeId, Time> shut_in_since_;  // Of members that are up.
   std::map<NodeId, Time> banned_until_;
+  std::map<NodeId, Silence> silences_;
   std::map<NodeId, Time> slow_until_;
   std::map<NodeId, Time> needed_until_;
   std::set<NodeId> changed_;

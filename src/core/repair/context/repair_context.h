@@ -1,12 +1,25 @@
 // What the parts of repair in one node share.
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "core/holder/manifest_cache.h"
 #include "core/repair/context/catalog_backlog.h"
 #include "core/repair/context/health.h"
 #include "core/session/context/context.h"
 
 namespace shardkeep::repair {
+
+// In a Restore, the slot of a node that only reads the block for others.
+inline constexpr uint32_t kNoSlotOfItsOwn = kMaxSlots;
+
+// A member that reaches some holders which do not answer this node (rebuild/helpers.h).
+struct Helper {
+  NodeId node{};
+  std::set<NodeId> reaches;  // Empty if no such member was found.
+  Time known_until{};
+};
 
 // It must outlive those parts.
 struct RepairContext {
@@ -22,6 +35,7 @@ struct RepairContext {
   // Something has failed that needs etcd. detect/handicap.h finds out whose fault that is.
   bool doubts_etcd = false;
   Time served_read_at = Time::min();
+  std::map<std::set<NodeId>, Helper> helpers = {};  // By the holders that they were sought for.
 
   Time now() const { return runtime.clock.now(); }
   NodeId self() const { return NodeId{membership.self().node()}; }

@@ -1,6 +1,6 @@
 // A holder's part in repair. It tells a session's steward what only a holder can see: a fragment
-// that it has dropped as corrupt, a record for which no mark has followed, or a write that fell
-// short.
+// that it has dropped as corrupt, a record for which no mark has followed, a write that fell
+// short, or a task that has outlived its pass.
 #pragma once
 
 #include <map>
@@ -17,6 +17,8 @@ class DamageReporter {
 
   void on_put(HoldingKey key) { last_put_[key] = ctx_.now(); }
   void on_short_write(const std::string& session) { alerts_[session].fell_short = true; }
+  // The steward's counts are then out of date, as they are after damage.
+  void on_late_task(const std::string& session) { raise(session, /*damaged=*/true); }
   // Alerts the session's new steward, in case it has missed the hint about the manifest.
   void hand_over(const std::string& session) { alerts_[session]; }
   bool awaits_steward(const std::string& session) const { return alerts_.contains(session); }

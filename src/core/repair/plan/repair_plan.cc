@@ -17,7 +17,10 @@ constexpr const char* kNoSlots =
 // Finds what the targets of one extent lack, for the records of one step.
 class RestorePlanner : Planning {
  public:
-  explicit RestorePlanner(const Planning& planning) : Planning(planning) {}
+  explicit RestorePlanner(const Planning& planning) : Planning(planning) {
+    const auto found = plan.shortages.find(state.id);
+    if (found != plan.shortages.end()) shortage_ = &found->second;
+  }
 
   void run(const Step& step) {
     for (size_t index = step.begin; index < step.end; ++index) {
@@ -39,6 +42,8 @@ class RestorePlanner : Planning {
     }
     for (int slot = 0; slot < state.width(); ++slot) {
       if (loads_[slot].records == 0 || state.guests[slot]) continue;
+      if (state.zones.is_crowded() || !state.zones.is_promised())
+        loads_[slot].crowded_bytes = loads_[slot].bytes;
       plan.loads[state.contents.slots[slot].holder.node] += loads_[slot];
     }
   }
@@ -48,6 +53,19 @@ class RestorePlanner : Planning {
     for (int slot = 0; slot < state.width(); ++slot) {
       if (!record.holders.fragment[slot]) continue;
       loads_[slot] += {.records = 1, .bytes = size_of(record), .in_open_extent = state.is_open};
+    }
+    if (!shortage_) return;
+    for (Shortage::Slot& slot : shortage_->slots) {
+      if (record.fragments()[slot.index]) slot.held_bytes += size_of(record);
+    }
+  }
+
+  void weigh_missing(const LiveRecord& record, int count) {
+    if (!shortage_) return;
+    shortage_->most_missing = std::max(shortage_->most_missing, count);
+    shortage_->largest_missing = std::max(shortage_->largest_missing, size_of(record));
+    for (Shortage::Slot& slot : shortage_->slots) {
+      if (!record.held[slot.index]) slot.lacking_bytes += size_of(record);
     }
   }
 
@@ -62,7 +80,7 @@ class RestorePlanner : Planning {
     const SlotMask given_up = assignment_.given_up;
     const int to_add = std::min(record.wanted, state.racks() - state.racks_of(given_up)) -
                        state.racks_of(record.held & ~given_up);
-    if (record.margin < 0) return;
+    if (record.margin < 0) return plan_through_helper(record, index);
     plan.is_crowded |= state.zones.shortfall(record.held) > 0;
     // A block that has its n gets more if that is what it takes to outlast a crowded zone.
     if (to_add <= 0) return plan_spread(record, index);
@@ -71,10 +89,18 @@ class RestorePlanner : Planning {
     const SlotMask usual_slots = ~(SlotMask().set() << record.wanted);
     const SlotMask awaited = assignment_.awaited & usual_slots & ~record.held;
     const int to_rebuild = to_add - static_cast<int>(awaited.count());
+    weigh_missing(record, to_rebuild);
     const int left = plan_rebuild(record, index, to_rebuild, state.guests);
     if (left <= 0) return;
     if (plan.blocked_reason.empty()) plan.blocked_reason = kNoSlots;
     if (left == to_rebuild) plan_spread(record, index);  // Only guests are left.
+  }
+
+  // Nobody has listed the silent nodes, so the rebuild fails if they lack their fragments too.
+  void plan_through_helper(const LiveRecord& record, size_t index) {
+    const SlotMask sources = record.held | assignment_.through_helper;
+    if (size_of(record) > 0 && static_cast<int>(sources.count()) >= state.k())
+      plan_rebuild(record, index, record.missing(), state.guests);
   }
 
   void plan_spread(const LiveRecord& record, size_t index) {
@@ -160,7 +186,7 @@ class RestorePlanner : Planning {
 
   wire::Priority priority_of(const LiveRecord& record) const {
     if (record.missing() <= 0) return wire::MAINTENANCE;
-    if (record.margin == 0) return wire::REPAIR_NO_MARGIN;
+    if (record.margin <= 0) return wire::REPAIR_NO_MARGIN;
     if (!record.critical) return wire::REPAIR_BULK;
     const wire::Extent& open = open_extent(scan.manifest);
     const bool resumed = open.after_resume() || open.mark().owner() != scan.mark.owner();
@@ -180,6 +206,7 @@ class RestorePlanner : Planning {
   std::vector<std::pair<uint32_t, ListedRecord>> logged_;  // With their indexes.
   std::optional<std::vector<int>> slots_to_fill_;
   std::array<Load, kMaxSlots> loads_;  // By slot.
+  Shortage* shortage_ = nullptr;
 };
 
 void note_forgery(const Planning& planning) {
@@ -193,6 +220,7 @@ void note_forgery(const Planning& planning) {
 Load& Load::operator+=(const Load& other) {
   records += other.records;
   bytes += other.bytes;
+  crowded_bytes += other.crowded_bytes;
   missing_bytes += other.missing_bytes;
   largest_missing = std::max(largest_missing, other.largest_missing);
   in_open_extent |= other.in_open_extent;
@@ -211,7 +239,8 @@ Pending plan_batch(RepairContext& ctx, const ScanResult& scan, RepairPlan& plan,
     }
     plan_gc(planning, step);
     RestorePlanner(planning).run(step);
-    plan.has_work |= plan.roll || !plan.changes.empty() || task_list.has_tasks();
+    plan.has_work |=
+        plan.roll || !plan.changes.empty() || !plan.last_changes.empty() || task_list.has_tasks();
   };
   return in_steps(ctx.runtime.clock, std::move(sizes), work, std::move(done));
 }

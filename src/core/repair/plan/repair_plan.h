@@ -1,14 +1,26 @@
 // What a steward finds wrong with a session, and the steps that it will take.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "core/placement/placement.h"
 #include "core/repair/plan/task_list.h"
+#include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
+
+// A node's answer for one slot of an extent, which can be verified later (verify_again.h).
+struct ListedSlot {
+  int slot = 0;
+  NodeId node{};
+  uint64_t integrity = 0;
+  auto operator<=>(const ListedSlot&) const = default;
+};
+using ListedSlots = std::map<ExtentId, std::set<ListedSlot>>;
 
 // A change to one slot of a sealed extent (R13).
 struct SlotChange {
@@ -30,6 +42,13 @@ struct SlotChange {
   Incarnation incarnation{};       // With kRetire: the incarnation that has the copy.
   bool parks = false;              // With kRetire and kCancel: the node that leaves is parked.
   std::optional<int> parked;       // With kRecall and kUnpark: which of them.
+  NodeId counts_on{};  // A node that has answered, and for whose sake the slot's other one goes.
+  Time as_of = Time::max();  // Its answer is no older than this.
+  uint64_t integrity = 0;    // What that answer began with. A node of an earlier build gives none.
+  // The node that goes may have fragments that nothing replaces, so the other slots must suffice.
+  bool counts_on_others = false;
+
+  bool is_late(Time now) const { return counts_on != NodeId{} && as_of < now - kVerifyAgainAfter; }
 };
 
 // The fragments of one session that a holder has, and those that it is to rebuild. A guest's are
@@ -37,6 +56,7 @@ struct SlotChange {
 struct Load {
   uint64_t records = 0;  // Of both kinds.
   uint64_t bytes = 0;
+  uint64_t crowded_bytes = 0;  // Those of them that are in extents which may crowd a zone.
   uint64_t missing_bytes = 0;
   uint64_t largest_missing = 0;
   bool in_open_extent = false;
@@ -45,17 +65,38 @@ struct Load {
 };
 using Loads = std::map<NodeId, Load>;
 
+// What the blocks of a sealed extent lack, and the slots that could take it if they had room.
+struct Shortage {
+  struct Slot {
+    int index = 0;
+    NodeId node{};
+    // Ends the move that is under way, if there is one, and loses nothing that its nodes have.
+    std::optional<SlotChange> ending;
+    uint64_t held_bytes = 0;
+    uint64_t lacking_bytes = 0;
+  };
+
+  std::vector<Slot> slots;
+  int most_missing = 0;  // Of one block's fragments.
+  uint64_t largest_missing = 0;
+};
+using Shortages = std::map<ExtentId, Shortage>;
+
 // The part of the plan that concerns the whole session. It grows batch by batch, and stores nothing
 // for each record.
 struct RepairPlan {
   bool roll = false;
   bool puts_off_a_roll = false;  // It is left to the next pass, so that the other work gets done.
   std::vector<SlotChange> changes;
-  bool has_work = false;  // Either of those, or tasks in some batch.
+  bool has_work = false;  // Either of those, `last_changes`, or tasks in some batch.
   // The moves that will be complete once every task has succeeded.
   std::vector<SlotChange> changes_after_tasks;
+  // Those that need no task, but count on other slots. No task waits until these are verified.
+  std::vector<SlotChange> last_changes;
+  ListedSlots listed;  // Of the extents in which some change counts on other slots.
 
   Loads loads;
+  Shortages shortages;
   uint64_t bytes_left = 0;
   bool has_orphans = false;  // Some records are outside the log, but may still enter it.
   bool unsure = false;       // The member list and a holder's answer, or its silence, disagree.
@@ -79,6 +120,7 @@ struct ScanResult {
   bool may_swap = true;
   bool may_free = true;
   bool may_roll = true;
+  const Helper* helper = nullptr;  // It must outlive the tasks.
 };
 
 // What planning one extent of a batch reads, and what it adds to.

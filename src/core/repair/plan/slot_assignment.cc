@@ -40,6 +40,9 @@ class SlotAssigner : Planning {
     for (int slot = 0; slot < state.width(); ++slot) {
       const auto& [holder, incoming] = state.contents.slots[slot];
       plan.unsure |= may_die_unnoticed(holder) || (incoming && may_die_unnoticed(*incoming));
+      assignment_.through_helper[slot] =
+          needs_helper(holder) || (incoming && needs_helper(*incoming));
+      wait_for_unheard_members(slot);
       if (incoming) {
         assign_moving(slot, holder, *incoming);
       } else if (recalls_or_unparks(slot)) {
@@ -50,10 +53,15 @@ class SlotAssigner : Planning {
         change({.kind = Kind::kBegin, .slot = slot});
       }
     }
+    assignment_.helper = scan.helper;
     return std::move(assignment_);
   }
 
  private:
+  bool needs_helper(const NodeInventory& answer) const {
+    return answer.is_silent() && scan.helper && scan.helper->reaches.contains(answer.node);
+  }
+
   // It has answered, although the member list has it as down. If it fails now, the list does not
   // change, and so nothing would start another pass.
   bool may_die_unnoticed(const NodeInventory& answer) const {
@@ -66,6 +74,22 @@ class SlotAssigner : Planning {
     return state.needs_silent_nodes() || state.could_add[slot];
   }
 
+  // Whether a node that leaves the slot may take a fragment along, of a block that only seems to
+  // have its n. A block that lacks some needs no such care, because its rebuild reads and checks it
+  // (R13).
+  bool counts_on_others(int slot, bool is_silent) {
+    if (!state.has_surplus[slot] && !(is_silent && state.lacks_a_whole_block[slot])) return false;
+    const auto note = [this](const NodeInventory& answer) {
+      if (answer.is_listed())
+        plan.listed[state.id].insert({answer.slot, answer.node, answer.integrity});
+    };
+    for (const auto& [holder, incoming] : state.contents.slots) {
+      note(holder);
+      if (incoming) note(*incoming);
+    }
+    return true;
+  }
+
   template <typename Predicate>
   std::optional<int> find_parked(int slot, Predicate matches) const {
     const wire::Slot& named = state.extent.slots(slot);
@@ -75,15 +99,41 @@ class SlotAssigner : Planning {
     return std::nullopt;
   }
 
+  // A ban does not count here. A node that is too full for more may still have what a block needs.
   std::optional<int> returned_to(int slot) const {
     return find_parked(slot, [this](NodeId node) {
-      return ctx.membership.is_up(node) && !ctx.health.is_banned(node);
+      return ctx.membership.is_up(node) && !ctx.health.ask_again_at(node);
     });
   }
 
+  // Lost blocks hold up no stop, and bring no further pass. But a block is not known to be lost
+  // while a node that may have its fragment is up and has not been listed, and no news of that node
+  // is to come. The only node of a slot is waited for in `assign_settled`.
+  void wait_for_unheard_members(int slot) {
+    if (!state.is_whole_inventory() || !state.needs_silent_nodes()) return;
+    const auto wait_for = [this](NodeId node) {
+      const std::optional<Time> again = ctx.health.ask_again_at(node);
+      if (again && !ctx.health.has_long_been_silent(node)) wait_until(*again);
+    };
+    for (const wire::Holder& parked : state.extent.slots(slot).parked())
+      wait_for(NodeId{parked.node()});
+    const auto& [holder, incoming] = state.contents.slots[slot];
+    if (!incoming) return;
+    for (const NodeInventory* answer : {&holder, &*incoming}) {
+      if (!answer->is_silent()) continue;
+      ctx.health.note_silent(answer->node);
+      wait_for(answer->node);
+    }
+  }
+
+  void wait_until(Time time) { plan.grace_ends = std::min(time, plan.grace_ends.value_or(time)); }
+
   bool recalls_or_unparks(int slot) {
     if (state.extent.slots(slot).parked().empty() || !state.is_whole_inventory()) return false;
-    if (!may_need_silent_node(slot)) return change({.kind = Kind::kUnpark, .slot = slot});
+    if (!may_need_silent_node(slot))
+      return change({.kind = Kind::kUnpark,
+                     .slot = slot,
+                     .counts_on_others = counts_on_others(slot, /*is_silent=*/true)});
     const std::optional<int> returned = returned_to(slot);
     return returned && change({.kind = Kind::kRecall, .slot = slot, .parked = returned});
   }
@@ -98,10 +148,33 @@ class SlotAssigner : Planning {
       assignment_.awaited.set(slot);
     } else if (gives_up(slot, holder)) {
       assignment_.given_up.set(slot);
-      if (!state.indispensable[slot]) change({.kind = Kind::kVacate, .slot = slot});
+      if (!state.indispensable[slot]) {
+        change({.kind = Kind::kVacate,
+                .slot = slot,
+                .counts_on_others = counts_on_others(slot, /*is_silent=*/false)});
+      }
     } else if (holder.is_listed() || (!holder.is_silent() && !state.is_open)) {
       assignment_.targets[slot] = &holder;
+      note_shortage(holder, std::nullopt);
     }
+  }
+
+  void note_shortage(const NodeInventory& target, std::optional<SlotChange> ending) {
+    if (state.is_open || !state.is_whole_inventory()) return;
+    if (state.could_add[target.slot] && !state.guests[target.slot])
+      plan.shortages[state.id].slots.push_back({target.slot, target.node, ending});
+  }
+
+  // A slot has two nodes at most, so one must make way for a third. It is parked, but it stays
+  // if it is known to have a fragment that the other lacks.
+  void note_shortage_of_move(int slot, const NodeInventory& holder, const NodeInventory& incoming) {
+    const bool retires = !state.incoming_lack.header[slot] && !state.incoming_lack.fragment[slot];
+    // This move is complete. It is left to an ordinary swap, which asks the new holder again (R13).
+    if (retires && !holder.is_silent()) return;
+    if ((!retires && state.holders_lack.fragment[slot]) || !may_park(slot)) return;
+    note_shortage(incoming, SlotChange{.kind = retires ? Kind::kRetire : Kind::kCancel,
+                                       .incarnation = incoming.incarnation,
+                                       .parks = true});
   }
 
   // In a small cluster, an extent that was placed beside both a rack and its successor has a slot
@@ -119,7 +192,7 @@ class SlotAssigner : Planning {
       return true;
     }
     if (*ends <= ctx.now() || ctx.health.is_drained(silent.node)) return false;
-    plan.grace_ends = std::min(*ends, plan.grace_ends.value_or(*ends));
+    wait_until(*ends);
     return true;
   }
 
@@ -212,7 +285,10 @@ class SlotAssigner : Planning {
   void assign_moving(int slot, const NodeInventory& holder, const NodeInventory& incoming) {
     const bool goes_on = is_leaving(ctx.health, holder.node) || state.extent.slots(slot).balances();
     const bool holder_will_do = holder.is_listed() && !goes_on;
-    if (incoming.is_silent() && !holder_will_do && is_worth_waiting_for(incoming)) {
+    // A recalled node that never answers would otherwise hold up the drain of the holder for good.
+    const bool is_hopeless =
+        state.needs_silent_nodes() && ctx.health.has_long_been_silent(incoming.node);
+    if (incoming.is_silent() && !holder_will_do && !is_hopeless && is_worth_waiting_for(incoming)) {
       assignment_.awaited.set(slot);
     } else if (!incoming.is_listed()) {
       if (holder.is_listed()) assignment_.targets[slot] = &holder;
@@ -223,17 +299,38 @@ class SlotAssigner : Planning {
       if (!state.holders_lack.header[slot]) end_move(slot, Kind::kCancel);
     } else {
       assignment_.targets[slot] = &incoming;
+      note_shortage_of_move(slot, holder, incoming);
       const bool has_all = has_caught_up(slot, holder);
-      if (!holder.is_silent() || !state.needs_silent_nodes()) {
+      const bool is_kept = keeps_for_a_zone(slot, holder, incoming);
+      // This move may never end, so the slot's parked nodes cannot wait for that.
+      if (is_kept && !may_need_silent_node(slot)) recalls_or_unparks(slot);
+      if (is_kept && !holder.is_silent()) return;
+      if (!is_kept && (!holder.is_silent() || !state.needs_silent_nodes())) {
         if (has_all) return void(end_move(slot, Kind::kRetire));
         plan.changes_after_tasks.push_back(
-            {Kind::kRetire, state.id, slot, {}, incoming.incarnation});
-      } else if (needs_place(slot, incoming)) {
+            {.kind = Kind::kRetire,
+             .extent = state.id,
+             .slot = slot,
+             .incarnation = incoming.incarnation,
+             .counts_on = incoming.node,
+             .integrity = incoming.integrity,
+             .counts_on_others = counts_on_others(slot, holder.is_silent())});
+      } else if (state.needs_silent_nodes() && needs_place(slot, incoming)) {
         park(slot, holder);
       } else if (has_all && !state.extent.slots(slot).reversed()) {
         end_move(slot, Kind::kReverse);
       }
     }
+  }
+
+  // The end of a move must not free a fragment that lets a block outlast a crowded zone. But a
+  // drain does not wait for that, because the slot could not move on meanwhile. Nor does the recall
+  // of a parked node that a lost block needs.
+  bool keeps_for_a_zone(int slot, const NodeInventory& holder,
+                        const NodeInventory& incoming) const {
+    if (state.needs_silent_nodes() && returned_to(slot)) return false;
+    return state.held_back[slot] && is_member(holder.node) && !ctx.health.is_drained(holder.node) &&
+           !ctx.health.is_drained(incoming.node);
   }
 
   // For an incoming holder that is silent, or has no room for the slot.
@@ -265,7 +362,7 @@ class SlotAssigner : Planning {
       return false;
     }
     // The member list may have it as up, and it must not be recalled at once.
-    ctx.health.ban(silent.node);
+    ctx.health.note_silent(silent.node);
     if (!end_move(slot, silent.is_incoming ? Kind::kCancel : Kind::kRetire, true)) return false;
     return !recalled || change({.kind = Kind::kRecall, .slot = slot, .parked = recalled});
   }
@@ -288,14 +385,26 @@ class SlotAssigner : Planning {
   }
 
   bool end_move(int slot, Kind kind, bool parks = false) {
-    const Incarnation incarnation = state.contents.slots[slot].incoming->incarnation;
+    const auto& [holder, incoming] = state.contents.slots[slot];
+    const NodeInventory& kept = kind == Kind::kCancel ? holder : *incoming;
+    const bool drops_one = !parks && kind != Kind::kReverse;
+    const NodeInventory& leaving = kind == Kind::kCancel ? *incoming : holder;
+    // A repair that could use the slot must not wait for a node that takes nothing to be removed.
+    const bool can_wait = drops_one && !(state.could_add[slot] && !incoming->is_listed());
     return state.is_whole_inventory() &&
-           change({.kind = kind, .slot = slot, .incarnation = incarnation, .parks = parks});
+           change({.kind = kind,
+                   .slot = slot,
+                   .incarnation = incoming->incarnation,
+                   .parks = parks,
+                   .counts_on = drops_one && kept.is_listed() ? kept.node : NodeId{},
+                   .integrity = kept.integrity,
+                   .counts_on_others = can_wait && counts_on_others(slot, leaving.is_silent())});
   }
 
   bool change(SlotChange change) {
     change.extent = state.id;
-    if (scan.may_swap) plan.changes.push_back(change);
+    if (scan.may_swap)
+      (change.counts_on_others ? plan.last_changes : plan.changes).push_back(change);
     return scan.may_swap;
   }
 

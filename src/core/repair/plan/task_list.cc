@@ -1,5 +1,7 @@
 #include "core/repair/plan/task_list.h"
 
+#include <utility>
+
 #include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
@@ -40,15 +42,23 @@ RepairTask task_for(const RestoreTask& planned, wire::Priority priority, bool wa
     set_site(*restore.add_sources(), state.contents.slots[planned.slot].holder);
     return task;
   }
+  const bool needs_helper = std::cmp_less(record.fragments().count(), state.k()) &&
+                            planned.assignment->through_helper.any();
+  if (needs_helper) task.reader = planned.assignment->helper->node;
   for (int slot = 0; slot < state.width(); ++slot) {
     const NodeInventory* target = planned.assignment->targets[slot];
+    const auto& [holder, incoming] = state.contents.slots[slot];
     if (planned.others[slot]) set_site(*restore.add_others(), *target);
     if (!record.fragments()[slot]) {
+      if (needs_helper && planned.assignment->through_helper[slot]) {
+        const bool is_holder =
+            holder.is_silent() && planned.assignment->helper->reaches.contains(holder.node);
+        set_site(*restore.add_sources(), is_holder ? holder : *incoming);
+      }
       if (state.staying[slot] && target && slot != planned.slot && !planned.others[slot])
         set_site(task.spares.emplace_back(), *target);
       continue;
     }
-    const auto& [holder, incoming] = state.contents.slots[slot];
     set_site(*restore.add_sources(), holder.has_fragment(record) ? holder : *incoming);
     task.helpers[slot] = state.staying[slot] && target;
   }

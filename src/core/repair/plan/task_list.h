@@ -19,6 +19,8 @@ struct RepairTask {
   bool wants_help = false;  // Otherwise they do it only if the node may not reach the sources.
   // The extent's other holders. They do it only if the node cannot, because each keeps a fragment.
   std::vector<wire::Restore::Site> spares;
+  std::optional<NodeId>
+      reader;  // It must do the work, because only it is known to reach the sources.
 };
 
 // Returns the next task that is not for a failing node, or nothing if none is left.
@@ -32,6 +34,9 @@ struct SlotAssignment {
   // them.
   SlotMask awaited;
   SlotMask given_up;  // The slot that is to become vacant. What it has is rebuilt on the others.
+  // The slots of the silent nodes that the helper reaches. They may have what a block lacks.
+  SlotMask through_helper;
+  const Helper* helper = nullptr;
 };
 
 // A slot's target is to make sure that it has the slot, and to add the headers of these records.

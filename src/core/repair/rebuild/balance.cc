@@ -4,6 +4,7 @@
 
 #include "core/paxos/mark.h"
 #include "core/repair/context/questions.h"
+#include "core/repair/context/steps.h"
 #include "core/repair/rebuild/manifest_changes.h"
 #include "core/repair/tuning.h"
 
@@ -174,7 +175,120 @@ class Balance : public Operation {
   Pending step_;
 };
 
+// A slot moves only to a node that has room for all that it holds and lacks, so it need not move
+// again. That node may have just failed once, since the alternative is no fragment at all. For
+// the same reason its zone may be at its limit. The old holder then stays while it is needed.
+class EndShortages : public Operation {
+ public:
+  EndShortages(RepairContext& ctx, wire::Manifest manifest, const Shortages& shortages,
+               std::function<void()> done)
+      : ctx_(ctx), before_(std::move(manifest)), after_(before_), done_(std::move(done)) {
+    const auto is_full = [&](const Shortage::Slot& slot) {
+      return ctx.health.is_banned(slot.node);
+    };
+    for (const auto& entry : shortages) {
+      if (std::ranges::any_of(entry.second.slots, is_full)) shortages_.emplace_back(entry);
+    }
+    step_ = ask_free_memory(ctx, draw_targets(), [this](const FreeMemoryByNode& free_memory) {
+      free_memory_ = free_memory;
+      pass_over_nodes_that_will_refuse();
+      step_ = in_steps(
+          ctx_.runtime.clock, std::vector<size_t>(shortages_.size()),
+          [this](const Step& step) {
+            relieve(shortages_[step.list].first, shortages_[step.list].second);
+          },
+          [this] { swap(); });
+    });
+  }
+
+ private:
+  std::set<NodeId> draw_targets() {
+    std::vector<NodeId> nodes;
+    for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
+      if (ctx_.health.fitness_for_repair(known.id()) != Fitness::kOut) nodes.push_back(known.id());
+    }
+    std::set<NodeId> drawn;
+    while (!shortages_.empty() && !nodes.empty() && drawn.size() < kShortageCandidates) {
+      std::swap(nodes[ctx_.runtime.random.below(nodes.size())], nodes.back());
+      drawn.insert(nodes.back());
+      nodes.pop_back();
+    }
+    return drawn;
+  }
+
+  // A refusal for another extent would ban the node, and so cancel the move to it, again and again.
+  void pass_over_nodes_that_will_refuse() {
+    for (const auto& [id, shortage] : shortages_) {
+      for (const Shortage::Slot& slot : shortage.slots) {
+        const auto free = free_memory_.find(slot.node);
+        if (free == free_memory_.end() || slot.lacking_bytes == 0) continue;
+        if (free->second.largest_bytes < shortage.largest_missing) free_memory_.erase(free);
+      }
+    }
+  }
+
+  // A rack with room can take only one slot of the extent, so it gets the one that helps most.
+  void relieve(ExtentId id, Shortage& shortage) {
+    const auto extent = std::ranges::find(*after_.mutable_extents(), raw(id), &wire::Extent::id);
+    if (extent == after_.mutable_extents()->end()) return;
+    std::ranges::stable_sort(shortage.slots, std::greater(), &Shortage::Slot::lacking_bytes);
+    int moves = 0;
+    for (const Shortage::Slot& slot : shortage.slots) {
+      if (moves >= shortage.most_missing || slot.lacking_bytes == 0) break;
+      if (move(*extent, slot, shortage.largest_missing)) ++moves;
+    }
+    has_moved_ |= moves > 0;
+  }
+
+  bool move(wire::Extent& extent, const Shortage::Slot& from, uint64_t largest_bytes) {
+    const uint64_t needed = from.held_bytes + from.lacking_bytes +
+                            (uint64_t{length_of(extent.mark())} + 1) * kRecordOverheadBytes;
+    const auto has_room = [&](NodeId node) {
+      const auto free = free_memory_.find(node);
+      return free != free_memory_.end() && free->second.bytes >= needed &&
+             free->second.largest_bytes >= largest_bytes;
+    };
+    if (has_room(from.node)) return false;
+    const FitnessOf fitness_of = [&](const Rack&, NodeId node) {
+      if (!has_room(node) || ctx_.health.is_flapping(node)) return Fitness::kOut;
+      return ctx_.health.fitness_for_repair(node);
+    };
+    wire::Extent next = extent;
+    wire::Slot& slot = *next.mutable_slots(from.index);
+    if (from.ending) end_move(slot, *from.ending);
+    const std::vector<NodeId> nodes =
+        choose_replacement(*ctx_.health.topology(), fitness_of, after_, next, from.index,
+                           ctx_.runtime.random.next(), /*may_crowd=*/true);
+    if (nodes.empty()) return false;
+    name_incoming(slot, ctx_.membership.find(nodes[0])->member(), ctx_.runtime.random);
+    slot.set_balances(true);
+    free_memory_.at(nodes[0]).bytes -= needed;
+    extent = std::move(next);
+    return true;
+  }
+
+  void swap() {
+    if (!has_moved_) return finish(done_);
+    ctx_.runtime.counters.add("repair.shortages_ended");
+    step_ = swap_slots(ctx_, before_, after_, {}, [this](const Status&) { finish(done_); });
+  }
+
+  RepairContext& ctx_;
+  const wire::Manifest before_;
+  wire::Manifest after_;
+  std::vector<std::pair<ExtentId, Shortage>> shortages_;
+  FreeMemoryByNode free_memory_;
+  bool has_moved_ = false;
+  std::function<void()> done_;
+  Pending step_;
+};
+
 }  // namespace
+
+Pending end_shortages(RepairContext& ctx, wire::Manifest manifest, const Shortages& shortages,
+                      std::function<void()> done) {
+  return std::make_unique<EndShortages>(ctx, std::move(manifest), shortages, std::move(done));
+}
 
 Duration balancing_pause(RepairContext& ctx) {
   const auto members = std::ssize(ctx.membership.member_list().by_name());

@@ -18,6 +18,11 @@ namespace shardkeep::repair {
 [[nodiscard]] Pending leave_full_nodes(RepairContext& ctx, wire::SessionView view,
                                        const Loads& loads, Callback<bool> done);
 
+// Moves single slots of sealed extents away from full nodes, even if they are moving already, and
+// even if the session's other extents use the new rack.
+[[nodiscard]] Pending end_shortages(RepairContext& ctx, wire::Manifest manifest,
+                                    const Shortages& shortages, std::function<void()> done);
+
 // A random pause, chosen so that all stewards together examine about a hundred sessions a second.
 Duration balancing_pause(RepairContext& ctx);
 

@@ -38,22 +38,6 @@ void unpark(wire::Slot& slot, const SlotChange& change) {
   slot.set_move(slot.has_incoming() || !slot.parked().empty() ? slot.move() + 1 : 0);
 }
 
-void end_move(wire::Slot& slot, const SlotChange& change) {
-  if (change.kind == Kind::kVacate) return slot.clear_holder();
-  if (change.kind == Kind::kRecall || change.kind == Kind::kUnpark) return unpark(slot, change);
-  slot = unreversed(slot);
-  if (change.kind != Kind::kCancel) {
-    slot.mutable_holder()->Swap(slot.mutable_incoming());
-    slot.mutable_holder()->set_incarnation(raw(change.incarnation));
-  }
-  slot.set_reversed(change.kind == Kind::kReverse);
-  if (slot.reversed()) return;
-  if (change.parks) *slot.add_parked() = slot.incoming();
-  slot.clear_incoming();
-  if (slot.parked().empty()) slot.clear_move();
-  slot.clear_balances();
-}
-
 class ChangeSlots : public Operation {
  public:
   ChangeSlots(RepairContext& ctx, wire::Manifest manifest, std::vector<SlotChange> changes,
@@ -64,17 +48,48 @@ class ChangeSlots : public Operation {
         after_(before_),
         changes_(std::move(changes)),
         done_(std::move(done)) {
+    confirm();
+  }
+
+ private:
+  // A pass may have waited for other nodes or for its tasks. A node that has failed meanwhile must
+  // not take the place of one that has the only other copy (R13).
+  void confirm() {
+    std::set<NodeId> nodes;
+    for (const SlotChange& change : changes_) {
+      if (change.is_late(ctx_.now())) nodes.insert(change.counts_on);
+    }
+    if (nodes.empty()) return apply();
+    Questions pings;
+    for (const NodeId node : nodes) pings.emplace_back(node, wire::Request()).second.mutable_ping();
+    step_ = ask_all(ctx_, pings, flow::kSilenceBeforeLost, [this](const Replies& replies) {
+      // The other answers have aged while one was awaited, so all are left to the next pass.
+      if (std::ranges::any_of(replies, [](auto& r) { return r.status() != wire::Reply::OK; }) ||
+          std::ranges::any_of(changes_, [this](auto& c) { return counts_on_an_emptied_node(c); })) {
+        ctx_.runtime.counters.add("repair.moves_not_ended");
+        std::erase_if(changes_, [](auto& change) { return change.counts_on != NodeId{}; });
+      }
+      apply();
+    });
+  }
+
+  bool counts_on_an_emptied_node(const SlotChange& change) const {
+    const KnownMember* known = ctx_.membership.find(change.counts_on);
+    return known && known->emptied_at > change.as_of;
+  }
+
+  void apply() {
     for (const SlotChange& change : changes_) {
       if (change.kind == Kind::kNoteForgery) {
         extent_in(after_, raw(change.extent))->set_forged(true);
-        ctx.runtime.counters.add("repair.forged_extents");
+        ctx_.runtime.counters.add("repair.forged_extents");
       } else if (change.kind != Kind::kBegin) {
         end_move(slot_of(change), change);
       }
     }
     // Each nomination goes through the whole manifest, so each is a step of its own.
     step_ = in_steps(
-        ctx.runtime.clock, std::vector<size_t>(changes_.size()),
+        ctx_.runtime.clock, std::vector<size_t>(changes_.size()),
         [this](const Step& step) { candidates_.push_back(nominate(changes_[step.list])); },
         [this] {
           std::set<NodeId> nodes;
@@ -86,7 +101,6 @@ class ChangeSlots : public Operation {
         });
   }
 
- private:
   wire::Slot& slot_of(const SlotChange& change) {
     return *extent_in(after_, raw(change.extent))->mutable_slots(change.slot);
   }
@@ -142,7 +156,7 @@ class ChangeSlots : public Operation {
   const std::optional<wire::Roll> unsealed_;
   const wire::Manifest before_;
   wire::Manifest after_;
-  const std::vector<SlotChange> changes_;
+  std::vector<SlotChange> changes_;
   Callback<Ok> done_;
   std::vector<std::vector<NodeId>> candidates_;  // By change.
   Pending step_;
@@ -177,6 +191,8 @@ class Roll : public Operation {
       return !extent || !have_same_slots(*extent, *find_extent(view_.manifest(), change.extent));
     });
     if (next.manifest().recoveries() != view_.manifest().recoveries()) changes_.clear();
+    // An owner may be waiting for the seal, so there is no time to verify the copies again (R13).
+    std::erase_if(changes_, [this](const SlotChange& c) { return c.is_late(ctx_.now()); });
     step_ = std::make_unique<ChangeSlots>(ctx_, next.manifest(), changes_, next.unsealed(),
                                           std::move(done_));
   }
@@ -279,6 +295,22 @@ Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire:
 
 bool have_same_slots(const wire::Extent& a, const wire::Extent& b) {
   return std::ranges::equal(a.slots(), b.slots(), is_same);
+}
+
+void end_move(wire::Slot& slot, const SlotChange& change) {
+  if (change.kind == Kind::kVacate) return slot.clear_holder();
+  if (change.kind == Kind::kRecall || change.kind == Kind::kUnpark) return unpark(slot, change);
+  slot = unreversed(slot);
+  if (change.kind != Kind::kCancel) {
+    slot.mutable_holder()->Swap(slot.mutable_incoming());
+    slot.mutable_holder()->set_incarnation(raw(change.incarnation));
+  }
+  slot.set_reversed(change.kind == Kind::kReverse);
+  if (slot.reversed()) return;
+  if (change.parks) *slot.add_parked() = slot.incoming();
+  slot.clear_incoming();
+  if (slot.parked().empty()) slot.clear_move();
+  slot.clear_balances();
 }
 
 void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random) {

@@ -17,6 +17,7 @@ namespace shardkeep::repair {
                                  const std::optional<wire::Roll>& unsealed, Callback<Ok> done);
 
 bool have_same_slots(const wire::Extent& a, const wire::Extent& b);
+void end_move(wire::Slot& slot, const SlotChange& change);
 void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random);
 
 // Reserves a successor, closes the view's open extent and seals it (R6). The changes are made

@@ -26,7 +26,7 @@ bool is_sound(const wire::Restore& restore) {
   if (restore.k() < 1 || restore.k() > kMaxSlots || !is_storable(restore.header())) return false;
   if (!std::ranges::all_of(restore.sources(), is_new, &wire::Restore::Site::slot)) return false;
   slots.reset();
-  return is_new(restore.slot()) &&
+  return (restore.slot() == kNoSlotOfItsOwn ? !restore.others().empty() : is_new(restore.slot())) &&
          std::ranges::all_of(restore.others(), is_new, &wire::Restore::Site::slot);
 }
 
@@ -40,8 +40,10 @@ Rebuilder::FragmentName Rebuilder::Job::name() const {
   return {id_of(restore.header()), {ExtentId{restore.extent()}, restore.slot()}};
 }
 
-Rebuilder::Rebuilder(RepairContext& ctx)
-    : ctx_(ctx), subscription_(ctx.membership.on_settings_change([this] { on_settings(); })) {}
+Rebuilder::Rebuilder(RepairContext& ctx, DamageReporter& reporter)
+    : ctx_(ctx),
+      reporter_(reporter),
+      subscription_(ctx.membership.on_settings_change([this] { on_settings(); })) {}
 
 void Rebuilder::on_settings() {
   next_start_ = Time::min();
@@ -60,6 +62,7 @@ void Rebuilder::handle(const wire::Request& request, Responder respond) {
   }
   const auto priority = std::clamp(request.priority(), wire::REPAIR_NO_MARGIN, wire::MAINTENANCE);
   Job job{{priority, !is_copy(restore), ++jobs_taken_}, restore, std::move(respond)};
+  job.stamp = stamp_of(job);
 
   // A steward that has started over, or its successor, may ask again for a job that is under way.
   // But a copy takes the place of a read, which may be waiting for a source that it cannot reach.
@@ -67,6 +70,7 @@ void Rebuilder::handle(const wire::Request& request, Responder respond) {
     const bool spares_a_read =
         !job.decodes() && twin->second->decodes() && twin->second->stage == Stage::kFetching;
     if (twin->second->stage != Stage::kQueued && !spares_a_read) {
+      twin->second->stamp = job.stamp;
       return std::exchange(twin->second->respond, job.respond)(reply_of(Reply::UNAVAILABLE), {});
     }
     end(*twin->second, Reply::UNAVAILABLE);
@@ -124,8 +128,9 @@ bool Rebuilder::gives_way(const Job& job) const {
 
 void Rebuilder::start(Job& job) {
   const auto [id, key] = job.name();
-  if (!ctx_.store.find(key)) return end(job, Reply::NO_SLOT);
-  job.lacks_own = !ctx_.store.verify(key, id);
+  const bool only_reads = key.slot == kNoSlotOfItsOwn;
+  if (!only_reads && !ctx_.store.find(key)) return end(job, Reply::NO_SLOT);
+  job.lacks_own = !only_reads && !ctx_.store.verify(key, id);
   if (!job.lacks_own && job.restore.others().empty()) return end(job, Reply::OK);
   const size_t size = fragment_bytes(job.restore);
   if (job.lacks_own && size > 0) {
@@ -197,6 +202,7 @@ void Rebuilder::fetch(Job& job, GatherPlan plan, std::function<void()> then) {
   if (ctx_.settings().unpaced()) job.own_flows = std::make_unique<Flows>(ctx_.client.peers);
   Flow& flow = (job.own_flows ? *job.own_flows : ctx_.client.flows).of(plan.priority);
   const auto on_fetched = [this, &job, then = std::move(then)](const Status& status) {
+    job.has_fetched = status.ok();
     status ? then() : end(job, Reply::NO_FRAGMENT);
   };
   job.steps[job.restore.slot()] = gather(flow, std::move(plan), on_fetched);
@@ -272,7 +278,18 @@ std::optional<Answer> Rebuilder::answer(const wire::Get& get) const {
   return std::nullopt;
 }
 
+uint64_t Rebuilder::stamp_of(const Job& job) const {
+  const HoldingView* holding = ctx_.store.find(job.name().second);
+  return holding ? holding->stamp : job.stamp;
+}
+
 void Rebuilder::end(Job& job, Reply::Status status) {
+  // A later pass has listed the slot, and nobody waits for this job. That pass may have taken the
+  // block for lost, for want of the very fragments that have now arrived.
+  if (job.has_fetched && stamp_of(job) != job.stamp) {
+    ctx_.runtime.counters.add("repair.late_tasks");
+    reporter_.on_late_task(ctx_.store.find(job.name().second)->state.session());
+  }
   by_name_.erase(job.name());
   const auto ended = jobs_.extract(job.queue_key);
   Reply reply = reply_of(status);

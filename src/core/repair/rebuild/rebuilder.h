@@ -9,6 +9,7 @@
 
 #include "core/holder/holder.h"
 #include "core/repair/context/repair_context.h"
+#include "core/repair/detect/damage_reporter.h"
 #include "core/repair/rebuild/recent_bytes.h"
 #include "core/stripe/gather.h"
 
@@ -16,7 +17,7 @@ namespace shardkeep::repair {
 
 class Rebuilder {
  public:
-  explicit Rebuilder(RepairContext& ctx);
+  Rebuilder(RepairContext& ctx, DamageReporter& reporter);
 
   void handle(const wire::Request& request, Responder respond);
   // Serves a fragment that was rebuilt here and waits to be fetched by its holder.
@@ -38,7 +39,9 @@ class Rebuilder {
     wire::Restore restore;
     Responder respond;
     Stage stage = Stage::kQueued;
-    Time began{};  // When it left the queue.
+    Time began{};        // When it left the queue.
+    uint64_t stamp = 0;  // That its slot had when it was last asked for.
+    bool has_fetched = false;
     bool lacks_own = false;
     bool has_served_all = true;  // No other node has failed to get its fragment.
     Bytes fragment;
@@ -67,9 +70,11 @@ class Rebuilder {
   wire::Reply::Status keep(Job& job);
   void forward_fragment(Job& job, const wire::Restore::Site& site);
   void limit_wait_for_others(Job& job);
+  uint64_t stamp_of(const Job& job) const;
   void end(Job& job, wire::Reply::Status status);
 
   RepairContext& ctx_;
+  DamageReporter& reporter_;
   std::map<QueueKey, Job> jobs_;
   std::map<FragmentName, Job*> by_name_;
   uint64_t jobs_taken_ = 0;

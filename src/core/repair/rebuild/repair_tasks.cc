@@ -1,6 +1,7 @@
 #include "core/repair/rebuild/repair_tasks.h"
 
 #include <deque>
+#include <utility>
 
 #include "coding/reed_solomon.h"
 #include "core/repair/context/questions.h"
@@ -67,7 +68,7 @@ class RunTasks : public Operation {
       RepairTask& task = *next;
       if (task.request.has_restore()) spare_slow_holders(task);
       const uint64_t bytes = bytes_to_write(task);  // A helper that takes it over writes nothing.
-      if (const Site* reader = idler_reader(task)) pass_on(task, *reader);
+      choose_reader(task);
       unread_bytes_[task.node] += bytes_to_read(task);
       const auto on_answer = [=, this, read = bytes_to_read(task)](const wire::Reply& reply) {
         const Call call = std::move(calls_.extract(number).mapped());
@@ -84,6 +85,7 @@ class RunTasks : public Operation {
   // Tasks for slow nodes wait for all others, because they would fill the places in flight.
   std::optional<RepairTask> next_task() {
     while (std::optional<RepairTask> task = tasks_(failing_)) {
+      if (task->reader && failing_.contains(*task->reader)) continue;
       if (!task->request.has_restore() || !ctx_.health.is_slow(task->node)) return task;
       if (put_off_.size() < kMaxTasksPutOff) {
         put_off_.push_back(*std::move(task));
@@ -137,6 +139,29 @@ class RunTasks : public Operation {
 
   void end() {
     timer_ = ctx_.runtime.clock.after({}, [this] { finish(done_); });
+  }
+
+  // The steward has just listed the sources, so it can read even if it has no slot in their extent.
+  void choose_reader(RepairTask& task) {
+    std::optional<NodeId> outsider = task.reader;
+    if (!outsider) {
+      const Site* reader = idler_reader(task);
+      const wire::Restore& restore = task.request.restore();
+      const bool is_for_steward = cannot_read(task.node, task) &&
+                                  std::cmp_greater_equal(restore.sources_size(), restore.k()) &&
+                                  !failing_.contains(ctx_.self());
+      if (is_for_steward && (!reader || NodeId{reader->node()} != ctx_.self())) {
+        outsider = ctx_.self();
+      } else if (reader) {
+        pass_on(task, *reader);
+      }
+    }
+    if (!outsider) return;
+    ctx_.runtime.counters.add("repair.reads_without_a_slot");
+    Site site;
+    site.set_slot(kNoSlotOfItsOwn);
+    site.set_node(raw(*outsider));
+    pass_on(task, site);
   }
 
   // Chooses the node with the fewest bytes left to read. Reading the block is most of the work, and

@@ -125,7 +125,7 @@ class SpreadOverZones : public Operation {
     targets_ = draw_targets(ctx, *topology_, view_.manifest(), salt);
     hosts_ = draw_hosts(ctx, *topology_, view_.manifest(), salt);
     uint64_t most_bytes = 0;
-    for (const auto& [node, load] : loads) most_bytes = std::max(most_bytes, load.bytes);
+    for (const auto& [node, load] : loads) most_bytes = std::max(most_bytes, load.crowded_bytes);
     std::set<NodeId> nodes;
     for (const Target& target : targets_) nodes.insert(target.node);
     for (const Target& host : hosts_) nodes.insert(host.node);

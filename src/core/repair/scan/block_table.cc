@@ -16,10 +16,20 @@ void BlockTable::resize(uint32_t blocks) {
   entries_.erase_from(blocks);
 }
 
+void BlockTable::set_window(uint32_t critical_first, uint32_t critical_last) {
+  critical_first_ = critical_first;
+  critical_last_ = critical_last;
+}
+
 void BlockTable::learn_older(ExtentId extent, const wire::RecordHeader& header) {
+  if (header.has_departs()) departed_ = std::max(departed_.value_or(0), header.departs());
+  const auto note_request = [&](Entry& entry, uint32_t index) {
+    entry.on_request = header.bulk_on_request();
+    entry.has_departed = index <= departed_;
+  };
   if (header.has_demotes() && header.demotes() < size_) {
     Entry& demoted = entries_[header.demotes()];
-    if (!demoted.has_record && !demoted.bulk) demoted.on_request = header.bulk_on_request();
+    if (!demoted.has_record && !demoted.bulk) note_request(demoted, header.demotes());
     if (!demoted.has_record) demoted.bulk = true;
   }
   if (!header.has_block() || header.block().index() >= size_) return;
@@ -27,7 +37,7 @@ void BlockTable::learn_older(ExtentId extent, const wire::RecordHeader& header) 
   if (entry.has_record) return;
   set_record(entry, extent, header.number(),
              header.block().index() < hidden_from_.value_or(UINT32_MAX));
-  if (!entry.bulk) entry.on_request = header.bulk_on_request();
+  if (!entry.bulk) note_request(entry, header.block().index());
   if (header.block().tier() == wire::RecordHeader::BULK) entry.bulk = true;
 }
 
@@ -41,12 +51,18 @@ void BlockTable::learn_newer(ExtentId extent, const wire::RecordHeader& header) 
     set_record(entry, extent, header.number(), true);
     entry.bulk = header.block().tier() == wire::RecordHeader::BULK;
     entry.on_request = header.bulk_on_request();
+    entry.has_departed = false;
   }
   if (header.has_demotes() && header.demotes() < size_) {
     Entry& demoted = entries_[header.demotes()];
     demoted.bulk = true;
     demoted.on_request = header.bulk_on_request();
+    demoted.has_departed = false;
   }
+  if (!header.has_departs()) return;
+  departed_ = std::max(departed_.value_or(0), header.departs());
+  // None of the newer records is missing, so each block that leaves has one of its own.
+  if (header.departs() < size_) entries_[header.departs()].has_departed = true;
 }
 
 // Records arrive extent by extent, so an extent is added to `extents_` once, or a few times if it
@@ -75,7 +91,8 @@ bool BlockTable::is_live(ExtentId extent, const wire::RecordHeader& header) cons
 bool BlockTable::is_critical(uint32_t index) const {
   const Entry* entry = entries_.find(index);
   if (!entry || !entry->has_record) return false;
-  return !entry->bulk || (size_ - index <= critical_last_ && !entry->on_request);
+  const bool stays_bulk = entry->on_request && (index < critical_first_ || !entry->has_departed);
+  return !entry->bulk || (size_ - index <= critical_last_ && !stays_bulk);
 }
 
 void BlockTable::count(uint32_t index, int margin, bool degraded) {

@@ -30,7 +30,7 @@ class BlockTable {
   uint32_t size() const { return size_; }
   // Takes time in proportion to the number of blocks that are cut off.
   void resize(uint32_t blocks);
-  void set_window(uint32_t critical_last) { critical_last_ = critical_last; }
+  void set_window(uint32_t critical_first, uint32_t critical_last);
 
   // These take records that are in the log.
   void learn_older(ExtentId extent, const wire::RecordHeader& header);
@@ -62,8 +62,9 @@ class BlockTable {
     uint16_t extent = 0;  // An index into `extents_`.
     int8_t margin = 0;
     bool has_record : 1 = false;
-    bool bulk : 1 = false;        // Without a record: a demotion has been seen.
-    bool on_request : 1 = false;  // The caller has asked for it to be bulk inside the window.
+    bool bulk : 1 = false;          // Without a record: a demotion has been seen.
+    bool on_request : 1 = false;    // The caller has asked for it to be bulk inside the window.
+    bool has_departed : 1 = false;  // A later record `departs` it.
     bool certain : 1 = false;
     bool counted : 1 = false;
     bool degraded : 1 = false;
@@ -74,7 +75,9 @@ class BlockTable {
   void add_to_counts(const Entry& entry, int times);
 
   uint32_t size_ = 0;
+  uint32_t critical_first_ = 0;
   uint32_t critical_last_ = 0;
+  std::optional<uint32_t> departed_;  // The highest block that a record learned so far `departs`.
   SparseArray<Entry, 512> entries_;
   std::vector<ExtentId> extents_;
   std::optional<uint32_t> hidden_from_;  // The lowest block that a gap may have written.

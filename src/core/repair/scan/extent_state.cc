@@ -21,6 +21,8 @@ ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
     const auto& [holder, incoming] = contents.slots[slot];
     silent[slot] = holder.is_silent() || (incoming && incoming->is_silent()) ||
                    !extent.slots(slot).parked().empty();
+    silent_holders[slot] = holder.is_silent();
+    moving[slot] = incoming.has_value();
     vacant[slot] = is_vacant(extent.slots(slot));
     has_empty_holder |= !vacant[slot] && !holder.is_silent() && !holder.is_listed();
     disturbed[slot] = silent[slot] || extent.slots(slot).reversed() || !holder.is_listed() ||
@@ -64,14 +66,20 @@ void ExtentState::add(const ListedRecord& record) {
   may_have_met_a_release |=
       live->missing() > 0 && (has_bare_header || has_empty_holder || live->margin < 0);
   const SlotMask needed = live->held & ~surplus_of(live->held, live->wanted, staying);
+  has_surplus |= live->held & ~needed;
   holders_lack.fragment |= needed & ~record.holders.fragment;
   incoming_lack.fragment |= needed & ~record.incoming.fragment;
   if (live->margin < 0) {
     silent_may_have_a_lost_block |= static_cast<int>((live->held | silent).count()) >= k();
     return;
   }
+  const SlotMask arrived = record.incoming.fragment | (record.holders.fragment & ~moving);
+  held_back |= zones.held_back_by(arrived) & (record.holders.fragment | silent_holders);
   most_wanted = std::max(most_wanted, live->wanted);
-  if (live->missing() <= 0) return;
+  if (live->missing() <= 0) {
+    lacks_a_whole_block |= ~live->held;
+    return;
+  }
   incoming_could_add |= ~record.incoming.fragment & ~guests;
   could_add |= ~live->held & ~guests;
 }

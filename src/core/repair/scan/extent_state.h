@@ -62,8 +62,15 @@ struct ExtentState {
   // The incoming holder lacks its fragment of a readable block that has fewer than n.
   SlotMask incoming_could_add;
   SlotMask could_add;  // The same for all the slot's nodes that answer, and for headers too.
+  // The slot's nodes that answer lack a block which seems to have its n, so nothing will read it.
+  SlotMask lacks_a_whole_block;
+  SlotMask has_surplus;  // A move does not copy such fragments, and nothing replaces them.
   // Without any one of these slots, some record would lack a fragment or a copy of its header.
   SlotMask indispensable;
+  SlotMask moving;
+  SlotMask silent_holders;
+  // Moving, and some block may outlast a crowded zone only with the old holder's fragment.
+  SlotMask held_back;
 
   bool includes(RecordId record) const { return contents.runs.includes(mark, record); }
   // Whether a gap hides the link that would say if the record is in the log. It may be the latest

@@ -11,11 +11,21 @@ SlotZones::SlotZones(const Topology& topology, const wire::Extent& extent)
       is_promised_(topology.must_tolerate_a_zone() && topology.zones() < topology.racks().size()) {
   if (!is_promised_) return;
   std::map<size_t, SlotMask> by_zone;
-  for (int slot = 0; slot < extent.slots_size(); ++slot) {
-    if (const auto zone = zone_of(topology, extent.slots(slot))) by_zone[*zone].set(slot);
+  std::map<size_t, SlotMask> by_old_zone;
+  SlotMask moving;
+  for (int i = 0; i < extent.slots_size(); ++i) {
+    const wire::Slot& slot = extent.slots(i);
+    if (const auto zone = zone_of(topology, slot)) by_zone[*zone].set(i);
+    if (!slot.has_incoming()) continue;
+    moving.set(i);
+    const wire::Holder& old = slot.reversed() ? slot.incoming() : slot.holder();
+    if (const auto rack = topology.index_of(true_rack_of(old)))
+      by_old_zone[topology.racks()[*rack].zone].set(i);
   }
   for (const auto& [zone, slots] : by_zone) {
     if (slots.count() > limit_) crowded_.push_back(slots);
+    if (moving.any() && (slots | by_old_zone[zone]).count() > limit_)
+      in_flux_.push_back({slots, moving & ~by_old_zone[zone]});
   }
 }
 
@@ -46,6 +56,15 @@ SlotMask SlotZones::just_enough(SlotMask held) const {
     if ((held & ~zone).count() == k_) needed |= held & ~zone;
   }
   return needed;
+}
+
+SlotMask SlotZones::held_back_by(SlotMask arrived) const {
+  SlotMask slots;
+  for (const ZoneInFlux& zone : in_flux_) {
+    const SlotMask outside = arrived & ~zone.bound_for;
+    if (outside.count() < k_) slots |= zone.from_outside & ~outside;
+  }
+  return slots;
 }
 
 const wire::Holder& destination_of(const wire::Slot& slot) {

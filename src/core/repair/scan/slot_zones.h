@@ -16,6 +16,7 @@ class SlotZones {
   // With fewer than eight zones, nothing is promised and none counts as crowded.
   SlotZones(const Topology& topology, const wire::Extent& extent);
 
+  bool is_promised() const { return is_promised_; }
   bool is_crowded() const { return !crowded_.empty(); }
   // Those of `slots` that come after as many others of their zone as the limit allows.
   SlotMask beyond_the_limit(SlotMask slots) const;
@@ -25,11 +26,21 @@ class SlotZones {
   size_t shortfall(SlotMask held) const;
   // Those of `held` without any one of which a block would no longer outlast some crowded zone.
   SlotMask just_enough(SlotMask held) const;
+  // The moving slots whose old holders could help a block to outlast a crowded zone, if it would
+  // not do so on `arrived`, which are the slots that have its fragment at their destination.
+  SlotMask held_back_by(SlotMask arrived) const;
 
  private:
+  // A zone that is crowded, if the slots that have yet to leave it are counted too.
+  struct ZoneInFlux {
+    SlotMask bound_for;     // The slots that are in it, or are about to be.
+    SlotMask from_outside;  // The moving slots whose old holder is in another zone.
+  };
+
   size_t k_;
   size_t limit_;
   std::vector<SlotMask> crowded_;  // The slots of each such zone.
+  std::vector<ZoneInFlux> in_flux_;
   bool is_promised_;
 };
 

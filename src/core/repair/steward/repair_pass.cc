@@ -7,8 +7,10 @@
 #include "core/repair/context/stewardship.h"
 #include "core/repair/context/time_to_live.h"
 #include "core/repair/rebuild/balance.h"
+#include "core/repair/rebuild/helpers.h"
 #include "core/repair/rebuild/manifest_changes.h"
 #include "core/repair/rebuild/trim.h"
+#include "core/repair/rebuild/verify_again.h"
 #include "core/repair/rebuild/zones.h"
 #include "core/repair/tuning.h"
 
@@ -85,7 +87,33 @@ RepairPass::RepairPass(RepairContext& ctx, SessionRepairState& repair_state,
 
 void RepairPass::on_batch(const Status& status) {
   if (!status) return retry_after_backoff();
+  const std::set<NodeId> missed = helper_ ? std::set<NodeId>() : holders_out_of_reach();
+  if (missed.empty()) return plan();
+  const auto go_on = [this](const Helper& helper) {
+    helper_ = helper;
+    plan();
+  };
+  if (const Helper* known = known_helper(ctx_, missed)) return go_on(*known);
+  step_ = find_helper(ctx_, missed, go_on);
+}
+
+// Empty unless the batch lacks something that they may have. A holder that has only just fallen
+// silent has more likely died, and no repair should wait for a search because of it.
+std::set<NodeId> RepairPass::holders_out_of_reach() {
+  if (scan_->end() != SessionScan::End::kUnreachable &&
+      std::ranges::none_of(scan_->scan().extents, &ExtentState::silent_may_have_a_lost_block)) {
+    return {};
+  }
+  std::set<NodeId> missed = scan_->missed_live_holders();
+  std::erase_if(missed, [this](NodeId node) {
+    return !ctx_.health.is_shut_in(node) && !ctx_.health.misses(ctx_.self(), node);
+  });
+  return missed;
+}
+
+void RepairPass::plan() {
   ScanResult scan = scan_->scan();
+  scan.helper = helper_ ? &*helper_ : nullptr;
   scan.may_swap = !without_catalog_;
   scan.may_free = scan_->end() == SessionScan::End::kKnown;  // R8.
   scan.may_roll = may_roll();
@@ -99,6 +127,9 @@ bool RepairPass::may_roll() const { return repair_state_.rolls_in_a_row < kMaxRo
 // A batch's tasks point into the batch, so they run now or are left to the next pass. They are left
 // if the manifest has to change first, because one swap serves all batches.
 void RepairPass::on_planned() {
+  for (auto* changes : {&plan_.changes, &plan_.changes_after_tasks, &plan_.last_changes}) {
+    for (SlotChange& change : *changes) change.as_of = began_;
+  }
   if (ctx_.settings().paused()) {
     std::erase_if(plan_.changes, [](auto& c) { return c.kind == SlotChange::Kind::kBegin; });
     task_list_.restores.clear();
@@ -287,6 +318,7 @@ void RepairPass::act() {
     if (plan_.has_work && !schedule_.is_retrying()) schedule_.full_pass_by(ctx_.now());
     return end();
   }
+  if (rolls_through_helper()) return;
   if (roll_gives_way()) {
     schedule_.full_pass_by(*repair_state_.gentle_roll_at);
     return end();
@@ -301,7 +333,29 @@ void RepairPass::act() {
         }));
   }
   if (plan_.changes.empty()) return send_tasks();
-  change_manifest(change_slots(ctx_, scan_->view().manifest(), plan_.changes, on_changed));
+  verify_if_needed(plan_.changes, [this, on_changed] {
+    change_manifest(change_slots(ctx_, scan_->view().manifest(), plan_.changes, on_changed));
+  });
+}
+
+// This comes before the deadline for etcd is set, because a large slot may take longer than that.
+void RepairPass::verify_if_needed(std::vector<SlotChange>& changes, std::function<void()> then) {
+  const auto needs_it = [this](auto& c) { return c.is_late(ctx_.now()) || c.counts_on_others; };
+  if (std::ranges::none_of(changes, needs_it)) return then();
+  step_ = verify_again(ctx_, changes, plan_.listed, std::move(then));
+}
+
+// If that fails, the pass goes on with the sealed extents.
+bool RepairPass::rolls_through_helper() {
+  const wire::Manifest& manifest = scan_->view().manifest();
+  if (!helper_ || has_asked_to_roll_ || scan_->end() != SessionScan::End::kUnreachable ||
+      !could_roll(ctx_, *helper_, open_extent(manifest), scan_->missed_live_holders())) {
+    return false;
+  }
+  has_asked_to_roll_ = true;
+  step_ = ask_to_roll(ctx_, *helper_, manifest,
+                      [this](bool has_rolled) { has_rolled ? retry_after_backoff() : act(); });
+  return true;
 }
 
 // If all sessions rolled at the news of a failure, every node would be busy with that at the same
@@ -359,8 +413,16 @@ void RepairPass::on_changed(const Status& status) {
 }
 
 void RepairPass::send_tasks() {
-  if (!had_tasks_) return end_at_rest();
-  run_batch([this] { end_after_tasks(); });
+  if (had_tasks_) return run_batch([this] { end_after_tasks(); });
+  if (plan_.last_changes.empty()) return end_at_rest();
+  // Like tasks, the verification holds up no other session, and gives way to news of a failure.
+  runs_tasks_ = true;
+  on_tasks_();
+  verify_if_needed(plan_.last_changes, [this] {
+    runs_tasks_ = false;
+    change_manifest(change_slots(ctx_, scan_->view().manifest(), plan_.last_changes,
+                                 [this](const Status& status) { on_changed(status); }));
+  });
 }
 
 void RepairPass::end_after_tasks() {
@@ -369,23 +431,31 @@ void RepairPass::end_after_tasks() {
     repair_state_.blocked_reason = plan_.blocked_reason;
   } else if (results_.failed > 0 && schedule_.has_setback()) {
     repair_state_.blocked_reason = results_.met_full_node ? kNodesFull : kNoProgress;
-    if (results_.met_full_node && scan_->end() == SessionScan::End::kKnown)
+    if (results_.met_full_node && scan_->end() == SessionScan::End::kKnown &&
+        plan_.last_changes.empty())
       return find_free_memory();
   }
   // A rebuild leaves out the slots that are awaited, so a move may then still be incomplete.
-  if (plan_.changes_after_tasks.empty() || !results_.is_complete() || without_catalog_ ||
-      plan_.unsure || plan_.grace_ends || !plan_.blocked_reason.empty()) {
-    return retry_after_backoff();
+  if (!results_.is_complete() || without_catalog_ || plan_.unsure || plan_.grace_ends ||
+      !plan_.blocked_reason.empty()) {
+    plan_.changes_after_tasks.clear();
   }
-  set_deadline([this] { retry_after_backoff(); });
-  step_ = change_slots(ctx_, scan_->view().manifest(), plan_.changes_after_tasks,
-                       [this](const Status&) { retry_after_backoff(); });
+  std::ranges::move(plan_.changes_after_tasks, std::back_inserter(plan_.last_changes));
+  if (plan_.last_changes.empty()) return retry_after_backoff();
+  verify_if_needed(plan_.last_changes, [this] {
+    set_deadline([this] { retry_after_backoff(); });
+    step_ = change_slots(ctx_, scan_->view().manifest(), plan_.last_changes,
+                         [this](const Status&) { retry_after_backoff(); });
+  });
 }
 
 void RepairPass::find_free_memory() {
   set_deadline([this] { retry_after_backoff(); });
-  step_ = leave_full_nodes(ctx_, scan_->view(), plan_.loads,
-                           [this](const Result<bool>&) { retry_after_backoff(); });
+  step_ = leave_full_nodes(ctx_, scan_->view(), plan_.loads, [this](const Result<bool>& moved) {
+    if ((moved && *moved) || ctx_.settings().paused()) return retry_after_backoff();
+    step_ = end_shortages(ctx_, scan_->view().manifest(), plan_.shortages,
+                          [this] { retry_after_backoff(); });
+  });
 }
 
 void RepairPass::end_at_rest() {

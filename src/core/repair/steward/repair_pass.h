@@ -19,6 +19,8 @@ class RepairPass : public Operation {
 
  private:
   void on_batch(const Status& status);
+  std::set<NodeId> holders_out_of_reach();
+  void plan();
   bool may_roll() const;
   void on_planned();
   void trim_batch(std::function<void()> then);
@@ -30,6 +32,8 @@ class RepairPass : public Operation {
   bool may_be_blind() const;
   std::optional<Time> expiry() const;
   void act();
+  void verify_if_needed(std::vector<SlotChange>& changes, std::function<void()> then);
+  bool rolls_through_helper();
   bool roll_gives_way();
   bool has_margin() const;
   void note_new_extent();
@@ -58,6 +62,8 @@ class RepairPass : public Operation {
   std::function<void()> on_tasks_;
   std::function<void()> done_;
   std::optional<SessionScan> scan_;
+  std::optional<Helper> helper_;  // Set once the pass has looked for one.
+  bool has_asked_to_roll_ = false;
   RepairPlan plan_;
   TaskList task_list_;  // For the scan's current batch.
   RepairTaskResults results_;

@@ -44,10 +44,12 @@ const std::vector<Address>& shuffled(std::vector<Address>& seeds, Random& random
 // Asks one gateway, and another whenever all that were asked are silent, slow or have failed.
 class CatalogClient::HedgedRequest : public Operation {
  public:
-  HedgedRequest(CatalogClient& catalog_client, wire::Request request, ReplyHandler done)
+  HedgedRequest(CatalogClient& catalog_client, wire::Request request, ReplyHandler done,
+                bool is_in_haste = false)
       : catalog_client_(catalog_client),
         clock_(catalog_client.peers_.runtime().clock),
         request_(std::move(request)),
+        is_in_haste_(is_in_haste),
         began_(clock_.now()),
         next_search_(began_ + kGatewaySearchAfter),
         done_(std::move(done)),
@@ -76,6 +78,7 @@ class CatalogClient::HedgedRequest : public Operation {
   // Each attempt that waits in vain is a sign of a slow etcd. One whose gateway fell silent is not,
   // and may be lost, so it does not add to the long wait of a change.
   Duration slow_after() const {
+    if (is_in_haste_ && asked_ < kGatewaysAskedInHaste) return kGatewaySlowInHasteAfter;
     const bool writes = changes_a_manifest(request_) || request_.lookup().writable();
     if (!writes) return kGatewaySlowAfter * std::ssize(attempts_);
     const auto waiting = std::ranges::count(attempts_, false, &Attempt::has_seemed_gone);
@@ -284,6 +287,7 @@ class CatalogClient::HedgedRequest : public Operation {
   CatalogClient& catalog_client_;
   Clock& clock_;
   const wire::Request request_;
+  const bool is_in_haste_;
   const Time began_;
   Time next_search_;
   ReplyHandler done_;
@@ -395,6 +399,12 @@ Pending CatalogClient::ask_for_view(wire::Request request, uint64_t session_id,
 Pending CatalogClient::lookup(const std::string& name, Freshness freshness,
                               Callback<wire::SessionView> done) {
   return ask_for_view(lookup_request(name, freshness), 0, std::move(done));
+}
+
+Pending CatalogClient::lookup_in_haste(const std::string& name, std::function<void()> answered) {
+  return std::make_unique<HedgedRequest>(
+      *this, lookup_request(name, Freshness::kMaybeStale),
+      [answered = std::move(answered)](wire::Reply&) { answered(); }, /*is_in_haste=*/true);
 }
 
 Pending CatalogClient::reload(const wire::Manifest& known, Freshness freshness,

@@ -53,6 +53,8 @@ class CatalogClient {
 
   [[nodiscard]] Pending lookup(const std::string& name, Freshness freshness,
                                Callback<wire::SessionView> done);
+  // Reads any copy, and soon tries other gateways, in case many of them cannot reach etcd.
+  [[nodiscard]] Pending lookup_in_haste(const std::string& name, std::function<void()> answered);
   // As lookup, but a later session of the same name is kNotFound.
   [[nodiscard]] Pending reload(const wire::Manifest& known, Freshness freshness,
                                Callback<wire::SessionView> done);

@@ -36,23 +36,32 @@ void SeedPoll::begin_round() {
   count_votes(/*is_final=*/false);
 }
 
+// A cluster that is down or new gives no vote, and its clients need not try all of a long list.
+size_t SeedPoll::seeds_to_ask() const {
+  return votes_.empty() ? std::min(seeds_.size(), kSeedsPolledNext) : seeds_.size();
+}
+
 void SeedPoll::ask_up_to(size_t count) {
   wire::Request ping;
   ping.mutable_ping();
-  while (pings_.size() < std::min({count, seeds_.size(), kMostSeedsPolled})) {
+  while (pings_.size() < std::min(count, seeds_to_ask())) {
     const Address& seed = seeds_[pings_.size()];
-    pings_.push_back(peers_.at(seed).call(ping, [this, &seed](const wire::Reply& reply) {
+    const auto on_reply = [this, &seed](const wire::Reply& reply) {
       ++answered_;
       if (!accepts(reply.cluster())) ask_up_to(pings_.size() + 1);
       hear(seed, reply);
-    }));
+    };
+    // A peer's ping stays out when it is dropped, and so would keep a descriptor for each seed.
+    pings_.push_back(pings_.size() < kSeedsPolledNext
+                         ? peers_.at(seed).call(ping, on_reply)
+                         : peers_.transport().call(seed, ping, {}, on_reply));
   }
 }
 
 void SeedPoll::hear(const Address& seed, const wire::Reply& reply) {
   if (is_decided()) return;
   if (accepts(reply.cluster())) votes_[seed] = ClusterId{reply.cluster().id()};
-  count_votes(/*is_final=*/has_begun_ && answered_ == std::min(seeds_.size(), kMostSeedsPolled));
+  count_votes(/*is_final=*/has_begun_ && answered_ == seeds_to_ask());
 }
 
 void SeedPoll::follow(const wire::ClusterLabel& cluster) {
@@ -61,7 +70,7 @@ void SeedPoll::follow(const wire::ClusterLabel& cluster) {
 }
 
 // A cluster wins at once with most of the seeds or with a clear lead. Otherwise more seeds are
-// asked, and in the end any lead will do, because the rest may be dead.
+// asked, and once all have been, any lead will do, because the rest may be dead.
 void SeedPoll::count_votes(bool is_final) {
   if (votes_.empty()) {
     if (is_final) has_begun_ = false;  // By the time that a seed answers, the others may too.
@@ -79,9 +88,15 @@ void SeedPoll::count_votes(bool is_final) {
   }
   if (is_final) return end_round();
   if (timer_ || !has_begun_) return;
-  timer_ = clock_.after(peers_.silence_timeout(), [this] {
-    ask_up_to(kMostSeedsPolled);
-    timer_ = clock_.after(kSeedPollPatience, [this] { count_votes(/*is_final=*/true); });
+  timer_ = clock_.after(peers_.silence_timeout(), [this] { widen(kSeedsPolledNext); });
+}
+
+void SeedPoll::widen(size_t count) {
+  ask_up_to(count);
+  timer_ = clock_.after(kSeedPollPatience, [this, asked = pings_.size()] {
+    if (asked == seeds_to_ask()) return count_votes(/*is_final=*/true);
+    for (size_t i = kSeedsPolledNext; i < asked; ++i) pings_[i] = nullptr;
+    widen(pings_.size() + kSeedsPolledLater);
   });
 }
 

@@ -42,7 +42,9 @@ class SeedPoll {
   };
 
   void begin_round();
+  size_t seeds_to_ask() const;
   void ask_up_to(size_t count);
+  void widen(size_t count);
   void count_votes(bool is_final);
   void end_round();
 

@@ -24,14 +24,6 @@ Error silent_end() {
           .may_return = true};
 }
 
-Error withheld_end() {
-  return {.code = ErrorCode::kLost,
-          .message =
-              "etcd was restored, and the session's nodes do not vote until enough racks have "
-              "answered; if this lasts, start the nodes that are down, or `shardkeep forget` them",
-          .may_return = true};
-}
-
 Error doubted_end() {
   return {.code = ErrorCode::kLost,
           .message =
@@ -98,11 +90,18 @@ class FindLogEnd : public Operation {
     if (is<Salvage>()) {
       step_ = salvage_round(*slots_, on_peek);
     } else if (is<Observe, Touch>()) {
-      step_ = is<Touch>() ? touch_round(*slots_, on_peek) : peek_round(*slots_, on_peek);
+      const auto round = is<Touch>() ? touch_round : peek_round;
+      step_ = run([&](TallyHandler done) { return round(*slots_, std::move(done)); }, on_peek);
       poll_during_the_round();
     } else {
       take_ballot();
     }
+  }
+
+  // These actions answer a handle's calls. A resume has only just read the manifest.
+  Pending run(const Recheck::StartRound& round, TallyHandler done) {
+    if (!context_.trusts_marks || !is<Observe, Touch, Retake>()) return round(std::move(done));
+    return context_.recheck.run(view_, round, std::move(done));
   }
 
   void on_peeked(const Tally& tally) {
@@ -202,7 +201,10 @@ class FindLogEnd : public Operation {
   void write(const wire::Mark& mark) {
     last_answered_ = now();
     has_sent_deletion_ |= deletes() && mark.deletion();
-    step_ = accept_round(*slots_, mark, [this, mark](const Tally& tally) {
+    const auto round = [&](TallyHandler done) {
+      return accept_round(*slots_, mark, std::move(done));
+    };
+    step_ = run(round, [this, mark](const Tally& tally) {
       poll_ = nullptr;
       if (tally.outcome == Outcome::kRefused) return on_refused(tally);
       if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
@@ -289,7 +291,7 @@ class FindLogEnd : public Operation {
       }
       if (!was_long || !is_long_unanswered()) return;
       if (most_have_failed()) return end_as_silent();
-      if (most_have_failed(tally.withheld)) end(withheld_end());
+      if (most_have_failed(tally.withheld)) end(withheld_error());
     });
   }
 
@@ -501,6 +503,14 @@ Pending find_log_end(Context& context, wire::SessionView view, Action action,
 
 bool deposes(const wire::Mark& seen, HandleId handle, Ballot ballot) {
   return seen.ballot() > raw(ballot) && seen.owner() != raw(handle);
+}
+
+Error withheld_error() {
+  return {.code = ErrorCode::kLost,
+          .message =
+              "etcd was restored, and the session's nodes do not vote until enough racks have "
+              "answered; if this lasts, start the nodes that are down, or `shardkeep forget` them",
+          .may_return = true};
 }
 
 Error recovered_error() {

@@ -197,7 +197,9 @@ uint32_t Log::first_unseen(ExtentId extent) const {
 std::optional<LogPlace> Log::last_gap_in(const wire::Extent& extent) const {
   const ExtentId id{extent.id()};
   if (first_unseen(id) >= length_of(mark_of(extent))) return std::nullopt;
-  return LogPlace{extent.position(), unseen(id).ranges().back().end - 1};
+  const RangeSet missing = unseen(id);
+  if (missing.empty()) return std::nullopt;  // A forged manifest may have two extents with one id.
+  return LogPlace{extent.position(), missing.ranges().back().end - 1};
 }
 
 std::optional<LogPlace> Log::last_gap() const {
@@ -257,9 +259,14 @@ RangeSet Log::blocks_maybe_written_in(const wire::Extent& extent) const {
   return blocks_written_in(ExtentId{extent.id()});
 }
 
+bool Log::is_bulk_on_request(uint32_t index) const {
+  const std::optional<LogPlace> request = table_.request_for_bulk(index);
+  return request && (index < manifest().critical_first() || table_.departure(index) < request);
+}
+
 bool Log::is_left_bulk(uint32_t index) const {
   return index < table_.size() && table_.size() - index <= manifest().critical_last() &&
-         table_.class_of(index) == wire::RecordHeader::BULK && !table_.is_bulk_on_request(index) &&
+         table_.class_of(index) == wire::RecordHeader::BULK && !is_bulk_on_request(index) &&
          certain_version(index);
 }
 

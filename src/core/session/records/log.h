@@ -91,6 +91,9 @@ class Log {
   // The same, and all that its missing records may have written.
   RangeSet blocks_maybe_written_in(const wire::Extent& extent) const;
 
+  // Whether the caller has demoted the block inside the window, and it has neither been written nor
+  // left the window since.
+  bool is_bulk_on_request(uint32_t index) const;
   // Whether a truncation has had to leave the block bulk inside the critical window.
   bool is_left_bulk(uint32_t index) const;
   // The steward gives such blocks a critical block's fragments. From now on `info` calls those

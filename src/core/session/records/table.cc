@@ -50,6 +50,7 @@ std::optional<Version> Table::learn(const wire::Extent& extent, const wire::Reco
     LogPlace& last = last_demotions_[header.demotes()];
     last = std::max(last, place);
   }
+  if (header.has_departs()) note_departure(header.departs(), place);
   const uint32_t index = header.has_block() ? header.block().index() : header.demotes();
   if (header.bulk_on_request() && index < size()) {
     LogPlace& last = last_requests_for_bulk_[index];
@@ -62,6 +63,15 @@ std::optional<Version> Table::learn(const wire::Extent& extent, const wire::Reco
   if (current && current->place >= place) return std::nullopt;
   return replace(index, Version::of(place, ExtentId{extent.id()}, header, held),
                  header.block().name());
+}
+
+// A departure stands for all earlier ones up to its block, so compaction has to keep few of them.
+void Table::note_departure(uint32_t index, LogPlace place) {
+  if (departure(index) >= place) return;
+  const auto noted = departures_.insert_or_assign(index, place).first;
+  while (noted != departures_.begin() && std::prev(noted)->second < place) {
+    departures_.erase(std::prev(noted));
+  }
 }
 
 std::optional<Version> Table::replace(uint32_t index, const Version& version,
@@ -89,11 +99,17 @@ std::optional<LogPlace> Table::demotion(uint32_t index) const {
   return last->second;
 }
 
-bool Table::is_bulk_on_request(uint32_t index) const {
+std::optional<LogPlace> Table::request_for_bulk(uint32_t index) const {
   const Version* current = version(index);
   const auto last = last_requests_for_bulk_.find(index);
-  return current && last != last_requests_for_bulk_.end() &&
-         last->second >= demotion(index).value_or(current->place);
+  if (!current || last == last_requests_for_bulk_.end()) return std::nullopt;
+  if (last->second < demotion(index).value_or(current->place)) return std::nullopt;
+  return last->second;
+}
+
+std::optional<LogPlace> Table::departure(uint32_t index) const {
+  const auto last = departures_.lower_bound(index);
+  return last == departures_.end() ? std::nullopt : std::optional(last->second);
 }
 
 Table::Class Table::class_of(uint32_t index) const {

@@ -66,9 +66,11 @@ class Table {
   }
   // The record that demoted the block to bulk, unless a later write of it is known.
   std::optional<LogPlace> demotion(uint32_t index) const;
-  // Whether the caller has demoted it inside the window, and it has neither been written nor left
-  // the window since.
-  bool is_bulk_on_request(uint32_t index) const;
+  // The record which says that the caller has demoted it inside the window, unless it has been
+  // written or demoted since.
+  std::optional<LogPlace> request_for_bulk(uint32_t index) const;
+  // The last record that `departs` this block or a later one.
+  std::optional<LogPlace> departure(uint32_t index) const;
   Class class_of(uint32_t index) const;
   // `info` calls these blocks critical although their records do not (Log::trust_fragments).
   void note_kept_as_critical(uint32_t index) { kept_as_critical_.insert(index); }
@@ -95,12 +97,14 @@ class Table {
   };
 
   void keep_shown(uint32_t index);
+  void note_departure(uint32_t index, LogPlace place);
   std::optional<Version> replace(uint32_t index, const Version& version, const std::string& name);
 
   uint32_t size_ = 0;
   SparseArray<Version> versions_;  // Without an extent where none is known.
   std::map<uint32_t, LogPlace> last_demotions_;
   std::map<uint32_t, LogPlace> last_requests_for_bulk_;
+  std::map<uint32_t, LogPlace> departures_;  // The higher the block, the earlier the record.
   std::set<uint32_t> kept_as_critical_;
   std::map<uint32_t, std::string> name_by_index_;
   std::set<std::pair<std::string, uint32_t>> names_;

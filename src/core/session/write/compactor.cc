@@ -141,6 +141,7 @@ Compactor::UsageByPosition Compactor::usage_by_position() const {
   for (uint32_t index = 0; index < log_.table().size(); ++index) {
     const Version* version = log_.table().version(index);
     const std::optional<LogPlace> demotion = log_.table().demotion(index);
+    const std::optional<LogPlace> departure = log_.table().departure(index);
     bool is_certain = version != nullptr;
     for (const Gap& gap : gaps) {
       if (!gap.may_hide(index, version)) continue;
@@ -150,12 +151,17 @@ Compactor::UsageByPosition Compactor::usage_by_position() const {
     if (!is_certain) {
       if (version) usage[version->place.position].is_uncertain = true;
       if (demotion) usage[demotion->position].is_uncertain = true;
+      if (departure) usage[departure->position].is_uncertain = true;
       continue;
     }
     usage[version->place.position].blocks.push_back(index);
     usage[version->place.position].bytes += version->size;
     if (demotion && demotion->position != version->place.position) {
       usage[demotion->position].demotions.push_back(index);
+    }
+    // The request would count again without the departure, so a plain demotion has to end it.
+    if (departure && log_.table().request_for_bulk(index) && !log_.is_bulk_on_request(index)) {
+      usage[departure->position].demotions.push_back(index);
     }
   }
   return usage;
@@ -247,7 +253,7 @@ bool Compactor::seems_readable(const wire::Extent& extent, const Usage& usage) c
   if (known != was_readable_.end()) return known->second;
   SlotMask alive;
   for (const Source& source : sources_of(log_.view(), extent)) {
-    if (may_be_alive(log_.view(), source.address)) alive.set(source.slot);
+    if (may_be_alive(log_.view(), source.node)) alive.set(source.slot);
   }
   return std::ranges::all_of(usage.blocks, [&](uint32_t index) {
     const Version& version = *log_.table().version(index);
@@ -296,7 +302,9 @@ void Compactor::move_next() {
   indexes.pop_back();
   const LogPlace place = log_.table().version(index)->place;
   if (!is_block) {
-    if (!log_.table().demotion(index)) return end_pass();  // It has been written again since.
+    if (!log_.table().demotion(index) && !log_.table().request_for_bulk(index)) {
+      return end_pass();  // It has been written again since.
+    }
     return submit(repeated_demotion(index, place));
   }
   const auto on_read = [this, place](Result<Block> block) {

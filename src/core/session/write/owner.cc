@@ -24,7 +24,8 @@ Owner::Owner(Context& context, Log& log, HandleId handle, Listener& listener)
 
 void Owner::propose(const wire::RecordHeader& record, uint32_t blocks_after, Fit fit) {
   if (fit == Fit::kShort) notes_.set_fell_short(true);
-  if (fit == Fit::kExact && blocks_after > proposed_.blocks() && !record.has_demotes()) {
+  const bool moves_window = record.has_demotes() || record.has_departs();
+  if (fit == Fit::kExact && blocks_after > proposed_.blocks() && !moves_window) {
     const wire::Code& code = slots_->extent().code();
     const bool is_bulk = record.block().tier() == wire::RecordHeader::BULK;
     notes_.add_receipts(is_bulk ? code.bulk_parity() : code.critical_parity());
@@ -50,9 +51,12 @@ Pending Owner::send_mark(std::function<void()> on_chosen) {
     on_chosen();
     listener_.on_chosen(std::move(truncated));
   };
-  if (!precedes(log_.mark(), proposed_))
-    return confirm_round(*slots_, proposed_, std::move(on_tally));
-  return accept_round(*slots_, proposed_, std::move(on_tally), std::exchange(notes_, {}));
+  const auto round = [this](TallyHandler done) {
+    if (!precedes(log_.mark(), proposed_))
+      return confirm_round(*slots_, proposed_, std::move(done));
+    return accept_round(*slots_, proposed_, std::move(done), std::exchange(notes_, {}));
+  };
+  return context_.recheck.run(log_.view(), round, std::move(on_tally));
 }
 
 void Owner::roll(const wire::Successor& successor) {
@@ -115,7 +119,8 @@ void Owner::on_refused(const wire::Mark& seen) {
 // make them start again, so the owner only reads the slots until it sees the outcome. If there is
 // none by the time that a node would count as silent, the rival has probably failed.
 void Owner::watch_rival(Time since) {
-  step_ = peek_round(*slots_, [this, since](const Tally& tally) {
+  const auto round = [this](TallyHandler done) { return peek_round(*slots_, std::move(done)); };
+  step_ = context_.recheck.run(log_.view(), round, [this, since](const Tally& tally) {
     if (tally.outcome != Tally::Outcome::kMajority || tally.closed_before_restore) return retake();
     const wire::Mark& mark = tally.highest;
     if (mark.closed() && tally.holding_highest >= majority_of(slots_->extent())) {

@@ -52,12 +52,16 @@ WritePlanner::Class WritePlanner::class_of(uint32_t index) const {
 }
 
 bool WritePlanner::is_bulk_on_request(uint32_t index) const {
-  bool is_requested = log_.table().is_bulk_on_request(index);
+  bool is_requested = log_.is_bulk_on_request(index);
   for (const Plan* plan : in_flight_) {
     const wire::RecordHeader& header = plan->header;
     if ((header.has_block() && plan->index == index) ||
         (header.has_demotes() && header.demotes() == index)) {
       is_requested = header.bulk_on_request();
+    }
+    if (header.has_departs() && index <= header.departs() &&
+        index >= log_.manifest().critical_first()) {
+      is_requested = false;
     }
   }
   return is_requested;
@@ -166,8 +170,12 @@ Plan WritePlanner::plan_append(const Change& change) const {
   plan.blocks_after = index + 1;
   if (const uint32_t last = log_.manifest().critical_last(); last > 0 && index >= last) {
     const uint32_t leaving = index - last;
-    // Also if it is bulk already, because this ends the caller's request that it stay so.
-    if (!in_window(leaving, index + 1) && is_certain(leaving) && class_of(leaving) != kPinned) {
+    if (in_window(leaving, index + 1)) return plan;
+    // Either field ends the caller's request that the block stay bulk, so a bulk block gets one
+    // too.
+    if (!is_certain(leaving)) {
+      plan.header.set_departs(leaving);  // It might be pinned.
+    } else if (class_of(leaving) != kPinned) {
       plan.header.set_demotes(leaving);
     }
   }
@@ -211,7 +219,6 @@ Plan WritePlanner::plan_demotion(uint32_t index, bool on_request) const {
 
 std::vector<uint32_t> WritePlanner::to_promote(uint32_t blocks) const {
   std::vector<uint32_t> indexes;
-  if (blocks >= size()) return indexes;
   const uint32_t first = blocks - std::min(blocks, log_.manifest().critical_last());
   for (uint32_t index = first; index < blocks; ++index) {
     if (log_.certain_version(index) && class_of(index) == kBulk) indexes.push_back(index);

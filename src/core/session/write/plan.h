@@ -26,7 +26,8 @@ class WritePlanner {
   // The result is empty if the change would have no effect.
   Result<std::optional<Plan>> plan(const Change& change) const;
 
-  // The bulk blocks that a truncation would bring back into the window. Nothing may be in flight.
+  // The bulk blocks of the window at this length, which is at most the present one. Nothing may be
+  // in flight.
   std::vector<uint32_t> to_promote(uint32_t blocks) const;
 
   // Whether the block is bulk inside the window, although the caller has not demoted it. That

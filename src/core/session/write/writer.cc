@@ -99,10 +99,15 @@ void Writer::hold_callers(bool hold) {
 void Writer::arm(Write& write) {
   if (write.deadline || !write.timeout) return;
   const Duration timeout = *write.timeout;
-  write.deadline = context_.runtime.clock.after(timeout, [this, id = write.id, timeout] {
-    fail_from(id, {ErrorCode::kUnavailable,
-                   context_.catalog_client.with_last_failure(why_late(), timeout)});
-  });
+  write.deadline = context_.runtime.clock.after(
+      timeout, [this, id = write.id, timeout] { on_deadline(id, timeout); });
+}
+
+void Writer::on_deadline(uint64_t id, Duration timeout) {
+  const auto late = std::ranges::find(queue_, id, &Write::id);
+  if (late != queue_.end() && late->has_taken_effect) return acknowledge_truncation(late);
+  fail_from(id, {ErrorCode::kUnavailable,
+                 context_.catalog_client.with_last_failure(why_late(), timeout)});
 }
 
 // The message for a write that timed out. Full slots alone do not show that the cluster is full:
@@ -139,6 +144,10 @@ void Writer::pump() {
     if (!owner_.is_open() || waits_for_roll() || !has_room_for(queue_.front())) break;
     Write& next = queue_.front();
     if (next.change.kind == Change::Kind::kTruncate && promotes_first(next)) break;
+    if (next.has_taken_effect) {
+      acknowledge_truncation(queue_.begin());
+      continue;
+    }
     Result<std::optional<Plan>> plan = plan_next();
     if (!plan && puts_off_refusal(next, plan.error())) break;
     if (rests_on_the_table(next.change, plan) && confirms_first(next)) break;
@@ -177,6 +186,10 @@ bool Writer::has_room_for(const Write& write) const {
   const Limits& limits = context_.limits;
   const size_t bytes = write.change.data.size();
   if (is_trying_for_room_ || write.change.kind == Change::Kind::kNothing) return records_.empty();
+  // Nothing passes such a truncation. Its promotions go one by one, since each frees memory too.
+  if (!records_.empty() && (write.has_taken_effect || records_.back().write.owes_promotions)) {
+    return false;
+  }
   return records_.empty() || (records_.size() < limits.pipeline_records &&
                               record_bytes_ + bytes <= limits.pipeline_bytes &&
                               context_.pipeline_bytes + bytes <= limits.client_pipeline_bytes);
@@ -188,7 +201,9 @@ bool Writer::promotes_first(Write& truncation) {
   if (log_.manifest().critical_last() == 0) return false;
   if (!truncation.to_promote) {
     if (!records_.empty()) return true;
-    truncation.to_promote = planner().to_promote(truncation.change.index);
+    const uint32_t blocks = truncation.change.index;
+    const bool cuts = truncation.has_taken_effect || blocks < log_.table().size();
+    truncation.to_promote = cuts ? planner().to_promote(blocks) : std::vector<uint32_t>{};
   }
   if (promotion_) return true;
   if (truncation.to_promote->empty()) return false;
@@ -321,8 +336,13 @@ bool Writer::is_stuck() {
   const Duration silence = std::max(kSilenceBeforeStuck, 2 * context_.peers.silence_timeout());
   const bool is_empty = oldest->write.change.data.empty();
   // Even a full node takes a truncation, so that a full cluster can be emptied.
-  const SlotMask unfit =
+  SlotMask unfit =
       is_truncation(oldest->plan.header) ? slots.failed(silence) : slots.unfit(silence);
+  // A node that withholds its vote takes no record, but it votes in a new extent (R8). That helps
+  // only if the others can close this one.
+  const SlotMask withheld = slots.withheld_as_of(oldest->sent + silence);
+  const int voters = slots.size() - static_cast<int>((slots.failed(silence) | withheld).count());
+  if (voters >= majority_of(slots.extent())) unfit |= withheld;
   const int fit = slots.size() - static_cast<int>(unfit.count());
   const Spread spread = spread_of(oldest->plan, slots.extent().code());
   return fit < (is_empty ? spread.least : spread.needed_on(slots));
@@ -361,8 +381,14 @@ void Writer::on_chosen(std::vector<Version> truncated) {
     } else if (header.has_block() && record.plan.index >= log_.table().size()) {
       superseded.push_back(Version::of({.number = header.number()}, record.extent, header));
     }
-    outbox_.post(std::exchange(record.write.done, nullptr), record.plan.index);
     if (record.write.timeout) ++callers_writes_;
+    if (record.write.owes_promotions && !record.given_up) {
+      record.write.has_taken_effect = true;
+      record.write.to_promote.reset();
+      queue_.push_front(std::move(record.write));
+    } else {
+      outbox_.post(std::exchange(record.write.done, nullptr), record.plan.index);
+    }
     if (is_truncation(header)) ++truncations_;
     record_bytes_ -= header.block().size();
     context_.pipeline_bytes -= header.block().size();
@@ -405,7 +431,7 @@ void Writer::on_fenced() {
 void Writer::fail_queued(size_t first, const Error& error) {
   for (size_t i = first; i < queue_.size(); ++i) {
     if (queue_[i].to_promote) promotion_ = nullptr;
-    outbox_.post(std::move(queue_[i].done), error);
+    outbox_.post(std::move(queue_[i].done), queue_[i].has_taken_effect ? in_doubt(error) : error);
   }
   queue_.resize(first);
 }
@@ -429,22 +455,38 @@ void Writer::on_full(const Error& full) {
   context_.runtime.counters.add("write.housekeeping_given_up");
   outbox_.post(std::exchange(stuck->write.done, nullptr), full);
   stuck->given_up = true;
-  if (stuck->write.change.kind == Change::Kind::kPromote) give_up_promotions();
+  if (stuck->write.change.kind == Change::Kind::kPromote) {
+    give_up_promotions(full.code == ErrorCode::kFull);
+  }
   owner_.retake();
 }
 
 // Each further one would wait for room in vain, and a long window would outlast the truncation's
-// timeout. The Promoter makes up for them once the truncation has freed memory.
-void Writer::give_up_promotions() {
+// timeout. Unless the cluster is known to be full, the truncation tries once more when it has freed
+// memory. The Promoter makes up for what is left.
+void Writer::give_up_promotions(bool is_cluster_full) {
   const auto promotes = [](const Write& write) {
     return write.change.kind == Change::Kind::kPromote;
   };
   for (Record& record : records_) record.given_up |= !record.proposed && promotes(record.write);
   std::erase_if(queue_, promotes);
-  for (Write& write : queue_) {
-    if (write.to_promote) write.to_promote->clear();
+  const auto go_on = [&](Write& write) {
+    if (!write.to_promote) return;
+    write.to_promote->clear();
+    write.owes_promotions = !is_cluster_full;
+  };
+  for (Write& write : queue_) go_on(write);
+  for (Record& record : records_) {
+    if (!record.proposed) go_on(record.write);
   }
   promotion_ = nullptr;
+}
+
+void Writer::acknowledge_truncation(const std::deque<Write>::iterator& truncation) {
+  promotion_ = nullptr;
+  outbox_.post(std::move(truncation->done), truncation->change.index);
+  queue_.erase(truncation);
+  pump_soon();
 }
 
 // Until its caller has been told, later writes count as queued behind the one that failed.

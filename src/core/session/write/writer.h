@@ -44,6 +44,10 @@ class Writer : Owner::Listener {
     Callback<uint32_t> done;
     Pending deadline;
     std::optional<std::vector<uint32_t>> to_promote;  // Of a truncation, once it is next in line.
+    // A truncation that went ahead of its promotions, for want of room on the session's own nodes.
+    // Once it is in the log, it returns to the queue to make them in the memory that it has freed.
+    bool owes_promotions = false;
+    bool has_taken_effect = false;
     bool has_sought_headers = false;
     Pending confirmation;
     bool is_confirmed = false;  // The handle has been the owner at some time since the call.
@@ -68,6 +72,7 @@ class Writer : Owner::Listener {
   void on_fenced() override;
 
   void arm(Write& write);
+  void on_deadline(uint64_t id, Duration timeout);
   std::string why_late();
   void pump_soon();
   void pump();
@@ -84,7 +89,8 @@ class Writer : Owner::Listener {
   void propose_stored();
   bool is_stuck();
   bool is_held_up_by_a_promotion();
-  void give_up_promotions();
+  void give_up_promotions(bool is_cluster_full);
+  void acknowledge_truncation(const std::deque<Write>::iterator& truncation);
 
   void on_full(const Error& full);
   void note_failure(const Error& error);

@@ -1,0 +1,89 @@
+"""A command is answered by the cluster that the seeds stand for, or it fails."""
+
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+import shardkeep
+from rig import PROGRAM, Site, until
+
+UNAVAILABLE = 6
+
+
+def start(seeds, *words, cluster=""):
+    return subprocess.Popen(
+        [PROGRAM, *words, "--seeds", ",".join(seeds)],
+        env=os.environ | {"SHARDKEEP_CLUSTER": cluster},
+        stdout=subprocess.PIPE,
+        text=True,
+    )
+
+
+def outcome(command):
+    shown, _ = command.communicate()
+    return command.returncode, shown
+
+
+def add_a_stray_founder(site):
+    """Returns the cluster's own seeds, and the stray's address."""
+    own, stray = site.seeds.split(","), site.address(20)
+    site.launch(20, cluster="shardkep")
+    until(lambda: "1 of 1 up" in outcome(start([stray], "status"))[1])
+    return own, stray
+
+
+@pytest.mark.parametrize("case", ["others are dead", "others are tied", "another name"])
+def test_a_stray_founder_does_not_take_a_command_that_no_cluster_answers(case):
+    with Site(3) as site, shardkeep.LocalCluster(racks=9, memory="16MiB") as foreign:
+        own, stray = add_a_stray_founder(site)
+        seeds, name = {
+            "others are dead": ([stray, *own], ""),
+            "others are tied": ([stray, own[0], foreign.nodes[0]["address"]], ""),
+            "another name": ([stray], "shardkeep"),
+        }[case]
+        if case == "others are dead":
+            site.kill(0, 1, 2)
+        commands = [
+            start(seeds, *words, cluster=name) for words in [["status"], ["repair", "--pause"]] * 3
+        ]
+        assert [outcome(command) for command in commands] == [(UNAVAILABLE, "")] * 6
+        assert "paused" not in outcome(start([stray], "status"))[1]
+
+
+def test_a_command_waits_for_frozen_seeds_although_a_stray_founder_answers():
+    with Site(3) as site:
+        own, stray = add_a_stray_founder(site)
+        for i in range(3):
+            site.processes[i].send_signal(signal.SIGSTOP)
+        command = start([stray, *own], "status")
+        time.sleep(5)
+        for i in range(3):
+            site.processes[i].send_signal(signal.SIGCONT)
+        _, shown = outcome(command)
+        assert " of 3 up" in shown
+
+
+def test_a_command_follows_most_seeds_although_foreign_ones_are_listed_first():
+    with Site(14) as site, shardkeep.LocalCluster(racks=9, memory="16MiB") as foreign:
+        seeds = [*foreign.seeds.split(",")[:6], *site.seeds.split(",")]
+        for _ in range(10):
+            assert " of 14 up" in outcome(start(seeds, "status"))[1]
+
+
+def test_a_cluster_that_is_being_set_up_answers_if_it_has_most_of_the_seeds():
+    with Site(0) as site:
+        site.launch(0, tolerance=3)
+        site.launch(1, tolerance=3)
+        seeds = [site.address(i) for i in range(3)]
+        until(lambda: "2 of 2 up" in outcome(start(seeds, "status"))[1])
+
+
+@pytest.mark.parametrize("dead", [4, 0], ids=["some are dead", "control"])
+def test_a_command_follows_most_of_the_seeds_that_answer(dead):
+    with Site(14) as site, shardkeep.LocalCluster(racks=9, memory="16MiB") as foreign:
+        seeds = [*site.seeds.split(",")[:10], *foreign.seeds.split(",")[:6]]
+        seeds += [site.address(30 + i) for i in range(dead)]
+        for _ in range(60):
+            assert " of 14 up" in outcome(start(seeds, "status"))[1]

@@ -1,0 +1,92 @@
+"""A call for which the process has no file descriptor is unavailable, and changes nothing."""
+
+import asyncio
+import errno
+import inspect
+import resource
+import tempfile
+from contextlib import contextmanager
+
+import pytest
+import shardkeep
+from shardkeep.kvcache import KvStore, fingerprint
+
+
+@contextmanager
+def refused():
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with pytest.raises(OSError) as raised:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+        try:
+            yield
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    assert isinstance(raised.value, shardkeep.Unavailable)
+    assert raised.value.errno == errno.EMFILE
+
+
+async def result(call):
+    return await call if inspect.isawaitable(call) else call
+
+
+@pytest.mark.parametrize("api", [shardkeep, shardkeep.aio], ids=["blocking", "asyncio"])
+def test_a_call_without_a_descriptor_is_unavailable_and_its_handle_goes_on(api):
+    async def main(client):
+        session = await result(client.create("s"))
+        await result(session.append_batch([b"a", b"b"]))
+        blocks = session.blocks()
+        step = blocks.__next__ if api is shardkeep else blocks.__anext__
+        assert await result(step()) == (0, b"a")
+        for call in (
+            step,
+            lambda: session.append(b"refused"),
+            lambda: session.write(0, b"refused"),
+            lambda: session.truncate(0),
+            lambda: session.read(0),
+            lambda: client.create("refused"),
+            lambda: client.resume("s"),
+            lambda: client.delete("s"),
+        ):
+            with refused():
+                await result(call())
+        assert await result(step()) == (1, b"b")
+        assert await result(session.append(b"c")) == 2
+        assert await result(session.read(0)) == b"a"
+        assert await result(client.sessions()) == ["s"]
+
+    with shardkeep.LocalCluster(racks=9, memory="16MiB") as cluster:
+        asyncio.run(main(api.connect(cluster.seeds)))
+
+
+def test_an_iterator_without_a_descriptor_keeps_the_block_of_a_cancelled_wait():
+    async def main(client):
+        session = await client.create("s")
+        await session.append_batch([b"a", b"b"])
+        blocks = session.blocks()
+        waiting = asyncio.ensure_future(anext(blocks))
+        await asyncio.sleep(0)
+        waiting.cancel()
+        await asyncio.wait([waiting])
+        with refused():
+            await anext(blocks)
+        assert [item async for item in blocks] == [(0, b"a"), (1, b"b")]
+
+    with shardkeep.LocalCluster(racks=9, memory="16MiB") as cluster:
+        asyncio.run(main(shardkeep.aio.connect(cluster.seeds)))
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")  # asyncio's own.
+def test_the_rest_of_the_package_is_unavailable_without_a_descriptor_too(tmp_path, monkeypatch):
+    with shardkeep.LocalCluster(racks=9, memory="16MiB") as cluster:
+        client, racks = shardkeep.aio.connect(cluster.seeds), cluster.racks
+        monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+        for call in (
+            shardkeep.LocalCluster,
+            lambda: cluster.kill_racks(racks[:1]),
+            lambda: KvStore(client, bytearray(8), 8, model="m"),
+            lambda: fingerprint(str(tmp_path), "1", {}),
+        ):
+            with refused():
+                call()
+        assert cluster.racks == racks
+        assert not list(tmp_path.iterdir())
