@@ -13,7 +13,8 @@
 namespace shardkeep {
 
 enum class ErrorCode : uint8_t {
-  kLost,         // More nodes failed than the block's class tolerates. No data was returned.
+  kLost,         // Too many holders are proven to have lost the data. This is final.
+  kLostForNow,   // Too few holders answer this client. The data comes back if they do.
   kFenced,       // The session was resumed elsewhere or deleted. This handle will not work again.
   kUnavailable,  // The call timed out or was cancelled. If it was a write, it did not happen.
   kInDoubt,      // A write may or may not take effect. If it does, it keeps its order.
@@ -24,20 +25,21 @@ enum class ErrorCode : uint8_t {
   kDenied,   // The token forbids the call or has expired. The handle will not work again.
 };
 
-// Returns the code's name: "lost", "fenced", "unavailable", "in_doubt", "not_found", "exists",
-// "full", "invalid" or "denied".
+// Returns the code's name: "lost", "lost_for_now", "fenced", "unavailable", "in_doubt",
+// "not_found", "exists", "full", "invalid" or "denied".
 std::string_view name_of(ErrorCode code);
 
 struct Error {
   ErrorCode code = ErrorCode::kInvalid;
   std::string message;
-  // With kLost: the indexes of the lost blocks. It is empty if what was lost is the end of the
-  // session's log, because then the affected blocks are unknown.
+  // With kLost and kLostForNow: the indexes of the blocks, of which nothing was served. It is empty
+  // if what was lost is the end of the session's log, because then the affected blocks are unknown.
   std::vector<uint32_t> lost_blocks = {};
-  // With kLost: whether the data could still come back with nodes that are unreachable now.
-  bool may_return = false;
   // With kUnavailable: this process refused the call, because it has more than it can serve.
   bool overloaded = false;
+
+  // Whether this is kLost or kLostForNow. Only kLost is a reason to erase anything.
+  bool is_loss() const { return code == ErrorCode::kLost || code == ErrorCode::kLostForNow; }
 };
 
 // Holds either a value or an error. Check ok() first: accessing the one that is absent throws
@@ -51,6 +53,7 @@ class [[nodiscard]] Result {
   bool ok() const { return state_.index() == 0; }
   explicit operator bool() const { return ok(); }
   bool is(ErrorCode code) const { return !ok() && error().code == code; }
+  bool is_loss() const { return !ok() && error().is_loss(); }
 
   T& operator*() & { return std::get<0>(state_); }
   const T& operator*() const& { return std::get<0>(state_); }

@@ -145,7 +145,7 @@ class Session {
   // By its creator's clock. It is empty if that client was too old to say.
   std::optional<std::chrono::sys_seconds> created_at() const;
   uint32_t size() const;
-  // These three fail with kLost if the answer depends on a block whose header is lost too. `list`
+  // These three fail with a loss if the answer depends on a block whose header is lost too. `list`
   // then names all such blocks, and `info` still describes the others.
   Result<BlockInfo> info(uint32_t index) const;
   Result<std::vector<BlockInfo>> list() const;

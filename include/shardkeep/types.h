@@ -139,8 +139,8 @@ struct Block {
   // one, and otherwise in memory that stays valid for as long as `owner` is kept.
   std::span<std::byte> data;
   std::shared_ptr<void> owner;
-  bool lost = false;        // Set only by a stream with `skip_lost`. `data` is empty then.
-  bool may_return = false;  // With `lost`, as in Error.
+  bool lost = false;          // Set only by a stream with `skip_lost`. `data` is empty then.
+  bool lost_for_now = false;  // With `lost`: a read of it gave kLostForNow, and not kLost.
 };
 
 // Selects the blocks that a stream yields.

@@ -55,7 +55,7 @@ void SimulatedSession::read(uint32_t index, load::Reason reason, ReadCallback do
   handle_->read(index, std::nullopt, kCallTimeout, [=, this](const Result<Block>& block) {
     const size_t bytes = block ? block->data.size() : 0;
     client_.count_read(bytes);
-    if (block.is(ErrorCode::kLost)) note_lost(index);
+    if (block.is_loss()) note_lost(index);
     const bool expected = done(status_of(block));
     end(call, status_of(block),
         expected ? History::kExpected : fmt::format(R"(,"bytes":{})", bytes));

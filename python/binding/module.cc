@@ -121,10 +121,7 @@ nb::object to_exception(const Error& error) {
   const std::string code(error.overloaded ? "overloaded" : name_of(error.code));
   const nb::object type = errors.attr("BY_CODE")[code.c_str()];
   nb::object exception = type.attr("__new__")(type, to_text(error.message));
-  if (error.code == ErrorCode::kLost) {
-    exception.attr("blocks") = error.lost_blocks;
-    exception.attr("may_return") = error.may_return;
-  }
+  if (error.is_loss()) exception.attr("blocks") = error.lost_blocks;
   return exception;
 }
 

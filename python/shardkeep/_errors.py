@@ -15,17 +15,24 @@ class Error(Exception):
     results: Sequence[Any] = ()
 
 
-class Lost(Error):
-    """More holders failed than the block's class tolerates. None of its bytes were returned.
-
-    `blocks` are the indexes concerned: none, if it is the end of the session that is unknown.
-    `may_return` says whether nodes that are silent now could still bring them back.
-    """
-
-    def __init__(self, message: str, blocks: Sequence[int] = (), may_return: bool = False):
+class _Loss(Error):
+    def __init__(self, message: str, blocks: Sequence[int] = ()):
         super().__init__(message)
         self.blocks = list(blocks)
-        self.may_return = may_return
+
+
+class Lost(_Loss):
+    """Too many holders are proven to have lost the data. This is final, and nothing was served.
+
+    `blocks` are the indexes concerned: none, if it is the end of the session that is unknown.
+    """
+
+
+class LostForNow(_Loss):
+    """Too few holders answer this client, and nothing was served. The data comes back if they do.
+
+    It has `blocks` as `Lost` does, but is no subclass of it: nothing should be erased on its word.
+    """
 
 
 class Fenced(Error):
@@ -82,6 +89,7 @@ def needing_descriptors() -> Iterator[None]:
 # The binding makes its errors from this, without calling their constructors.
 BY_CODE: dict[str, type[Error]] = {
     "lost": Lost,
+    "lost_for_now": LostForNow,
     "fenced": Fenced,
     "unavailable": Unavailable,
     "overloaded": Overloaded,

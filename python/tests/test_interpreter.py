@@ -100,7 +100,7 @@ def test_not_even_the_constructor_of_lost_runs_in_the_conversion(own_cluster, wi
     finally:
         sys.setprofile(None)
     assert shardkeep.Lost.__init__.__code__ not in called
-    assert (lost.value.blocks, lost.value.may_return) == ([], False)
+    assert lost.value.blocks == []
 
 
 def test_a_handle_closes_while_another_thread_finishes_making_an_iterator(session):

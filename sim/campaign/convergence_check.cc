@@ -61,7 +61,7 @@ void ConvergenceCheck::forgive() {
     const Result<TrackedHandlePtr> observer = get_handle(session, false);
     if (observer) note_lost_headers(cluster_, (*observer)->handle.lock()->log(), ctx_.ledger);
     if (observer) await(kTimeToRepair, [&] { return shortfall(session, *observer); });
-    if (observer.is(ErrorCode::kLost) || is_short_of_memory()) return;
+    if (observer.is_loss() || is_short_of_memory()) return;
     ctx_.ledger.note_repaired(session.oracle.name());
   }
   ctx_.ledger.reset_after_repair();
@@ -70,13 +70,13 @@ void ConvergenceCheck::forgive() {
 void ConvergenceCheck::check_session(Session& session) {
   // A read-only handle changes nothing, so that repair must manage without any client's help.
   Result<TrackedHandlePtr> observer = get_handle(session, false);
-  if (observer.is(ErrorCode::kLost) && observer.error().may_return) {
+  if (observer.is(ErrorCode::kLostForNow)) {
     // Every node that will return has done so. Ask again once their earlier silence has expired.
     run_until([] { return false; }, kCallTimeout);
     observer = get_handle(session, false);
   }
-  if (observer.is(ErrorCode::kLost)) observer = await_report(session, false, observer.error());
-  if (observer.is(ErrorCode::kLost)) return salvage(session);
+  if (observer.is_loss()) observer = await_report(session, false, observer.error());
+  if (observer.is_loss()) return salvage(session);
   if (!observer) return;
   await(kTimeToRepair, [&] { return shortfall(session, *observer); });
   for (const TrackedHandlePtr& tracked : session.handles) {
@@ -123,7 +123,7 @@ void ConvergenceCheck::try_owner(Session& session, const TrackedHandlePtr& owner
     appended = write(Edit::Kind::kOverwrite);
   }
   if (appended && config_.longest_names) cluster_.world().counters().add("limits.name_bytes");
-  if (appended || appended.is(ErrorCode::kFenced) || appended.is(ErrorCode::kLost)) return;
+  if (appended || appended.is(ErrorCode::kFenced) || appended.is_loss()) return;
   if (appended.is(ErrorCode::kFull) && is_short_of_memory()) return;
   const size_t manifest_limit = ctx_.cluster.shape().limits.manifest_bytes;
   if (appended.is(ErrorCode::kFull) &&
@@ -144,7 +144,7 @@ bool ConvergenceCheck::has_lost_blocks(Session& session, const TrackedHandlePtr&
   const Status read = retry("a stream", [&](Oracle::Then then) {
     session.oracle.stream(handle, Blocks::kAll, false, kCallTimeout, std::move(then));
   });
-  if (!read.is(ErrorCode::kLost)) return false;
+  if (!read.is_loss()) return false;
   (void)retry("a stream", [&](Oracle::Then then) {
     session.oracle.find_lost_blocks(handle, kCallTimeout, std::move(then));
   });
@@ -231,7 +231,7 @@ void ConvergenceCheck::remove(Session& session, bool force) {
   const Status removed = retry("a removal", [&](Oracle::Then then) {
     session.oracle.remove(cluster_.client("auditor"), force, kCallTimeout, std::move(then));
   });
-  if (removed.is(ErrorCode::kLost) && !force) return remove(session, true);
+  if (removed.is_loss() && !force) return remove(session, true);
   // The oracle objects if one of them still works.
   for (size_t left = session.handles.size(); left > 0; --left) {
     const TrackedHandlePtr& tracked = session.handles[left - 1];
@@ -246,8 +246,8 @@ void ConvergenceCheck::at_end(Mortals& mortals) {
       await(kTimeToFree, [&] { return garbage(session, *observer); });
     }
     Result<TrackedHandlePtr> owner = get_handle(session, true);
-    if (owner.is(ErrorCode::kLost)) owner = await_report(session, true, owner.error());
-    if (owner.is(ErrorCode::kLost)) salvage(session);
+    if (owner.is_loss()) owner = await_report(session, true, owner.error());
+    if (owner.is_loss()) salvage(session);
     if (!owner) continue;
     session.handles.push_back(*owner);
     try_owner(session, *owner);
@@ -305,7 +305,7 @@ Result<TrackedHandlePtr> ConvergenceCheck::get_handle(Session& session, bool as_
              : session.oracle.open(client, false, kCallTimeout, keep);
   });
   if (status) return tracked;
-  if (!status.is(ErrorCode::kNotFound) && !status.is(ErrorCode::kLost)) {
+  if (!status.is(ErrorCode::kNotFound) && !status.is_loss()) {
     ctx_.verdict.violation("a healed cluster gives no handle: " + status.error().message);
   }
   return status.error();

@@ -13,9 +13,7 @@ namespace {
 constexpr size_t kMinDistinctBytes = 8;
 constexpr Duration kAmpleTime = 8s;
 
-bool is_lost_end(const Error& error) {
-  return error.code == ErrorCode::kLost && error.lost_blocks.empty();
-}
+bool is_lost_end(const Error& error) { return error.is_loss() && error.lost_blocks.empty(); }
 
 bool is_its_session(const TrackedHandle& tracked, const State& state) {
   return tracked.creators == std::set{state.created_by};
@@ -175,17 +173,17 @@ void Oracle::check_error(const Call& call, const Error& error, std::optional<uin
     require(model_.saw(call.number, lacks_it), call, "what it did not find was there");
   } else if (is_lost_end(error)) {
     check_lost_end(call, error);
-  } else if (error.code == ErrorCode::kLost) {
+  } else if (error.is_loss()) {
     for (const uint32_t lost : error.lost_blocks) check_lost_block(call, lost);
   }
 }
 
 void Oracle::check_lost_end(const Call& call, const Error& error) {
   // An owner that this error has ended repeats it for good, so only the first one is judged.
-  const bool ends_an_owner = call.tracked && call.tracked->owns && !error.may_return;
+  const bool ends_an_owner = call.tracked && call.tracked->owns && error.code == ErrorCode::kLost;
   if (ends_an_owner && std::exchange(call.tracked->has_lost_its_end, true)) return;
   // Silence excuses only an answer that says that the nodes may return.
-  const Racks racks = error.may_return
+  const Racks racks = error.code == ErrorCode::kLostForNow
                           ? ctx_.ledger.without_votes(name_, call.client.host(), call.since)
                           : ctx_.ledger.lost_votes(name_);
   require(std::ssize(racks) > ctx_.tolerance(true), call,

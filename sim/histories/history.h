@@ -169,8 +169,7 @@ class History {
   template <typename T>
   static std::string outcome(const Result<T>& result) {
     if (result) return "ok";
-    return fmt::format("{}{} ({:.50})", name_of(result.error().code),
-                       result.error().may_return ? ", may return" : "", result.error().message);
+    return fmt::format("{} ({:.50})", name_of(result.error().code), result.error().message);
   }
 
   // A slot is "holder", "holder>incoming" or, if it is reversed, "holder<former holder". Each

@@ -67,12 +67,12 @@ void History::check_that_nothing_is_destroyed() {
 
 void History::judge_error(Session& session, const char* call, const Error& error, Duration began,
                           std::optional<uint32_t> index, uint32_t truncated_to) {
-  const bool is_lost = error.code == ErrorCode::kLost, is_end = error.lost_blocks.empty();
+  const bool is_lost = error.is_loss(), is_end = error.lost_blocks.empty();
+  const bool is_final = error.code == ErrorCode::kLost;
   const std::string what = fmt::format("{} of {} says {}", call, session.name, error.message);
-  if (error.code == ErrorCode::kFenced || (is_lost && is_end && !error.may_return))
-    drop_handle(session);
+  if (error.code == ErrorCode::kFenced || (is_final && is_end)) drop_handle(session);
   session.end_called_lost = is_lost && is_end;
-  if (is_lost && !error.may_return) {
+  if (is_final) {
     if (is_end) session.end_called_lost_for_good = true;
     if (!is_end && index)
       session.blocks[*index].called_lost_for_good = !std::ranges::count(faults_, kOldMemory);
@@ -122,8 +122,7 @@ void History::judge_error(Session& session, const char* call, const Error& error
       Holdings(cluster_, *session.manifest, votes).least_spare_votes < 0)
     return;
   if (index && margin_of(held, session, *index) < 0) return;
-  if (index && is_lost && error.may_return && needs_a_node_that_has_moved(session, *index, since))
-    return;
+  if (index && is_lost && !is_final && needs_a_node_that_has_moved(session, *index, since)) return;
   // A truncation first reads what it brings back into the window, or waits until that is lost.
   const uint32_t window = std::min(truncated_to, session.manifest->critical_last());
   for (uint32_t i = truncated_to - window; i < truncated_to && !is_lost; ++i) {

@@ -6,6 +6,8 @@ std::string_view name_of(ErrorCode code) {
   switch (code) {
     case ErrorCode::kLost:
       return "lost";
+    case ErrorCode::kLostForNow:
+      return "lost_for_now";
     case ErrorCode::kFenced:
       return "fenced";
     case ErrorCode::kUnavailable:

@@ -139,7 +139,7 @@ class WithheldStubs : public testing::Test {
   template <typename T>
   void expect_a_verdict(const Future<T>& call) {
     ASSERT_EQ(call.outcome(), "lost");
-    EXPECT_TRUE(call.wait().error().may_return);
+    EXPECT_TRUE(call.wait().is(ErrorCode::kLostForNow));
     EXPECT_THAT(call.wait().error().message, testing::HasSubstr("etcd was restored"));
     EXPECT_LT(s->world().now() - began, 15s);
   }
@@ -350,8 +350,7 @@ Error error_after_a_roll_that_reached(size_t slots, Scenario& s) {
 TEST(ForgottenRoll, ThatMayNotHaveBeenChosenLeavesTheSessionLostOnlyForNow) {
   Scenario s(with_extents_of(2));
   const Error error = error_after_a_roll_that_reached(6, s);
-  EXPECT_EQ(error.code, ErrorCode::kLost);
-  EXPECT_TRUE(error.may_return);
+  EXPECT_EQ(error.code, ErrorCode::kLostForNow);
   EXPECT_EQ(s.resume("c").outcome(), "ok");
 }
 
@@ -359,7 +358,6 @@ TEST(ForgottenRoll, ControlThatNoMajorityCanHaveMissed) {
   Scenario s(with_extents_of(2));
   const Error error = error_after_a_roll_that_reached(7, s);
   EXPECT_EQ(error.code, ErrorCode::kLost);
-  EXPECT_FALSE(error.may_return);
   EXPECT_EQ(s.resume("c").outcome(), "lost");
 }
 

@@ -131,8 +131,7 @@ TEST_F(ExchangedAddresses, DoNotMakeAResumeSayThatTheSessionIsLostForGood) {
   const auto resumed = s.resume("next");
   let_everybody_hear();
   const Result<ScriptedSession> result = resumed.wait();
-  EXPECT_TRUE(result || !result.is(ErrorCode::kLost) || result.error().may_return)
-      << result.error().message;
+  EXPECT_FALSE(result.is(ErrorCode::kLost)) << result.error().message;
   EXPECT_THAT((*s.resume("later")).blocks(), ElementsAre("a", "b", "c"));
 }
 

@@ -185,7 +185,7 @@ TEST_F(ForgottenRecovery, ControlInWhichNoneTookPlaceAndTheNewerNodesStartOrAreF
   s.etcd().restore_backup(backup);
   s.etcd().renew_id();
   start(first);
-  EXPECT_TRUE(s.resume("b").wait().error().may_return);
+  EXPECT_TRUE(s.resume("b").wait().is(ErrorCode::kLostForNow));
   start({later[0]});
   Request request;
   request.mutable_steer()->set_forget(later[1]->name());

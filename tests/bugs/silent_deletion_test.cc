@@ -209,7 +209,7 @@ TEST(DeletionBesideRivals, ComesToItsVerdict) {
     s.client("rival").resume(kName, 1s, [](const auto&) {});
     s.wait(1s);
   }
-  EXPECT_TRUE(removed->is(ErrorCode::kLost)) << removed->error().message;
+  EXPECT_TRUE(removed->is_loss()) << removed->error().message;
 }
 
 // Twice as many racks, so that the recovery finds room for a new extent.

@@ -128,7 +128,8 @@ class FormerHolder : public RepairTest {
     ScriptedSession resumed = *session;
     const auto block = resumed.read(0);
     if (block.ok()) return "readable";
-    return block.outcome() + (block.wait().error().may_return ? ", may return" : " for good");
+    return block.outcome() +
+           (block.wait().is(ErrorCode::kLostForNow) ? ", may return" : " for good");
   }
 
   void drain_its_successor() {

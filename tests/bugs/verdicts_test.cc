@@ -210,7 +210,7 @@ TEST_F(ForgottenHolders, ControlWhileTheyAreStillMembers) {
 }
 
 // A roll has been decided, and the write that records it in etcd is late. Half of the old
-// extent's nodes restart without their votes, and no fragment is lost. Without `may_return`, *lost*
+// extent's nodes restart without their votes, and no fragment is lost. *Lost*
 // means that no waiting helps, and callers delete or recover the session (log_end.cc, `lost_end`).
 class LateSeal : public testing::Test {
  protected:
@@ -245,8 +245,7 @@ TEST_F(LateSeal, AnEndThatIsLostForGoodDoesNotComeBack) {
   seal.reset();
   s.wait(1min);
   ASSERT_THAT((*s.open("late")).blocks(), ElementsAre("a0"));
-  EXPECT_TRUE(opened || !opened.is(ErrorCode::kLost) || opened.error().may_return)
-      << opened.error().message;
+  EXPECT_FALSE(opened.is(ErrorCode::kLost)) << opened.error().message;
 }
 
 TEST_F(LateSeal, TheOwnerDoesNotRepeatLostOnceTheSessionIsBack) {

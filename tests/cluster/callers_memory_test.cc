@@ -54,7 +54,7 @@ TEST_F(PlacedBlocks, ThatWereYieldedStayAndNoOthersWhenTheStreamFails) {
   std::vector<Block> yielded;
   Result<std::optional<Block>> next = blocks.next();
   for (; next && *next; next = blocks.next()) yielded.push_back(**next);
-  ASSERT_THAT(next, FailsWith(ErrorCode::kLost));
+  ASSERT_THAT(next, FailsWith(ErrorCode::kLostForNow));
   ASSERT_EQ(yielded.size(), 3);
   for (const Block& block : yielded) expect_exact(block);
   EXPECT_TRUE(is_blank(ByteView(memory).subspan(3 * kMiB)));

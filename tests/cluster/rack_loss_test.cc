@@ -57,16 +57,17 @@ TEST_P(RackLoss, OfSixMakesBlocksLostAndNeverWrong) {
   auto blocks = resumed.blocks();
   auto next = blocks.next();
   while (next && next->has_value()) next = blocks.next();
-  ASSERT_THAT(next, FailsWith(ErrorCode::kLost));
+  ASSERT_THAT(next, FailsWith(ErrorCode::kLostForNow));
   ASSERT_FALSE(next.error().lost_blocks.empty());
-  EXPECT_THAT(resumed.read(next.error().lost_blocks[0]), FailsWith(ErrorCode::kLost));
+  EXPECT_THAT(resumed.read(next.error().lost_blocks[0]), FailsWith(ErrorCode::kLostForNow));
 }
 
 TEST_P(RackLoss, OfAMajorityRefusesAResumeAndCutsNothing) {
   fill();
   const Names racks = lose(8);
-  EXPECT_THAT(cluster->connect().resume("s", 5s),
-              testing::AnyOf(FailsWith(ErrorCode::kLost), FailsWith(ErrorCode::kUnavailable)));
+  EXPECT_THAT(
+      cluster->connect().resume("s", 5s),
+      testing::AnyOf(FailsWith(ErrorCode::kLostForNow), FailsWith(ErrorCode::kUnavailable)));
   cluster->revive(racks);
   if (GetParam() != Fault::kPowerOff) return expect_whole(resume());
 
@@ -92,8 +93,7 @@ TEST_F(Restart, LostBlocksComeBackWithTheirHolders) {
   cluster->inflict(Fault::kKill, racks);
   Session resumed = resume();
   const auto lost = resumed.read(1);
-  ASSERT_THAT(lost, FailsWith(ErrorCode::kLost));
-  EXPECT_TRUE(lost.error().may_return);
+  ASSERT_THAT(lost, FailsWith(ErrorCode::kLostForNow));
   cluster->revive(racks);
   expect_whole(resumed);
 }

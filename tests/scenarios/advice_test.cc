@@ -16,7 +16,7 @@ TEST(Advice, WhileMostNodesAreFrozenItIsToWaitAndWaitingWorks) {
   for (Node* node : frozen) node->process().pause();
   for (const Error& error : {s.resume("b").wait().error(),
                              ScriptedSession::remove(s.client("c"), kName).wait().error()}) {
-    EXPECT_TRUE(error.may_return);
+    EXPECT_EQ(error.code, ErrorCode::kLostForNow);
     EXPECT_THAT(error.message, AllOf(HasSubstr("wait"), Not(HasSubstr("salvage"))));
   }
   for (Node* node : frozen) node->process().resume();
@@ -32,7 +32,7 @@ TEST(Advice, OnceMostNodesHaveLostTheirMemoryItIsToSalvage) {
   power_cycle(wiped);
   s.wait(5s);
   const Error error = s.resume("b").wait().error();
-  EXPECT_FALSE(error.may_return);
+  EXPECT_EQ(error.code, ErrorCode::kLost);
   EXPECT_THAT(error.message, AllOf(HasSubstr("salvage"), Not(HasSubstr("wait"))));
 }
 

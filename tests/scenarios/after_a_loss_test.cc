@@ -189,7 +189,7 @@ TEST_F(LostHeaders, ANameComesBackWithoutARead) {
     return handle.find(name);
   };
   for (Handle* handle : {&life.a.handle(), &reader.handle()}) {
-    EXPECT_TRUE(ask_twice(*handle, "x").is(ErrorCode::kLost));
+    EXPECT_TRUE(ask_twice(*handle, "x").is(ErrorCode::kLostForNow));
   }
   bring_them_back();
   for (Handle* handle : {&life.a.handle(), &reader.handle()}) {
@@ -245,7 +245,7 @@ TEST(AfterALoss, NamesAreGivenAgainOnceTheHiddenBlocksAreOverwrittenOrTruncated)
   life.erase(0, true);
   life.resume_in_a_new_process();
   const Result<uint32_t> refused = life.a.append("new", {.name = "plan"}).wait();
-  ASSERT_TRUE(refused.is(ErrorCode::kLost));
+  ASSERT_TRUE(refused.is(ErrorCode::kLostForNow));
   EXPECT_THAT(refused.error().lost_blocks, ElementsAre(0, 1));
   EXPECT_EQ(life.a.write(1, "new", {.critical = true, .name = "plan"}).outcome(), "lost");
 

@@ -229,7 +229,7 @@ TEST(Execution, ADeletionSaysThatSilentNodesMayReturn) {
   std::optional<Status> removed;
   s.client("b").remove(kName, {}, 1min, [&](const Status& status) { removed = status; });
   ASSERT_TRUE(s.world().run_until([&] { return removed.has_value(); }, 2min));
-  EXPECT_TRUE(removed->is(ErrorCode::kLost) && removed->error().may_return);
+  EXPECT_TRUE(removed->is(ErrorCode::kLostForNow));
 }
 
 TEST(Execution, TruncatedBlocksStayAwayWhenTheExtentWithTheTruncationIsDropped) {

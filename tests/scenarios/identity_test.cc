@@ -241,8 +241,7 @@ TEST(RestoredEtcd, WithholdsOldSessionsOnlyWhileTooManyRacksAreSilent) {
   ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
   restore(s, s.etcd().keys().revision(), 5);
   const Result<ScriptedSession> early = s.resume("b").wait();
-  ASSERT_TRUE(early.is(ErrorCode::kLost));
-  EXPECT_TRUE(early.error().may_return);
+  ASSERT_TRUE(early.is(ErrorCode::kLostForNow));
   EXPECT_THAT(s.nodes().back().server().report().alarms(),
               testing::Contains(testing::HasSubstr("enough racks")));
   s.nodes()[0].start();

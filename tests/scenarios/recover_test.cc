@@ -553,8 +553,7 @@ TEST(Recover, NeedsNoForceIfOnlyALateSealCouldBringTheSessionBack) {
   for (int slot = 0; slot < 8; ++slot) restart_without_witness(*holders[slot]);
   s.wait(1min);
   const Result<ScriptedSession> resumed = s.resume("b").wait();
-  ASSERT_TRUE(resumed.is(ErrorCode::kLost));
-  EXPECT_TRUE(resumed.error().may_return);
+  ASSERT_TRUE(resumed.is(ErrorCode::kLostForNow));
   EXPECT_TRUE((*recover(s)).was_lost);
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("a0"));
 }
@@ -576,8 +575,7 @@ class SilentSurvivors : public testing::Test {
 
 TEST_F(SilentSurvivors, AreWaitedForByARecoveryWithoutForce) {
   const Result<Recovery> refused = recover(s).wait();
-  ASSERT_TRUE(refused.is(ErrorCode::kLost));
-  EXPECT_TRUE(refused.error().may_return);
+  ASSERT_TRUE(refused.is(ErrorCode::kLostForNow));
   for (size_t slot = 7; slot < holders.size(); ++slot) holders[slot]->process().resume();
   s.wait(10s);
   EXPECT_EQ((*recover(s)).blocks, 1);

@@ -64,8 +64,7 @@ TEST(Regression, ASessionWhoseMachinesWereReplacedIsLostRatherThanUnavailable) {
   for (int slot = 0; slot < 7; ++slot) holders[slot]->power_off();
 
   const Result<ScriptedSession> resumed = s.resume("b").wait();
-  ASSERT_TRUE(resumed.is(ErrorCode::kLost));
-  EXPECT_TRUE(resumed.error().may_return);
+  ASSERT_TRUE(resumed.is(ErrorCode::kLostForNow));
 }
 
 TEST(Regression, AnOwnerIsToldOfTheLossTooAndGoesOnWhenItsNodesReturn) {
@@ -76,8 +75,7 @@ TEST(Regression, AnOwnerIsToldOfTheLossTooAndGoesOnWhenItsNodesReturn) {
   for (int slot = 0; slot < 7; ++slot) holders[slot]->process().pause();
 
   const auto read = a.read(0).wait();
-  ASSERT_TRUE(read.is(ErrorCode::kLost));
-  EXPECT_TRUE(read.error().may_return);
+  ASSERT_TRUE(read.is(ErrorCode::kLostForNow));
 
   for (int slot = 0; slot < 7; ++slot) holders[slot]->process().resume();
   EXPECT_TRUE(a.append("a1").ok());

@@ -36,7 +36,7 @@ TEST_P(FewSurvivors, ReportALossWithinFifteenSecondsAndTakeItBack) {
     for (int again = 0; again < 10; ++again, s.wait(4s)) {
       const Duration began = s.world().now();
       const Result<std::string> read = a.read(0).wait();
-      ASSERT_TRUE(read.is(ErrorCode::kLost) && read.error().may_return) << seed << " " << again;
+      ASSERT_TRUE(read.is(ErrorCode::kLostForNow)) << seed << " " << again;
       EXPECT_LT((s.world().now() - began) / 1ms, 15'000) << seed << " " << again;
     }
     for (Node* node : frozen) node->process().resume();

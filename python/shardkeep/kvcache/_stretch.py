@@ -27,7 +27,7 @@ from itertools import takewhile
 from typing import Any, NamedTuple
 
 from .. import aio
-from .._errors import Exists, Fenced, InDoubt, Lost, NotFound
+from .._errors import Exists, Fenced, InDoubt, Lost, LostForNow, NotFound
 from .._handles import BlockInfo
 from ._branch import Branch, Chunk, Key, Rows, seconds_until
 from ._outcomes import Outcomes
@@ -51,7 +51,7 @@ async def _describe_blocks(session: aio.Session, deadline: float) -> Sequence[Bl
     """A block whose name is lost is given none, so that its chunk is cut off and stored again."""
     try:
         return await session.list(timeout=seconds_until(deadline))
-    except Lost as lost:
+    except (Lost, LostForNow) as lost:
         if not (hidden := set(lost.blocks)):
             raise
     return [
@@ -83,8 +83,6 @@ class Stretch:
         except NotFound:
             self._shared.outcomes.add("open", "not_found")
         except Lost as lost:
-            if lost.may_return:
-                raise
             self._shared.outcomes.add_failure("open", lost)
             with suppress(NotFound):  # The name would otherwise stay unusable for good.
                 timeout = seconds_until(deadline)

@@ -14,7 +14,18 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import TypeVar
 
-from .. import Client, Error, Exists, Fenced, InDoubt, Lost, NotFound, Session, Unavailable
+from .. import (
+    Client,
+    Error,
+    Exists,
+    Fenced,
+    InDoubt,
+    Lost,
+    LostForNow,
+    NotFound,
+    Session,
+    Unavailable,
+)
 from .._arguments import Seconds
 from ._records import Records
 from ._thread import Pruned, Thread
@@ -132,10 +143,7 @@ class Hold:
             self._drop()
             try:
                 self._client.delete(self._name)
-            except Lost as lost:
-                # Nodes that are only silent could return, and serve the thread's owner again.
-                if lost.may_return:
-                    raise
+            except Lost:
                 self._client.delete(self._name, force=True)
 
     def _write_once(
@@ -180,7 +188,7 @@ class Hold:
     def _catch_up(self) -> None:
         if self._thread:
             # These concern the handle's session, and the name may belong to another by now.
-            with suppress(Fenced, NotFound, Lost), self._dropping_on_error():
+            with suppress(Fenced, NotFound, Lost, LostForNow), self._dropping_on_error():
                 return self._thread.refresh()
         self._thread = self._observe()
 

@@ -25,7 +25,18 @@ from langgraph.checkpoint.base import (
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
-from .. import Client, Error, Exists, Fenced, InDoubt, Invalid, Lost, NotFound, Unavailable
+from .. import (
+    Client,
+    Error,
+    Exists,
+    Fenced,
+    InDoubt,
+    Invalid,
+    Lost,
+    LostForNow,
+    NotFound,
+    Unavailable,
+)
 from .._arguments import Seconds, milliseconds
 from ._lineage import HEAD_WHEN_READ, Lineage, Writer
 from ._ownership import Hold, Holds
@@ -225,7 +236,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         while parent and unfinished:
             try:
                 ancestor = self._get_ancestor(parent)
-            except Lost:
+            except (Lost, LostForNow):
                 if is_written:
                     raise
                 break
@@ -406,7 +417,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         def remove(thread: Thread) -> None:
             thread.remove(of_runs(thread), thread.writes_of(runs), on_erased)
 
-        damaged: dict[str, Lost] = {}
+        damaged: dict[str, Lost | LostForNow] = {}
         with _doubting_a_partial_erasure() as on_erased:
             for thread_id in self._thread_ids() if runs else ():
                 try:
@@ -414,15 +425,15 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
                         self._hold(thread_id).edit(remove)
                 except UnfinishedCopy:
                     pass
-                except Lost as lost:
+                except (Lost, LostForNow) as lost:
                     damaged[thread_id] = lost
             if damaged:
                 first = next(iter(damaged.values()))
-                raise Lost(
+                is_final = all(isinstance(lost, Lost) for lost in damaged.values())
+                raise (Lost if is_final else LostForNow)(
                     f"the runs may be left in the threads {sorted(damaged)} and in no others, so "
                     f"prune or delete those: {first}",
                     first.blocks,
-                    any(lost.may_return for lost in damaged.values()),
                 ) from first
 
     def copy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
@@ -572,7 +583,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             try:
                 if item := self._load_if(filter, thread_id, space, id_):
                     yield item
-            except Lost:
+            except (Lost, LostForNow):
                 if not self._skip_lost_history:
                     raise
 

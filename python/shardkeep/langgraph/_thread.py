@@ -19,7 +19,7 @@ from langgraph.checkpoint.base import (
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
-from .. import Error, InDoubt, Lost, NotFound
+from .. import Error, InDoubt, Lost, LostForNow, NotFound
 from ._records import Records, digest
 
 # A value this small is cheaper to repeat in every checkpoint than to write, demote and read apart.
@@ -333,7 +333,7 @@ class Thread:
         deltas = set(metadata.get("counters_since_delta_snapshot") or ())
         # The counters are only of this graph's channels, and another release of it may have more.
         if parent and self.has(space, parent):
-            with suppress(Lost):  # Nothing can be rebuilt from it then.
+            with suppress(Lost, LostForNow):  # Nothing can be rebuilt from it then.
                 inherited = set(self._header(space, parent)["from_ancestors"])
                 deltas |= inherited.intersection(checkpoint["channel_versions"])
         return sorted(deltas.difference(checkpoint["channel_values"]))
@@ -350,7 +350,9 @@ class Thread:
         carried: dict[str, _Typed | range] = {}
         if not (parent and self.has(space, parent)):
             return carried
-        with suppress(Lost):  # A read of such a channel then looks at the parent, and reports it.
+        with suppress(
+            Lost, LostForNow
+        ):  # A read of such a channel then looks at the parent, and reports it.
             header = self._header(space, parent)
             if untouched.isdisjoint([*header["inline"], *header["apart"]]):
                 return carried
@@ -456,7 +458,7 @@ class Thread:
         spared = writes & self._writes_built_on(kept)
         for space, ids in self._ids.items():
             if next_head := next((id_ for id_ in reversed(ids) if (id_, space) in kept), None):
-                with suppress(Lost):  # A read will report it.
+                with suppress(Lost, LostForNow):  # A read will report it.
                     self._promote(space, self._needed_by(space, next_head))
         parts = {record for id_, space in doomed for record in self._parts(space, id_)}
         strays = self._stray_values() | self._stray_writes()
@@ -580,7 +582,9 @@ class Thread:
             self.records.promote(record)
 
     def set_classes(self, space: str) -> None:
-        with suppress(Lost):  # The checkpoint is stored, and a read will report what is lost.
+        with suppress(
+            Lost, LostForNow
+        ):  # The checkpoint is stored, and a read will report what is lost.
             needed = self._needed(space)
             self._promote(space, needed)
             critical = self._critical[space]

@@ -19,7 +19,7 @@ constexpr const char* kExitCodes =
     "Exit codes: 0 done, 1 unexpected failure, 2 invalid use or input, 3 not found, 4 exists or "
     "in\n"
     "use, 5 data lost, 6 unavailable, 7 a write is in doubt, 8 fenced by another owner, 9 full,\n"
-    "10 denied.";
+    "10 denied, 11 data lost for now.";
 
 int exit_code(ErrorCode code) {
   switch (code) {
@@ -41,6 +41,8 @@ int exit_code(ErrorCode code) {
       return 9;
     case ErrorCode::kDenied:
       return 10;
+    case ErrorCode::kLostForNow:
+      return 11;
   }
   return 1;
 }

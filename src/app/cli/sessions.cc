@@ -78,14 +78,14 @@ Error failed_put(const Error& cause, const std::string& name, uint32_t first, ui
 // A block that is lost together with its header has no description.
 std::vector<std::optional<BlockInfo>> describe_blocks(const Session& session) {
   const auto listed = session.list();
-  if (!listed.is(ErrorCode::kLost)) {
+  if (!listed.is_loss()) {
     const std::vector<BlockInfo> blocks = or_throw(listed);
     return {blocks.begin(), blocks.end()};
   }
   std::vector<std::optional<BlockInfo>> blocks(session.size());
   for (uint32_t index = 0; index < blocks.size(); ++index) {
     const auto info = session.info(index);
-    if (!info.is(ErrorCode::kLost)) blocks[index] = or_throw(info);
+    if (!info.is_loss()) blocks[index] = or_throw(info);
   }
   return blocks;
 }

@@ -79,7 +79,7 @@ Pending Handle::finish_listing(Callback<Ok> done) {
   const auto confirm_log = [this](Callback<Ok> confirmed) { return confirm(std::move(confirmed)); };
   return list_the_rest(context_, log_, lister_, confirm_log, [this, done](const Status& outcome) {
     // Those who wait are told, and the listing goes on.
-    if (!outcome && outcome.error().may_return) {
+    if (outcome.is(ErrorCode::kLostForNow)) {
       writer_->cancel({0, next_id_}, outcome.error());
       listing_->kick();
       return done(outcome);
@@ -174,9 +174,8 @@ Result<uint32_t> Handle::find(const std::string& name) {
     return Error{ErrorCode::kNotFound, fmt::format("no block is named '{}'", name)};
   }
   seek_missing_headers();
-  return Error{.code = ErrorCode::kLost,
-               .message = "a part of the session is lost, and the name may be in it",
-               .may_return = true};
+  return Error{.code = ErrorCode::kLostForNow,
+               .message = "a part of the session is lost, and the name may be in it"};
 }
 
 void Handle::seek_missing_headers() {

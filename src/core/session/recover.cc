@@ -13,19 +13,17 @@ namespace shardkeep {
 namespace {
 
 Error nodes_may_return() {
-  return {.code = ErrorCode::kLost,
+  return {.code = ErrorCode::kLostForNow,
           .message =
               "most of the session's nodes are silent, and nothing is lost if they "
-              "return: wait for them, or stop its owner and recover it with `force`",
-          .may_return = true};
+              "return: wait for them, or stop its owner and recover it with `force`"};
 }
 
 Error survivors_are_silent() {
-  return {.code = ErrorCode::kLost,
+  return {.code = ErrorCode::kLostForNow,
           .message =
               "some of the session's nodes are silent, and may remember more than the others: "
-              "wait for them, or recover it with `force` if they are gone for good",
-          .may_return = true};
+              "wait for them, or recover it with `force` if they are gone for good"};
 }
 
 // Whether the open extent's slots could have a majority behind a partition, if they have not lost
@@ -130,10 +128,10 @@ class Recover : public MultiStepCall<Recovery> {
             const bool was_lost = found->view.manifest().recoveries() != recoveries_before_;
             return conclude(found->view, Recovery{was_lost, found->mark.blocks()});
           }
-          if (!found.is(ErrorCode::kLost)) return end(found.error());
-          may_return_ = found.error().may_return;
+          if (!found.is_loss()) return end(found.error());
+          may_return_ = found.is(ErrorCode::kLostForNow);
           if (force_) return salvage(view, {});
-          found.error().may_return ? end(nodes_may_return()) : hear_all_survivors(view);
+          found.is(ErrorCode::kLostForNow) ? end(nodes_may_return()) : hear_all_survivors(view);
         });
   }
 
@@ -233,8 +231,8 @@ class Recover : public MultiStepCall<Recovery> {
     *closed.mutable_successor() = successor_in(view, index);
     const auto on_closed = [this, view, roll, index](Result<LogEnd> moved_on) {
       if (moved_on) return make_sure_it_is_lost(std::move(moved_on->view));
-      if (!moved_on.is(ErrorCode::kLost)) return end(moved_on.error());
-      if (moved_on.error().may_return && !force_) return end(nodes_may_return());
+      if (!moved_on.is_loss()) return end(moved_on.error());
+      if (moved_on.is(ErrorCode::kLostForNow) && !force_) return end(nodes_may_return());
       close_successors(view, roll, index + 1);
     };
     on_timeout_ = {ErrorCode::kInDoubt, "no answer in time; its owner may be fenced: try again"};
@@ -273,7 +271,7 @@ class Recover : public MultiStepCall<Recovery> {
     const log_end::Claim action{context_.runtime.random.id<HandleId>()};
     step_ = find_log_end(context_, view, action, [this, view](Result<LogEnd> found) {
       if (found) return conclude(view, Recovery{true, found->mark.blocks()});
-      if (!found.is(ErrorCode::kLost)) return end(found.error());
+      if (!found.is_loss()) return end(found.error());
       make_sure_it_is_lost(view);  // The successor is lost as well.
     });
   }

@@ -151,7 +151,7 @@ class Delete : public MultiStepCall<Ok> {
       step_ = find_log_end(context_, view_, action, [this](const auto& left) {
         // A forced deletion may have overtaken this one, and have yet to become final.
         if (left.is(ErrorCode::kNotFound) && !is_mark_chosen_) return on_erased(left.error());
-        const bool has_no_majority = left.is(ErrorCode::kLost) || left.is(ErrorCode::kInDoubt);
+        const bool has_no_majority = left.is_loss() || left.is(ErrorCode::kInDoubt);
         force_&& has_no_majority ? erase() : conclude(left ? unexpected() : left.error());
       });
       if (force_) erase_if_stuck();
@@ -261,12 +261,11 @@ class Delete : public MultiStepCall<Ok> {
   // A deletion reports success as kNotFound.
   void conclude(const Error& error) {
     if (error.code == ErrorCode::kNotFound) return end(Ok{});
-    if (error.code != ErrorCode::kLost) return end(error);
-    if (error.may_return) {
-      return end(Error{.code = ErrorCode::kLost,
+    if (!error.is_loss()) return end(error);
+    if (error.code == ErrorCode::kLostForNow) {
+      return end(Error{.code = ErrorCode::kLostForNow,
                        .message = "most of the session's nodes are silent: wait for them, or "
-                                  "delete it with `force` if they are gone for good",
-                       .may_return = true});
+                                  "delete it with `force` if they are gone for good"});
     }
     end(Error{ErrorCode::kLost, "the session's nodes are gone: delete it with `force`"});
   }

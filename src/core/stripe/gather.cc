@@ -213,9 +213,8 @@ class Gather : public Fetch, Flow::Consumer {
 
   void on_news() {
     if (sources_.possible().count() >= k_) return flow_.want(ticket_, *this);
-    end(Error{.code = ErrorCode::kLost,
-              .message = "too few fragments",
-              .may_return = sources_.not_denied().count() >= k_});
+    const bool may_return = sources_.not_denied().count() >= k_;
+    end(Error{may_return ? ErrorCode::kLostForNow : ErrorCode::kLost, "too few fragments"});
   }
 
   void set_timer(Time now) {

@@ -102,7 +102,7 @@ TEST_F(PlacedStream, ThatTimesOutLeavesNoBytesInTheCallersMemory) {
 // "The block is reported lost, and nothing of it is served." Only the first is wiped.
 TEST_F(PlacedStream, ThatEndsWithLostLeavesNoBytesInTheCallersMemory) {
   cluster->inflict(Fault::kPowerOff, racks);
-  EXPECT_THAT(stream().next(), FailsWith(ErrorCode::kLost));
+  EXPECT_THAT(stream().next(), FailsWith(ErrorCode::kLostForNow));
   EXPECT_EQ(bytes_in_memory(), 0);
 }
 

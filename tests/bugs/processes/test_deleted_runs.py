@@ -67,7 +67,7 @@ def test_lost_history_in_one_thread_does_not_keep_a_run_in_another(saver, monkey
 
     def lose_history(session, index, *arguments, **options):
         if session.name.endswith("/b") and not session.info(index).critical:
-            raise shardkeep.Lost("the block is lost", [index], False)
+            raise shardkeep.Lost("the block is lost", [index])
         return read_into(session, index, *arguments, **options)
 
     monkeypatch.setattr(shardkeep.Session, "read_into", lose_history)

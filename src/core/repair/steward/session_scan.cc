@@ -42,8 +42,7 @@ SessionScan::SessionScan(RepairContext& ctx, SessionRepairState& repair_state,
   step_ = find_log_end(ctx.client, view_, action, [this, without](Result<LogEnd> found) {
     if (found.is(ErrorCode::kNotFound)) return conclude(found.error());
     if (!found) {
-      const bool for_good = found.is(ErrorCode::kLost) && !found.error().may_return;
-      return without(for_good ? End::kLost : End::kUnreachable);
+      return without(found.is(ErrorCode::kLost) ? End::kLost : End::kUnreachable);
     }
     view_ = std::move(found->view);
     learn(ctx_, view_);

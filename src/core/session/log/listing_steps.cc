@@ -83,7 +83,7 @@ class ListTheRest : public Operation {
   // The resume's manifest was stale, and may have extents that the last owner has dropped.
   void forget_dropped(wire::SessionView newer) {
     step_ = confirm_([this, newer = std::move(newer)](const Status& status) {
-      if (!status && !status.error().may_return) return finish(done_, status);
+      if (!status && !status.is(ErrorCode::kLostForNow)) return finish(done_, status);
       if (status) log_.forget_dropped(newer);
       take_step();
     });

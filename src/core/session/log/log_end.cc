@@ -16,20 +16,18 @@ using namespace log_end;
 using Outcome = Tally::Outcome;
 
 Error silent_end() {
-  return {.code = ErrorCode::kLost,
+  return {.code = ErrorCode::kLostForNow,
           .message =
               "most nodes of the session's open extent do not answer, so the end of its log is "
               "unknown for now; wait and try again, as the session comes back if they return with "
-              "their memory (see `shardkeep status`)",
-          .may_return = true};
+              "their memory (see `shardkeep status`)"};
 }
 
 Error doubted_end() {
-  return {.code = ErrorCode::kLost,
+  return {.code = ErrorCode::kLostForNow,
           .message =
               "the session may have moved on after the snapshot from which etcd was restored, and "
-              "only its silent nodes can tell: start them, or `shardkeep forget` them",
-          .may_return = true};
+              "only its silent nodes can tell: start them, or `shardkeep forget` them"};
 }
 
 Error lost_end() {
@@ -40,12 +38,11 @@ Error lost_end() {
 }
 
 Error unsealed_end() {
-  return {.code = ErrorCode::kLost,
+  return {.code = ErrorCode::kLostForNow,
           .message =
               "most nodes of the session's open extent lost their memory or their votes while it "
               "was moving to other nodes; it comes back if that move had been decided, and "
-              "otherwise open it with `salvage` to read what is left, or `shardkeep recover` it",
-          .may_return = true};
+              "otherwise open it with `salvage` to read what is left, or `shardkeep recover` it"};
 }
 
 Error deletion_in_doubt() {
@@ -468,7 +465,7 @@ class FindLogEnd : public Operation {
     if (result) result->forgotten_count = forgotten_count_;
     // The outcome is open, because whoever finds the mark on a returning slot finishes the
     // deletion.
-    if (has_sent_deletion_ && result.is(ErrorCode::kLost)) result = deletion_in_doubt();
+    if (has_sent_deletion_ && result.is_loss()) result = deletion_in_doubt();
     finish(done_, std::move(result));
   }
 
@@ -506,11 +503,10 @@ bool deposes(const wire::Mark& seen, HandleId handle, Ballot ballot) {
 }
 
 Error withheld_error() {
-  return {.code = ErrorCode::kLost,
+  return {.code = ErrorCode::kLostForNow,
           .message =
               "etcd was restored, and the session's nodes do not vote until enough racks have "
-              "answered; if this lasts, start the nodes that are down, or `shardkeep forget` them",
-          .may_return = true};
+              "answered; if this lasts, start the nodes that are down, or `shardkeep forget` them"};
 }
 
 Error recovered_error() {

@@ -61,9 +61,9 @@ using Action = std::variant<Observe, Touch, Salvage, Settle, Retake, Claim, Roll
 
 // Keeps trying until it is cancelled, or ends with an error. kNotFound means that the session was
 // deleted, and kFenced that it has another owner. kLost means that the open extent can never have a
-// majority again, or has had none for a few seconds while the catalog answers (except for Retake),
-// or that a restored catalog may have forgotten its successor. A deletion whose mark has been sent
-// ends with kInDoubt in place of kLost.
+// majority again, or that a restored catalog may have forgotten its successor. kLostForNow means
+// that it has had none for a few seconds while the catalog answers. A deletion whose mark has been
+// sent ends with kInDoubt in place of either.
 [[nodiscard]] Pending find_log_end(Context& context, wire::SessionView view, log_end::Action action,
                                    Callback<LogEnd> done);
 

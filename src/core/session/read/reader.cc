@@ -161,7 +161,7 @@ class Reader::Read : public Fetch, Backlog::Call {
 
   void on_fetched() {
     if (fetched_->ok()) return end(std::move(block_));
-    if (!fetched_->is(ErrorCode::kLost)) return end(fetched_->error());
+    if (!fetched_->is_loss()) return end(fetched_->error());
     // Check the mark first, because that needs no catalog and usually explains the failure.
     confirm([this] { is_still_wanted() ? make_sure_it_is_lost() : try_again(); });
   }
@@ -174,7 +174,7 @@ class Reader::Read : public Fetch, Backlog::Call {
         if (!reloaded) return end(reloaded.error());
         if (!is_still_wanted()) return try_again();
         if (*reloaded == Freshness::kMaybeStale) return make_sure_it_is_lost();
-        const bool may_return = fetched_->error().may_return;
+        const bool may_return = fetched_->is(ErrorCode::kLostForNow);
         if (!may_return || !has_doubts()) return end(lost(may_return));
         reader_.context_.runtime.counters.add("read.verdicts_doubted");
         version_.reset();
@@ -231,12 +231,11 @@ class Reader::Read : public Fetch, Backlog::Call {
   Error lost(bool may_return) {
     reader_.context_.runtime.counters.add("read.lost");
     const char* planner = may_return ? "; it comes back if enough of its silent holders do" : "";
-    return {ErrorCode::kLost,
+    return {may_return ? ErrorCode::kLostForNow : ErrorCode::kLost,
             fmt::format("block {} is lost: more of its holders have failed than its class "
                         "tolerates{}",
                         request_.index, planner),
-            {request_.index},
-            may_return};
+            {request_.index}};
   }
 
   void end(Result<Block> result) {

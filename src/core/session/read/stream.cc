@@ -208,11 +208,11 @@ void Stream::deliver() {
 
   // An error that names no block is about the end of the log, and this block may well be intact.
   const bool skipped =
-      options_.skip_lost && result->is(ErrorCode::kLost) && !result->error().lost_blocks.empty();
+      options_.skip_lost && result->is_loss() && !result->error().lost_blocks.empty();
   if (!*result && !skipped) return fail(result->error());
   Block block = skipped ? Block{.info = reader_.log().table().info(reads_.front().index),
                                 .lost = true,
-                                .may_return = result->error().may_return}
+                                .lost_for_now = result->is(ErrorCode::kLostForNow)}
                         : **std::move(result);
   drop_first();
   read_ahead();

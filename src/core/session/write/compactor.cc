@@ -86,7 +86,7 @@ bool Compactor::start_batch(const UsageByPosition& usage) {
     bytes += version.size;
     const auto on_read = [this, index, place = version.place](const Result<Block>& block) {
       if (block) writer_.submit(move_of(*block, place), std::nullopt, nullptr);
-      if (block.is(ErrorCode::kLost)) was_readable_[place.position] = false;
+      if (block.is_loss()) was_readable_[place.position] = false;
       const auto finished = batch_.extract(index);
       if (!batch_.empty()) return;
       // If the extent has to stay, another takes its turn. Every handle would choose it otherwise.
@@ -310,8 +310,8 @@ void Compactor::move_next() {
   const auto on_read = [this, place](Result<Block> block) {
     if (block) return submit(move_of(*block, place));
     if (block.is(ErrorCode::kNotFound)) return end_pass();
-    if (block.is(ErrorCode::kLost)) was_readable_[victim_] = false;
-    rest(block.is(ErrorCode::kLost));
+    if (block.is_loss()) was_readable_[victim_] = false;
+    rest(block.is_loss());
   };
   step_ = reader_.read({.index = index, .priority = wire::RESUME_BULK}, on_read);
 }

@@ -143,7 +143,7 @@ void Owner::take_new_ballot() {
   const log_end::Retake action{handle_, Ballot{proposed_.ballot()}};
   step_ = find_log_end(context_, log_.view(), action, [this](Result<LogEnd> end) {
     if (end.is(ErrorCode::kNotFound)) return fence(fenced_error());
-    if (end.is(ErrorCode::kLost) && end.error().may_return) {
+    if (end.is(ErrorCode::kLostForNow)) {
       // Waiting reads fail. The handle keeps trying, because the silent slots may return.
       rounds_.fail(end.error());
       return retake();

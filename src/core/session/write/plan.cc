@@ -16,7 +16,7 @@ constexpr auto kPinned = wire::RecordHeader::PINNED;
 
 Error nothing_to_inherit(uint32_t index) {
   return {
-      ErrorCode::kLost,
+      ErrorCode::kLostForNow,
       fmt::format("block {} is lost together with its class and its name: to write it anew, say "
                   "whether it is critical",
                   index),
@@ -118,7 +118,7 @@ Status WritePlanner::check_name(const std::string& name, uint32_t index) const {
     return block == index || block >= size() || written_in_flight(block);
   });
   if (hidden.empty()) return Ok{};
-  return Error{ErrorCode::kLost,
+  return Error{ErrorCode::kLostForNow,
                fmt::format("the name '{}' may belong to a block that is lost together with its "
                            "name, such as block {}: wait for its nodes, or first truncate those "
                            "blocks or overwrite them without a name",

@@ -52,12 +52,12 @@ void Promoter::promote_next() {
     if (!planner.is_owed_a_promotion(index)) continue;
     const auto on_read = [this, place = version->place](const Result<Block>& block) {
       if (block) return submit(*block, place);
-      if (!block.is(ErrorCode::kLost) || block.error().lost_blocks.empty()) {
+      if (!block.is_loss() || block.error().lost_blocks.empty()) {
         needs_another_pass_ = true;
         return end_pass();
       }
-      if (!block.error().may_return) lost_for_good_.insert(place);
-      needs_another_pass_ |= block.error().may_return;
+      if (block.is(ErrorCode::kLost)) lost_for_good_.insert(place);
+      needs_another_pass_ |= block.is(ErrorCode::kLostForNow);
       promote_next();
     };
     step_ = reader_.read({.index = index, .priority = wire::RESUME_BULK}, on_read);

@@ -252,7 +252,7 @@ bool Writer::puts_off_refusal(Write& write, const Error& refusal) {
     return refusal.code != ErrorCode::kInvalid ||
            !without_them.plan(write.change).is(ErrorCode::kInvalid);
   }
-  if (refusal.code != ErrorCode::kLost) return false;
+  if (!refusal.is_loss()) return false;
   // The holders of the missing headers may be back. A read of a hidden block asks them again.
   if (!std::exchange(write.has_sought_headers, true)) {
     header_search_ = reader_.read({.index = refusal.lost_blocks.front()}, [this](const auto&) {
