@@ -43,7 +43,14 @@ class Capture {
     const sockaddr_in address{AF_INET, 0, {inet_addr(host)}};
     (void)(from_it ? connect : bind)(fd_, reinterpret_cast<const sockaddr*>(&address),
                                      sizeof address);
-    take(0);  // Until now it has captured all traffic, which may have filled its buffer.
+    // Until it had an address, the socket took every TCP packet of the machine. Four large ones
+    // fill it, and the kernel would then drop the first packets of the test. Some may still be on
+    // their way, so it needs room too.
+    const int room_bytes = 32 << 20;
+    if (setsockopt(fd_, SOL_SOCKET, SO_RCVBUFFORCE, &room_bytes, sizeof room_bytes) != 0) {
+      setsockopt(fd_, SOL_SOCKET, SO_RCVBUF, &room_bytes, sizeof room_bytes);
+    }
+    take(0);
   }
   Capture(const Capture&) = delete;
   ~Capture() { close(fd_); }
