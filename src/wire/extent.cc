@@ -79,8 +79,13 @@ const Address& address_of(const wire::SessionView& view, NodeId node) {
 
 bool may_be_alive(const wire::SessionView& view, NodeId node) {
   return std::ranges::any_of(view.contacts(), [&](const wire::Contact& contact) {
-    return !contact.presumed_dead() && contact.node() == raw(node);
+    return !contact.presumed_dead() && !contact.forgotten() && contact.node() == raw(node);
   });
+}
+
+bool was_forgotten(const wire::SessionView& view, NodeId node) {
+  const auto found = std::ranges::find(view.contacts(), raw(node), &wire::Contact::node);
+  return found != view.contacts().end() && found->forgotten();
 }
 
 wire::SlotRef slot_ref(const wire::Extent& extent, int slot) {

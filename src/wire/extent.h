@@ -81,6 +81,11 @@ const Address& address_of(const wire::SessionView& view, NodeId node);
 // not do, because a handle remembers that of a node whose successor has taken it.
 bool may_be_alive(const wire::SessionView& view, NodeId node);
 
+// Whether an operator has forgotten the node, or a new machine has replaced it, so that its slots
+// are gone (R8). Only a view that was read linearizably is sure to say so. A missing address proves
+// nothing, since the gateway may not have heard of the node yet.
+bool was_forgotten(const wire::SessionView& view, NodeId node);
+
 wire::SlotRef slot_ref(const wire::Extent& extent, int slot);
 wire::RecordRef record_ref(RecordId id);
 

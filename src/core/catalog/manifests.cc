@@ -87,7 +87,9 @@ struct Manifests::Attempt {
 
 Manifests::Manifests(Runtime runtime, Transport& transport, Catalog& catalog,
                      const Membership& membership)
-    : catalog_(catalog), announcer_(runtime, transport, membership) {}
+    : catalog_(catalog),
+      announcer_(runtime, transport, membership),
+      departures_(runtime.clock, catalog, membership) {}
 
 Pending Manifests::get(std::string_view name, Consistency consistency,
                        Callback<ManifestRead> done) {

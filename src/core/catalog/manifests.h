@@ -4,6 +4,7 @@
 
 #include "core/catalog/announcer.h"
 #include "core/catalog/catalog.h"
+#include "core/catalog/departures.h"
 #include "core/catalog/membership.h"
 
 namespace shardkeep {
@@ -87,6 +88,9 @@ class Manifests {
   [[nodiscard]] Pending erase_damaged(std::string_view name, Revision damaged_at,
                                       Callback<bool> done);
 
+  // Which of the nodes that a manifest names have left the cluster.
+  Departures& departures() { return departures_; }
+
   // Tells some nodes of a change that was made quietly.
   void announce(const std::string& name, const ManifestRead& read, const std::set<NodeId>& nodes) {
     announcer_.announce(hint_of(name, read), nodes);
@@ -114,6 +118,7 @@ class Manifests {
 
   Catalog& catalog_;
   Announcer announcer_;
+  Departures departures_;
 };
 
 }  // namespace shardkeep

@@ -196,6 +196,8 @@ inline constexpr size_t kMaxGatewayRequests = 4096;
 inline constexpr size_t kMaxPlacementsAtOnce = 2;
 // The most nodes or extents that one request may name, which bounds the work that it causes.
 inline constexpr int kMaxIdsInRequest = 4096;
+// A node reads all member records at most this often, to prove that nodes have left (departures.h).
+inline constexpr Duration kRecordsPausePerMember = 500us;
 // How long members have to name their slots of a session whose manifest is damaged, and how many
 // each names: enough for the open extent, and for the reserved successors of two.
 inline constexpr Duration kFindSlotsTimeout = 3s;

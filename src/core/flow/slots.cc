@@ -23,6 +23,13 @@ Slots::Slots(Peers& peers, const wire::SessionView& view)
     const NodeId node{slot.holder().node()};
     slot_peers_.push_back(&peers.at(address_of(view, node), node));
   }
+  note(view);
+}
+
+void Slots::note(const wire::SessionView& view) {
+  for (int slot = 0; slot < size(); ++slot) {
+    if (was_forgotten(view, NodeId{extent_.slots(slot).holder().node()})) gone_.set(slot);
+  }
 }
 
 void Slots::note(int slot, const wire::Reply& reply) {

@@ -28,7 +28,11 @@ class Slots {
   // Learns from a reply to a Promise, an Accept, a Peek or a Put.
   void note(int slot, const wire::Reply& reply);
 
-  // The incarnation that agreed to the slot is no more (R3).
+  // Learns from a later view of the same session which nodes were forgotten.
+  void note(const wire::SessionView& view);
+
+  // The one meaning of *gone* (R8): the slot will never vote again, because its node has said so
+  // or was forgotten. Silence never makes a slot gone, however long it lasts.
   bool is_gone(int slot) const { return gone_[slot]; }
   bool has_lost_its_majority() const {
     return size() - static_cast<int>(gone_.count()) < majority_of(extent_);

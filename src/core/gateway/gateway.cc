@@ -205,7 +205,10 @@ void Gateway::start(Job& job) {
 
 void Gateway::lookup(Job& job, Consistency consistency) {
   const auto on_read = [this, &job, consistency](const Result<ManifestRead>& read) {
-    if (read && read->manifest) return answer(job, with_view(Reply::OK, *read));
+    if (read && read->manifest) {
+      return consistency == Consistency::kAnyCopy ? answer(job, with_view(Reply::OK, *read))
+                                                  : answer_with_departures(job, *read);
+    }
     // A member's own copy may be older than the session.
     if (consistency == Consistency::kAnyCopy) return lookup(job, Consistency::kLogged);
     if (!read && job.request.lookup().even_if_damaged()) {
@@ -218,6 +221,15 @@ void Gateway::lookup(Job& job, Consistency consistency) {
     answer(job, read ? reply_of(Reply::NOT_FOUND) : refusal_for(read.error()));
   };
   job.step = manifests_.get(job.request.lookup().session(), consistency, on_read);
+}
+
+// A caller that needs a linearizable read may be about to decide that slots are gone.
+void Gateway::answer_with_departures(Job& job, const ManifestRead& read) {
+  const auto reply = [this, &job, read] { answer(job, with_view(Reply::OK, read)); };
+  std::set<NodeId> nodes = nodes_of(*read.manifest);
+  nodes.erase(NodeId{});  // Of a vacant slot.
+  if (!manifests_.departures().is_behind(nodes, read.changed_at)) return reply();
+  job.step = manifests_.departures().catch_up(reply);
 }
 
 void Gateway::lookup_in_every_copy(Job& job) {
@@ -355,7 +367,7 @@ void Gateway::reserve(Job& job, const wire::Extent& successor, Revision placed_a
 // and nodes free those that stay unpublished too long. An earlier copy of the request may have
 // succeeded, so a failure leaves the outcome open.
 void Gateway::create_if_counted(Job& job) {
-  job.slots = std::make_unique<Slots>(peers_, view_of(job.request.create().manifest()));
+  job.slots = std::make_unique<Slots>(peers_, view_of(job.request.create().manifest(), {}));
   job.step = peek_round(*job.slots, [this, &job](const Tally& tally) {
     if (tally.outcome == Tally::Outcome::kMajority) return create(job);
     answer(job, reply_of(Reply::UNAVAILABLE, "the new session's nodes do not confirm its slots"));
@@ -522,7 +534,8 @@ void Gateway::answer(Job& job, const Reply& reply) {
   ended.mapped().respond(reply, {});
 }
 
-wire::SessionView Gateway::view_of(const wire::Manifest& manifest) const {
+wire::SessionView Gateway::view_of(const wire::Manifest& manifest,
+                                   std::optional<Revision> changed_at) const {
   wire::SessionView view;
   *view.mutable_manifest() = manifest;
   view.set_fleet_size(membership_.member_list().by_name().size());
@@ -532,9 +545,12 @@ wire::SessionView Gateway::view_of(const wire::Manifest& manifest) const {
   }
   for (const NodeId node : nodes_of(manifest)) {
     const KnownMember* peer = membership_.find(node);
-    if (!peer) continue;
+    const bool has_left = changed_at && manifests_.departures().has_left(node, *changed_at);
+    if (node == NodeId{} || (!peer && !has_left)) continue;
     wire::Contact& contact = *view.add_contacts();
     contact.set_node(raw(node));
+    contact.set_forgotten(has_left);
+    if (!peer) continue;
     contact.set_address(peer->member().address());
     contact.set_presumed_dead(membership_.is_given_up(*peer));
   }
@@ -543,7 +559,7 @@ wire::SessionView Gateway::view_of(const wire::Manifest& manifest) const {
 
 Reply Gateway::with_view(Reply::Status status, const ManifestRead& read) const {
   Reply reply = reply_of(status);
-  *reply.mutable_view() = view_of(*read.manifest);
+  *reply.mutable_view() = view_of(*read.manifest, read.changed_at);
   reply.mutable_view()->set_revision(read.changed_at);
   return reply;
 }

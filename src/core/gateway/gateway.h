@@ -58,6 +58,7 @@ class Gateway {
   void refuse_once_cut_off(Job& job);
   void start(Job& job);
   void lookup(Job& job, Consistency consistency);
+  void answer_with_departures(Job& job, const ManifestRead& read);
   void lookup_in_every_copy(Job& job);
   void prove_absence(Job& job);
   void prove_presence(Job& job);
@@ -81,7 +82,8 @@ class Gateway {
   bool could_a_majority_be_down() const;
   void tell_if_forced(const Job& job, const wire::Reply& reply) const;
   void answer(Job& job, const wire::Reply& reply);
-  wire::SessionView view_of(const wire::Manifest& manifest) const;
+  wire::SessionView view_of(const wire::Manifest& manifest,
+                            std::optional<Revision> changed_at) const;
   wire::Reply with_view(wire::Reply::Status status, const ManifestRead& read) const;
   wire::Reply view_after(const Result<ManifestOutcome>& outcome, uint64_t session_id) const;
 

@@ -281,7 +281,7 @@ class FindLogEnd : public Operation {
     if (reload_ && !is_polling_) return;
     reload([this, tally, was_long = is_long_unanswered()](const auto&) {
       if (is<Salvage>()) return settle_for(tally.remembered);
-      if (tally.outcome == Outcome::kImpossible) {
+      if (slots_->has_lost_its_majority()) {
         if (!may_be_sealed_late()) return end(lost_end());
         if (was_long) end(unsealed_end());
         return;
@@ -428,6 +428,7 @@ class FindLogEnd : public Operation {
             return move_to(is_behind ? view_ : std::move(view));
           }
           *view_.mutable_contacts() = view.contacts();
+          slots_->note(view_);
           has_successors_ = !is_behind && !view.manifest().successors().empty();
           if_same(view);
         });

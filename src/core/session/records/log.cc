@@ -86,7 +86,9 @@ void Log::update_holders(const wire::SessionView& newer) {
   // A view has no contact for a holder that is no longer a member. Nobody vouches for such a node.
   const std::set<uint64_t> gone = named_without_contact(newer);
   for (wire::Contact& contact : *view_.mutable_contacts()) {
-    if (gone.contains(contact.node())) contact.set_presumed_dead(true);
+    if (!gone.contains(contact.node())) continue;
+    contact.set_presumed_dead(true);
+    contact.clear_forgotten();  // It may have returned, and got a slot since.
   }
   for (const wire::Contact& contact : newer.contacts()) {
     auto& contacts = *view_.mutable_contacts();
