@@ -2,6 +2,7 @@
 // a Result, and is never thrown.
 #pragma once
 
+#include <concepts>
 #include <cstdint>
 #include <functional>
 #include <string>
@@ -49,6 +50,9 @@ class [[nodiscard]] Result {
  public:
   Result(T value) : state_(std::in_place_index<0>, std::move(value)) {}      // NOLINT: implicit
   Result(Error error) : state_(std::in_place_index<1>, std::move(error)) {}  // NOLINT: implicit
+  template <std::derived_from<T> U>
+  Result(const Result<U>& other)  // NOLINT: implicit
+      : Result(other ? Result(T(*other)) : Result(other.error())) {}
 
   bool ok() const { return state_.index() == 0; }
   explicit operator bool() const { return ok(); }

@@ -15,8 +15,8 @@
 //
 // The writes are `append`, `append_batch`, `extend`, `write`, `truncate` and `demote`. To pipeline
 // them, make the next without waiting. If one fails, for any reason, so do those made before its
-// callback runs, by any thread. As that can be at any moment, set `options.pipelined` on all but
-// the first: then the pipeline cannot leave a hole. A write that fails only for being behind
+// callback runs, by any thread. As that can be at any moment, give all of them the same
+// `options.pipeline`: then they cannot leave a hole. A write that fails only for being behind
 // another is kUnavailable, unless the cause applies to it too: kFull, kFenced, kDenied or kInDoubt.
 #pragma once
 
@@ -58,12 +58,16 @@ class Session {
   struct Impl;
   explicit Session(std::shared_ptr<Impl> impl);
 
+  // Begins a pipeline. Once any write of this handle fails, so does every later write that is given
+  // the pipeline, on whichever thread. The session therefore holds a prefix of the pipeline's
+  // writes. Failures that have been reported before this call do not count.
+  Pipeline pipeline() const;
+
   // Adds a block at the end and returns its index.
   //
   // To pipeline appends, call `append_async` again without waiting. If an append fails, so do all
   // writes that were made before its callback ran. A write made just after that would take the
-  // failed block's index. To prevent this, set `options.pipelined` on all writes but the first:
-  // they then fail too, and the session holds a prefix of the pipeline.
+  // failed block's index. To prevent this, give all of them the same `options.pipeline`.
   Result<uint32_t> append(std::span<const std::byte> data, WriteOptions options = {});
   Call append_async(std::span<const std::byte> data, WriteOptions options, Callback<uint32_t> done);
 

@@ -13,6 +13,8 @@
 #include <span>
 #include <string>
 
+#include "shardkeep/result.h"
+
 namespace shardkeep {
 
 inline constexpr size_t kUsualBlockBytes = size_t{2} << 20;
@@ -85,6 +87,22 @@ struct Recovery {
   uint32_t blocks = 0;
 };
 
+// A series of one handle's writes that has no hole: see Session::pipeline. It is a plain value, so
+// it may be copied, and used by any thread or callback.
+class Pipeline {
+ public:
+  // Only the library makes one, and looks inside.
+  struct Start {
+    uint64_t handle = 0;
+    uint64_t failures = 0;  // How many of the handle's writes had been reported as failed.
+  };
+  explicit Pipeline(Start start) : start_(start) {}
+  const Start& start() const { return start_; }
+
+ private:
+  Start start_;
+};
+
 struct WriteOptions {
   // If true, the block stays critical until it is demoted. If empty, an appended block is bulk and
   // an overwritten block keeps its class. A write inside the critical window is always critical.
@@ -93,19 +111,23 @@ struct WriteOptions {
   // keeps its name, unless the block reads *lost* because its header is missing.
   std::string name;
   Timeout timeout;
-  // Makes this write part of the pipeline that began with this thread's last write without this
-  // flag, or with the handle's last if the thread has made none. A callback of this handle starts
-  // in its caller's pipeline. The write fails if any earlier one of the pipeline fails, even one
-  // whose callback has already run, so there is no hole. It is off because an independent write
-  // should not fail for an old error. Turn it on for all but the first write of a series that does
-  // not wait for each answer. The gain was not measured (journal/failed-calls.md).
-  bool pipelined = false;
+  // The write fails if any has failed since this pipeline began, even one whose callback has run.
+  // If it is empty, the write is a pipeline of its own, so it does not fail for an old error.
+  std::optional<Pipeline> pipeline = {};
 };
 
 // For the writes that carry no data: `truncate` and `demote`.
 struct EditOptions {
   Timeout timeout;
-  bool pipelined = false;  // As in WriteOptions.
+  std::optional<Pipeline> pipeline = {};  // As in WriteOptions.
+};
+
+// The outcome of a truncation that has taken effect. Its Result converts to a Status.
+struct Truncation : Ok {
+  // Whether the blocks of the critical window have a critical block's parity. Repair adds it to
+  // those that the truncation has brought back, and until then they survive only what bulk blocks
+  // do.
+  bool is_protected = true;
 };
 
 // One block of `append_batch`. `name` and `critical` are as in WriteOptions.
@@ -116,8 +138,8 @@ struct BlockToAppend {
 };
 
 struct AppendBatchOptions {
-  Timeout timeout;         // For the whole batch.
-  bool pipelined = false;  // As in WriteOptions.
+  Timeout timeout;                        // For the whole batch.
+  std::optional<Pipeline> pipeline = {};  // As in WriteOptions.
 };
 
 // One block of `read_batch`. It is read into the start of `into`.

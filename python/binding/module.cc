@@ -18,7 +18,7 @@ using std::chrono::milliseconds;
 using BoundClient = ProcessBound<Client>;
 using BoundSession = ProcessBound<Session>;
 using TimeoutMs = std::optional<int64_t>;
-using WriteTuple = std::tuple<std::optional<bool>, std::string, TimeoutMs, bool>;
+using WriteTuple = std::tuple<std::optional<bool>, std::string, TimeoutMs, Pipeline>;
 
 // Not nanobind's own shared_ptr, whose last owner takes the GIL: that may be the client's thread.
 struct SharedNotifier {
@@ -35,8 +35,8 @@ struct BoundStream {
 Timeout timeout_of(TimeoutMs ms) { return ms ? Timeout(milliseconds(*ms)) : std::nullopt; }
 
 WriteOptions options_of(const WriteTuple& options) {
-  const auto& [critical, name, timeout, pipelined] = options;
-  return {critical, name, timeout_of(timeout), pipelined};
+  const auto& [critical, name, timeout, pipeline] = options;
+  return {critical, name, timeout_of(timeout), pipeline};
 }
 
 template <typename T>
@@ -214,7 +214,7 @@ Call append_batch(BoundSession& session, const std::vector<nb::handle>& buffers,
   for (const nb::handle buffer : buffers) {
     blocks.push_back({call.borrow(buffer, false), names[blocks.size()], all.critical});
   }
-  return call.started(session->append_batch_async(std::move(blocks), {all.timeout, all.pipelined},
+  return call.started(session->append_batch_async(std::move(blocks), {all.timeout, all.pipeline},
                                                   ending_batch<uint32_t>(call, to_index)));
 }
 
@@ -230,16 +230,16 @@ Call write(BoundSession& session, uint32_t index, nb::handle data, const WriteTu
                                            call.ending<Ok>(to_none)));
 }
 
-Call truncate(BoundSession& session, uint32_t blocks, TimeoutMs timeout, bool pipelined) {
+Call truncate(BoundSession& session, uint32_t blocks, TimeoutMs timeout, Pipeline pipeline) {
   Call call;
   return call.started(
-      session->truncate_async(blocks, {timeout_of(timeout), pipelined}, call.ending<Ok>(to_none)));
+      session->truncate_async(blocks, {timeout_of(timeout), pipeline}, call.ending<Ok>(to_none)));
 }
 
-Call demote(BoundSession& session, uint32_t index, TimeoutMs timeout, bool pipelined) {
+Call demote(BoundSession& session, uint32_t index, TimeoutMs timeout, Pipeline pipeline) {
   Call call;
   return call.started(
-      session->demote_async(index, {timeout_of(timeout), pipelined}, call.ending<Ok>(to_none)));
+      session->demote_async(index, {timeout_of(timeout), pipeline}, call.ending<Ok>(to_none)));
 }
 
 Call view(BoundSession& session, uint32_t index, TimeoutMs timeout) {
@@ -343,7 +343,9 @@ void bind_session(nb::module_& module) {
       .value("BULK", Blocks::kBulk)
       .value("ALL", Blocks::kAll);
   nb::class_<BoundStream>(module, "Stream").def("next", next);
+  const nb::class_<Pipeline> opaque(module, "Pipeline");
   nb::class_<BoundSession>(module, "Session")
+      .def("pipeline", [](BoundSession& session) { return session->pipeline(); })
       .def("append", append)
       .def("append_batch", append_batch)
       .def("extend", extend)

@@ -9,7 +9,7 @@ from datetime import timedelta
 from typing import Any, TypeAlias
 
 from ._errors import Invalid
-from ._native import tensor_bytes
+from ._native import Pipeline, tensor_bytes
 
 # Whatever has the buffer protocol or DLPack. Python 3.11 has no type for that.
 Buffer: TypeAlias = Any
@@ -72,10 +72,10 @@ def timeout(value: Seconds | None) -> int | None:
 
 
 def write_options(
-    critical: bool | None, name: str | None, limit: Seconds | None, pipelined: bool
-) -> tuple[bool | None, str, int | None, bool]:
+    critical: bool | None, name: str | None, limit: Seconds | None, pipeline: Pipeline
+) -> tuple[bool | None, str, int | None, Pipeline]:
     is_critical = None if critical is None else flag(critical, "critical")
-    return is_critical, block_name(name), timeout(limit), pipelined
+    return is_critical, block_name(name), timeout(limit), pipeline
 
 
 def seeds(value: str | Sequence[str] | None) -> str:

@@ -167,9 +167,9 @@ class SessionBase(Generic[B]):
             raise Invalid("the handle is closed")
         return native
 
-    async def _write(self, start: Callable[[bool], Call[T]]) -> T:
+    async def _write(self, start: Callable[[_native.Pipeline], Call[T]]) -> T:
         """Makes a write. `start` is told whether it continues a pipeline."""
-        return await self._wait(lambda: start(False))
+        return await self._wait(lambda: start(self._native.pipeline()))
 
     def _countdown(self, timeout: Seconds | None) -> Callable[[], float]:
         """Gives the seconds that are left, for a call whose steps share one timeout."""

@@ -187,6 +187,8 @@ class Blocks(BlocksBase):
 class _Pipeline(threading.local):
     """Each thread has its own, so that one thread's failure cannot end another's `gather`."""
 
+    native: _native.Pipeline  # Begun by the first of the `writes`.
+
     def __init__(self) -> None:
         self.writes: set[object] = set()  # Those that are being waited for.
         self.bad_argument: Exception | None = None  # Of a write that has not raised it yet.
@@ -223,8 +225,8 @@ class Session(SessionBase[Blocks]):
         `critical=True` keeps it critical until it is demoted. `name` is unique in the session.
         """
         return await self._write(
-            lambda pipelined: self._native.append(
-                check.readable(data), check.write_options(critical, name, timeout, pipelined)
+            lambda pipeline: self._native.append(
+                check.readable(data), check.write_options(critical, name, timeout, pipeline)
             )
         )
 
@@ -246,10 +248,10 @@ class Session(SessionBase[Blocks]):
         take the place of indexes instead. `timeout` is for the whole batch.
         """
 
-        def start(pipelined: bool) -> _native.Call[list[int | Error]]:
+        def start(pipeline: _native.Pipeline) -> _native.Call[list[int | Error]]:
             views = [check.readable(buffer) for buffer in buffers]
             labels = [""] * len(views) if names is None else check.block_names(names)
-            options = check.write_options(critical, None, timeout, pipelined)
+            options = check.write_options(critical, None, timeout, pipeline)
             return self._native.append_batch(views, labels, options)
 
         return checked(await self._write(start), return_errors)
@@ -269,10 +271,10 @@ class Session(SessionBase[Blocks]):
         first blocks may be there.
         """
         return await self._write(
-            lambda pipelined: self._native.extend(
+            lambda pipeline: self._native.extend(
                 check.readable(data),
                 check.count(block_bytes, "block_bytes"),
-                check.write_options(critical, name, timeout, pipelined),
+                check.write_options(critical, name, timeout, pipeline),
             )
         )
 
@@ -287,26 +289,26 @@ class Session(SessionBase[Blocks]):
     ) -> None:
         """Replaces a block, which keeps its class and its name unless others are given."""
         return await self._write(
-            lambda pipelined: self._native.write(
+            lambda pipeline: self._native.write(
                 check.count(index, "index"),
                 check.readable(data),
-                check.write_options(critical, name, timeout, pipelined),
+                check.write_options(critical, name, timeout, pipeline),
             )
         )
 
     async def truncate(self, blocks: int, *, timeout: Seconds | None = None) -> None:
         """Keeps only the first `blocks` blocks."""
         return await self._write(
-            lambda pipelined: self._native.truncate(
-                check.count(blocks, "blocks"), check.timeout(timeout), pipelined
+            lambda pipeline: self._native.truncate(
+                check.count(blocks, "blocks"), check.timeout(timeout), pipeline
             )
         )
 
     async def demote(self, index: int, *, timeout: Seconds | None = None) -> None:
         """Makes a block bulk. To make it critical again, write it again."""
         return await self._write(
-            lambda pipelined: self._native.demote(
-                check.count(index, "index"), check.timeout(timeout), pipelined
+            lambda pipeline: self._native.demote(
+                check.count(index, "index"), check.timeout(timeout), pipeline
             )
         )
 
@@ -400,7 +402,7 @@ class Session(SessionBase[Blocks]):
         """Updates a read-only handle's view. For an owner, checks that it has not been fenced."""
         return await self._wait(lambda: self._native.refresh(check.timeout(timeout)))
 
-    async def _write(self, start: Callable[[bool], _native.Call[T]]) -> T:
+    async def _write(self, start: Callable[[_native.Pipeline], _native.Call[T]]) -> T:
         """Until a write's failure has been raised, those that start after it fail too."""
         if cause := self._pipeline.bad_argument:
             raise Unavailable(f"an earlier write of the pipeline failed: {cause}") from cause
@@ -408,7 +410,9 @@ class Session(SessionBase[Blocks]):
 
         def join() -> _native.Call[T]:
             nonlocal has_started
-            call, has_started = start(bool(writes)), True
+            if not writes:
+                self._pipeline.native = self._native.pipeline()
+            call, has_started = start(self._pipeline.native), True
             writes.add(write)
             return call
 

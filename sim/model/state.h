@@ -53,7 +53,7 @@ struct Edit {
   std::string name;
   std::optional<bool> critical;
   CriticalWindow window;   // For a creation.
-  bool pipelined = false;  // As in WriteOptions.
+  bool pipelined = false;  // It continues the pipeline of the write before it.
 
   bool is_write() const { return kind != Kind::kCreate && kind != Kind::kRemove; }
 };

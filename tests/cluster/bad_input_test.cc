@@ -64,14 +64,16 @@ TEST_F(BadInput, AWrongWriteOfAnyKindFailsEveryKindOfWriteInItsPipeline) {
   append_mixed(session, 3);
   must(session.write(0, content(written[0].seed, written[0].size), {.name = "taken"}));
   const Content small(10);
+  Pipeline pipeline = session.pipeline();
   const auto expect_the_rest_to_fail = [&](const auto& wrong) {
     ASSERT_FALSE(wrong.ok());
     EXPECT_NE(wrong.error().code, kUnavailable);
-    EXPECT_THAT(session.append(small, {.pipelined = true}), FailsWith(kUnavailable));
-    EXPECT_THAT(session.extend(small, {.pipelined = true}), FailsWith(kUnavailable));
-    EXPECT_THAT(session.write(1, small, {.pipelined = true}), FailsWith(kUnavailable));
-    EXPECT_THAT(session.truncate(1, {.pipelined = true}), FailsWith(kUnavailable));
-    EXPECT_THAT(session.demote(0, {.pipelined = true}), FailsWith(kUnavailable));
+    EXPECT_THAT(session.append(small, {.pipeline = pipeline}), FailsWith(kUnavailable));
+    EXPECT_THAT(session.extend(small, {.pipeline = pipeline}), FailsWith(kUnavailable));
+    EXPECT_THAT(session.write(1, small, {.pipeline = pipeline}), FailsWith(kUnavailable));
+    EXPECT_THAT(session.truncate(1, {.pipeline = pipeline}), FailsWith(kUnavailable));
+    EXPECT_THAT(session.demote(0, {.pipeline = pipeline}), FailsWith(kUnavailable));
+    pipeline = session.pipeline();
   };
   expect_the_rest_to_fail(session.append(small, {.name = "taken"}));
   expect_the_rest_to_fail(session.extend(small, {}, 0));
@@ -88,9 +90,10 @@ TEST_F(BadInput, APipelineLeavesNoHoleWhileAnotherThreadWrites) {
   Session session = start();
   const Content small(10);
   must(session.append(small, {.name = "taken"}));
-  EXPECT_THAT(session.append(small, {.name = "taken"}), FailsWith(kExists));
+  const Pipeline pipeline = session.pipeline();
+  EXPECT_THAT(session.append(small, {.name = "taken", .pipeline = pipeline}), FailsWith(kExists));
   std::thread([&] { must(session.write(0, small)); }).join();
-  EXPECT_FALSE(session.append(small, {.pipelined = true}).ok());
+  EXPECT_FALSE(session.append(small, {.pipeline = pipeline}).ok());
   EXPECT_EQ(session.size(), 1);
 }
 
@@ -100,6 +103,7 @@ class ChainOfCallbacks : public ClusterTest {
   void SetUp() override {
     session = start();
     must(session->append(small, {.name = "taken"}));
+    pipeline = session->pipeline();
   }
 
   void write_on_another_thread() {
@@ -109,7 +113,7 @@ class ChainOfCallbacks : public ClusterTest {
   // This callback makes the chain's last write.
   auto continuing() {
     return [this](const auto& /*outcome*/) {
-      session->append_async(small, {.pipelined = true},
+      session->append_async(small, {.pipeline = pipeline},
                             [this](const Result<uint32_t>& index) { last.set_value(index.ok()); });
     };
   }
@@ -118,13 +122,14 @@ class ChainOfCallbacks : public ClusterTest {
 
   const Content small = Content(10);
   std::optional<Session> session;
+  std::optional<Pipeline> pipeline;
   std::promise<bool> last;
 };
 
 TEST_F(ChainOfCallbacks, LeavesNoHoleWhileAnotherThreadWrites) {
   EXPECT_THAT(session->append(small, {.name = "taken"}), FailsWith(kExists));
   write_on_another_thread();
-  session->append_async(small, {.pipelined = true}, continuing());
+  session->append_async(small, {.pipeline = pipeline}, continuing());
   EXPECT_FALSE(has_last_succeeded());
   EXPECT_EQ(session->size(), 1);
 }
@@ -151,24 +156,42 @@ TEST_F(ChainOfCallbacks, DoesNotFailForTheErrorOfAnEarlierChain) {
     session->append_async(small, {.name = "taken"}, [&](const auto&) { has_failed.set_value(); });
   });
   has_failed.get_future().wait();
-  session->append_async(small, {}, continuing());
+  pipeline = session->pipeline();
+  session->append_async(small, {.pipeline = pipeline}, continuing());
   EXPECT_TRUE(has_last_succeeded());
 }
 
 TEST_F(ChainOfCallbacks, MayBeginAnewInTheCallbackOfAFailure) {
-  session->append_async(small, {.name = "taken"},
-                        [this](const auto&) { session->append_async(small, {}, continuing()); });
+  session->append_async(small, {.name = "taken"}, [this](const auto&) {
+    pipeline = session->pipeline();
+    session->append_async(small, {.pipeline = pipeline}, continuing());
+  });
   EXPECT_TRUE(has_last_succeeded());
 }
 
-// The system gives a new thread the id of one that has just ended.
-TEST_F(BadInput, ANewThreadDoesNotContinueThePipelineOfOneThatHasEnded) {
+TEST_F(BadInput, APipelineThatBeginsAfterAFailureGoesOnInAnotherThread) {
   Session session = start();
   const Content small(10);
   must(session.append(small, {.name = "taken"}));
   std::thread([&] { EXPECT_FALSE(session.append(small, {.name = "taken"}).ok()); }).join();
-  must(session.append(small));
-  std::thread([&] { EXPECT_TRUE(session.append(small, {.pipelined = true}).ok()); }).join();
+  const Pipeline pipeline = session.pipeline();
+  must(session.append(small, {.pipeline = pipeline}));
+  std::thread([&] { EXPECT_TRUE(session.append(small, {.pipeline = pipeline}).ok()); }).join();
+}
+
+// It says nothing of this handle's failures, so the write could leave a hole.
+TEST_F(BadInput, ThePipelineOfAnotherHandleIsRefused) {
+  const Pipeline pipeline = start().pipeline();
+  Session session = resume();
+  const Content small(10);
+  EXPECT_THAT(session.append(small, {.pipeline = pipeline}), FailsWith(kInvalid));
+  EXPECT_THAT(session.extend(small, {.pipeline = pipeline}), FailsWith(kInvalid));
+  EXPECT_THAT(session.truncate(0, {.pipeline = pipeline}), FailsWith(kInvalid));
+  EXPECT_THAT(session.append_batch({{small}}, {.pipeline = pipeline}).status(),
+              FailsWith(kInvalid));
+  EXPECT_THAT(session.append_batch({}, {.pipeline = pipeline}).status(), FailsWith(kInvalid));
+  EXPECT_EQ(session.size(), 0);
+  EXPECT_EQ(must(session.append(small)), 0);
 }
 
 TEST_F(BadInput, MalformedOversizedAndEmptyRequestsHarmNoNode) {

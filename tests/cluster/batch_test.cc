@@ -64,10 +64,11 @@ TEST_F(Batches, MoreBlocksThanAreReadAtOnceComeBackExactlyAndInTheOrderAskedFor)
 TEST_F(Batches, AFailedAppendTakesTheRestOfItsPipelineWithIt) {
   Session session = start();
   const Content data = content(1, 1000);
+  const Pipeline pipeline = session.pipeline();
   EXPECT_THAT(
-      session.append_batch({{data, "a"}, {data, "a"}, {data, "b"}}),
+      session.append_batch({{data, "a"}, {data, "a"}, {data, "b"}}, {.pipeline = pipeline}),
       ElementsAre(Succeeds(), FailsWith(ErrorCode::kExists), FailsWith(ErrorCode::kUnavailable)));
-  EXPECT_THAT(session.append_batch({{data}}, {.pipelined = true}),
+  EXPECT_THAT(session.append_batch({{data}}, {.pipeline = pipeline}),
               ElementsAre(FailsWith(ErrorCode::kUnavailable)));
   EXPECT_EQ(must(session.append_batch({{data}}).front()), 1);
 }
@@ -121,8 +122,9 @@ TEST_F(Batches, ADeadlineOrClosingTheHandleGivesEveryBlockAResult) {
 TEST_F(Batches, OfNoBlocksSucceedsOnceTheWritesAheadOfItHaveAndFailsOnAClosedHandle) {
   Session session = start();
   append(session, 100);
-  session.truncate_async(0, {}, {});
-  EXPECT_TRUE(session.append_batch({}, {.pipelined = true}).status().ok());
+  const Pipeline pipeline = session.pipeline();
+  session.truncate_async(0, {.pipeline = pipeline}, {});
+  EXPECT_TRUE(session.append_batch({}, {.pipeline = pipeline}).status().ok());
   EXPECT_EQ(session.size(), 0);
   session.close();
   EXPECT_THAT(session.append_batch({}).status(), FailsWith(ErrorCode::kInvalid));

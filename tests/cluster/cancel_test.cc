@@ -32,9 +32,11 @@ TEST_F(Cancel, AWriteTakesOnlyThoseBehindItAlong) {
   Content into(data.size());
   Answer<uint32_t> ahead, cancelled, behind;
   Answer<Block> read;
-  session.append_async(data, {}, ahead.callback());
-  const Call extension = session.extend_async(data, {}, kKiB, cancelled.callback());
-  session.append_async(data, {.pipelined = true}, behind.callback());
+  const Pipeline pipeline = session.pipeline();
+  session.append_async(data, {.pipeline = pipeline}, ahead.callback());
+  const Call extension =
+      session.extend_async(data, {.pipeline = pipeline}, kKiB, cancelled.callback());
+  session.append_async(data, {.pipeline = pipeline}, behind.callback());
   session.read_into_async(0, into, {}, read.callback()).cancel();
   extension.cancel();
   EXPECT_THAT(read.get(), FailsWith(ErrorCode::kUnavailable));

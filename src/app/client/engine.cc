@@ -143,10 +143,6 @@ Duration Client::Impl::timeout_or_default(Timeout timeout) const {
   return std::clamp(timeout.value_or(timeout_), std::chrono::milliseconds(0), kLongestTimeout);
 }
 
-Session::Impl::~Impl() {
-  // Another thread may have been changing them when the process forked.
-  if (client->is_inherited()) never_destroy(std::move(pipelines));
-  client->release(std::move(handle));
-}
+Session::Impl::~Impl() { client->release(std::move(handle)); }
 
 }  // namespace shardkeep

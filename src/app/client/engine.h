@@ -12,7 +12,6 @@
 #include <thread>
 
 #include "app/client/call_times.h"
-#include "app/client/pipelines.h"
 #include "core/session/handle.h"
 #include "io/net/event_loop.h"
 #include "shardkeep/client.h"
@@ -158,8 +157,9 @@ struct Session::Impl {
 
   const std::shared_ptr<Client::Impl> client;
   const std::string name;
+  static inline std::atomic<uint64_t> handles_made = 0;
+  const uint64_t number = ++handles_made;       // By which it knows its own pipelines.
   std::atomic<uint64_t> failures_reported = 0;  // The handle's, for callers on other threads.
-  std::unique_ptr<Pipelines> pipelines = std::make_unique<Pipelines>();
   std::atomic<bool> closed = false;
   std::atomic<bool> is_known_listed;
   std::shared_ptr<Handle> handle;  // Used, and destroyed, only on the client's thread.

@@ -55,17 +55,6 @@ void fail_after_a_fork(const BatchCallback<T>& done, size_t blocks) {
   done(failed_batch<T>(blocks, inherited_error()));
 }
 
-// Makes the callback run in its caller's pipeline, so that a chain of writes can go on in it.
-template <typename Outcome>
-std::function<void(Outcome)> in_callers_pipeline(const Shared& session,
-                                                 std::function<void(Outcome)> done) {
-  return
-      [session, pipeline = session->pipelines->current(), done = std::move(done)](Outcome outcome) {
-        const Pipelines::Visit visit(*session->pipelines, pipeline);
-        done(std::move(outcome));
-      };
-}
-
 // Starts `start(handle, timeout, callback)` on the client's thread, and counts its outcome.
 template <typename Outcome, typename Start>
 Call launch(const Shared& session, const char* kind, Timeout timeout,
@@ -75,7 +64,6 @@ Call launch(const Shared& session, const char* kind, Timeout timeout,
     fail_after_a_fork(done, batch_blocks);
     return {};
   }
-  done = in_callers_pipeline(session, std::move(done));
   return post(session, [=, done = std::move(done), start = std::move(start)](Handle& handle) {
     start(handle, session->client->timeout_or_default(timeout),
           [session, kind, done, began = session->client->now()](Outcome outcome) {
@@ -87,17 +75,27 @@ Call launch(const Shared& session, const char* kind, Timeout timeout,
   });
 }
 
-// The count of failures that the caller knew of. A write goes ahead only if there has been no
-// other.
-uint64_t failures_known_to(Session::Impl& session, bool pipelined) {
-  if (session.client->is_inherited()) return 0;  // The write fails in `launch`.
-  Pipelines& pipelines = *session.pipelines;
-  return pipelined ? pipelines.current() : pipelines.begin(session.failures_reported);
-}
+// Where a write stands among the handle's failures. It goes ahead only if there has been none since
+// its pipeline began.
+struct Joining {
+  Joining(const Session::Impl& session, const std::optional<Pipeline>& pipeline)
+      : is_foreign(pipeline && pipeline->start().handle != session.number),
+        failures_known(pipeline && !is_foreign ? pipeline->start().failures
+                                               : session.failures_reported.load()) {}
+
+  Change operator()(Change change) const {
+    change.failures_known = failures_known;
+    if (is_foreign) change.refusal = {ErrorCode::kInvalid, "the pipeline is another handle's"};
+    return change;
+  }
+
+  bool is_foreign;
+  uint64_t failures_known;
+};
 
 template <typename Options>
 Call submit(const Shared& session, Change change, const Options& options, Callback<uint32_t> done) {
-  change.failures_known = failures_known_to(*session, options.pipelined);
+  change = Joining(*session, options.pipeline)(std::move(change));
   return launch(session, "write", options.timeout, std::move(done),
                 [change = std::move(change)](Handle& handle, Duration limit, auto end) {
                   handle.change(change, limit, std::move(end));
@@ -131,31 +129,28 @@ void submit_all(Handle& handle, size_t count, ChangeAt change_at, Duration timeo
 }
 
 // An empty batch takes its place in the pipeline, so that it reports a failure ahead of it.
-void submit_nothing(Handle& handle, uint64_t failures_known, Duration timeout,
-                    BatchCallback<uint32_t> done) {
-  handle.change({.kind = Kind::kNothing, .failures_known = failures_known}, timeout,
+void submit_nothing(Handle& handle, Joining join, Duration timeout, BatchCallback<uint32_t> done) {
+  handle.change(join({.kind = Kind::kNothing}), timeout,
                 [done = std::move(done)](const Result<uint32_t>& outcome) {
                   done(outcome ? Results<uint32_t>() : failed_batch<uint32_t>(0, outcome.error()));
                 });
 }
 
 void submit_blocks(Handle& handle, ByteView data, const WriteOptions& options, size_t block_bytes,
-                   uint64_t failures_known, Duration timeout, Callback<uint32_t> done) {
+                   Joining join, Duration timeout, Callback<uint32_t> done) {
   const size_t blocks = block_bytes == 0 ? 0 : (data.size() + block_bytes - 1) / block_bytes;
   if (block_bytes == 0 || block_bytes > kMaxBlockBytes || blocks > kMaxBlocks) {
     const Error invalid{ErrorCode::kInvalid,
                         fmt::format("blocks have 1 to {} bytes, and a session has at most {}",
                                     kMaxBlockBytes, kMaxBlocks)};
-    return handle.change({.failures_known = failures_known, .refusal = invalid}, timeout,
-                         std::move(done));
+    return handle.change(join({.refusal = invalid}), timeout, std::move(done));
   }
   const auto change_at = [&](size_t number) {
     const ByteView rest = data.subspan(number * block_bytes);
-    return Change{.data = rest.first(std::min(block_bytes, rest.size())),
-                  .critical = options.critical,
-                  .name = number == 0 ? options.name : "",
-                  .chained = number > 0,
-                  .failures_known = failures_known};
+    return join({.data = rest.first(std::min(block_bytes, rest.size())),
+                 .critical = options.critical,
+                 .name = number == 0 ? options.name : "",
+                 .chained = number > 0});
   };
   submit_all(handle, std::max<size_t>(blocks, 1), change_at, timeout, [done](const auto& indexes) {
     const Status all = indexes.status();
@@ -224,6 +219,8 @@ Result<std::optional<Block>> BlockStream::next() {
 
 Session::Session(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
+Pipeline Session::pipeline() const { return Pipeline({impl_->number, impl_->failures_reported}); }
+
 Call Session::append_async(ByteView data, WriteOptions options, Callback<uint32_t> done) {
   Change change{Kind::kAppend, 0, data, options.critical, std::move(options.name)};
   return submit(impl_, std::move(change), options, std::move(done));
@@ -231,16 +228,15 @@ Call Session::append_async(ByteView data, WriteOptions options, Callback<uint32_
 
 Call Session::append_batch_async(std::vector<BlockToAppend> blocks, AppendBatchOptions options,
                                  BatchCallback<uint32_t> done) {
-  const uint64_t failures_known = failures_known_to(*impl_, options.pipelined);
+  const Joining join(*impl_, options.pipeline);
   const size_t count = blocks.size();
   return launch(
       impl_, "append_batch", options.timeout, std::move(done),
-      [blocks = std::move(blocks), failures_known](Handle& handle, Duration limit, auto end) {
-        if (blocks.empty()) return submit_nothing(handle, failures_known, limit, std::move(end));
+      [blocks = std::move(blocks), join](Handle& handle, Duration limit, auto end) {
+        if (blocks.empty()) return submit_nothing(handle, join, limit, std::move(end));
         const auto change_at = [&](size_t number) {
           const auto& [data, name, critical] = blocks[number];
-          return Change{
-              .data = data, .critical = critical, .name = name, .failures_known = failures_known};
+          return join({.data = data, .critical = critical, .name = name});
         };
         submit_all(handle, blocks.size(), change_at, limit, std::move(end));
       },
@@ -249,11 +245,10 @@ Call Session::append_batch_async(std::vector<BlockToAppend> blocks, AppendBatchO
 
 Call Session::extend_async(ByteView data, WriteOptions options, size_t block_bytes,
                            Callback<uint32_t> done) {
-  const uint64_t failures_known = failures_known_to(*impl_, options.pipelined);
+  const Joining join(*impl_, options.pipeline);
   return launch(impl_, "extend", options.timeout, std::move(done),
                 [=](Handle& handle, Duration limit, auto end) {
-                  submit_blocks(handle, data, options, block_bytes, failures_known, limit,
-                                std::move(end));
+                  submit_blocks(handle, data, options, block_bytes, join, limit, std::move(end));
                 });
 }
 
@@ -320,7 +315,6 @@ Call Session::await_listing_async(Timeout timeout, Callback<Ok> done) const {
     done(inherited_error());
     return {};
   }
-  done = in_callers_pipeline(impl_, std::move(done));
   return post(impl_, [session = impl_, timeout, done = std::move(done)](Handle& handle) {
     handle.await_listing(session->client->timeout_or_default(timeout), done);
   });

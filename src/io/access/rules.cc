@@ -39,6 +39,8 @@ Requirement requirement_of(const wire::Request& request) {
       return request.release().surplus().empty() ? owner_of(request.release().slot())
                                                  : Requirement{Role::kNode};
 
+    case Request::kProtect:
+      return owner_of(request.protect().session());
     case Request::kLookup:
       return owner_of(request.lookup().session());
     case Request::kPrepare:

@@ -30,9 +30,13 @@ int in_a_child(const std::function<bool()>& work) {
 Result<uint32_t> hand_over_a_failed_chain(Session& session, bool beside_a_third_thread) {
   const Content small(10);
   must(session.append(small, {.name = "taken"}));
-  std::thread([&] { EXPECT_FALSE(session.append(small, {.name = "taken"}).ok()); }).join();
+  const Pipeline pipeline = session.pipeline();
+  std::thread([&] {
+    EXPECT_FALSE(session.append(small, {.name = "taken", .pipeline = pipeline}).ok());
+  }).join();
   if (beside_a_third_thread) must(session.append(small));
-  return std::async(std::launch::async, [&] { return session.append(small, {.pipelined = true}); })
+  return std::async(std::launch::async,
+                    [&] { return session.append(small, {.pipeline = pipeline}); })
       .get();
 }
 
@@ -40,7 +44,6 @@ using HandedOverChain = ClusterTest;
 
 TEST_F(HandedOverChain, LeavesNoHoleWhileAThirdThreadWrites) {
   Session session = start();
-  KNOWN_BUG("W105", "hand_over_a_failed_chain.*Actual: true");
   EXPECT_FALSE(hand_over_a_failed_chain(session, true).ok());
 }
 
@@ -155,8 +158,9 @@ TEST_F(Api, AnEmptyBatchFailsWithItsPipeline) {
   Names all;
   for (const auto& node : cluster->nodes()) all.push_back(node.rack);
   cluster->inflict(Fault::kFreeze, all);
-  session.truncate_async(0, {.timeout = 1s}, [](const Status&) {});
-  EXPECT_FALSE(session.append_batch({}, {.pipelined = true}).status().ok());
+  const Pipeline pipeline = session.pipeline();
+  session.truncate_async(0, {.timeout = 1s, .pipeline = pipeline}, [](const Status&) {});
+  EXPECT_FALSE(session.append_batch({}, {.pipeline = pipeline}).status().ok());
   EXPECT_EQ(session.size(), 1);
 }
 
