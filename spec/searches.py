@@ -110,6 +110,7 @@ AS_BUILT = [
     freeing("as built: a trim and a move", "Trim", "Replace", "Inspect", "Fail", AS_BUILT=1),
     freeing("as built: two moves", "Replace", "Replace", "Abandon", "Collect", AS_BUILT=1),
 ]
+WINDOW = Search("a truncation brings a block back while stewards trim it", "window.pml", {})
 PARKING = Search("silent nodes make way in a slot", "parking.pml", {})
 WITNESS = Search("a node is killed at any store, and is rolled back", "witness.pml", {"STARTS": 4})
 EXPIRY = Search("a session with no holder expires", "expiry.pml", {})
@@ -156,11 +157,17 @@ QUICK = [
     TRIM_MOVE,
     MOVES,
     COLLECT,
+    WINDOW,
     PARKING,
     WITNESS,
 ]
 
 PLANTED = [
+    WINDOW.planted("BUG_TRIM_IGNORES_THE_LENGTH", "a trim goes by the mark that it began with"),
+    WINDOW.planted("BUG_LENGTH_CHECKED_BEFORE_THE_STAMP", "a trim checks the length too early"),
+    WINDOW.planted("BUG_TRIM_TRUSTS_ONE_SLOT", "a trim goes by a mark that is never chosen"),
+    WINDOW.planted("BUG_VERDICT_LEAVES_NO_STAMP", "a late trim follows the verdict on a window"),
+    WINDOW.planted("BUG_ANY_VERDICT_WILL_DO", "a window is judged by an earlier truncation"),
     EXPIRY.planted("BUG_SILENCE_PROVES_LOSS", "an expiry takes a silent slot for an empty one"),
     EXPIRY.planted("BUG_CLOCK_BEFORE_PROOF", "an expiry counts time from before the loss"),
     EXPIRY.planted("BUG_PROOF_SKIPS_NEXT_EXTENT", "an expiry overlooks the next extent"),
