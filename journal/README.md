@@ -215,7 +215,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W64](bug-W64-cut-off-with-etcd.md): a rack that is cut off with etcd's majority takes the others for dead. **Open, at least in part.**
 - [W50](bug-W50-chains-of-callbacks.md): in C++, a chain of writes that went on in callbacks could leave a hole.
 - [W185](bug-W185-thread-copied-anew.md): a run was not fenced if its thread was copied anew from the same source.
-- [W105](bug-W105-chain-handed-over.md): in C++, a chain that is handed to another thread can leave a hole. **Open, at least in part.**
+- [W105](bug-W105-chain-handed-over.md): in C++, a chain that is handed to another thread could leave a hole, so a pipeline is now a value.
 - [W192](bug-W192-erased-base.md): a run on an erased checkpoint returned a question.
 - [W193](bug-W193-spared-answer.md): a deleted run's answer came back.
 - [W211](bug-W211-answer-in-another-branch.md): an answer to an old question entered another branch's `DeltaChannel`.
