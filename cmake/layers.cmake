@@ -11,6 +11,8 @@ function(shardkeep_layer folder)
   target_link_libraries(sk_${name} PUBLIC ${ARGN})
 endfunction()
 
+set(YIELDING nice -n 19)
+
 # Makes the GoogleTest program `<name>_test` from tests/<folder>, with <name> as above.
 function(shardkeep_test folder)
   get_filename_component(name ${folder} NAME)
@@ -19,6 +21,10 @@ function(shardkeep_test folder)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name}_test PRIVATE GTest::gmock_main ${ARGN})
+  # Tests in virtual time leave the processor to those that run in real time beside them.
+  if(ARGN MATCHES "sim_|fleet_" AND NOT folder MATCHES "^io/")
+    set_target_properties(${name}_test PROPERTIES CROSSCOMPILING_EMULATOR "${YIELDING}")
+  endif()
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
     PROPERTIES LABELS ${name})
 endfunction()

@@ -36,11 +36,11 @@ set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE
 # Sanitizers make a seed some ten times slower, so they get fewer, and other ones.
 if(SHARDKEEP_SANITIZE)
   add_test(NAME Campaign.TwoHundredSeedsUpsetNoSanitizer
-    COMMAND shardkeep-sim --first 2001 --seeds 200)
+    COMMAND ${YIELDING} $<TARGET_FILE:shardkeep-sim> --first 2001 --seeds 200)
 else()
   add_test(NAME Campaign.TwoThousandSeedsKeepEveryPromiseAndReachEveryRareBranch
-    COMMAND shardkeep-sim --seeds 2000 --require-rare-branches)
+    COMMAND ${YIELDING} $<TARGET_FILE:shardkeep-sim> --seeds 2000 --require-rare-branches)
   add_test(NAME Histories.AHundredLoseNothingThatTheirFaultsHaveLeft
-    COMMAND shardkeep-sim --histories --seeds 100)
+    COMMAND ${YIELDING} $<TARGET_FILE:shardkeep-sim> --histories --seeds 100)
   add_subdirectory(planted)
 endif()

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -19,8 +20,9 @@ namespace {
 
 constexpr size_t kMaxJobs = 512;
 constexpr size_t kMaxCounters = 512;
-// Ends a worker that is stuck in a loop within one event.
-constexpr unsigned kWatchdogSeconds = 600;
+// Ends a worker that is stuck in a loop within one event. It counts the processor's time, so that a
+// busy machine fails no seed.
+constexpr itimerval kWatchdog{.it_value = {.tv_sec = 600}};
 
 // In memory that the workers share with their parent.
 struct SharedProgress {
@@ -60,7 +62,7 @@ void work(const Campaign& campaign, SharedProgress& progress, SharedProgress::Wo
     const uint64_t number = progress.begun++;
     if (number >= campaign.seeds) return;
     worker.seed = campaign.first_seed + number;
-    alarm(kWatchdogSeconds);
+    setitimer(ITIMER_PROF, &kWatchdog, nullptr);
     const RunResult result = campaign.run(worker.seed);
     if (!result.violation.empty()) report(progress, worker.seed, result.violation);
     for (const auto& [name, value] : result.counters) add(worker, name, value);

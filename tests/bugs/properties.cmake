@@ -12,6 +12,9 @@ endfunction()
 # These take up to 5.5 GB, and one job is meant to have 2 GB.
 set_for_tests("^(PowerFailure|CrowdOfWriters)\\." PROCESSORS 3)
 
+# These take minutes, so they start first.
+set_for_tests("^FormerMembers\\." COST 300)
+
 # The preset `asan` leaves these out, because they would take minutes there.
 set_for_tests("^(PowerFailure|CrowdOfWriters|CrawlingRepair|FormerMembers)\\." LABELS unsanitized)
 set_for_tests("^(FullCache|FullCluster|MovesInVain|OwnEviction|RisingLoad|ShortFragments|Zones)\\." LABELS unsanitized)
