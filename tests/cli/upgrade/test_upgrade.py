@@ -1,4 +1,4 @@
-"""The last release beside this tree. `make test-upgrade` builds both and runs these tests."""
+"""An upgrade from the last release to this tree. `make test-upgrade` builds both and runs these tests."""
 
 import os
 import pickle
@@ -14,6 +14,7 @@ ROOT = Path(__file__).resolve().parents[3]
 RELEASE = Path(os.environ["SHARDKEEP_RELEASE"]).resolve()  # Its source/ and its package/.
 (PACKAGES,) = (ROOT / "build/venv/lib").glob("python*/site-packages")
 OLD, NEW = RELEASE / "package", PACKAGES
+PYTHON = ROOT / "build/venv/bin/python"
 SIZES = [0, 1, 1000, 20_000, 300_000, 2 << 20]
 
 
@@ -25,7 +26,7 @@ class Client:
     """A process of one release. Every call must end as its caller expects."""
 
     def __init__(self, shell, release, env):
-        command = [ROOT / "build/venv/bin/python", "-S", Path(__file__).with_name("client.py")]
+        command = [PYTHON, "-S", Path(__file__).with_name("client.py")]
         env = {**env, "PYTHONPATH": str(release)}
         self.process = subprocess.Popen(
             command, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE
@@ -58,6 +59,11 @@ class Worker:
             assert is_right, f"the client in {client.release} misread {name}"
             listings.append(client("reader", "list"))
         assert listings[0] == listings[1]
+        return listings[0]
+
+    def check_all(self):
+        """Returns each block's name, size and class too."""
+        return {name: self.check(name) for name in self.sessions}
 
     def edit(self, owner, blocks):
         draw = self.random
@@ -98,67 +104,93 @@ class Worker:
         self.take_a_turn("idle")
         while not stop.is_set():
             self.take_a_turn(self.random.randrange(3))
-        for name in self.sessions:
-            self.check(name)
+        self.check_all()
 
 
-def upgrade(shell, node, release):
-    """The steps of docs/operating/maintenance.md, for a rack of one node."""
-    shell.until(lambda: shell.start("ok-to-stop", node["rack"]).wait() == 0)
-    shell.program = node["command"][0] = program_of(release)
-    shell.stop(node)
-    shell.start_nodes([node])
-    (report,) = (each for each in shell.status()["nodes"] if each["name"] == node["name"])
-    assert report["version"] == shell.run("--version").decode().strip()
-    assert report["counters"].get("server.kept_incarnations") == 1
+def run_adapters(release, env, step):
+    command = [PYTHON, "-S", Path(__file__).with_name("adapters.py"), step]
+    subprocess.run(command, env={**env, "PYTHONPATH": f"{release}:{PACKAGES}"}, check=True)
 
 
-def test_a_cluster_is_upgraded_and_rolled_back_under_load_and_loses_racks_meanwhile(shell):
+def token(shell, *bearer):
+    return {"SHARDKEEP_TOKEN": shell.run("token", "tls", *bearer).decode().strip()}
+
+
+def start_old_cluster(shell):
     shell.program = program_of(OLD)
     shell.run("certs", "tls")
     # New sessions need nine racks, and two of these will be lost.
     shell.run("up", "--detach", "--racks", 12, "--memory", "128MiB", "--tls", "tls")
-    shell.env |= {"SHARDKEEP_TLS": str(shell.home / "tls/ca.pem")}
+    shell.env |= {"SHARDKEEP_TLS": str(shell.home / "tls/ca.pem")} | token(shell, "--admin")
+    return shell.record()["nodes"]
 
-    def token(*bearer):
-        return {"SHARDKEEP_TOKEN": shell.run("token", "tls", *bearer).decode().strip()}
 
-    shell.env |= token("--admin")
-    workers = []
-    for number, issuer in enumerate((OLD, NEW, OLD)):
-        shell.program = program_of(issuer)
-        env = shell.env | token("--tenant", "acme", "--quota", "10GiB")
-        workers.append(Worker(number, [Client(shell, each, env) for each in (OLD, NEW)]))
+def upgrade(shell, nodes):
+    """The steps of docs/operating/maintenance.md."""
+    shell.stop_all(nodes)
+    shell.program = program_of(NEW)
+    for node in nodes:
+        node["command"][0] = shell.program
+    shell.start_nodes(nodes)
+    reports = shell.status()["nodes"]
+    assert [each["counters"].get("server.kept_incarnations") for each in reports] == [1] * len(
+        nodes
+    )
+
+
+def lose_racks_under_load(shell, workers, nodes):
+    """Two racks are all that bulk blocks tolerate."""
     stop = threading.Event()
 
-    def let_the_load_run():
-        for worker, run, turns in [(w, run, w.turns) for w, run in zip(workers, runs)]:
-            shell.until(lambda: worker.turns >= turns + 2 or run.done() and run.result())
-
-    def lose(nodes):
-        shell.until(lambda: shell.status()["ok_to_stop_any"])
-        shell.power_off(nodes)
-        let_the_load_run()
-        shell.start_nodes(nodes)  # They are empty, and get ready once repair has refilled them.
-        assert any("repair.bytes_rebuilt" in each["counters"] for each in shell.status()["nodes"])
+    def let_the_load_run(turns):
+        for worker, run, goal in [(w, run, w.turns + turns) for w, run in zip(workers, runs)]:
+            shell.until(lambda: worker.turns >= goal or run.done() and run.result())
 
     with ThreadPoolExecutor(len(workers)) as pool:
         runs = [pool.submit(worker.run, stop) for worker in workers]
         try:
-            let_the_load_run()
-            nodes = shell.record()["nodes"]
-            for release, lost in ((NEW, (0, 11)), (OLD, (1, 10))):
-                for node in nodes:
-                    upgrade(shell, node, release)
-                    let_the_load_run()
-                    if node is nodes[5]:  # One of each release, which is all that bulk tolerates.
-                        lose([nodes[number] for number in lost])
+            let_the_load_run(10)
+            shell.until(lambda: shell.status()["ok_to_stop_any"])
+            shell.power_off(nodes)
+            let_the_load_run(5)
+            shell.start_nodes(nodes)  # They are empty, and get ready once repair has refilled them.
+            assert any("repair.bytes_rebuilt" in n["counters"] for n in shell.status()["nodes"])
+            let_the_load_run(5)
         finally:
             stop.set()
     for run in runs:
         run.result()
+
+
+def test_all_that_the_last_release_stored_opens_whole_and_outlasts_lost_racks(shell):
+    nodes = start_old_cluster(shell)
+    env = shell.env | token(shell, "--tenant", "acme", "--quota", "10GiB")
+    workers = [Worker(n, [Client(shell, OLD, env) for _ in range(2)]) for n in range(3)]
+    run_adapters(OLD, env, "store")
+    lose_racks_under_load(shell, workers, [nodes[0], nodes[11]])
+    listings = [worker.check_all() for worker in workers]
+
+    upgrade(shell, nodes)
+    for worker in workers:
+        worker.clients = [Client(shell, NEW, env) for _ in range(2)]
+    assert [worker.check_all() for worker in workers] == listings
+    lose_racks_under_load(shell, workers, [nodes[1], nodes[10]])
+    run_adapters(NEW, env, "check")
     status = shell.status()
     assert (status["alarms"], status["repair"]["lost_blocks"]) == ([], 0)
+
+
+def test_each_release_refuses_the_other_and_names_both_versions(shell):
+    def refusal_of(release):
+        shell.program = program_of(release)
+        return shell.run("get", "kept", "--timeout", 5, code=6)
+
+    nodes = start_old_cluster(shell)
+    shell.run("put", "kept", "-", stdin=b"from before")
+    assert "version 3 of shardkeep's protocol, and this program version 4" in refusal_of(NEW)
+    upgrade(shell, nodes)
+    assert shell.run("get", "kept") == b"from before"
+    assert "version 4 of shardkeep's protocol, and this program version 3" in refusal_of(OLD)
 
 
 def definitions(source, folder):
@@ -194,7 +226,3 @@ def test_the_messages_keep_the_meaning_of_every_number(tmp_path):
         assert was_retired <= retired, f"{name} has given up a reserved number"
         for number in was.keys() - retired:
             assert now.get(number) == was[number], f"{name} has changed number {number}"
-    # A voucher signs these as serialized, and an old node serializes unknown fields last.
-    for name in ("Extent", "Code", "Slot", "Holder"):
-        was, now = old[name][0].keys(), new[name][0].keys()
-        assert all(number > max(was) for number in now - was), f"{name} needs a higher number"
