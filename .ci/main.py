@@ -7,9 +7,9 @@ import sys
 import time
 from pathlib import Path
 
-from report import Outcome, describe, summarize
 from schedule import Machine, needed_by, next_stages
 from stages import STAGES, Kind, Stage
+from summary import Outcome, describe, summarize
 
 LOGS = Path("build/ci")
 

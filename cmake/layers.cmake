@@ -11,7 +11,7 @@ function(shardkeep_layer folder)
   target_link_libraries(sk_${name} PUBLIC ${ARGN})
 endfunction()
 
-set(YIELDING nice -n 19)
+set(YIELDING nice -n 10)
 
 # Makes the GoogleTest program `<name>_test` from tests/<folder>, with <name> as above.
 function(shardkeep_test folder)
@@ -22,6 +22,7 @@ function(shardkeep_test folder)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name}_test PRIVATE GTest::gmock_main ${ARGN})
   # Tests in virtual time leave the processor to those that run in real time beside them.
+  # The emulator is the only prefix that gtest_discover_tests takes.
   if(ARGN MATCHES "sim_|fleet_" AND NOT folder MATCHES "^io/")
     set_target_properties(${name}_test PROPERTIES CROSSCOMPILING_EMULATOR "${YIELDING}")
   endif()

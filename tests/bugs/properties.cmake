@@ -2,7 +2,7 @@
 
 # Sets properties of the tests whose names match.
 function(set_for_tests pattern)
-  set(names ${bugs_test_TESTS} ${api_test_TESTS})
+  set(names ${bugs_test_TESTS} ${api_test_TESTS} ${repair_test_TESTS})
   list(FILTER names INCLUDE REGEX "${pattern}")
   foreach(name ${names})
     set_tests_properties(${name} PROPERTIES ${ARGN})
@@ -13,7 +13,7 @@ endfunction()
 set_for_tests("^(PowerFailure|CrowdOfWriters)\\." PROCESSORS 3)
 
 # These take minutes, so they start first.
-set_for_tests("^FormerMembers\\." COST 300)
+set_for_tests("^(FormerMembers|Crowd)\\." COST 300)
 
 # The preset `asan` leaves these out, because they would take minutes there.
 set_for_tests("^(PowerFailure|CrowdOfWriters|CrawlingRepair|FormerMembers)\\." LABELS unsanitized)

@@ -6,7 +6,9 @@ from dataclasses import dataclass
 from stages import Stage
 
 # As ctest and pytest list them at their end.
-FAILED_TEST = re.compile(r"^\t *\d+ - (\S+) \((?!Skipped|Disabled)|^(?:FAILED|ERROR) (\S+)", re.MULTILINE)
+FAILED_TEST = re.compile(
+    r"^\t *\d+ - (\S+) \((?!Skipped|Disabled)|^(?:FAILED|ERROR) (.+?)(?: - |$)", re.MULTILINE
+)
 TOTALS = re.compile(r"^\d+% tests passed.*|^=+ .* in [\d.]+s.* =+$", re.MULTILINE)
 # One of these for each of ctest's tests would bury the failures.
 PROGRESS = re.compile(r"^ +Start +\d+: .*\n|^ *\d+/\d+ Test +#.* Passed .*\n", re.MULTILINE)

@@ -1,0 +1,57 @@
+"""CI's list of stages, its schedule and its summary."""
+
+import re
+import sys
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).resolve().parents[2]
+sys.path.insert(0, str(ROOT / ".ci"))
+
+from schedule import Machine, needed_by, next_stages
+from stages import STAGES, Kind, Stage
+from summary import Outcome, summarize
+
+
+def test_every_part_of_the_slow_tests_is_a_stage():
+    slow = " ".join(re.findall(r"^test-slow: (.*)", (ROOT / "Makefile").read_text(), re.MULTILINE))
+    assert "test-asan" in slow
+    assert {"test", "test-vllm", *slow.split()} <= {stage.target for stage in STAGES}
+
+
+@pytest.mark.parametrize("machine", [Machine(1, 2), Machine(2, 24), Machine(32, 120)])
+def test_every_stage_gets_its_turn_after_those_that_it_needs_and_within_the_memory(machine):
+    waiting, running, passed = list(STAGES), [], set()
+    while waiting or running:
+        for stage in next_stages(waiting, running, passed, machine):
+            assert passed.issuperset(stage.after)
+            waiting.remove(stage)
+            running.append(stage)
+        assert len(running) == 1 or sum(map(machine.gib_of, running)) <= machine.gib
+        passed.add(running.pop(0).target)
+    assert len(passed) == len(STAGES)
+
+
+def test_a_short_stage_goes_first_if_a_long_one_waits_for_it():
+    stages = [
+        Stage("middling", Kind.TESTS, 2, 1, 50),
+        Stage("short", Kind.TESTS, 2, 1, 10),
+        Stage("long", Kind.TESTS, 2, 1, 100, ("short",)),
+    ]
+    assert next_stages(stages, [], set(), Machine(2, 24)) == [stages[1]]
+    assert needed_by(["long"], stages) == stages[1:]
+
+
+def test_the_summary_ends_with_the_tests_that_failed():
+    output = (
+        "The following tests did not run:\n\t  7 - Net.NeedsRoot (Skipped)\n"
+        "The following tests FAILED:\n\t105 - Dscp.Marks/1 (Failed)\n\t  9 - Roll.Ends (Timeout)\n"
+        "FAILED tests/cli/test_up.py::test_it[two racks] - AssertionError\n"
+    )
+    outcomes = [Outcome(Stage("test", Kind.TESTS, 1, 1, 1), False, output, 0, 60, 30)]
+    assert summarize(outcomes, []).splitlines()[-3:] == [
+        "Failed in test: Dscp.Marks/1",
+        "Failed in test: Roll.Ends",
+        "Failed in test: tests/cli/test_up.py::test_it[two racks]",
+    ]
