@@ -108,8 +108,8 @@ class Worker:
 
 
 def run_adapters(release, env, step):
-    command = [PYTHON, "-S", Path(__file__).with_name("adapters.py"), step]
-    subprocess.run(command, env={**env, "PYTHONPATH": f"{release}:{PACKAGES}"}, check=True)
+    command = [PYTHON, Path(__file__).with_name("adapters.py"), step]
+    subprocess.run(command, env={**env, "PYTHONPATH": str(release)}, check=True)
 
 
 def token(shell, *bearer):
