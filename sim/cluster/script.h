@@ -32,10 +32,7 @@ class Future {
   }
   bool ok() const { return wait().ok(); }
   // "ok", or the error's name: "lost", "fenced"...
-  std::string outcome() const {
-    if (wait().is_loss()) return "lost";
-    return ok() ? "ok" : std::string(name_of(wait().error().code));
-  }
+  std::string outcome() const { return ok() ? "ok" : std::string(name_of(wait().error().code)); }
   T operator*() const {
     const Result<T> result = wait();
     check(result.ok(), result ? "" : result.error().message);
