@@ -56,8 +56,8 @@ class RecordingClient:
             await action(call, result)
         except shardkeep.Error as error:
             result.update(outcome=outcome_of(error), message=str(error))
-            if isinstance(error, shardkeep.Lost):
-                result.update(lost=error.blocks, may_return=error.may_return)
+            if isinstance(error, shardkeep.Lost | shardkeep.LostForNow):
+                result.update(lost=error.blocks)
         self.record.end(call, **result)
         return result
 

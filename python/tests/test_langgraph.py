@@ -178,7 +178,7 @@ def test_after_three_racks_every_thread_goes_on_and_lost_history_is_reported(own
         assert writer(saver, state_type).invoke({"notes": []}, thread)["notes"] == list(range(9))
         try:
             assert len(list(saver.list(thread))) == 15
-        except shardkeep.Lost:
+        except shardkeep.LostForNow:
             return thread
 
     with ThreadPoolExecutor(len(threads)) as pool:

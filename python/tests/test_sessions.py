@@ -165,7 +165,7 @@ def test_lost_blocks_are_named_or_skipped_and_critical_ones_survive(own_cluster)
     assert all(blocks in (whole, damaged) for blocks in found)
     blocks = client.resume(names[found.index(damaged)]).blocks()
     assert next(blocks) == (0, b"a")
-    with pytest.raises(shardkeep.Lost) as lost:
+    with pytest.raises(shardkeep.LostForNow) as lost:
         next(blocks)
     assert lost.value.blocks == pickle.loads(pickle.dumps(lost.value)).blocks == [1]
 

@@ -152,7 +152,10 @@ class Survivor {
 
   Texts look() {
     const Future<ScriptedSession> opened = open();
-    return opened.ok() ? (*opened).blocks() : Texts{"an open that ends " + opened.outcome()};
+    if (!opened.ok()) return {"an open that ends " + opened.outcome()};
+    Texts found = (*opened).blocks();
+    std::ranges::replace(found, std::string("<lost_for_now>"), kLost);
+    return found;
   }
 
   void require_unchanged(std::string_view cause) {

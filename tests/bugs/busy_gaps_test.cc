@@ -46,12 +46,12 @@ class GapInABusySession : public testing::Test {
 };
 
 TEST_F(GapInABusySession, ReadsAsLostForTheOwner) {
-  EXPECT_EQ(outcome_beside_rolls(owner->read(0)), "lost");
+  EXPECT_EQ(outcome_beside_rolls(owner->read(0)), "lost_for_now");
 }
 
 TEST_F(GapInABusySession, ReadsAsLostForAnObserver) {
   ScriptedSession observer = *s.open("observer");
-  EXPECT_EQ(outcome_beside_rolls(observer.read(0)), "lost");
+  EXPECT_EQ(outcome_beside_rolls(observer.read(0)), "lost_for_now");
 }
 
 TEST_F(GapInABusySession, DoesNotKeepItFromBeingOpened) {
@@ -59,8 +59,8 @@ TEST_F(GapInABusySession, DoesNotKeepItFromBeingOpened) {
 }
 
 TEST_F(GapInABusySession, ControlWithoutRolls) {
-  EXPECT_EQ(owner->read(0).outcome(), "lost");
-  EXPECT_EQ((*s.open("observer")).read(0).outcome(), "lost");
+  EXPECT_EQ(owner->read(0).outcome(), "lost_for_now");
+  EXPECT_EQ((*s.open("observer")).read(0).outcome(), "lost_for_now");
 }
 
 TEST_F(GapInABusySession, ControlInWhichTheBlockIsOverwrittenMeanwhile) {

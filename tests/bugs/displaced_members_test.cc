@@ -61,7 +61,7 @@ class DisplacedMembers : public testing::Test {
     EXPECT_EQ(members(), 14);
     EXPECT_FALSE(may_stop());
     EXPECT_FALSE(early[0]->is_caught_up());
-    EXPECT_EQ(s.resume("b").outcome(), "lost");
+    EXPECT_EQ(s.resume("b").outcome(), "lost_for_now");
     EXPECT_FALSE(recover(s, {}).ok());
     EXPECT_EQ(s.world().count("membership.address_reclaimed"), 0);
   }

@@ -138,7 +138,7 @@ class WithheldStubs : public testing::Test {
 
   template <typename T>
   void expect_a_verdict(const Future<T>& call) {
-    ASSERT_EQ(call.outcome(), "lost");
+    ASSERT_EQ(call.outcome(), "lost_for_now");
     EXPECT_TRUE(call.wait().is(ErrorCode::kLostForNow));
     EXPECT_THAT(call.wait().error().message, testing::HasSubstr("etcd was restored"));
     EXPECT_LT(s->world().now() - began, 15s);
@@ -317,7 +317,7 @@ TEST(ForgottenRoll, IsNotFollowedIfOnlyAMinorityMissedIt) {
   first[12]->power_off();
   first[13]->power_off();
   const Future<ScriptedSession> resumed = s.resume("b");
-  ASSERT_EQ(resumed.outcome(), "lost");
+  ASSERT_EQ(resumed.outcome(), "lost_for_now");
   EXPECT_THAT(resumed.wait().error().message, testing::HasSubstr("snapshot"));
 }
 

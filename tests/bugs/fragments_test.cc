@@ -52,7 +52,7 @@ TEST_F(EarlierLoss, ProcessCrashesDoNotDestroyABulkBlockThatSurvivedIt) {
   write(/*with_a_block_to_lose=*/true);
   lose_for_good({0, 1, 2});
   lose_for_good({3});
-  ASSERT_THAT((*s.open("before")).blocks(), ElementsAre("critical", "<lost>", "survivor"));
+  ASSERT_THAT((*s.open("before")).blocks(), ElementsAre("critical", "<lost_for_now>", "survivor"));
   crash_for_half_a_minute(4);
   EXPECT_THAT((*s.open("after")).blocks(), ElementsAre("critical", "<lost>", "survivor"));
 }
@@ -63,7 +63,8 @@ TEST_F(EarlierLoss, NorACriticalOne) {
   ASSERT_TRUE(a.append("", kCritical).ok());
   lose_for_good({0, 1, 2});
   lose_for_good({3, 4});
-  ASSERT_THAT((*s.open("before")).blocks(), ElementsAre("critical", "<lost>", "survivor", ""));
+  ASSERT_THAT((*s.open("before")).blocks(),
+              ElementsAre("critical", "<lost_for_now>", "survivor", ""));
   crash_for_half_a_minute(5);
   EXPECT_THAT((*s.open("after")).blocks(), ElementsAre("critical", "<lost>", "survivor", ""));
 }

@@ -12,7 +12,7 @@ Duration time_to_a_verdict(int racks_left, uint64_t seed) {
   s.wait(10s);
   for (int rack = racks_left; rack < 18; ++rack) s.nodes()[rack].process().pause();
   const Duration began = s.world().now();
-  EXPECT_EQ(a.read(0).outcome(), "lost");
+  EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
   return s.world().now() - began;
 }
 
@@ -40,7 +40,7 @@ Duration time_to_a_verdict_beside_stewards(int racks, int racks_left, uint64_t s
   }
   for (int i = 0; i < racks - racks_left; ++i) order[i + 1]->process().pause();
   const Duration began = s.world().now();
-  EXPECT_EQ(observer.read(0).outcome(), "lost");
+  EXPECT_EQ(observer.read(0).outcome(), "lost_for_now");
   return s.world().now() - began;
 }
 
@@ -63,7 +63,7 @@ TEST(SeveralSurvivors, ReportItInTimeIfTheOthersFailInTwoStages) {
     s.wait(pause);
     for (int rack = 2; rack < 12; ++rack) s.nodes()[rack].process().pause();
     const Duration began = s.world().now();
-    EXPECT_EQ(a.read(0).outcome(), "lost");
+    EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
     EXPECT_LE((s.world().now() - began) / 1ms, 15'000) << pause / 1ms;
   }
 }
@@ -90,7 +90,7 @@ TEST(ManySessionsOfOneClient, AllHearOfTheLossInTimeFromFewLookUps) {
   s.wait(4s);
   std::vector<Future<std::string>> reads;
   for (ScriptedSession& session : sessions) reads.push_back(session.read(0));
-  for (const Future<std::string>& read : reads) EXPECT_EQ(read.outcome(), "lost");
+  for (const Future<std::string>& read : reads) EXPECT_EQ(read.outcome(), "lost_for_now");
   EXPECT_LE((s.world().now() - began) / 1ms, 15'000);
   EXPECT_LE(s.world().count("mark.verdict_polls"), 2 * sessions.size());
 }

@@ -120,7 +120,7 @@ TEST(Restore, DoesNotSilentlyUndoAForcedRecoveryAndTheWritesAfterIt) {
   ASSERT_TRUE((*s.resume("b")).append("acknowledged", kCritical).ok());
   restore_etcd(s, backup);
   const Future<ScriptedSession> resumed = s.resume("c");
-  if (resumed.outcome() == "lost") return;
+  if (resumed.wait().is_loss()) return;
   EXPECT_THAT((*resumed).blocks(), ElementsAre("a0", "acknowledged"));
 }
 

@@ -104,7 +104,7 @@ TEST_F(ForgottenRecovery, IsNotUndoneByNodesThatHaveOnlyRaisedTheAlarm) {
   recover_and_restore(true);
   start(later);
   start(first, /*trusting=*/false);
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
+  EXPECT_EQ(s.resume("c").outcome(), "lost_for_now");
 }
 
 TEST_F(ForgottenRecovery, IsNotUndoneOnceTheNodesThatJoinedAfterTheSnapshotHaveStarted) {
@@ -117,7 +117,7 @@ TEST_F(ForgottenRecovery, IsNotUndoneOnceTheNodesThatJoinedAfterTheSnapshotHaveS
 TEST_F(ForgottenRecovery, IsNotUndoneBeforeTheyHaveStarted) {
   recover_and_restore(false);
   start(first);
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
+  EXPECT_EQ(s.resume("c").outcome(), "lost_for_now");
 }
 
 // The first nodes and the snapshot are then just as if nothing had happened since.
@@ -208,10 +208,10 @@ TEST_F(ForgottenRecovery, IsNotUndoneByNodesThatStartAtTheAddressesOfTheNewerOne
   exchange_addresses();
   start(first);
   s.wait(1min);
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
+  EXPECT_EQ(s.resume("c").outcome(), "lost_for_now");
   for (Node* node : first) node->crash();
   start(first, /*trusting=*/false);
-  EXPECT_EQ(s.resume("d").outcome(), "lost");
+  EXPECT_EQ(s.resume("d").outcome(), "lost_for_now");
   start(later);
   EXPECT_EQ(s.resume("e").outcome(), "lost");
 }
@@ -221,7 +221,7 @@ TEST_F(ForgottenRecovery, NorIfTheSnapshotHasTheMembersWhoseAddressesTheyTake) {
   exchange_addresses();
   start(first);
   s.wait(1min);
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
+  EXPECT_EQ(s.resume("c").outcome(), "lost_for_now");
 }
 
 TEST_F(ForgottenRecovery, IsNotUndoneIfTheNewerNodesJoinedAtAddressesThatTheOthersHadLeft) {
@@ -236,7 +236,7 @@ TEST_F(ForgottenRecovery, IsNotUndoneIfTheNewerNodesJoinedAtAddressesThatTheOthe
   recover_and_restore(false);
   start(first);
   s.wait(1min);
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
+  EXPECT_EQ(s.resume("c").outcome(), "lost_for_now");
 }
 
 TEST_F(ForgottenRecovery, ControlInWhichNoneTookPlaceAndAddressesHaveChangedHands) {
@@ -270,7 +270,7 @@ TEST_F(ForgottenRecovery, IsNotUndoneByNewMachinesAtTheAddressesOfTheNewerOnes) 
   recover_and_restore(true);
   start(first);
   add_machines_at_the_later_addresses();
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
+  EXPECT_EQ(s.resume("c").outcome(), "lost_for_now");
 }
 
 // All that those can see is what they would see if they replaced three dead machines.

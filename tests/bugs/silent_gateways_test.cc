@@ -33,7 +33,7 @@ TEST_P(SilentGateways, DoNotKeepAReadFromItsVerdict) {
   for (Node* node : frozen) node->process().pause();
   s.wait(3min);
   const Duration began = s.world().now();
-  EXPECT_EQ(a.read(0).outcome(), "lost");
+  EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
   EXPECT_LT(s.world().now() - began, 15s);  // As guarantees.md promises.
 
   for (Node* node : frozen) node->process().resume();
@@ -65,7 +65,7 @@ TEST(LoneSurvivor, LetsAReadComeToItsVerdict) {
     if (&node != survivor) node.process().pause();
   }
   s.wait(3min);
-  EXPECT_EQ(a.read(0).outcome(), "lost");
+  EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
 }
 
 }  // namespace

@@ -33,7 +33,7 @@ TEST(Status, NamesTheSessionsThatARestoreOfEtcdHasLost) {
   s.wait(3min);
   size_t lost = 0;
   for (const auto& [name, old] : sessions)
-    lost += ScriptedSession::resume(s.client("b"), name).outcome() == "lost";
+    lost += ScriptedSession::resume(s.client("b"), name).wait().is_loss();
   EXPECT_EQ(RepairTotals(status(s)).troubles.size(), lost);
 }
 
@@ -52,7 +52,7 @@ TEST(Status, CountsTheBlocksThatARecoveryHasLeftWithoutARecord) {
   ASSERT_TRUE(recover(s).ok());
   s.wait(20min);
   const Texts blocks = (*s.resume("b")).blocks();
-  if (std::ranges::count(blocks, "<lost>") == 0) return;
+  if (std::ranges::none_of(blocks, [](auto& text) { return text.starts_with("<lost"); })) return;
   EXPECT_THAT(headline_of(status(s)), Not(HasSubstr("Everything is readable")));
 }
 
@@ -75,7 +75,8 @@ TEST(Status, DoesNotCallReadableBlocksLostBehindAGap) {
   ScriptedSession b = *s.resume("b");
   ASSERT_TRUE(b.append("critical", kCritical).ok());
   s.wait(1min);
-  ASSERT_THAT(b.blocks(), ElementsAre("bulk", "bulk", "<lost>", "<lost>", "critical"));
+  ASSERT_THAT(b.blocks(),
+              ElementsAre("bulk", "bulk", "<lost_for_now>", "<lost_for_now>", "critical"));
   EXPECT_EQ(headline_of(status(s)),
             "2 blocks are lost; the rest is readable, and any 1 more rack may fail.");
 }
@@ -108,7 +109,7 @@ TEST_F(ThinHeader, BoundsTheMargin) {
             "Everything is readable, and any 2 more racks may fail.");
   const std::vector<Node*> holders = s.holders();
   for (int slot = 0; slot < 3; ++slot) holders[slot]->power_off();
-  EXPECT_EQ((*s.resume("b")).read(0).outcome(), "lost");
+  EXPECT_EQ((*s.resume("b")).read(0).outcome(), "lost_for_now");
 }
 
 TEST_F(ThinHeader, ControlWithOnlyCriticalRecords) {

@@ -27,7 +27,7 @@ TEST(SlowLink, AHolderThatIsBusySendingIsNotGivenUpForDead) {
   for (ScriptedSession& reader : readers) {
     for (int i = 0; i < 8; ++i) reads.push_back(reader.read(i));
   }
-  const auto is_lost = [](const auto& read) { return read.outcome() == "lost"; };
+  const auto is_lost = [](const auto& read) { return read.wait().is_loss(); };
   EXPECT_EQ(std::ranges::count_if(reads, is_lost), 0) << "of " << reads.size() << " reads";
 }
 
@@ -55,7 +55,7 @@ class PausedLink : public testing::Test {
 };
 
 TEST_F(PausedLink, IsNotGivenUpInAFirstPauseOfEightSeconds) {
-  KNOWN_BUG("W63", R"(read_across_a_pause_of.*"lost".*"ok")");
+  KNOWN_BUG("W63", R"(read_across_a_pause_of.*"lost_for_now".*"ok")");
   EXPECT_EQ(read_across_a_pause_of(8s), "ok");
 }
 
@@ -67,7 +67,7 @@ TEST_F(PausedLink, ControlInWhichTheHolderIsDead) {
   const Future<std::string> read = a.read(0);
   s.wait(8s);
   EXPECT_TRUE(read.is_ready());
-  EXPECT_EQ(read.outcome(), "lost");
+  EXPECT_EQ(read.outcome(), "lost_for_now");
 }
 
 // One of three racks, with a client in it, reaches no other.
@@ -99,7 +99,7 @@ class RackWithoutUplink : public testing::Test {
 };
 
 TEST_F(RackWithoutUplink, ReportsNoLossThoughItHoldsEtcd) {
-  KNOWN_BUG("W64", R"(open_with_etcd_among.*"lost".*"unavailable")");
+  KNOWN_BUG("W64", R"(open_with_etcd_among.*"lost_for_now".*"unavailable")");
   EXPECT_EQ(open_with_etcd_among(inside), "unavailable");
 }
 
@@ -111,7 +111,7 @@ TEST_F(RackWithoutUplink, ControlWithEtcdElsewhere) {
 TEST_F(RackWithoutUplink, ControlInWhichTheOthersAreDead) {
   holders[1]->power_off();
   holders[2]->power_off();
-  EXPECT_EQ(open_with_etcd_among(inside), "lost");
+  EXPECT_EQ(open_with_etcd_among(inside), "lost_for_now");
 }
 
 // guarantees.md: "Once a resume or a deletion has returned, the old owner can neither write nor
@@ -185,7 +185,8 @@ class ForgottenHolders : public testing::Test {
       ASSERT_EQ(ask(s.client("operator"), *first[3], request).status(), wire::Reply::OK);
     }
     s.wait(10min);
-    ASSERT_THAT((*s.open("fresh")).blocks(), ElementsAre("<lost>", "<lost>", "a2", "a3"));
+    ASSERT_THAT((*s.open("fresh")).blocks(),
+                ElementsAre("<lost_for_now>", "<lost_for_now>", "a2", "a3"));
   }
 
   Scenario s;
@@ -194,7 +195,7 @@ class ForgottenHolders : public testing::Test {
 
 TEST_F(ForgottenHolders, DoNotKeepAnOpenHandleFromItsVerdict) {
   lose_the_bulk_blocks(/*forget=*/true);
-  for (int attempt = 0; attempt < 3; ++attempt) EXPECT_EQ(a.read(0).outcome(), "lost");
+  for (int attempt = 0; attempt < 3; ++attempt) EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
 }
 
 // A truncation first reads the blocks that return to the critical window.
@@ -205,7 +206,7 @@ TEST_F(ForgottenHolders, NorFromTruncating) {
 
 TEST_F(ForgottenHolders, ControlWhileTheyAreStillMembers) {
   lose_the_bulk_blocks(/*forget=*/false);
-  EXPECT_EQ(a.read(0).outcome(), "lost");
+  EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
   EXPECT_NE(a.truncate(3).outcome(), "unavailable");
 }
 

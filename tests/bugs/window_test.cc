@@ -38,7 +38,7 @@ TEST_F(WindowWithoutAnOwner, SurvivesThreeRacksOnceItsHoldersAreBack) {
   for (int slot = 3; slot < 6; ++slot) {
     s.find_node(NodeId{extent.slots(slot).holder().node()})->power_off();
   }
-  EXPECT_THAT((*s.open("reader")).blocks(), ElementsAre("<lost>", "a1", "a2"));
+  EXPECT_THAT((*s.open("reader")).blocks(), ElementsAre("<lost_for_now>", "a1", "a2"));
 }
 
 TEST_F(WindowWithoutAnOwner, IsNotCalledCriticalBeforeItHasTheFragments) {

@@ -285,7 +285,7 @@ def test_a_lost_block_is_named_and_returns_with_its_nodes(shell):
     gone = [node for node in nodes if node["name"] in holders[2:]]
     shell.stop_all(gone)  # One by one, repair could make up for each in time.
     shell.until(lambda: b"LOST    s: 1 blocks" in shell.run("status"))
-    shell.run("get", "s", code=5)
+    shell.run("get", "s", code=11)
     assert shell.run("get", "s", "--critical") == b"plan"
     logs = [Path(node["log"]) for node in nodes]
     shell.until(lambda: any('"event":"blocks_lost"' in log.read_text() for log in logs))

@@ -69,9 +69,9 @@ def test_a_lost_session_leaves_the_old_copy_of_the_file_alone(shell):
     holders = [node for node in cluster["nodes"] if held[node["name"]] > 0]
     for node in holders[:6]:
         os.kill(node["pid"], signal.SIGKILL)
-    assert "block 0 is lost" in shell.run("get", "job", "copy", code=5)
+    assert "block 0 is lost" in shell.run("get", "job", "copy", code=11)
     os.kill(holders[6]["pid"], signal.SIGKILL)  # No majority is left (R8).
-    assert "the end of its log is unknown" in shell.run("get", "job", "copy", code=5)
+    assert "the end of its log is unknown" in shell.run("get", "job", "copy", code=11)
     shell.run("get", "job", "copy", "--seeds", holders[0]["address"], "--timeout", 1, code=6)
     assert (shell.home / "copy").read_text() == "old"
     assert list(shell.home.glob("copy.*")) == []

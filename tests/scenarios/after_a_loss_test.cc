@@ -122,7 +122,7 @@ TEST(AfterALoss, CompactionGoesOnAroundLostBlocks) {
 TEST(AfterALoss, CompactionGoesOnAroundAGapAndUncoversNoOlderBytes) {
   with_any_handles([](Life& life) {
     lose_an_overwrite(life);
-    life.expected = {"kept", "<lost>"};
+    life.expected = {"kept", "<lost_for_now>"};
     life.work_for_long();
     EXPECT_LE(life.extents(), kMostExtents + 2);
     EXPECT_EQ((*life.s.resume("b")).blocks(), life.expected);
@@ -135,7 +135,7 @@ TEST(AfterALoss, ABlockComesBackWithItsHoldersAndItsExtentIsThenEmptied) {
   const std::vector<Node*> holders = holders_of(life.s, life.s.manifest(kName)->extents(0));
   for (int slot = 0; slot < 2; ++slot) holders[slot]->crash();
   life.s.wait(5s);
-  ASSERT_EQ(life.a.read(0).outcome(), "lost");
+  ASSERT_EQ(life.a.read(0).outcome(), "lost_for_now");
   life.work_for_long();
   ASSERT_EQ(life.s.manifest(kName)->extents(0).position(), 0);
 
@@ -160,7 +160,7 @@ class LostHeaders : public testing::Test {
       life.seal_extent_after([] {});
     }
     life.resume_in_a_new_process();
-    ASSERT_EQ(life.a.read(0).outcome(), "lost");
+    ASSERT_EQ(life.a.read(0).outcome(), "lost_for_now");
     ASSERT_TRUE(life.a.handle().log().shown_hides_a_block());
   }
 
@@ -230,8 +230,8 @@ TEST(AfterALoss, NoNameIsGivenUntilTheHiddenOnesAreBack) {
   seal_two_names(life);
   GatePtr unlisted = hide_headers(life.s, "a");
   life.resume_in_a_new_process();
-  EXPECT_EQ(life.a.append("new", {.name = "plan"}).outcome(), "lost");
-  EXPECT_EQ(life.a.write(1, "new", {.critical = true, .name = "plan"}).outcome(), "lost");
+  EXPECT_EQ(life.a.append("new", {.name = "plan"}).outcome(), "lost_for_now");
+  EXPECT_EQ(life.a.write(1, "new", {.critical = true, .name = "plan"}).outcome(), "lost_for_now");
   EXPECT_EQ(*life.a.append("unnamed"), 2);
 
   unlisted.reset();
@@ -247,10 +247,10 @@ TEST(AfterALoss, NamesAreGivenAgainOnceTheHiddenBlocksAreOverwrittenOrTruncated)
   const Result<uint32_t> refused = life.a.append("new", {.name = "plan"}).wait();
   ASSERT_TRUE(refused.is(ErrorCode::kLostForNow));
   EXPECT_THAT(refused.error().lost_blocks, ElementsAre(0, 1));
-  EXPECT_EQ(life.a.write(1, "new", {.critical = true, .name = "plan"}).outcome(), "lost");
+  EXPECT_EQ(life.a.write(1, "new", {.critical = true, .name = "plan"}).outcome(), "lost_for_now");
 
   ASSERT_TRUE(life.a.truncate(1).ok());
-  EXPECT_EQ(life.a.append("new", {.name = "notes"}).outcome(), "lost");
+  EXPECT_EQ(life.a.append("new", {.name = "notes"}).outcome(), "lost_for_now");
   EXPECT_TRUE(life.a.write(0, "new", {.critical = true, .name = "plan"}).ok());
   EXPECT_EQ(*life.a.append("new", {.name = "notes"}), 1);
   EXPECT_EQ(life.a.append("new", {.name = "plan"}).outcome(), "exists");
@@ -329,7 +329,7 @@ TEST(AfterALoss, AReaderStopsWaitingForHoldersWhoseHeadersNoLinkPlacesInTheLog) 
   s.client("c").host().extra_delay = 2ms;
   const Future<ScriptedSession> opened = s.open("c");
   ASSERT_EQ(opened.outcome(), "ok");
-  EXPECT_THAT((*opened).blocks(), ElementsAre("<lost>", "<lost>"));
+  EXPECT_THAT((*opened).blocks(), ElementsAre("<lost_for_now>", "<lost_for_now>"));
 }
 
 }  // namespace

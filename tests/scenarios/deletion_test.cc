@@ -28,7 +28,7 @@ class Deletion : public testing::Test {
 
 TEST_F(Deletion, ByForceFencesTheOwnerIfHalfOfItsNodesWereSilentAndReturn) {
   for (int slot = 0; slot < 7; ++slot) holders[slot]->crash();
-  ASSERT_EQ(ScriptedSession::remove(s.client("operator"), kName).outcome(), "lost");
+  ASSERT_EQ(ScriptedSession::remove(s.client("operator"), kName).outcome(), "lost_for_now");
   ASSERT_TRUE(remove_by_force().ok());
   s.stop_etcd();
   for (int slot = 0; slot < 7; ++slot) holders[slot]->start();

@@ -135,7 +135,7 @@ TEST(Latency, ReadsOfALostBlockHoldUpNoOtherCallEvenWithoutEtcd) {
     for (int i = 0; i < 40; ++i) lost.push_back(a.read(bulk));
     s.wait(100ms);
     EXPECT_LE(slowest_call(s, a, [&] { return lost.back().is_ready(); }), kWithFailure);
-    EXPECT_EQ(lost.back().outcome(), has_etcd ? "lost" : "unavailable");
+    EXPECT_EQ(lost.back().outcome(), has_etcd ? "lost_for_now" : "unavailable");
   }
 }
 

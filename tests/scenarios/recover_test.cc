@@ -398,7 +398,7 @@ TEST(Recover, LeavesASalvagedHandleSayingWhichBlocksAreLost) {
   s.wait(5s);
   ScriptedSession salvaged = *ScriptedSession::open(s.client("r"), kName, {.salvage = true});
   ASSERT_TRUE((*recover(s)).was_lost);
-  EXPECT_EQ(salvaged.read(0).outcome(), "lost");
+  EXPECT_EQ(salvaged.read(0).outcome(), "lost_for_now");
 }
 
 TEST(Recover, EndsEveryHandleThatMayHaveSeenAMissingWrite) {
@@ -427,12 +427,12 @@ TEST(Recover, TakesForceWhileTheNodesMayReturnAndLostBlocksCanThenBeOverwritten)
   const std::vector<Node*> holders = s.holders();
   for (size_t slot = 0; slot < 8; ++slot) holders[slot]->power_off();
   s.wait(10s);
-  EXPECT_EQ(recover(s).outcome(), "lost");
+  EXPECT_EQ(recover(s).outcome(), "lost_for_now");
   EXPECT_EQ(s.position(), 0);
 
   EXPECT_TRUE((*recover(s, true)).was_lost);
   ScriptedSession b = *s.resume("b");
-  EXPECT_THAT(b.blocks(), ElementsAre("<lost>"));
+  EXPECT_THAT(b.blocks(), ElementsAre("<lost_for_now>"));
   EXPECT_TRUE(b.write(0, "again").ok());
   EXPECT_THAT(b.blocks(), ElementsAre("again"));
 }

@@ -157,12 +157,12 @@ TEST(Regression, OnlyTheFirstReadOfALostBlockWaitsSecondsForTheVerdict) {
   const Future<std::string> first = a.read(0);
   s.wait(2500ms);
   EXPECT_FALSE(first.is_ready());
-  EXPECT_EQ(first.outcome(), "lost");
+  EXPECT_EQ(first.outcome(), "lost_for_now");
   s.wait(1s);
   const Future<std::string> second = a.read(0);
   s.wait(1s);
   ASSERT_TRUE(second.is_ready());
-  EXPECT_EQ(second.outcome(), "lost");
+  EXPECT_EQ(second.outcome(), "lost_for_now");
 }
 
 TEST(Regression, AResumerThatWasCutOffWaitsForTheHeaders) {
@@ -188,7 +188,7 @@ TEST(Regression, AnOverwriteDoesNotGuessTheClassOfABlockBehindAGap) {
   ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
   GatePtr headers = hide_headers(s, "b");
   ScriptedSession b = *s.resume("b");
-  EXPECT_EQ(b.write(0, "b0").outcome(), "lost");
+  EXPECT_EQ(b.write(0, "b0").outcome(), "lost_for_now");
   EXPECT_EQ(b.write(0, "b0", kCritical).outcome(), "ok");
   EXPECT_THAT(b.blocks(), ElementsAre("b0"));
 }
@@ -538,7 +538,7 @@ TEST(Regression, AReaderWithAGapReachesAVerdictAfterAnExtentIsDropped) {
   ScriptedSession reader = *s.open("r");
   drop.reset();
   s.wait(1s);
-  EXPECT_EQ(reader.read(0).outcome(), "lost");
+  EXPECT_EQ(reader.read(0).outcome(), "lost_for_now");
   headers.reset();
   EXPECT_THAT(reader.blocks(), ElementsAre("new", "a1"));
 }

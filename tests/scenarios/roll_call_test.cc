@@ -164,7 +164,7 @@ class FloodedRack : public testing::Test {
 
   Duration time_until_lost() {
     const Duration began = s.world().now();
-    EXPECT_EQ(a.read(0).outcome(), "lost");
+    EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
     return s.world().now() - began;
   }
 

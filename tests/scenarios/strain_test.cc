@@ -171,7 +171,7 @@ TEST(Blame, ItOnlyPutsOffTheVerdictWhenMostRacksAreReallyLost) {
   ASSERT_TRUE(a.append("block", kCritical).ok());
   const std::vector<Node*> holders = s.holders();
   for (int slot = 0; slot < 12; ++slot) holders[slot]->power_off();
-  EXPECT_EQ(a.read(0).outcome(), "lost");
+  EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
   EXPECT_GT(s.world().count("peer.blamed_itself"), 0);
 }
 

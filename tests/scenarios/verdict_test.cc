@@ -87,14 +87,14 @@ TEST_F(Verdict, ADeadHolderIsGivenUpOnceTheOthersAreCalmAgain) {
   holders[2]->power_off();
   const Future<std::string> read = a.read(0);
   stall_others_for(10s);
-  EXPECT_EQ(read.outcome(), "lost");
+  EXPECT_EQ(read.outcome(), "lost_for_now");
 }
 
 TEST_F(Verdict, ADeadHolderIsGivenUpWithinTheTimeoutThoughTheOthersAreNeverCalm) {
   holders[2]->power_off();
   const Future<std::string> read = a.read(0);
   stall_others_for(35s);
-  EXPECT_EQ(read.outcome(), "lost");
+  EXPECT_EQ(read.outcome(), "lost_for_now");
 }
 
 // Its link delivers one reply every two seconds, all of them to another client.
@@ -134,7 +134,7 @@ TEST_F(FloodedLink, AHolderThatThenDiesIsGivenUpAsSoonAsAnyOther) {
   serve_the_other_client_for(10s);
   ASSERT_FALSE(read.is_ready());
   const Duration last_answer = s.world().now();
-  EXPECT_EQ(read.outcome(), "lost");
+  EXPECT_EQ(read.outcome(), "lost_for_now");
   EXPECT_LT(s.world().now() - last_answer, 10s);
 }
 
@@ -152,7 +152,7 @@ TEST_F(FloodedLink, AHolderThatDiesAfterLongPausesIsGivenUpInTime) {
   serve_the_other_client_for(6s);
   serve_the_other_client_after(14s);
   const Duration last_answer = s.world().now();
-  EXPECT_EQ(a.read(0).outcome(), "lost");
+  EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
   EXPECT_LT(s.world().now() - last_answer, 24s);
 }
 
@@ -164,7 +164,7 @@ TEST_F(FloodedLink, TheLongPausesOfAnEarlierFloodDoNotDelayAVerdict) {
   queue = s.hold(from(holders[2]->host()));
   serve_the_other_client_for(4s);
   const Duration last_answer = s.world().now();
-  EXPECT_EQ(a.read(0).outcome(), "lost");
+  EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
   EXPECT_LT(s.world().now() - last_answer, 10s);
 }
 
@@ -202,7 +202,7 @@ TEST_F(FloodedLink, AClientThatLiesKeepsADeadHolderFromBeingGivenUpForOnlyTwoMin
   lie_for(kLongestVouching);
   const Future<std::string> read = a.read(0);
   lie_for(kScriptTimeout);
-  EXPECT_EQ(read.outcome(), "lost");
+  EXPECT_EQ(read.outcome(), "lost_for_now");
 }
 
 }  // namespace

@@ -170,7 +170,7 @@ Error report_hidden(Handle& handle, const std::vector<uint32_t>& blocks) {
           fmt::format("block {} is lost together with its size, class and name: a read of it or a "
                       "new handle shows whether its nodes are back",
                       blocks.front()),
-          blocks, true};
+          blocks};
 }
 
 }  // namespace

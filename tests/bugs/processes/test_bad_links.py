@@ -83,7 +83,7 @@ def test_no_block_is_lost_while_two_racks_are_dead_and_a_third_is_slow(rate):
         handles = store(site, 24, 1 << 20)
         site.slow_down(0, rate.removeprefix("control_"))
         site.kill(1, 2)
-        assert "Lost" not in answers(handles)
+        assert {"Lost", "LostForNow"}.isdisjoint(answers(handles))
 
 
 # A truncation takes such a false *lost* as its reason to leave a block of the critical window bulk,
@@ -245,7 +245,7 @@ def test_a_slow_link_makes_no_block_lost(rate):
 
         jobs = [(session, index) for session in sessions for index in range(4)]
         answers = collections.Counter(ThreadPoolExecutor(len(jobs)).map(read, jobs))
-        assert "Lost" not in answers, answers
+        assert {"Lost", "LostForNow"}.isdisjoint(answers), answers
 
 
 # All of a client's writes share one window. A piece for a silent node stays in it until a hedge can

@@ -114,7 +114,7 @@ def test_a_subgraph_whose_checkpoint_is_lost_does_not_forget_silently(cluster, s
 
     def retry(config):
         graph = agent(ShardkeepSaver(client, skip_lost_history=skip_lost_history))
-        with suppress(shardkeep.Lost):  # An honest answer.
+        with suppress(shardkeep.LostForNow):  # An honest answer.
             return graph.invoke(None, graph.get_state(config).config)["log"]
 
     with ThreadPoolExecutor(len(threads)) as pool:
@@ -244,7 +244,7 @@ def test_a_thread_that_langgraph_has_deleted_is_gone_for_every_worker():
             process.send_signal(signal.SIGSTOP)
         try:
             other.delete_thread("42")
-        except (shardkeep.Lost, shardkeep.Unavailable, shardkeep.InDoubt):
+        except (shardkeep.LostForNow, shardkeep.Unavailable, shardkeep.InDoubt):
             return  # A refusal is a right answer.
         site.processes["etcd"].send_signal(signal.SIGSTOP)  # Only to keep the window open.
         for process in stalled:

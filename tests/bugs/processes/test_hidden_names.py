@@ -48,14 +48,14 @@ def test_a_name_stays_unique_while_its_holders_are_silent(spared):
             session = cluster.connect().resume(name)
             if not spared:
                 for describe in (session.list, lambda: session.info(0), lambda: session.find(plan)):
-                    with pytest.raises(shardkeep.Lost):
+                    with pytest.raises(shardkeep.LostForNow):
                         describe()
                 assert session.info(4301).name == late
                 listed = subprocess.check_output(
                     [PROGRAM, "ls", name, "--seeds", cluster.seeds], text=True
                 )
                 assert listed.splitlines()[1].split() == ["0", "?", "lost"] and late in listed
-            with suppress(shardkeep.Exists, shardkeep.Lost):  # Either is honest.
+            with suppress(shardkeep.Exists, shardkeep.LostForNow):  # Either is honest.
                 session.append(b"new", name=plan)
         finally:
             for pid in silent:

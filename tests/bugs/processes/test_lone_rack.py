@@ -34,5 +34,5 @@ def test_a_lone_survivor_reports_a_session_as_lost(racks, gone):
             client.create("s").append(b"x")
         site.kill(*range(racks - gone, racks))
         time.sleep(25)
-        with pytest.raises(shardkeep.Lost):
+        with pytest.raises(shardkeep.LostForNow):
             shardkeep.connect(site.address(0)).resume("s")

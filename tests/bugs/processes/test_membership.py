@@ -106,13 +106,9 @@ def test_a_clean_restart_with_other_addresses_calls_no_session_lost_for_good(ste
                 try:
                     client.open(name).close()
                 except shardkeep.Lost as lost:
-                    if (
-                        not lost.may_return
-                    ):  # An unforced recovery then acts on the intact session now and then.
-                        wrong.append(
-                            f"{lost}; {run('recover', name, '--seeds', seeds).stdout[:50]}"
-                        )
-                except shardkeep.Unavailable:
+                    # A recovery then acts on the intact session now and then.
+                    wrong.append(f"{lost}; {run('recover', name, '--seeds', seeds).stdout[:50]}")
+                except (shardkeep.Unavailable, shardkeep.LostForNow):
                     pass
 
         with ThreadPoolExecutor(5) as pool:

@@ -20,8 +20,7 @@ Error nothing_to_inherit(uint32_t index) {
       fmt::format("block {} is lost together with its class and its name: to write it anew, say "
                   "whether it is critical",
                   index),
-      {index},
-      true};
+      {index}};
 }
 
 }  // namespace
