@@ -114,6 +114,7 @@ WINDOW = Search("a truncation brings a block back while stewards trim it", "wind
 PARKING = Search("silent nodes make way in a slot", "parking.pml", {})
 WITNESS = Search("a node is killed at any store, and is rolled back", "witness.pml", {"STARTS": 4})
 EXPIRY = Search("a session with no holder expires", "expiry.pml", {})
+SET_TTL = Search("owners change the time to live", "expiry.pml", {"SET_TTL": 1})
 RECOVERY = Search("a session whose end is lost is recovered", "recovery.pml", {})
 TWO_ATTEMPTS = Search("a roll took two attempts", "recovery.pml", {"TWO_ATTEMPTS": 1})
 DROPS = Search("extents are dropped around a gap and a recovery", "dropping.pml", {})
@@ -125,6 +126,7 @@ PUBLISH = Search("an extent is published while its nodes reboot", "publishing.pm
 
 QUICK = [
     EXPIRY,
+    SET_TTL,
     RECOVERY,
     TWO_ATTEMPTS,
     DROPS,
@@ -172,6 +174,11 @@ PLANTED = [
     EXPIRY.planted("BUG_CLOCK_BEFORE_PROOF", "an expiry counts time from before the loss"),
     EXPIRY.planted("BUG_PROOF_SKIPS_NEXT_EXTENT", "an expiry overlooks the next extent"),
     EXPIRY.planted("BUG_EXPIRY_IGNORES_ROLL", "an expiry ignores a roll since its proof"),
+    SET_TTL.planted("BUG_A_FENCED_OWNER_SETS_THE_TTL", "a fenced owner sets the time to live"),
+    SET_TTL.planted("BUG_A_NEW_TTL_KEEPS_THE_BALLOT", "an expiry misses a new time to live"),
+    SET_TTL.planted("BUG_THE_TTL_STAYS_IN_THE_MARK", "a time to live is lost with the mark"),
+    SET_TTL.planted("BUG_ANY_COPY_OF_THE_TTL_WINS", "a late copy changes the time to live"),
+    SET_TTL.planted("BUG_THE_STEWARD_IGNORES_THE_MARKS_TTL", "an expiry trusts a stale manifest"),
     RECOVERY.planted("BUG_RECOVERS_WITH_A_MAJORITY_LEFT", "a recovery does not wait for the loss"),
     RECOVERY.planted("BUG_LEAVES_OTHER_SUCCESSORS_OPEN", "a recovery closes no other successor"),
     RECOVERY.planted("BUG_SUCCESSORS_READ_BEFORE_THE_LOSS", "a recovery misses a late successor"),

@@ -102,6 +102,12 @@ class Session {
   Status demote(uint32_t index, EditOptions options = {});
   Call demote_async(uint32_t index, EditOptions options, Callback<Ok> done);
 
+  // Changes the time to live, or ends it with zero. It counts as a use, so the new time runs from
+  // now. Once it has succeeded, the old one can no longer expire the session. Only the owner may
+  // call it, and it needs etcd. It is no part of a pipeline. After kInDoubt, call it again.
+  Status set_ttl(std::chrono::milliseconds ttl, Timeout timeout = {});
+  Call set_ttl_async(std::chrono::milliseconds ttl, Timeout timeout, Callback<Ok> done);
+
   // Reads the latest acknowledged version of a block. `read` returns it in memory that the library
   // allocates, and `read_into` puts it into the caller's buffer.
   Result<Block> read(uint32_t index, Timeout timeout = {});
@@ -148,6 +154,7 @@ class Session {
   const std::string& name() const;
   // By its creator's clock. It is empty if that client was too old to say.
   std::optional<std::chrono::sys_seconds> created_at() const;
+  SessionOptions options() const;
   uint32_t size() const;
   // These three fail with a loss if the answer depends on a block whose header is lost too. `list`
   // then names all such blocks, and `info` still describes the others.

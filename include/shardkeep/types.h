@@ -48,6 +48,16 @@ struct CreateOptions {
   Timeout timeout;
 };
 
+// What a session was created with, as in CreateOptions. Only `ttl` can change: Session::set_ttl.
+struct SessionOptions {
+  uint32_t critical_first = 0;
+  uint32_t critical_last = 0;
+  std::chrono::milliseconds ttl{0};
+  bool evictable = false;
+
+  bool operator==(const SessionOptions&) const = default;
+};
+
 struct OpenOptions {
   // Opens the session even if the end of its log is lost, at the latest state that any surviving
   // node remembers. Acknowledged writes may be missing from that state.

@@ -242,6 +242,17 @@ Call demote(BoundSession& session, uint32_t index, TimeoutMs timeout, Pipeline p
       session->demote_async(index, {timeout_of(timeout), pipeline}, call.ending<Ok>(to_none)));
 }
 
+Call set_ttl(BoundSession& session, int64_t ttl_ms, TimeoutMs timeout) {
+  Call call;
+  return call.started(
+      session->set_ttl_async(milliseconds(ttl_ms), timeout_of(timeout), call.ending<Ok>(to_none)));
+}
+
+nb::object options(BoundSession& session) {
+  const auto [critical_first, critical_last, ttl, evictable] = session->options();
+  return nb::make_tuple(critical_first, critical_last, ttl.count(), evictable);
+}
+
 Call view(BoundSession& session, uint32_t index, TimeoutMs timeout) {
   Call call;
   return call.started(session->read_async(index, timeout_of(timeout), call.ending<Block>(to_view)));
@@ -352,6 +363,8 @@ void bind_session(nb::module_& module) {
       .def("write", write)
       .def("truncate", truncate)
       .def("demote", demote)
+      .def("set_ttl", set_ttl)
+      .def("options", options)
       .def("read", read)
       .def("view", view)
       .def("read_into", read_into)

@@ -20,7 +20,7 @@ from ._errors import (
     Overloaded,
     Unavailable,
 )
-from ._handles import BlockInfo
+from ._handles import BlockInfo, SessionOptions
 from ._local_cluster import LocalCluster
 from ._native import MAX_BLOCK_BYTES, USUAL_BLOCK_BYTES
 
@@ -43,6 +43,7 @@ __all__ = [
     "NotFound",
     "Overloaded",
     "Session",
+    "SessionOptions",
     "Unavailable",
     "aio",
     "connect",

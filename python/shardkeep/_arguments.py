@@ -67,6 +67,10 @@ def milliseconds(value: Seconds, what: str) -> int:
     return math.ceil(min(seconds, _LONGEST_S) * 1000)
 
 
+def ttl(value: Seconds | None) -> int:
+    return 0 if value is None else milliseconds(value, "ttl")
+
+
 def timeout(value: Seconds | None) -> int | None:
     return None if value is None else milliseconds(value, "timeout")
 

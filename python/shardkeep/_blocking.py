@@ -130,6 +130,7 @@ class Session(SessionBase[Blocks]):
     write = _blocking(aio.Session.write)
     truncate = _blocking(aio.Session.truncate)
     demote = _blocking(aio.Session.demote)
+    set_ttl = _blocking(aio.Session.set_ttl)
     read = _blocking(aio.Session.read)
     view = _blocking(aio.Session.view)
     read_into = _blocking(aio.Session.read_into)

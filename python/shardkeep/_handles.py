@@ -33,6 +33,15 @@ class BlockInfo(NamedTuple):
     name: str
 
 
+class SessionOptions(NamedTuple):
+    """A session's options, as `create` takes them. `ttl` is in seconds, or None for never."""
+
+    critical_first: int
+    critical_last: int
+    ttl: float | None
+    evictable: bool
+
+
 def checked(results: list[T], return_errors: bool) -> list[T]:
     """Raises a batch's first error, unless the caller will look for errors itself."""
     for result in () if return_errors else results:
@@ -119,6 +128,12 @@ class SessionBase(Generic[B]):
     def created_at(self) -> int | None:
         """In seconds since 1970, by its creator's clock. None if that client was too old to say."""
         return self._native.created_at()
+
+    @property
+    def options(self) -> SessionOptions:
+        """As of this handle's last call. Only `ttl` can change, by `set_ttl`."""
+        first, last, ttl_ms, evictable = self._native.options()
+        return SessionOptions(first, last, ttl_ms / 1000 or None, evictable)
 
     def __len__(self) -> int:
         """The number of blocks, as of this handle's last write, read or refresh."""

@@ -78,7 +78,7 @@ class Client(ClientBase):
                 check.text(name, "name"),
                 check.count(critical_first, "critical_first"),
                 check.count(critical_last, "critical_last"),
-                0 if ttl is None else check.milliseconds(ttl, "ttl"),
+                check.ttl(ttl),
                 check.flag(evictable, "evictable"),
                 check.timeout(timeout),
             )
@@ -310,6 +310,15 @@ class Session(SessionBase[Blocks]):
             lambda pipeline: self._native.demote(
                 check.count(index, "index"), check.timeout(timeout), pipeline
             )
+        )
+
+    async def set_ttl(self, ttl: Seconds | None, *, timeout: Seconds | None = None) -> None:
+        """Changes the time to live, which runs from now. None keeps the session for ever.
+
+        Only the owner may. Once it has returned, the old time can no longer expire the session.
+        """
+        return await self._wait(
+            lambda: self._native.set_ttl(check.ttl(ttl), check.timeout(timeout))
         )
 
     async def read(self, index: int, *, timeout: Seconds | None = None) -> bytes:

@@ -186,3 +186,23 @@ def test_a_long_session_is_whole_whatever_is_called_first_after_its_resume(clust
     assert sum(info.size for info in resumed().list()) == blocks + 5
     with pytest.raises(shardkeep.Exists):
         resumed().append(b"", name="middle")
+
+
+def test_a_handle_shows_its_options_and_the_owner_changes_the_time_to_live(client, name):
+    old = client.create(name, critical_first=1, critical_last=2, ttl=600, evictable=True)
+    assert old.options == client.open(name).options == (1, 2, 600, True)
+    old.set_ttl(None)
+    new = client.resume(name)
+    assert new.options == shardkeep.SessionOptions(1, 2, ttl=None, evictable=True)
+    with pytest.raises(shardkeep.Fenced):
+        old.set_ttl(1)
+    with pytest.raises(shardkeep.Invalid, match="read-only"):
+        client.open(name).set_ttl(1)
+    with pytest.raises(shardkeep.Invalid, match="ttl"):
+        new.set_ttl(-1)
+    new.set_ttl(1.5)
+    assert new.options.ttl == 1.5
+    deadline = time.monotonic() + 120
+    while client.sessions(name):
+        assert time.monotonic() < deadline
+        time.sleep(0.1)

@@ -36,11 +36,15 @@ void Mortals::act_later() {
   });
 }
 
+std::chrono::milliseconds Mortals::draw_ttl() {
+  return std::chrono::ceil<std::chrono::milliseconds>(spread(random_, 200ms, config_.longest_ttl));
+}
+
 // Each name is created once, so that a deletion belongs to a known session.
 void Mortals::create() {
-  const auto ttl =
-      std::chrono::ceil<std::chrono::milliseconds>(spread(random_, 200ms, config_.longest_ttl));
-  Session& session = sessions_.emplace_back(Session{fmt::format("t{}", sessions_.size()), ttl});
+  const auto ttl = draw_ttl();
+  Session& session = sessions_.emplace_back(
+      Session{fmt::format("t{}", sessions_.size()), {{ttl, cluster_.world().now()}}});
   client_.create(session.name, {.ttl = ttl}, kCallTimeout,
                  [this, &session, began = cluster_.world().now()](Result<HandlePtr> handle) {
                    if (!handle) return;
@@ -58,6 +62,9 @@ void Mortals::use(Session& session) {
                         });
   }
   const HandlePtr handle = session.handle.lock();
+  const HandlePtr deposed = session.deposed.lock();
+  if (deposed && chance(random_, 0.1)) return set_ttl(session, *deposed);
+  if (handle && chance(random_, 0.3)) return set_ttl(session, *handle);
   if (handle && chance(random_, 0.7)) {
     handle->change({.kind = Change::Kind::kAppend, .data = kBlock}, kCallTimeout,
                    [this, &session, began](const Result<uint32_t>& index) {
@@ -67,8 +74,25 @@ void Mortals::use(Session& session) {
   }
   client_.resume(session.name, kCallTimeout, [this, &session, began](Result<HandlePtr> resumed) {
     if (!resumed) return;
-    session.handle = *resumed;
+    session.deposed = std::exchange(session.handle, *resumed);
     note_use(session, began);
+  });
+}
+
+// A call that succeeds ends the settings of all that had returned before it began.
+void Mortals::set_ttl(Session& session, Handle& handle) {
+  if (session.expired_at) return;
+  const Duration began = cluster_.world().now();
+  const auto ttl = chance(random_, 0.2) ? 0ms : draw_ttl();
+  const auto setting = session.settings.insert(session.settings.end(), {ttl});
+  handle.set_ttl(ttl, kCallTimeout, [this, &session, setting, began](const Status& outcome) {
+    setting->returned_at = cluster_.world().now();
+    if (outcome) {
+      session.settings.remove_if([&](auto& old) { return old.returned_at.value_or(began) < began; });
+      return note_use(session, began);
+    }
+    if (!outcome.is(ErrorCode::kInDoubt)) session.settings.erase(setting);
+    check(session);
   });
 }
 
@@ -92,27 +116,32 @@ void Mortals::on_commit(const KvTxn& txn) {
 void Mortals::check(const Session& session) {
   if (!session.used_at || !session.expired_at) return;
   const Duration idle = *session.expired_at - *session.used_at;
-  if (idle + idle / 1000 * config_.max_skew_ppm / 1000 >= session.ttl) return;
+  const auto is_over = [&](const Setting& setting) {
+    return setting.ttl > 0s && idle + idle / 1000 * config_.max_skew_ppm / 1000 >= setting.ttl;
+  };
+  if (std::ranges::any_of(session.settings, is_over)) return;
   ctx_.verdict.violation(fmt::format("{} expired {} ms after it was used, with {} ms to live",
-                                     session.name, idle / 1ms, session.ttl / 1ms));
+                                     session.name, idle / 1ms, session.settings.back().ttl / 1ms));
 }
 
 std::string Mortals::overdue() {
   for (Session& session : sessions_) {
     if (!cluster_.manifest(session.name)) continue;
-    remove_if_lost(session);
+    remove_if_immortal(session);
     return session.name + " has not expired";
   }
   return "";
 }
 
 void Mortals::remove_the_lost() {
-  for (Session& session : sessions_) remove_if_lost(session);
+  for (Session& session : sessions_) remove_if_immortal(session);
 }
 
-void Mortals::remove_if_lost(Session& session) {
+void Mortals::remove_if_immortal(Session& session) {
   const std::optional<wire::Manifest> manifest = cluster_.manifest(session.name);
-  if (!manifest || !is_reported(cluster_, session.name) || !may_have_remains(*manifest)) return;
+  if (!manifest) return;
+  const bool is_kept = std::ranges::count(session.settings, 0s, &Setting::ttl) > 0;
+  if (!is_kept && !(is_reported(cluster_, session.name) && may_have_remains(*manifest))) return;
   session.is_given_up = true;
   client_.remove(session.name, {.force = true}, kCallTimeout, [](const Status&) {});
 }

@@ -1,8 +1,10 @@
-// Sessions with a time to live, beside the workload's. One client uses them now and then and never
-// removes them, so every deletion in etcd is an expiry, and is checked against their last use.
+// Sessions with a time to live, beside the workload's. One client uses them now and then, changes
+// that time, and never removes them. So every deletion in etcd is an expiry, and is checked against
+// their last use.
 #pragma once
 
 #include <deque>
+#include <list>
 
 #include "sim/campaign/oracle.h"
 #include "sim/campaign/seed_config.h"
@@ -18,15 +20,21 @@ class Mortals {
   void stop() { next_action_.reset(); }
 
   // Empty, or a session that should have expired and has not. It removes those that never will:
-  // they are reported as lost, and some node may still have a part of them.
+  // they may have no time to live, or are reported as lost while some node may have a part of them.
   std::string overdue();
   void remove_the_lost();  // By the same rule.
 
  private:
+  // A time to live that may be in force. Zero is none.
+  struct Setting {
+    Duration ttl{};
+    std::optional<Duration> returned_at;  // Of its call.
+  };
   struct Session {
     std::string name;
-    Duration ttl{};
+    std::list<Setting> settings;
     std::weak_ptr<Handle> handle;
+    std::weak_ptr<Handle> deposed;
     std::optional<Duration> used_at;  // When the latest call that succeeded began.
     std::optional<Duration> expired_at;
     bool is_given_up = false;
@@ -35,10 +43,12 @@ class Mortals {
   void act_later();
   void create();
   void use(Session& session);
+  std::chrono::milliseconds draw_ttl();
+  void set_ttl(Session& session, Handle& handle);
   void note_use(Session& session, Duration began);
   void on_commit(const KvTxn& txn);
   void check(const Session& session);
-  void remove_if_lost(Session& session);
+  void remove_if_immortal(Session& session);
   bool may_have_remains(const wire::Manifest& manifest);
 
   OracleContext& ctx_;

@@ -74,6 +74,12 @@ Future<uint32_t> ScriptedSession::change(Change::Kind kind, uint32_t index, std:
   return future;
 }
 
+Future<Ok> ScriptedSession::set_ttl(std::chrono::milliseconds ttl, Duration timeout) {
+  Future<Ok> future(world_of(client()));
+  handle().set_ttl(ttl, timeout, future.callback());
+  return future;
+}
+
 Future<std::string> ScriptedSession::read(uint32_t index) {
   Future<std::string> future(world_of(client()));
   handle().read(index, {}, kScriptTimeout, [done = future.callback()](const Result<Block>& block) {

@@ -58,6 +58,7 @@ class ScriptedSession {
   Future<uint32_t> write(uint32_t index, std::string text, WriteOptions options = {});
   Future<uint32_t> truncate(uint32_t blocks);
   Future<uint32_t> demote(uint32_t index);
+  Future<Ok> set_ttl(std::chrono::milliseconds ttl, Duration timeout = kScriptTimeout);
   Future<std::string> read(uint32_t index);
 
   // Reads every block. One that cannot be read is its error's name in brackets: "<lost>". If the

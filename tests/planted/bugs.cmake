@@ -330,6 +330,11 @@ plant(AnyChangeOfTheManifestEndsALook IsRepairedWhileItsOwnerKeepsChangingTheMan
 plant(NobodyReportsASessionWithNoHolder campaign core/repair/repair.cc [[orphans_.report(report);]] [[]])
 plant(ASessionWithNoHolderNeverExpires campaign core/repair/detect/orphan_sweeper.cc
   [[met_a_ttl_ |= ttl.has_value();]] [[]])
+plant(AStewardTakesTheTtlFromItsManifest AStewardWhoseManifestIsStaleGoesByTheMark
+  core/repair/steward/repair_pass.cc [[ttl = time_to_live(scan_->view().manifest(), scan_->mark());]]
+  [[ttl = time_to_live(scan_->view().manifest());]])
+plant(ALateCopyOfATtlWins ALateCopyFromAFencedOwnerChangesNothing core/gateway/gateway.cc
+  [[&& adopt_ttl(manifest, copy.ttl());]] [[&& (manifest.set_ttl_ms(copy.ttl().ms()), true);]])
 plant(ASessionWithNoHolderExpiresAtOnce campaign core/repair/detect/orphan_sweeper.cc
   [[ctx_.now() < *suspect().idle_since + *ttl]] [[false]])
 plant(ANodeThatIsDownHasLostItsSlots ASessionWhoseHoldersAreAllDownIsReportedAndKept

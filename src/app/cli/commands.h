@@ -58,7 +58,7 @@ struct PutOptions {
   bool critical = false;
   std::string name;
   size_t block_bytes = kUsualBlockBytes;
-  std::chrono::milliseconds ttl{0};
+  std::optional<std::chrono::milliseconds> ttl;  // Zero is none. If empty, a session keeps its own.
   bool evictable = false;
 };
 
@@ -76,6 +76,9 @@ struct ListOptions {
 void run_put(const ClientOptions& cluster, const std::string& name, const PutOptions& options);
 void run_get(const ClientOptions& cluster, const std::string& name, const GetOptions& options);
 void run_ls(const ClientOptions& cluster, const std::string& name, const ListOptions& options);
+// Prints a session's options. With `ttl`, it first takes the session from its owner and sets that.
+void run_options(const ClientOptions& cluster, const std::string& name,
+                 std::optional<std::chrono::milliseconds> ttl, bool json);
 void run_rm(const ClientOptions& cluster, const std::string& name, const RemoveOptions& options);
 // Makes a session writable again, and says what may be missing from it.
 void run_recover(const ClientOptions& cluster, const std::string& name,

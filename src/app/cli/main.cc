@@ -86,6 +86,17 @@ void add_seconds(CLI::App& command, const char* flag, std::chrono::milliseconds&
       ->type_name("SECONDS");
 }
 
+void add_ttl(CLI::App& command, Invocation& in, const char* help) {
+  const auto set = [&in](const std::string& text) {
+    double seconds = 0;
+    if (text != "none" && !(CLI::detail::lexical_cast(text, seconds) && seconds >= 0.001 && seconds <= 1e9))
+      throw CLI::ValidationError("--ttl", "give from 0.001 to 1e9 seconds, or none");
+    in.put.ttl =
+        std::chrono::round<std::chrono::milliseconds>(std::chrono::duration<double>(seconds));
+  };
+  command.add_option_function<std::string>("--ttl", set, help)->type_name("SECONDS|none");
+}
+
 CLI::App& add_client_command(CLI::App& app, Invocation& in, const char* name, const char* help) {
   CLI::App& command = *app.add_subcommand(name, help);
   command.add_option("--seeds", in.client.seeds,
@@ -214,9 +225,9 @@ void add_put_and_get(CLI::App& app, Invocation& in) {
   put.add_flag("--critical", in.put.critical, "With more parity, and read first on a resume");
   put.add_option("--name", in.put.name, "A name for its first block");
   add_size(put, "--block-size", in.put.block_bytes, "At most 16MiB (default: 2MiB)");
-  add_seconds(put, "--ttl", in.put.ttl, "Delete a new session once it has been idle this long");
+  add_ttl(put, in, "Delete the session once it has been idle this long (default: as it was)");
   put.add_flag("--evictable", in.put.evictable,
-               "Let a new session be deleted when it is idle and memory runs short");
+               "Let it be deleted when it is idle and memory runs short; fixed at its creation");
   put.callback([&in] { run_put(in.client, in.session, in.put); });
 
   CLI::App& get =
@@ -242,6 +253,15 @@ void add_ls_and_rm(CLI::App& app, Invocation& in) {
   rm.add_flag("--force", in.remove.force,
               "Even if most of its nodes are gone; stop its owner first");
   rm.callback([&in] { run_rm(in.client, in.session, in.remove); });
+}
+
+void add_options(CLI::App& app, Invocation& in) {
+  CLI::App& options =
+      add_client_command(app, in, "options", "Show a session's options, or change its time to live");
+  options.add_option("SESSION", in.session)->required();
+  add_ttl(options, in, "Take the session from its owner, and give it this time to live");
+  options.add_flag("--json", in.status.json, "As one line of JSON");
+  options.callback([&in] { run_options(in.client, in.session, in.put.ttl, in.status.json); });
 }
 
 void add_recover(CLI::App& app, Invocation& in) {
@@ -361,6 +381,7 @@ int run(int argc, char** argv) {
   add_status(app, in);
   add_put_and_get(app, in);
   add_ls_and_rm(app, in);
+  add_options(app, in);
   add_recover(app, in);
   add_bench(app, in);
   add_commands_about_nodes(app, in);

@@ -30,16 +30,29 @@ Stream borrow(FILE* stream) {
   return {stream, [](FILE*) { return 0; }};
 }
 
+// It looks before it takes over, so that a put which cannot be done as asked fences nobody.
+Result<Session> resume_for(Client& client, const std::string& name, const PutOptions& options) {
+  if (options.evictable) {
+    const auto found = client.open(name);
+    if (!found) return found;
+    if (!found->options().evictable) {
+      return Error{ErrorCode::kInvalid,
+                   "--evictable: the session exists and is not evictable, which cannot be changed"};
+    }
+  }
+  return client.resume(name);
+}
+
 // The resume comes first, because it works while etcd has no majority. A create that is in doubt
 // made at most an empty session, which the next resume finds. The second round is for one that did
 // not take effect, or a session that was deleted between the two calls.
 Result<Session> resume_or_create(Client& client, const std::string& name,
                                  const PutOptions& options) {
-  if (auto found = client.resume(name); !found.is(ErrorCode::kNotFound)) return found;
+  if (auto found = resume_for(client, name, options); !found.is(ErrorCode::kNotFound)) return found;
   for (int round = 0; round < 2; ++round) {
-    auto created = client.create(name, {.ttl = options.ttl, .evictable = options.evictable});
+    auto created = client.create(name, {.ttl = options.ttl.value_or(0ms), .evictable = options.evictable});
     if (!created.is(ErrorCode::kExists) && !created.is(ErrorCode::kInDoubt)) return created;
-    auto resumed = client.resume(name);
+    auto resumed = resume_for(client, name, options);
     if (!resumed.is(ErrorCode::kNotFound)) return resumed;
   }
   return Error{ErrorCode::kUnavailable,
@@ -205,6 +218,9 @@ void run_put(const ClientOptions& cluster, const std::string& name, const PutOpt
   if (options.block_bytes == 0 || options.block_bytes > kMaxBlockBytes) {
     throw FatalError(ErrorCode::kInvalid, "--block-size: give between 1 byte and 16MiB");
   }
+  if (options.name.size() > kMaxNameBytes) {
+    throw FatalError(ErrorCode::kInvalid, fmt::format("--name: give at most {} bytes", kMaxNameBytes));
+  }
   const Stream input =
       options.file == "-" ? borrow(stdin) : Stream(fopen(options.file.c_str(), "re"), fclose);
   struct stat about {};
@@ -215,6 +231,13 @@ void run_put(const ClientOptions& cluster, const std::string& name, const PutOpt
 
   auto client = or_throw(Client::connect(cluster));
   auto session = or_throw(resume_or_create(client, name, options));
+
+  if (options.ttl && session.options().ttl != *options.ttl) {
+    if (const Status set = session.set_ttl(*options.ttl); !set) {
+      const ErrorCode code = set.is(ErrorCode::kInDoubt) ? ErrorCode::kUnavailable : set.error().code;
+      throw FatalError(failed_put({code, set.error().message}, name, 0, 0));
+    }
+  }
 
   const uint32_t first = session.size();
   const auto bytes = upload(input.get(), about.st_size, session, options);
@@ -258,6 +281,25 @@ void run_ls(const ClientOptions& cluster, const std::string& name, const ListOpt
       fmt::print("{:>7} {:>9}  {:<8}\n", index, "?", "lost");
     }
   }
+}
+
+void run_options(const ClientOptions& cluster, const std::string& name,
+                 std::optional<std::chrono::milliseconds> ttl, bool json) {
+  auto client = or_throw(Client::connect(cluster));
+  auto session = or_throw(ttl ? client.resume(name) : client.open(name));
+  if (ttl) or_throw(session.set_ttl(*ttl));
+  const SessionOptions options = session.options();
+  const std::string seconds = fmt::format("{}", std::chrono::duration<double>(options.ttl).count());
+  if (json) {
+    fmt::print(R"({{"critical_first":{},"critical_last":{},"ttl":{},"evictable":{}}})"
+               "\n",
+               options.critical_first, options.critical_last, options.ttl > 0ms ? seconds : "null",
+               options.evictable);
+    return;
+  }
+  fmt::print("critical_first  {}\ncritical_last   {}\nttl             {}\nevictable       {}\n",
+             options.critical_first, options.critical_last,
+             options.ttl > 0ms ? seconds + " s" : "none", options.evictable ? "yes" : "no");
 }
 
 void run_rm(const ClientOptions& cluster, const std::string& name, const RemoveOptions& options) {

@@ -265,6 +265,13 @@ Call Session::demote_async(uint32_t index, EditOptions options, Callback<Ok> don
   return submit(impl_, {Kind::kDemote, index}, options, without_index(std::move(done)));
 }
 
+Call Session::set_ttl_async(std::chrono::milliseconds ttl, Timeout timeout, Callback<Ok> done) {
+  return launch(impl_, "set_ttl", timeout, std::move(done),
+                [ttl](Handle& handle, Duration limit, auto end) {
+                  handle.set_ttl(ttl, limit, std::move(end));
+                });
+}
+
 Call Session::read_async(uint32_t index, Timeout timeout, Callback<Block> done) {
   return launch(impl_, "read", timeout, std::move(done),
                 [index](Handle& handle, Duration limit, auto end) {
@@ -363,6 +370,10 @@ Status Session::demote(uint32_t index, EditOptions options) {
   return impl_->client->wait<Ok>([&](auto done) { demote_async(index, options, done); });
 }
 
+Status Session::set_ttl(std::chrono::milliseconds ttl, Timeout timeout) {
+  return impl_->client->wait<Ok>([&](auto done) { set_ttl_async(ttl, timeout, done); });
+}
+
 Result<Block> Session::read(uint32_t index, Timeout timeout) {
   return impl_->client->wait<Block>([&](auto done) { read_async(index, timeout, done); });
 }
@@ -407,6 +418,10 @@ std::optional<std::chrono::sys_seconds> Session::created_at() const {
       impl_->client->call([this] { return impl_->handle->log().manifest().created_s(); });
   if (seconds == 0) return std::nullopt;
   return std::chrono::sys_seconds(std::chrono::seconds(seconds));
+}
+
+SessionOptions Session::options() const {
+  return impl_->client->call([this] { return impl_->handle->options(); });
 }
 
 uint32_t Session::size() const {

@@ -10,6 +10,7 @@
 #include "core/gateway/new_extent.h"
 #include "core/paxos/roll.h"
 #include "core/paxos/rounds.h"
+#include "core/paxos/ttl.h"
 #include "core/placement/code.h"
 #include "shardkeep/types.h"
 #include "wire/extent.h"
@@ -50,6 +51,8 @@ bool is_well_formed(const Request& request) {
              request.create().manifest().successors().empty();
     case Request::kSeal:
       return is_name(request.seal().session()) && request.seal().roll().final_mark().closed();
+    case Request::kCopyTtl:
+      return is_name(request.copy_ttl().session());
     case Request::kDrop:
       return is_name(request.drop().session()) && request.drop().extents_size() <= kMaxIdsInRequest;
     case Request::kRemove:
@@ -65,6 +68,7 @@ bool is_well_formed(const Request& request) {
 const std::string& session_in(const Request& request) {
   if (request.has_prepare()) return request.prepare().session();
   if (request.has_seal()) return request.seal().session();
+  if (request.has_copy_ttl()) return request.copy_ttl().session();
   if (request.has_drop()) return request.drop().session();
   return request.has_remove() ? request.remove().session() : request.lookup().session();
 }
@@ -145,7 +149,7 @@ Gateway::Gateway(Peers& peers, Manifests& manifests, const Membership& membershi
 bool Gateway::serves(const Request& request) {
   return request.has_lookup() || request.has_prepare() || request.has_create() ||
          request.has_seal() || request.has_drop() || request.has_remove() ||
-         request.has_list_sessions() || request.has_list_members();
+         request.has_copy_ttl() || request.has_list_sessions() || request.has_list_members();
 }
 
 void Gateway::handle(const Request& request, Responder respond) {
@@ -192,6 +196,8 @@ void Gateway::start(Job& job) {
       return job.request.has_slot_limit() ? create_if_counted(job) : create(job);
     case Request::kSeal:
       return seal(job);
+    case Request::kCopyTtl:
+      return copy_ttl(job);
     case Request::kDrop:
       return drop(job);
     case Request::kRemove:
@@ -412,6 +418,19 @@ void Gateway::seal(Job& job) {
         return seal_in(manifest, seal, least_count_of_recoveries(seal.roll().forgotten_count()));
       },
       Urgency::kForeground, on_outcome);
+}
+
+void Gateway::copy_ttl(Job& job) {
+  const wire::CopyTtl& copy = job.request.copy_ttl();
+  const auto edit = [&copy](wire::Manifest& manifest) {
+    const bool adopts =
+        manifest.recoveries() == copy.recoveries() && adopt_ttl(manifest, copy.ttl());
+    return adopts ? EditAction::kSwap : EditAction::kLeave;
+  };
+  job.step = manifests_.update(copy.session(), SessionId{copy.session_id()}, edit,
+                               Urgency::kForeground, [this, &job, &copy](const auto& outcome) {
+                                 answer(job, view_after(outcome, copy.session_id()));
+                               });
 }
 
 void Gateway::drop(Job& job) {

@@ -71,6 +71,7 @@ class Gateway {
   void create_if_counted(Job& job);
   void create(Job& job);
   void seal(Job& job);
+  void copy_ttl(Job& job);
   void drop(Job& job);
   void remove(Job& job);
   void remove_damaged(Job& job);

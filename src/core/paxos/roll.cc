@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/paxos/mark.h"
+#include "core/paxos/ttl.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
@@ -18,6 +19,8 @@ void apply_roll(wire::Manifest& manifest, const wire::Mark& final_mark, wire::Ex
   }
   *open.mutable_mark() = final_mark;
   open.mutable_mark()->clear_entrance();
+  open.mutable_mark()->clear_ttl();
+  adopt_ttl(manifest, final_mark.ttl());
   if (length_of(final_mark) == 0) manifest.mutable_extents()->RemoveLast();
   *manifest.add_extents() = std::move(successor);
   manifest.clear_successors();

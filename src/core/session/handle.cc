@@ -2,17 +2,22 @@
 
 #include <fmt/core.h>
 
+#include "core/paxos/ttl.h"
 #include "core/session/log/listing_steps.h"
 #include "core/session/read/batch_read.h"
 #include "core/session/read/stream.h"
 #include "core/session/write/compactor.h"
 #include "core/session/write/promoter.h"
+#include "core/session/write/ttl_setter.h"
 #include "core/session/write/writer.h"
 
 namespace shardkeep {
 namespace {
 
 Error closed_error() { return {ErrorCode::kInvalid, "the handle is closed"}; }
+Error read_only_error() {
+  return {ErrorCode::kInvalid, "the handle is read-only: resume to write"};
+}
 
 }  // namespace
 
@@ -61,6 +66,7 @@ void Handle::become_owner(HandleId id) {
     if (compactor_) compactor_->on_progress();
     if (promoter_) promoter_->on_progress();
   });
+  ttl_setter_ = std::make_unique<TtlSetter>(context_, log_, writer_->owner());
   if (!has_listing_steps_left(log_, lister_)) return on_listing_ended(Ok{});
   // A write is planned from the whole table, for the names that are taken and the blocks' classes.
   writer_->hold_callers(true);
@@ -126,10 +132,7 @@ void Handle::run(Duration timeout, Callback<T> done, Start start) {
 
 void Handle::change(Change change, Duration timeout, Callback<uint32_t> done) {
   if (closed_) return outbox_.post(std::move(done), closed_error());
-  if (!writer_) {
-    return outbox_.post(std::move(done),
-                        Error{ErrorCode::kInvalid, "the handle is read-only: resume to write"});
-  }
+  if (!writer_) return outbox_.post(std::move(done), read_only_error());
   change.call = next_id_++;
   writer_->submit(std::move(change), timeout, std::move(done));
 }
@@ -161,6 +164,32 @@ void Handle::read_batch(std::vector<BlockToRead> blocks, Duration timeout,
 
 void Handle::refresh(Duration timeout, Callback<Ok> done) {
   run(timeout, std::move(done), [&](auto end) { return confirm(end); });
+}
+
+void Handle::set_ttl(std::chrono::milliseconds ttl, Duration timeout, Callback<Ok> done) {
+  if (!writer_) return outbox_.post(std::move(done), read_only_error());
+  if (ttl < 0ms) {
+    return outbox_.post(std::move(done),
+                        Error{ErrorCode::kInvalid, "the time to live must not be negative"});
+  }
+  const auto is_proposed = std::make_shared<bool>(false);
+  const auto conclude = [is_proposed, done = std::move(done)](const Status& outcome) {
+    if (outcome || !*is_proposed) return done(outcome);
+    done(Error{ErrorCode::kInDoubt, "the time to live may or may not change, which needs etcd and "
+                                    "the session's nodes: " + outcome.error().message});
+  };
+  run<Ok>(timeout, conclude, [&](auto end) {
+    return ttl_setter_->set(ttl.count(), [is_proposed] { *is_proposed = true; }, end);
+  });
+}
+
+SessionOptions Handle::options() const {
+  const wire::Manifest& manifest = log_.manifest();
+  const uint64_t ttl_ms = std::min<uint64_t>(ttl_of(manifest, log_.mark()).ms(), INT64_MAX);
+  return {.critical_first = manifest.critical_first(),
+          .critical_last = manifest.critical_last(),
+          .ttl = std::chrono::milliseconds(ttl_ms),
+          .evictable = manifest.evictable()};
 }
 
 void Handle::await_listing(Duration timeout, Callback<Ok> done) {
@@ -250,6 +279,7 @@ void Handle::close() {
   listing_.reset();
   listing_watch_ = nullptr;
   if (writer_) writer_->owner().fence(closed);
+  ttl_setter_ = nullptr;
   compactor_ = nullptr;
   promoter_ = nullptr;
   outbox_.flush();

@@ -15,6 +15,7 @@ namespace shardkeep {
 class Compactor;
 class Promoter;
 class Stream;
+class TtlSetter;
 class Writer;
 
 enum class StreamId : uint64_t {};
@@ -35,6 +36,8 @@ class Handle {
   void read(uint32_t index, std::optional<ByteSpan> into, Duration timeout, Callback<Block> done);
   void read_batch(std::vector<BlockToRead> blocks, Duration timeout, BatchCallback<BlockInfo> done);
   void refresh(Duration timeout, Callback<Ok> done);
+  void set_ttl(std::chrono::milliseconds ttl, Duration timeout, Callback<Ok> done);
+  SessionOptions options() const;
 
   StreamId open_stream(Blocks which, StreamOptions options);
   void next(StreamId stream, Duration timeout, Callback<std::optional<Block>> done);
@@ -88,6 +91,7 @@ class Handle {
   std::unique_ptr<Writer> writer_;
   std::unique_ptr<Compactor> compactor_;
   std::unique_ptr<Promoter> promoter_;
+  std::unique_ptr<TtlSetter> ttl_setter_;
   std::optional<Coalescer<Ok>> observer_;  // Refreshes the log of a read-only handle.
   bool is_recovered_ = false;  // That has found a recovery, which fences the handle for good.
   std::optional<Status> listing_outcome_ = Ok{};

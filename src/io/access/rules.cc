@@ -31,6 +31,8 @@ Requirement requirement_of(const wire::Request& request) {
       return owner_of(request.get().slot());
     case Request::kBatch:
       return owner_of(request.batch().slot());
+    case Request::kHold:
+      return owner_of(request.hold().session());
     // Only stewards may use stamps.
     case Request::kList:
       return request.list().stamp() == 0 ? owner_of(request.list().slot())
@@ -49,6 +51,8 @@ Requirement requirement_of(const wire::Request& request) {
       return owner_of(request.create().manifest().name());
     case Request::kSeal:
       return owner_of(request.seal().session());
+    case Request::kCopyTtl:
+      return owner_of(request.copy_ttl().session());
     case Request::kDrop:
       return owner_of(request.drop().session());
     case Request::kRemove:

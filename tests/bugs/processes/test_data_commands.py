@@ -1,5 +1,6 @@
 """The commands of the `shardkeep` program that store and fetch data."""
 
+import json
 import os
 import signal
 import subprocess
@@ -156,3 +157,57 @@ def test_a_get_that_fails_leaves_the_file_as_it_was(case, tmp_path):
             == 5
         )
     assert (tmp_path / "file").read_bytes() == b"the last good copy"
+
+
+@pytest.fixture
+def site():
+    with Site(racks=3) as site:
+        yield site
+
+
+def options_of(site, session):
+    return json.loads(run("options", session, "--json", "--seeds", site.seeds, check=True).stdout)
+
+
+def test_a_put_gives_its_time_to_live_to_a_session_that_exists(site):
+    def put(*flags):
+        run("put", "s", "-", *flags, "--seeds", site.seeds, input=b"data", check=True)
+        return options_of(site, "s")["ttl"]
+
+    assert [put("--ttl=600"), put("--ttl=900.5"), put(), put("--ttl=none")] == [
+        600,
+        900.5,
+        900.5,
+        None,
+    ]
+
+
+def test_options_are_shown_without_fencing_and_a_time_to_live_can_be_set(site):
+    owner = (client := site.connect()).create("s", critical_last=2, evictable=True)
+    expected = {"critical_first": 0, "critical_last": 2, "ttl": None, "evictable": True}
+    assert options_of(site, "s") == expected
+    for bad in ("0", "-1", "nan", "soon", ""):
+        assert run("options", "s", "--ttl", bad, "--seeds", site.seeds).returncode == 2
+    assert run("options", "other", "--ttl=1", "--seeds", site.seeds).returncode == 3
+    assert owner.append(b"x") == 0
+    run("options", "s", "--ttl=1", "--seeds", site.seeds, check=True)
+    assert until(lambda: client.sessions() == [], 60)
+
+
+@pytest.mark.parametrize(
+    "flag", ["--name=" + "n" * 256, "--block-size=17MiB"], ids=["name", "control"]
+)
+def test_an_invalid_put_fences_nobody_and_creates_nothing(site, flag):
+    """W306."""
+    owner = (client := site.connect()).create("live")
+    for session in ("live", "new"):
+        assert run("put", session, "-", flag, "--seeds", site.seeds, input=b"data").returncode == 2
+    assert (owner.append(b"x"), client.sessions()) == (0, ["live"])
+
+
+def test_a_put_refuses_to_call_a_session_evictable_that_is_not(site):
+    owner = site.connect().create("live")
+    for session, code in [("live", 2), ("new", 0), ("new", 0)]:
+        put = run("put", session, "-", "--evictable", "--seeds", site.seeds, input=b"data")
+        assert put.returncode == code
+    assert owner.append(b"x") == 0

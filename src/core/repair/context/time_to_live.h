@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/runtime.h"
+#include "core/paxos/ttl.h"
 #include "wire/cluster.pb.h"
 
 namespace shardkeep::repair {
@@ -20,10 +21,11 @@ inline Duration with_clock_slack(uint64_t ms) {
   return std::chrono::milliseconds(ms + ms / 64) + kTouchSpread;
 }
 
-// Empty if the session never expires.
-inline std::optional<Duration> time_to_live(const wire::Manifest& manifest) {
-  if (manifest.ttl_ms() == 0) return std::nullopt;
-  return with_clock_slack(manifest.ttl_ms());
+// Empty if the session never expires. The mark may be left out only if it is lost (R12).
+inline std::optional<Duration> time_to_live(const wire::Manifest& manifest,
+                                            const wire::Mark& mark = {}) {
+  const uint64_t ms = ttl_of(manifest, mark).ms();
+  return ms == 0 ? std::nullopt : std::optional(with_clock_slack(ms));
 }
 
 // How long an evictable session is safe after a use.

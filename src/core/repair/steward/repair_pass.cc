@@ -191,7 +191,7 @@ void RepairPass::on_scanned() {
 }
 
 void RepairPass::expire() {
-  const Duration ttl = *time_to_live(scan_->view().manifest());
+  const Duration ttl = *time_to_live(scan_->view().manifest(), scan_->mark());
   change_manifest(
       delete_if_idle(ctx_, scan_->view(), scan_->mark(), ttl, [this](const Status& spared) {
         if (spared) ctx_.runtime.counters.add("repair.expiries_called_off");
@@ -304,7 +304,7 @@ bool RepairPass::may_be_blind() const {
 }
 
 std::optional<Time> RepairPass::expiry() const {
-  const std::optional<Duration> ttl = time_to_live(scan_->view().manifest());
+  const std::optional<Duration> ttl = time_to_live(scan_->view().manifest(), scan_->mark());
   if (!ttl || scan_->end() != SessionScan::End::kKnown) return std::nullopt;
   return repair_state_.used_at + *ttl;
 }

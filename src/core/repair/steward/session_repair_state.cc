@@ -22,7 +22,8 @@ void SessionRepairState::set_mark(ExtentId extent, const wire::Mark& chosen, Tim
 bool SessionRepairState::follow(const wire::Accept& accept, Time now) {
   const wire::Mark& next = accept.mark();
   if (ExtentId{accept.slot().extent()} != open || next.closed() || !precedes(mark, next) ||
-      !is_well() || changes_repaired != changes || orphans_since) {
+      !is_well() || changes_repaired != changes || orphans_since ||
+      next.ttl().serial() != mark.ttl().serial() || next.ttl().ms() != mark.ttl().ms()) {
     return false;
   }
   if (next.ballot() == mark.ballot()) {

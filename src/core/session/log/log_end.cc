@@ -6,6 +6,7 @@
 #include "core/paxos/mark.h"
 #include "core/paxos/roll.h"
 #include "core/paxos/rounds.h"
+#include "core/paxos/ttl.h"
 #include "core/session/tuning.h"
 #include "core/stripe/sources.h"
 
@@ -180,6 +181,8 @@ class FindLogEnd : public Operation {
   void apply_action(wire::Mark& mark, const Tally& promises) const {
     if (is<Abandon>()) mark.set_abandoned(true);
     if (is<Claim>()) mark.set_owner(raw(as<Claim>()->handle));
+    if (is<Retake>() && as<Retake>()->ttl_ms)
+      change_ttl(view_.manifest(), mark, *as<Retake>()->ttl_ms);
     if (is<Roll>()) *mark.mutable_successor() = as<Roll>()->successor;
     if (deletes() && !is_spared(promises)) mark.set_deletion(true);
     mark.set_closed(mark.has_successor() || mark.deletion() || is<Abandon>());

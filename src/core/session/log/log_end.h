@@ -28,6 +28,7 @@ struct Settle {};
 struct Retake {
   HandleId handle{};
   Ballot ballot{};  // The one under which it has been writing.
+  std::optional<uint64_t> ttl_ms = {};  // A time to live, which goes into the mark (R12).
 };
 // Makes `handle` the owner.
 struct Claim {

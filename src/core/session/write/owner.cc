@@ -139,8 +139,14 @@ void Owner::retake() {
   step_ = context_.runtime.clock.after({}, [this] { take_new_ballot(); });
 }
 
+void Owner::propose_ttl(uint64_t ms) {
+  if (fenced_) return;
+  new_ttl_ms_ = ms;
+  retake();
+}
+
 void Owner::take_new_ballot() {
-  const log_end::Retake action{handle_, Ballot{proposed_.ballot()}};
+  const log_end::Retake action{handle_, Ballot{proposed_.ballot()}, new_ttl_ms_};
   step_ = find_log_end(context_, log_.view(), action, [this](Result<LogEnd> end) {
     if (end.is(ErrorCode::kNotFound)) return fence(fenced_error());
     if (end.is(ErrorCode::kLostForNow)) {
@@ -149,6 +155,7 @@ void Owner::take_new_ballot() {
       return retake();
     }
     if (!end) return fence(end.error());
+    new_ttl_ms_.reset();
     // A fenced handle never becomes the owner again, so no other has written since. The table needs
     // only this handle's own records.
     listener_.on_chosen(log_.advance(*end));

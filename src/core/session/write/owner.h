@@ -47,6 +47,9 @@ class Owner {
   void on_refused(const wire::Mark& seen);
   void retake();
 
+  // Takes a new ballot, whose mark has this time to live (R12). `confirm` tells when it is chosen.
+  void propose_ttl(uint64_t ms);
+
   void fence(Error why);
 
   // Succeeds once a majority have accepted the latest mark since the call. A read-only handle may
@@ -76,6 +79,7 @@ class Owner {
   std::unique_ptr<Slots> slots_;
   wire::Mark proposed_;
   wire::Accept notes_;  // On the last records of `proposed_` that no round has had.
+  std::optional<uint64_t> new_ttl_ms_;  // Until a mark that has it is chosen.
   Coalescer<Ok> rounds_;
   Pending step_;
   Pending reload_;
