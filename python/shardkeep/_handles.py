@@ -17,7 +17,7 @@ from . import _arguments as check
 from . import _native
 from ._arguments import Seconds
 from ._errors import Error, Invalid
-from ._native import Call, Session
+from ._native import Call, Pipeline, Session
 from ._waiting import Wait
 
 T = TypeVar("T")
@@ -182,8 +182,8 @@ class SessionBase(Generic[B]):
             raise Invalid("the handle is closed")
         return native
 
-    async def _write(self, start: Callable[[_native.Pipeline], Call[T]]) -> T:
-        """Makes a write. `start` is told whether it continues a pipeline."""
+    async def _write(self, start: Callable[[Pipeline], Call[T]]) -> T:
+        """Makes a write. `start` is given the pipeline that it belongs to."""
         return await self._wait(lambda: start(self._native.pipeline()))
 
     def _countdown(self, timeout: Seconds | None) -> Callable[[], float]:

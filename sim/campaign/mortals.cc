@@ -88,7 +88,8 @@ void Mortals::set_ttl(Session& session, Handle& handle) {
   handle.set_ttl(ttl, kCallTimeout, [this, &session, setting, began](const Status& outcome) {
     setting->returned_at = cluster_.world().now();
     if (outcome) {
-      session.settings.remove_if([&](auto& old) { return old.returned_at.value_or(began) < began; });
+      session.settings.remove_if(
+          [&](auto& old) { return old.returned_at.value_or(began) < began; });
       return note_use(session, began);
     }
     if (!outcome.is(ErrorCode::kInDoubt)) session.settings.erase(setting);

@@ -42,9 +42,9 @@ TEST(SetTtl, EveryHandleShowsItAcrossRollsAndOwners) {
   ASSERT_TRUE(a.set_ttl(0s).ok());
   const SessionOptions expected{1, 2, 0s, false};
   EXPECT_EQ(a.handle().options(), expected);
-  for (int i = 0; i < 6; ++i) ASSERT_TRUE(a.append("x").ok());
-  ASSERT_TRUE(s.until_rolled_to(2));
-  EXPECT_EQ(reader.blocks().size(), 6U);
+  size_t blocks = 0;
+  for (; s.position() < 2; ++blocks) ASSERT_TRUE(a.append("x").ok());
+  EXPECT_EQ(reader.blocks().size(), blocks);
   EXPECT_EQ(reader.handle().options(), expected);
   EXPECT_EQ((*s.resume("b")).handle().options(), expected);
   EXPECT_FALSE(expires_within(s, 5min));

@@ -30,7 +30,7 @@ PARTS = {
     "core/session/context": {"context", "catalog_client", "coalescer", "seed_poll"},
     "core/session/log": {"log_end", "successor", "catch_up", "listing_steps"},
     "core/session/read": {"reader", "stream", "batch_read"},
-    "core/session/write": {"writer", "change", "compactor", "outbox", "promoter"},
+    "core/session/write": {"writer", "change", "compactor", "outbox", "promoter", "ttl_setter"},
     "core/repair/context": {
         *("repair_context", "stewardship", "steps", "time_to_live", "questions")
     },

@@ -87,7 +87,7 @@ class Branch:
         outcomes: Outcomes,
         is_owned: bool,
     ):
-        self._session, self.is_owned = session, is_owned
+        self._session, self.is_owned, self.options = session, is_owned, session.options
         self._rows, self._outcomes, parts = rows, outcomes, rows.parts
         #: The key at each place, or None where the blocks there are unusable.
         self.keys = [rows.key_of(blocks[at : at + parts]) for at in range(0, len(blocks), parts)]
@@ -117,6 +117,10 @@ class Branch:
                 loaded.append(chunk.key)
         self._outcomes.add("load", "ok", len(loaded))
         return loaded
+
+    async def set_ttl(self, ttl: float | None, deadline: float) -> None:
+        await self._session.set_ttl(ttl, timeout=seconds_until(deadline))
+        self._outcomes.add("set_ttl", "ok")
 
     async def cut(self, place: int, deadline: float) -> None:
         await self._session.truncate(place * self._rows.parts, timeout=seconds_until(deadline))

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import time
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from concurrent import futures
@@ -40,6 +41,12 @@ class Request:
         branches = [b for stretch in self._stretches.values() for b in stretch.branches.values()]
         self.found = {key: branch for branch in branches for key in branch.keys if key}
         return not any(isinstance(error, Unavailable) for error in errors)
+
+    async def apply_ttl(self, seconds: float) -> None:
+        """It follows the search, so that no lookup waits for it."""
+        await asyncio.wrap_future(self.opening)
+        deadline = time.monotonic() + seconds
+        await asyncio.gather(*(its.apply_ttl(deadline) for its in self._stretches.values()))
 
     async def load(self, chunks: Sequence[Chunk]) -> list[Key]:
         by_branch = defaultdict(list)

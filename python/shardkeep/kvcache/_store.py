@@ -66,10 +66,9 @@ class KvStore:
         self._timeout_s = check.milliseconds(timeout, "timeout") / 1000
         if not self._timeout_s or stretch_tokens <= 0:
             raise Invalid("timeout and stretch_tokens must be positive")
-        check.milliseconds(ttl or 0, "ttl")
-        options = {"evictable": check.flag(evictable, "evictable"), "ttl": ttl}
+        options = check.ttl(ttl) / 1000 or None, check.flag(evictable, "evictable")
         rows, self._outcomes = Rows(buffer, row_bytes), Outcomes()
-        self._shared = Shared(client, rows, self._outcomes, namespace, stretch_tokens, options)
+        self._shared = Shared(client, rows, self._outcomes, namespace, stretch_tokens, *options)
         self._requests: dict[str, Request] = {}
         self._jobs: dict[int, futures.Future[Finished]] = {}
         self._running: set[futures.Future[Any]] = set()
@@ -93,6 +92,7 @@ class KvStore:
                 self._is_unreachable = not await request.open()
 
         request.opening = self._start(search())
+        request.jobs.append(self._start(request.apply_ttl(self._timeout_s)))
 
     def lookup(self, request_id: str, key: Key) -> Lookup:
         """Says whether `load` could fetch this chunk for the request.

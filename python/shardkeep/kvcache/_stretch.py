@@ -2,17 +2,13 @@
 
 A branch is named by the prefix at which it begins. If "a" holds "abc" and a request has "abXY", the
 request follows that branch up to "ab", and goes on in the branch "abX", which it creates if there
-is none. So a shared prefix is stored once, and no index is needed.
+is none. So a shared prefix is stored once, and no index is needed. `_route` has the exact rule.
 
 Tokens are divided into stretches of a fixed length, and a branch stays within one. All stretches
 can then be searched at once, and a prefix that is in use keeps only a short tail from eviction.
 
 Requests do not coordinate, even within a process. They read through read-only handles, and take a
 branch over only to change it. One that is fenced looks again at what is there.
-
-A request stores its chunks in the order of their tokens. If "a" held "ab" and then the "d" of "abcd",
-a request with "abcX" could not tell that it shares "c". It would begin the branch "abc", which
-nobody finds once "c" has been added to "a".
 """
 
 from __future__ import annotations
@@ -20,7 +16,6 @@ from __future__ import annotations
 import asyncio
 import random
 import time
-from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
 from itertools import takewhile
@@ -31,9 +26,7 @@ from .._errors import Exists, Fenced, InDoubt, Lost, LostForNow, NotFound
 from .._handles import BlockInfo
 from ._branch import Branch, Chunk, Key, Rows, seconds_until
 from ._outcomes import Outcomes
-
-# The share of its time for which a store waits for earlier chunks. The engine may never offer them.
-_PATIENCE = 0.1
+from ._route import Route
 
 
 class Shared(NamedTuple):
@@ -44,7 +37,8 @@ class Shared(NamedTuple):
     outcomes: Outcomes
     namespace: str
     stretch_tokens: int
-    create_options: dict[str, Any]
+    ttl: float | None  # As a handle shows it.
+    evictable: bool
 
 
 async def _describe_blocks(session: aio.Session, deadline: float) -> Sequence[BlockInfo]:
@@ -68,18 +62,47 @@ class Stretch:
         self._shared, self._prompt_tokens, self._lost = shared, prompt_tokens, lost
         self._has_failed = False  # Nothing more is stored.
         self._writing = asyncio.Lock()
-        self._stores: list[tuple[Sequence[Chunk], float]] = []  # Those running, with deadlines.
-        self._offers: dict[int, asyncio.Future[None]] = defaultdict(asyncio.Future)  # By end.
-        self._settled = 0  # No store waits for a chunk that ends here or earlier.
 
     async def find(self, deadline: float) -> None:
         """Opens the branches, which keeps them from eviction."""
-        self.branches, self._has_failed, reach = {}, True, 0
+        self.branches, self._has_failed = {}, True
+        tried: set[int] = set()
+        while turns := sorted(self._route().turns() - tried):
+            tried.update(turns)
+            searches = [self._look_for(start, deadline) for start in turns]
+            for error in await asyncio.gather(*searches, return_exceptions=True):
+                if error:
+                    raise error
+        self._has_failed = False
+
+    async def apply_ttl(self, deadline: float) -> None:
+        """Gives the store's time to live to the branches that were made with another."""
+        outcomes, ttl = self._shared.outcomes, self._shared.ttl
+        async with self._writing:
+            for start, branch in list(self.branches.items()):
+                if branch.options.ttl != ttl:
+                    # A rival sets it itself, or has deleted the branch.
+                    with outcomes.counting_failure("set_ttl"), suppress(Fenced, NotFound):
+                        await self._attach("resume", start, deadline)
+                        await self.branches[start].set_ttl(ttl, deadline)
+
+    async def store(self, chunks: Sequence[Chunk], deadline: float) -> set[Chunk]:
+        """Adds the sorted chunks that the branches lack, and returns all that they then have."""
+        self.ends.update((chunk.key.prefix, chunk.end) for chunk in chunks)
+        async with self._writing:
+            began = time.monotonic()
+            try:
+                while (missing := self._missing(chunks)) and not self._has_failed:
+                    await self._try_a_step(missing, began, deadline)
+                self._shared.outcomes.add("store", "skipped", len(missing))
+            except Exception as error:  # noqa: BLE001
+                self._has_failed, missing = True, self._missing(chunks)
+                self._shared.outcomes.add_failure("store", error, len(missing))
+        return set(chunks).difference(missing)
+
+    async def _look_for(self, start: int, deadline: float) -> None:
         try:
-            while start := self._end_after(reach):
-                await self._attach("open", start, deadline, touch=True)
-                reach = self._reach(start)
-                self._settled = max(self._settled, reach)
+            await self._attach("open", start, deadline, touch=True)
         except NotFound:
             self._shared.outcomes.add("open", "not_found")
         except Lost as lost:
@@ -87,37 +110,6 @@ class Stretch:
             with suppress(NotFound):  # The name would otherwise stay unusable for good.
                 timeout = seconds_until(deadline)
                 await self._shared.client.delete(self._name(start), force=True, timeout=timeout)
-        self._has_failed = False
-
-    async def store(self, chunks: Sequence[Chunk], deadline: float) -> set[Chunk]:
-        """Adds the sorted chunks that the branches lack, and returns all that they then have."""
-        self.ends.update((chunk.key.prefix, chunk.end) for chunk in chunks)
-        self._stores.append((chunks, deadline))
-        await self._wait_for_earlier_chunks(chunks, deadline)
-        async with self._writing:
-            # The other stores keep their rows meanwhile, because they need the lock to end.
-            due = {c.key: c for its, _ in self._stores for c in its if c.end <= chunks[-1].end}
-            ordered = sorted(due.values(), key=lambda chunk: chunk.end)
-            began, earliest = time.monotonic(), min(its for _, its in self._stores)
-            self._stores.remove((chunks, deadline))
-            try:
-                while (missing := self._missing(ordered)) and not self._has_failed:
-                    await self._try_a_step(missing, began, earliest)
-                self._shared.outcomes.add("store", "skipped", len(self._missing(chunks)))
-            except Exception as error:  # noqa: BLE001
-                self._has_failed = True
-                self._shared.outcomes.add_failure("store", error, len(self._missing(chunks)))
-            return set(chunks).difference(self._missing(chunks))
-
-    async def _wait_for_earlier_chunks(self, chunks: Sequence[Chunk], deadline: float) -> None:
-        """An engine offers a chunk late if it was still copying it for another request."""
-        for chunk in chunks:
-            if not self._offers[chunk.end].done():
-                self._offers[chunk.end].set_result(None)
-        earlier = [end for end in self.ends.values() if self._settled < end < chunks[-1].end]
-        if late := [self._offers[end] for end in earlier if not self._offers[end].done()]:
-            await asyncio.wait(late, timeout=_PATIENCE * seconds_until(deadline))
-        self._settled = max(self._settled, chunks[-1].end)
 
     async def _try_a_step(self, missing: Sequence[Chunk], began: float, deadline: float) -> None:
         try:
@@ -133,28 +125,42 @@ class Stretch:
 
     async def _step(self, missing: Sequence[Chunk], deadline: float) -> None:
         """Brings the first of the chunks closer to being stored."""
-        first, options = missing[0], self._shared.create_options
-        if not (start := self._start_for(first)):
-            return await self._attach("create", self._end_after(0), deadline, **options)
-        branch, reach = self.branches[start], self._reach(start)
+        first, route = missing[0], self._route()
+        position, start = route.nearest(first.end)
+        if not start:
+            await self._create(route.after(0), deadline)
+            return
+        branch, reach = self.branches[start], route.reach(start)
         sound = self._sound(branch)
         foreign = [place for place, key in enumerate(sound) if key and key.prefix not in self.ends]
-        kept = len(sound)
-        if foreign and first.end > reach:
+        kept, is_new = len(sound), position < first.end
+        if is_new and (foreign or position < reach):
             # Only a prompt may replace chunks, and only those of an answer. Chat templates drop a
             # model's reasoning from later prompts, and each turn would otherwise begin a branch.
-            if first.end > self._prompt_tokens or not all(branch.is_answer[p] for p in foreign):
-                return await self._attach("create", self._end_after(reach), deadline, **options)
+            replaces = position == reach and first.end <= self._prompt_tokens
+            if not (replaces and all(branch.is_answer[place] for place in foreign)):
+                await self._create(route.after(position), deadline)
+                if any(branch.is_answer):  # A prompt may have taken its place meanwhile.
+                    await self._look_for(start, deadline)
+                return
             kept = foreign[0]
         if not branch.is_owned:
             await self._attach("resume", start, deadline)
         elif kept < len(branch.keys):
             await branch.cut(kept, deadline)
+            # Whoever has begun a branch beside those chunks either sees the cut, or is seen here.
+            route = self._route()
+            if (turn := route.after(route.reach(start))) and turn not in self.branches:
+                await self._look_for(turn, deadline)
         else:
-            fitting = [chunk for chunk in missing if chunk.end <= reach or not foreign]
-            batch = [chunk for chunk in fitting if self._start_for(chunk) == start]
+            far_end = None if foreign else (reach, start)
+            batch = [c for c in missing if route.nearest(c.end) in ((c.end, start), far_end)]
             self._lost.difference_update(chunk.key for chunk in batch)
             await branch.append(batch, self._prompt_tokens, deadline)
+
+    async def _create(self, start: int, deadline: float) -> None:
+        shared = self._shared
+        await self._attach("create", start, deadline, ttl=shared.ttl, evictable=shared.evictable)
 
     async def _attach(self, call: str, start: int, deadline: float, **options: Any) -> None:
         client, rows, outcomes, *_ = self._shared
@@ -174,16 +180,8 @@ class Stretch:
         held = {key for branch in self.branches.values() for key in self._sound(branch)}
         return [chunk for chunk in chunks if chunk.key not in held]
 
-    def _reach(self, start: int) -> int:
-        """How far the branch agrees with the request. It may lack chunks before that."""
-        keys = self.branches[start].keys
-        return max([start, *(self.ends.get(key.prefix, 0) for key in keys if key)])
-
-    def _start_for(self, chunk: Chunk) -> int:
-        return max((start for start in self.branches if start <= chunk.end), default=0)
-
-    def _end_after(self, tokens: int) -> int:
-        return min((end for end in self.ends.values() if end > tokens), default=0)
+    def _route(self) -> Route:
+        return Route(self.ends, {start: branch.keys for start, branch in self.branches.items()})
 
     def _name(self, start: int) -> str:
         prefix = next(prefix for prefix, end in self.ends.items() if end == start)

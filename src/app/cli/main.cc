@@ -89,7 +89,8 @@ void add_seconds(CLI::App& command, const char* flag, std::chrono::milliseconds&
 void add_ttl(CLI::App& command, Invocation& in, const char* help) {
   const auto set = [&in](const std::string& text) {
     double seconds = 0;
-    if (text != "none" && !(CLI::detail::lexical_cast(text, seconds) && seconds >= 0.001 && seconds <= 1e9))
+    if (text != "none" &&
+        !(CLI::detail::lexical_cast(text, seconds) && seconds >= 0.001 && seconds <= 1e9))
       throw CLI::ValidationError("--ttl", "give from 0.001 to 1e9 seconds, or none");
     in.put.ttl =
         std::chrono::round<std::chrono::milliseconds>(std::chrono::duration<double>(seconds));
@@ -256,8 +257,8 @@ void add_ls_and_rm(CLI::App& app, Invocation& in) {
 }
 
 void add_options(CLI::App& app, Invocation& in) {
-  CLI::App& options =
-      add_client_command(app, in, "options", "Show a session's options, or change its time to live");
+  CLI::App& options = add_client_command(app, in, "options",
+                                         "Show a session's options, or change its time to live");
   options.add_option("SESSION", in.session)->required();
   add_ttl(options, in, "Take the session from its owner, and give it this time to live");
   options.add_flag("--json", in.status.json, "As one line of JSON");

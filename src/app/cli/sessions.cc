@@ -50,7 +50,8 @@ Result<Session> resume_or_create(Client& client, const std::string& name,
                                  const PutOptions& options) {
   if (auto found = resume_for(client, name, options); !found.is(ErrorCode::kNotFound)) return found;
   for (int round = 0; round < 2; ++round) {
-    auto created = client.create(name, {.ttl = options.ttl.value_or(0ms), .evictable = options.evictable});
+    auto created =
+        client.create(name, {.ttl = options.ttl.value_or(0ms), .evictable = options.evictable});
     if (!created.is(ErrorCode::kExists) && !created.is(ErrorCode::kInDoubt)) return created;
     auto resumed = resume_for(client, name, options);
     if (!resumed.is(ErrorCode::kNotFound)) return resumed;
@@ -219,7 +220,8 @@ void run_put(const ClientOptions& cluster, const std::string& name, const PutOpt
     throw FatalError(ErrorCode::kInvalid, "--block-size: give between 1 byte and 16MiB");
   }
   if (options.name.size() > kMaxNameBytes) {
-    throw FatalError(ErrorCode::kInvalid, fmt::format("--name: give at most {} bytes", kMaxNameBytes));
+    throw FatalError(ErrorCode::kInvalid,
+                     fmt::format("--name: give at most {} bytes", kMaxNameBytes));
   }
   const Stream input =
       options.file == "-" ? borrow(stdin) : Stream(fopen(options.file.c_str(), "re"), fclose);
@@ -234,7 +236,8 @@ void run_put(const ClientOptions& cluster, const std::string& name, const PutOpt
 
   if (options.ttl && session.options().ttl != *options.ttl) {
     if (const Status set = session.set_ttl(*options.ttl); !set) {
-      const ErrorCode code = set.is(ErrorCode::kInDoubt) ? ErrorCode::kUnavailable : set.error().code;
+      const ErrorCode code =
+          set.is(ErrorCode::kInDoubt) ? ErrorCode::kUnavailable : set.error().code;
       throw FatalError(failed_put({code, set.error().message}, name, 0, 0));
     }
   }

@@ -175,11 +175,14 @@ void Handle::set_ttl(std::chrono::milliseconds ttl, Duration timeout, Callback<O
   const auto is_proposed = std::make_shared<bool>(false);
   const auto conclude = [is_proposed, done = std::move(done)](const Status& outcome) {
     if (outcome || !*is_proposed) return done(outcome);
-    done(Error{ErrorCode::kInDoubt, "the time to live may or may not change, which needs etcd and "
-                                    "the session's nodes: " + outcome.error().message});
+    done(Error{ErrorCode::kInDoubt,
+               "the time to live may or may not change, which needs etcd and "
+               "the session's nodes: " +
+                   outcome.error().message});
   };
   run<Ok>(timeout, conclude, [&](auto end) {
-    return ttl_setter_->set(ttl.count(), [is_proposed] { *is_proposed = true; }, end);
+    return ttl_setter_->set(
+        ttl.count(), [is_proposed] { *is_proposed = true; }, end);
   });
 }
 

@@ -154,7 +154,7 @@ def test_a_get_that_fails_leaves_the_file_as_it_was(case, tmp_path):
             run(
                 "get", "s", tmp_path / ("link" if "link" in case else "file"), "--seeds", site.seeds
             ).returncode
-            == 5
+            == 11
         )
     assert (tmp_path / "file").read_bytes() == b"the last good copy"
 

@@ -27,7 +27,7 @@ struct Settle {};
 // As Settle, but ends with kFenced unless `handle` is still the owner (R7).
 struct Retake {
   HandleId handle{};
-  Ballot ballot{};  // The one under which it has been writing.
+  Ballot ballot{};                      // The one under which it has been writing.
   std::optional<uint64_t> ttl_ms = {};  // A time to live, which goes into the mark (R12).
 };
 // Makes `handle` the owner.

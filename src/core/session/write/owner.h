@@ -78,7 +78,7 @@ class Owner {
   std::optional<Error> fenced_;
   std::unique_ptr<Slots> slots_;
   wire::Mark proposed_;
-  wire::Accept notes_;  // On the last records of `proposed_` that no round has had.
+  wire::Accept notes_;                  // On the last records of `proposed_` that no round has had.
   std::optional<uint64_t> new_ttl_ms_;  // Until a mark that has it is chosen.
   Coalescer<Ok> rounds_;
   Pending step_;
