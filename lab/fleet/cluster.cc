@@ -115,6 +115,7 @@ Cluster::Cluster(const boost::json::object& command)
   }
   etcd.emplace(network, network.add_host(network.add_rack(engine.shard(shards), 0, "etcd"), 0),
                members);
+  etcd->found({NodeIdentity().cluster, kId, settings_of(command).founding});
 
   for (size_t i = 0; i < hosts.size(); ++i) {
     const boost::json::object& host = hosts[i].as_object();
@@ -122,7 +123,8 @@ Cluster::Cluster(const boost::json::object& command)
                                 .name = text(host, "name"),
                                 .address = Network::address_of(network.host(i)),
                                 .rack = "rack" + std::to_string(number<size_t>(host, "rack")),
-                                .zone = text(host, "zone")};
+                                .zone = text(host, "zone"),
+                                .cluster_id = kId};
     by_id_[raw(identity.node)] =
         &nodes.emplace_back(network, network.host(i), *etcd, identity, settings_of(command),
                             number<uint64_t>(command, "node_memory"));

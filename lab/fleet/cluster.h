@@ -11,6 +11,8 @@ namespace shardkeep::fleet {
 
 class Cluster {
  public:
+  static constexpr ClusterId kId{1};
+
   // See lab/backends/simulated/run.py for the command.
   explicit Cluster(const boost::json::object& command);
 

@@ -2,6 +2,7 @@
 // not their links, and no member's copy is ever stale.
 #pragma once
 
+#include "core/catalog/founding.h"
 #include "lab/fleet/process.h"
 #include "sim/etcd/key_space.h"
 
@@ -21,6 +22,8 @@ class Etcd {
   void hold_election_if_needed();
   // Until then it does everything in no time, which shortens the preload.
   void start_charging() { charging_ = true; }
+
+  void found(const Founding& founding) { keys_.commit(founding.txn()); }  // Before any run.
 
   size_t leader() const { return leader_; }
   const sim::KeySpace& keys() const { return keys_; }

@@ -160,7 +160,7 @@ Publisher::Publisher(Cluster& cluster, Process& process, std::function<void()> r
       peers_(process.runtime(), process),
       empty_membership_(peers_, catalog_),
       manifests_(process.runtime(), process, catalog_, empty_membership_),
-      step_(catalog_.open({}, std::move(ready))) {}
+      step_(catalog_.open(Cluster::kId, std::move(ready))) {}
 
 void Publisher::create(wire::Manifest manifest, std::function<void()> done) {
   step_ = manifests_.create(std::move(manifest), 0, [done](const auto& outcome) {

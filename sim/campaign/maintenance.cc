@@ -284,8 +284,6 @@ Node& Maintenance::misconfigure(Node& node) {
   trace_.say("OPERATOR reboots {} with wrong settings", node.name());
   const std::string cluster = node.flags().cluster;
   if (chance(random_, 0.8)) node.flags().cluster = "typo";
-  // These count only for the node that founds a cluster.
-  node.settings().founding.set_tolerance(between(random_, 1, 3));
   node.wipe();
   node.lose_witness();
   if (node.try_start()) return node;

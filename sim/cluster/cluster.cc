@@ -36,7 +36,11 @@ std::optional<Message> find_by_suffix(const KeySpace& keys, const std::string& s
 }  // namespace
 
 Cluster::Cluster(Shape shape, uint64_t seed)
-    : shape_(std::move(shape)), world_(seed), etcd_(world_, shape_.etcd_members) {
+    : shape_(std::move(shape)),
+      world_(seed),
+      etcd_(world_, shape_.etcd_members),
+      id_(world_.random().id<ClusterId>()) {
+  found();
   for (int rack = 0; rack < shape_.racks; ++rack) {
     const std::string zone = shape_.zones == 0 ? "" : fmt::format("zone-{}", rack % shape_.zones);
     for (int i = 0; i < shape_.nodes_per_rack; ++i) add_node(fmt::format("rack-{}", rack), zone);
@@ -45,9 +49,18 @@ Cluster::Cluster(Shape shape, uint64_t seed)
   world_.run_for(kSettling);
 }
 
+void Cluster::found() {
+  etcd_.commit(Founding{NodeIdentity().cluster, id_, shape_.server.founding}.txn());
+}
+
+ClusterId Cluster::found_another(const std::string& name, const wire::ClusterSettings& settings) {
+  const Founding founding{name, world_.random().id<ClusterId>(), settings};
+  return cluster_in(etcd_.commit(founding.txn()).pages[0]);
+}
+
 Node& Cluster::add_node(const std::string& rack, const std::string& zone) {
   const NodeIdentity identity{
-      .name = fmt::format("node-{}", nodes_.size()), .rack = rack, .zone = zone};
+      .name = fmt::format("node-{}", nodes_.size()), .rack = rack, .zone = zone, .cluster_id = id_};
   const size_t arena_bytes =
       std::ssize(nodes_) < shape_.small_nodes ? kMinArenaBytes : shape_.arena_bytes;
   Node& node = nodes_.emplace_back(world_, etcd_, identity, shape_.server, arena_bytes);

@@ -26,6 +26,11 @@ class Cluster {
   // Returns once every node is ready and knows all the others.
   explicit Cluster(Shape shape = {}, uint64_t seed = 1);
 
+  // Does what `shardkeep found` does: for this cluster, as after etcd was lost, or for another.
+  void found();
+  ClusterId found_another(const std::string& name, const wire::ClusterSettings& settings);
+  ClusterId id() const { return id_; }
+
   // It has been started, but is not ready yet.
   Node& add_node(const std::string& rack, const std::string& zone = "");
   // Made on first use.
@@ -53,6 +58,7 @@ class Cluster {
   const Shape shape_;
   World world_;
   Etcd etcd_;
+  const ClusterId id_;
   std::deque<Node> nodes_;
   std::deque<Client> clients_;
 };

@@ -8,7 +8,7 @@
 
 namespace shardkeep {
 
-enum class ClusterId : uint64_t {};    // Drawn by the node that founds the cluster.
+enum class ClusterId : uint64_t {};    // Drawn by `shardkeep found`.
 enum class NodeId : uint64_t {};       // Stored on the node's disk.
 enum class Incarnation : uint64_t {};  // Changes whenever a node may have lost memory.
 enum class SessionId : uint64_t {};    // Distinguishes sessions that had the same name.

@@ -19,8 +19,7 @@ inline wire::Reply reply_of(wire::Reply::Status status, std::string detail = "")
 // The answer to a request that names another node or cluster (R15).
 inline wire::Reply not_the_addressee() {
   return reply_of(wire::Reply::UNREACHABLE,
-                  "another node or cluster has that address now; if the cluster was founded anew, "
-                  "connect again");
+                  "another node has that address now, or the seeds have another cluster's id");
 }
 
 // Whether a request to a gateway may write to etcd, for which it has to wait its turn.

@@ -76,9 +76,6 @@ class Service {
 
   // Whether the request names another node or cluster. `handle` then only refuses it (R15).
   virtual bool is_for_another(const wire::Request& /*request*/) const { return false; }
-  virtual wire::Reply refusal_as_another(const wire::Request& /*request*/) const {
-    return not_the_addressee();
-  }
 
   // Returns the memory into which the transport should read a request's payload of `size` bytes, so
   // that it reaches the arena without a copy. If this returns no memory, the transport skips the

@@ -1,6 +1,5 @@
 // Members that are only stopped, while older members have restarted at their addresses.
 #include "core/repair/steward/safety.h"
-#include "tests/bugs/known_bug.h"
 #include "tests/bugs/procedures.h"
 
 namespace shardkeep::sim {
@@ -146,7 +145,6 @@ TEST_F(DisplacedMembers, AreNotAwaitedIfNewMachinesHaveTheirAddresses) {
 }
 
 TEST_F(DisplacedMembers, DoNotReplaceOneThatHasMovedThereWhileEtcdHasNoMajority) {
-  KNOWN_BUG("H182", "listed");
   start(early);
   start(late);
   Node& younger = s.add_node("new");
@@ -155,8 +153,16 @@ TEST_F(DisplacedMembers, DoNotReplaceOneThatHasMovedThereWhileEtcdHasNoMajority)
   stop({&younger, late[0]});
   late[0]->change_host(younger.host().name, late[0]->rack());
   start({late[0]});
-  const int listed = members();
-  EXPECT_EQ(listed, 15);
+  EXPECT_EQ(members(), 15);
+  EXPECT_EQ(s.world().count("membership.address_reclaimed"), 0);
+  stop({late[0]});
+  start({late[0]});
+  EXPECT_EQ(members(), 15) << "after a second restart";
+  for (int member = 1; member < s.etcd().size(); ++member) s.etcd().thaw(member);
+  s.wait(1min);
+  EXPECT_EQ(members(), 15);
+  EXPECT_THAT(late[0]->server().report().alarms(), testing::IsEmpty());
+  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("kept"));
 }
 
 TEST_F(DisplacedMembers, ControlInWhichNoAddressChanges) {

@@ -1,14 +1,13 @@
 // Answers that come from another node or cluster than the one that was meant, or from the past.
 #include "core/catalog/registrar.h"
 #include "sim/etcd/exchange.h"
-#include "tests/bugs/known_bug.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
 namespace {
 
-// A new machine with a mistyped `--cluster` founds a cluster of one node. Nothing that a client
-// sends or hears names a cluster, so it takes that node's "no such session" for the truth.
+// A new machine with a mistyped `--cluster` must not found a cluster, whose "no such session"
+// clients would take for the truth.
 class MistypedCluster : public testing::Test {
  protected:
   void SetUp() override {
@@ -37,19 +36,19 @@ TEST_F(MistypedCluster, TheNodeDoesNotSayThatTheNextMayBeStopped) {
   EXPECT_FALSE(stray.is_caught_up());
 }
 
-// A machine is reinstalled with a wrong `cluster`, and the operator waits for it to get ready.
+// A machine is reinstalled with a wrong setting, and the operator waits for it to get ready.
 class ReinstalledByMistake : public testing::Test {
  protected:
   void SetUp() override {
-    for (const char* rack : {"a", "b", "c"}) reinstall(s.add_node(rack), "other");
+    for (const char* rack : {"a", "b", "c"}) reinstall(s.add_node(rack), "other", other);
   }
 
-  void reinstall(Node& node, const std::string& cluster) {
+  void reinstall(Node& node, const std::string& cluster, ClusterId id) {
     node.crash();
     node.replace_identity();
     node.flags().cluster = cluster;
-    node.settings().founding.set_tolerance(1);
-    node.start();
+    node.flags().cluster_id = id;
+    (void)node.try_start();  // It may refuse.
     s.wait(1min);
   }
 
@@ -62,29 +61,48 @@ class ReinstalledByMistake : public testing::Test {
 
   Scenario s;
   Node& machine = s.nodes()[0];
+  const ClusterId other = s.found_another("other", {});
 };
 
-TEST_F(ReinstalledByMistake, DoesNotJoinAnotherClusterUntilItsOwnHasForgottenIt) {
-  reinstall(machine, "other");
+TEST_F(ReinstalledByMistake, DoesNotJoinAnotherClusterThatItNames) {
+  reinstall(machine, "other", s.id());
   EXPECT_FALSE(machine.is_caught_up());
   EXPECT_THAT(machine.server().report().alarms(),
-              ElementsAre(testing::HasSubstr("--cluster=shardkeep")));
-  forget_it();
-  EXPECT_TRUE(machine.is_caught_up());
+              ElementsAre(testing::HasSubstr("does not have the id")));
 }
 
-// The machine is then just like one that is added to the other cluster on purpose.
 TEST_F(ReinstalledByMistake, IsNotReadyIfItWasForgottenFirst) {
-  KNOWN_BUG("L65", "is_caught_up.*Actual: true");
   machine.crash();
   s.wait(1min);
   forget_it();
-  reinstall(machine, "other");
+  const Revision before = s.etcd().keys().revision();
+  for (const auto& [name, id] : {std::pair("other", s.id()), std::pair("other", ClusterId{}),
+                                 std::pair("typo", s.id()), std::pair("shardkeep", other)}) {
+    reinstall(machine, name, id);
+    EXPECT_FALSE(machine.is_caught_up()) << name << " " << raw(id);
+  }
+  const KeySpace& keys = s.etcd().keys();
+  for (const KvEntry& entry : keys.range({"shardkeep/", "shardkeep0"}, keys.revision()).entries) {
+    EXPECT_FALSE(entry.revision > before && entry.key.ends_with(machine.name())) << entry.key;
+    EXPECT_FALSE(entry.key.starts_with("shardkeep/typo/"));
+  }
+}
+
+TEST_F(ReinstalledByMistake, IsNotReadyInAnotherEtcdThatHasAClusterOfTheSameName) {
+  for (Node& node : s.nodes()) node.crash();
+  s.etcd().replace_with_empty_cluster();
+  s.found_another("shardkeep", {});
+  reinstall(machine, "shardkeep", s.id());
   EXPECT_FALSE(machine.is_caught_up());
 }
 
 TEST_F(ReinstalledByMistake, ControlWithTheRightCluster) {
-  reinstall(machine, "shardkeep");
+  reinstall(machine, "shardkeep", s.id());
+  EXPECT_TRUE(machine.is_caught_up());
+}
+
+TEST_F(ReinstalledByMistake, ControlWithAllSettingsOfTheOtherCluster) {
+  reinstall(machine, "other", other);
   EXPECT_TRUE(machine.is_caught_up());
 }
 

@@ -1,4 +1,4 @@
-// etcd is lost without a snapshot, and the nodes found their cluster anew.
+// etcd is lost without a snapshot, and the operator founds the cluster again under its id.
 #include "sim/etcd/exchange.h"
 #include "tests/bugs/procedures.h"
 
@@ -8,6 +8,7 @@ namespace {
 void lose_etcd(Scenario& s) {
   for (Node& node : s.nodes()) node.crash();
   s.etcd().replace_with_empty_cluster();
+  s.found();
   for (Node& node : s.nodes()) {
     node.settings().trust_catalog = true;
     node.start();
@@ -53,8 +54,9 @@ TEST(EtcdWithoutASnapshot, AcknowledgesNoWriteOfAnOldHandle) {
   EXPECT_FALSE(old.append("in no session").ok());
 }
 
-// Nodes start with `trust_catalog` in another etcd. For all that they can tell, those that do not
-// come are still running the old cluster. The client knows only the first node.
+// Nodes start with `trust_catalog` in another etcd. For all that they can tell, the old cluster
+// is still running, until the operator says otherwise by founding it there. The client knows only
+// the first node.
 class MoveToAnotherEtcd : public testing::Test {
  protected:
   void meet_and_change_etcd(const std::function<void()>& meanwhile = [] {}) {
@@ -86,18 +88,26 @@ class MoveToAnotherEtcd : public testing::Test {
   Client client{s.world(), "old", {s.nodes()[0].host().address}, Limits()};
 };
 
-TEST_F(MoveToAnotherEtcd, DrawsNoClientWhileThoseLeftBehindCouldOpenASession) {
+TEST_F(MoveToAnotherEtcd, DrawsNoClientUntilTheClusterIsFoundedThere) {
   meet_and_change_etcd();
-  move(0, 13);
+  move(0, 18);
   EXPECT_EQ(outcome(), "unavailable");
-  move(13, 14);
+  s.found();
   EXPECT_EQ(outcome(), "not_found");
 }
 
 TEST_F(MoveToAnotherEtcd, NorIntoAClusterThatWasThereBefore) {
   meet_and_change_etcd();
-  add_racks(9);
+  const ClusterId namesake = s.found_another("shardkeep", {});
+  for (int i = 0; i < 9; ++i) {
+    Node& node = s.add_node("added-" + std::to_string(i));
+    node.crash();
+    node.flags().cluster_id = namesake;
+    node.start();
+  }
+  s.wait(10s);
   ASSERT_TRUE(s.create("stranger").append("of another cluster").ok());
+  s.found();
   move(0, 18);
   EXPECT_EQ(outcome(), "unavailable");
 }
@@ -113,23 +123,12 @@ TEST_F(MoveToAnotherEtcd, NorIfNewMachinesHaveTakenOverTheOldCluster) {
 
 TEST_F(MoveToAnotherEtcd, ControlWithAFewNewMachinesAndRestarts) {
   meet_and_change_etcd();
+  s.found();
   add_racks(2);
   move(0, 9);
   for (int i = 0; i < 9; ++i) s.nodes()[i].crash();
   move(0, 16);
   EXPECT_EQ(outcome(), "not_found");
-}
-
-TEST(EtcdWithoutASnapshot, DeniesNoSessionUntilTheNewClusterHasEnoughRacks) {
-  Scenario s({.racks = 9});
-  s.create("old").close();
-  s.wait(5s);
-  lose_etcd(s);
-  s.nodes()[8].crash();
-  s.wait(1min);
-  EXPECT_EQ(s.resume("old").outcome(), "unavailable");
-  s.nodes()[8].start();
-  EXPECT_EQ(s.resume("old").outcome(), "not_found");
 }
 
 TEST(EtcdWithoutASnapshot, ControlWithANewClient) {

@@ -555,11 +555,12 @@ TEST_F(AlarmBesideAnOlderSession, IsNotCountedAsAVoteWhileTheSessionCannotRoll) 
 // The snapshot has the machine in the cluster that it has left since.
 TEST(MoveBetweenClusters, IsNotUndoneByARestore) {
   Scenario s;
+  const ClusterId other = s.found_another("other", {});
   const auto move = [&](Node& node) {
     node.crash();
     node.replace_identity();
     node.flags().cluster = "other";
-    node.settings().founding.set_tolerance(1);
+    node.flags().cluster_id = other;
     node.start();
   };
   for (const char* rack : {"a", "b", "c"}) move(s.add_node(rack));

@@ -19,7 +19,8 @@ class ThreadedClient : public testing::Test {
   ThreadedClient() {
     std::ranges::generate(data,
                           [&] { return static_cast<std::byte>(loop.runtime().random.next()); });
-    Context writing{loop.runtime(), loop.transport(), must(find_seeds(cluster.seeds()))};
+    Context writing{loop.runtime(), loop.transport(),
+                    must(find_seeds({cluster.seeds()})).addresses};
     std::optional<Result<std::unique_ptr<Handle>>> created;
     const Pending creating = create_session(writing, "s", {}, 60s, into(created));
     loop.run();
@@ -83,7 +84,7 @@ class ThreadedClient : public testing::Test {
   std::vector<std::byte> data = std::vector<std::byte>(kBlocks * kBlockBytes);
   std::vector<std::byte> copy = data;
   EventLoop loop{{}, net::kEagerThreads};
-  Context context{loop.runtime(), loop.transport(), must(find_seeds(cluster.seeds()))};
+  Context context{loop.runtime(), loop.transport(), must(find_seeds({cluster.seeds()})).addresses};
   std::unique_ptr<Handle> handle;
 };
 

@@ -7,13 +7,14 @@
 namespace shardkeep::sim {
 namespace {
 
-// Makes a new machine whose `cluster` is not the scenario's.
+// Makes a new machine in another cluster, which is founded for the first.
 Node& add_stranger(Scenario& s, const std::string& rack) {
   Node& node = s.add_node(rack);
   node.crash();
   node.replace_identity();
   node.flags().cluster = "other";
   node.settings().founding.set_tolerance(1);
+  node.flags().cluster_id = s.found_another("other", node.settings().founding);
   node.start();
   return node;
 }
@@ -37,21 +38,32 @@ TEST(Identity, ANodeDoesNothingForARequestThatNamesAnotherNodeOrCluster) {
   EXPECT_EQ(status(node.id(), cluster), wire::Reply::OK);
 }
 
-TEST(Identity, ANewClusterGetsReadyOnceItHasEnoughRacksForASession) {
+TEST(Identity, ANodeWaitsUntilItsClusterIsFounded) {
   Scenario s;
-  Node& first = add_stranger(s, "a");
-  add_stranger(s, "b");
+  const Founding founding{"later", ClusterId{7}};
+  Node& node = s.add_node("a");
+  node.crash();
+  node.replace_identity();
+  node.flags().cluster = founding.name;
+  node.flags().cluster_id = founding.id;
+  node.start();
   s.wait(1min);
-  EXPECT_THAT(first.server().waiting_for(), testing::HasSubstr("needs 1 more racks"));
-  add_stranger(s, "c");
+  EXPECT_FALSE(node.server().serving());
+  EXPECT_THAT(node.server().report().alarms(), ElementsAre(testing::HasSubstr("shardkeep found")));
+  s.etcd().commit(founding.txn());
   s.wait(10s);
-  EXPECT_TRUE(first.is_caught_up());
+  EXPECT_TRUE(node.is_caught_up());
+  EXPECT_THAT(node.server().report().alarms(), testing::IsEmpty());
 }
 
-TEST(Identity, AStrayFounderThatCannotReachEtcdCountsForNoClientAsASeed) {
+TEST(Identity, AMistypedNodeThatCannotReachEtcdCountsForNoClientAsASeed) {
   Scenario s;
   ASSERT_TRUE(s.create("a").append("a0").ok());
-  Node& stray = add_stranger(s, "a");
+  Node& stray = s.add_node("a");
+  stray.crash();
+  stray.replace_identity();
+  stray.flags().cluster = "typo";
+  stray.start();
   s.wait(10s);
   stray.crash();
   const GatePtr cut =
@@ -158,8 +170,46 @@ TEST_F(TwoClusters, AClientWhoseSeedsAreTiedBelievesNeitherUnlessItKnowsTheName)
   EXPECT_THAT(tied.wait().error().message, testing::HasSubstr("SHARDKEEP_CLUSTER"));
   for (int i = 0; i < 20; ++i) {
     Client& client = client_with(1, 3);
-    client.context().catalog_client.insist_on_cluster("shardkeep");
+    client.context().catalog_client.insist_on_cluster({.name = "shardkeep"});
     EXPECT_EQ(resume(client), "ok");
+  }
+}
+
+TEST_F(TwoClusters, AClientThatHasTheIdBelievesNoOtherClusterHoweverManySeedsThatHas) {
+  for (const char* name : {"", "shardkeep"}) {
+    for (int i = 0; i < 20; ++i) {
+      Client& client = client_with(1, 3);
+      client.context().catalog_client.insist_on_cluster({s.id(), name});
+      EXPECT_EQ(resume(client), "ok");
+    }
+    Client& client = client_with(0, 3);
+    client.context().catalog_client.insist_on_cluster({s.id(), name});
+    EXPECT_EQ(ScriptedSession::create(client, "new").outcome(), "unavailable");
+  }
+}
+
+TEST_F(TwoClusters, AClientWithOneClustersIdAndTheOthersNameBelievesNeither) {
+  Client& client = client_with(3, 3);
+  client.context().catalog_client.insist_on_cluster({s.id(), "other"});
+  EXPECT_EQ(resume(client), "unavailable");
+}
+
+TEST_F(TwoClusters, AClientFindsTheOneLiveSeedOfALongList) {
+  std::vector<Address> seeds{s.nodes()[0].host().address};
+  for (const bool are_silent : {false, true}) {
+    for (const size_t dead : {30, 400}) {
+      std::vector<Host*> hosts;
+      for (seeds.resize(1); seeds.size() <= dead; seeds.push_back(hosts.back()->address))
+        hosts.push_back(&s.network().host(fmt::format("dead-{}", seeds.size()), "dead"));
+      const GatePtr silence = are_silent ? s.network().isolate(hosts) : nullptr;
+      for (int i = 0; i < 10; ++i) {
+        Client& client = client_with(seeds);
+        if (i % 2 == 1) client.context().catalog_client.insist_on_cluster({s.id()});
+        const Duration began = s.world().now();
+        EXPECT_EQ(resume(client), "ok");
+        EXPECT_LT(s.world().now() - began, 8s) << dead << " " << are_silent << " " << i;
+      }
+    }
   }
 }
 

@@ -2,20 +2,17 @@
 
 #include <algorithm>
 #include <functional>
-#include <iterator>
 #include <list>
 #include <map>
 
 #include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
-#include "core/session/context/seed_poll.h"
 #include "core/session/tuning.h"
 #include "wire/reply.h"
 
 namespace shardkeep::cli {
 namespace {
 
-constexpr Duration kLongestSeedPoll = 3s;
 // Seeds that all refuse fail a command within about a second.
 constexpr size_t kTriesAtASeed = 8;
 constexpr Duration kPauseAfterAFailure = 100ms;
@@ -100,30 +97,20 @@ std::vector<wire::Reply> ask_seeds(EventLoop& loop, const std::vector<Address>& 
   return replies;
 }
 
-// A list of members from the cluster that has more than half of the seeds, if there is one.
-const wire::Reply* answer_of_most(const std::vector<wire::Reply>& replies) {
-  std::map<uint64_t, size_t> counts;
-  for (const wire::Reply& reply : replies) {
-    if (is_ok(reply) && 2 * ++counts[reply.members().cluster()] > replies.size()) return &reply;
-  }
-  return nullptr;
-}
+struct Tally {
+  const wire::Reply* leader = nullptr;  // From the cluster that has more seeds than any other.
+  size_t votes = 0;
+};
 
-// A cluster that has never had enough racks has no vote, because it may have been founded by
-// mistake (R15). An operator must be able to watch it being set up, so it answers if it has most of
-// the seeds and no rival. Its replies do not give its name.
-wire::Members members_without_a_vote(const std::vector<wire::Reply>& replies, const SeedPoll& poll,
-                                     bool is_named) {
+Tally count_votes(const std::vector<wire::Reply>& replies, const WantedCluster& wanted) {
+  std::map<uint64_t, size_t> counts;
+  Tally tally;
   for (const wire::Reply& reply : replies) {
-    if (reply.has_cluster())
-      throw FatalError(ErrorCode::kUnavailable, poll.objection_to(reply.cluster()));
+    if (!is_ok(reply) || !wanted.matches(reply.cluster())) continue;
+    const size_t votes = ++counts[reply.cluster().id()];
+    if (votes >= tally.votes) tally = {votes > tally.votes ? &reply : nullptr, votes};
   }
-  const wire::Reply* most = answer_of_most(replies);
-  if (most && !is_named) return most->members();
-  throw FatalError(ErrorCode::kUnavailable,
-                   "the seeds that answer are in a new cluster with too few racks, which may have "
-                   "been founded by mistake: to see it, give only its nodes as seeds, and unset "
-                   "SHARDKEEP_CLUSTER");
+  return tally;
 }
 
 // Throws if no reply is OK.
@@ -172,46 +159,25 @@ wire::Reply ask_any(EventLoop& loop, const std::vector<Address>& nodes,
 wire::Members list_members(EventLoop& loop, const ClientOptions& cluster) {
   wire::Request request;
   request.mutable_list_members();
-  std::vector<Address> seeds = or_throw(find_seeds(cluster.seeds));
-  // Seeds are often listed rack by rack, and racks fail together or change hands together.
-  std::ranges::shuffle(seeds, loop.runtime().random.engine());
-  Peers peers(loop.runtime(), loop.transport());
-  SeedPoll poll(peers, seeds);
-  poll.insist_on(cluster_name(cluster));
-  const auto is_accepted = [&](const wire::Reply& reply) {
-    return is_ok(reply) && poll.accepts(reply.cluster());
-  };
+  const Seeds seeds = or_throw(find_seeds(cluster));
   const auto is_enough = [&](const std::vector<wire::Reply>& replies, bool have_had_their_say) {
-    const wire::Reply* most = answer_of_most(replies);
-    if (most && is_accepted(*most)) return true;
-    return have_had_their_say && (most || std::ranges::any_of(replies, is_accepted));
+    const Tally tally = count_votes(replies, seeds.cluster);
+    return tally.leader && (have_had_their_say || seeds.cluster.id != ClusterId{} ||
+                            2 * tally.votes > replies.size());
   };
-  const auto replies = ask_seeds(loop, seeds, request, cluster.timeout, is_enough);
+  const auto replies = ask_seeds(loop, seeds.addresses, request, cluster.timeout, is_enough);
   require_an_answer(replies);
-  const wire::Reply* most = answer_of_most(replies);
-  if (most && is_accepted(*most)) return most->members();
+  if (const auto* leader = count_votes(replies, seeds.cluster).leader) return leader->members();
+  throw FatalError(ErrorCode::kUnavailable,
+                   seeds.cluster.objection_to(std::ranges::find_if(replies, is_ok)->cluster()));
+}
 
-  // The poll would end at a lead of three among the first replies that it hears.
-  std::vector<wire::Reply> votes;
-  std::ranges::copy_if(replies, std::back_inserter(votes), is_accepted);
-  const wire::Reply* leader = answer_of_most(votes);
-  if (leader && votes.size() >= kClearLeadOfSeeds) return leader->members();
-
-  poll.begin();
-  // The poll does not get past silent seeds without a vote.
-  for (size_t i = 0; i < seeds.size(); ++i) poll.hear(seeds[i], replies[i]);
-  if (seeds.size() > 1 && !poll.is_decided()) {
-    const Pending decided = poll.await([&] { loop.stop(); });
-    const Duration limit =
-        kLongestSeedPoll + kSeedPollPatience * static_cast<int>(seeds.size() / kSeedsPolledLater);
-    const Pending deadline = loop.runtime().clock.after(limit, [&] { loop.stop(); });
-    loop.run();
-  }
-  if (!poll.is_decided())
-    return members_without_a_vote(replies, poll, !cluster_name(cluster).empty());
-  const auto answer = std::ranges::find_if(replies, is_accepted);
-  if (answer != replies.end()) return answer->members();
-  return ask_any(loop, seeds, addressed(request, {}, peers.cluster()), cluster.timeout).members();
+void require_a_named_cluster(const ClientOptions& cluster) {
+  if (or_throw(find_seeds(cluster)).cluster.is_given()) return;
+  throw FatalError(ErrorCode::kInvalid,
+                   "this command can destroy data, and an address may have passed to another "
+                   "cluster. Give the seeds with the cluster's id, as `shardkeep status` shows "
+                   "them, or its name with --cluster or in SHARDKEEP_CLUSTER");
 }
 
 ClusterReport ask_for_report(EventLoop& loop, const ClientOptions& cluster) {

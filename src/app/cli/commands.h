@@ -14,7 +14,14 @@ namespace CLI {
 class App;
 }
 
+namespace shardkeep {
+struct NodeConfig;
+}
+
 namespace shardkeep::cli {
+
+// In found.cc. Prints the cluster's id, which it draws unless the settings have one.
+void run_found(const NodeConfig& config, std::chrono::milliseconds timeout);
 
 // In up.cc: a whole cluster of separate processes on loopback.
 struct UpOptions {
@@ -111,8 +118,8 @@ void run_ok_to_stop(const ClientOptions& cluster, const std::string& name);
 void add_secret_commands(CLI::App& app);
 
 // Treats each key of a TOML file as the flag of that name, unless that flag was given. So a setting
-// is declared, checked and explained in one place.
-void apply_config_file(const std::string& path, CLI::App& command);
+// is declared, checked and explained in one place. Keys that only `other` has are left out.
+void apply_config_file(const std::string& path, CLI::App& command, const CLI::App* other = nullptr);
 // Reads only the setting `etcd` from such a file.
 std::vector<std::string> etcd_in(const std::string& path);
 

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <functional>
 
 #include "app/cli/commands.h"
 #include "app/daemon/fatal_error.h"
@@ -26,8 +27,7 @@ void add_value(CLI::Option& option, const toml::node& value) {
   }
 }
 
-void apply_setting(std::string key, const toml::node& value, CLI::App& command) {
-  std::ranges::replace(key, '_', '-');
+void apply_setting(const std::string& key, const toml::node& value, CLI::App& command) {
   CLI::Option* option = command.get_option_no_throw("--" + key);
   if (option == nullptr || key == "config" || key == "help") {
     throw CLI::ValidationError(key, "there is no such setting; see --help");
@@ -37,8 +37,8 @@ void apply_setting(std::string key, const toml::node& value, CLI::App& command) 
   option->run_callback();
 }
 
-// Applies the key `only`, or all keys if that is empty.
-void apply_keys(const std::string& path, std::string_view only, CLI::App& command) {
+void apply_keys(const std::string& path, CLI::App& command,
+                const std::function<bool(const std::string& flag)>& is_left_out) {
   const auto bad = [&](const toml::source_region& where, std::string_view why) {
     return FatalError(ErrorCode::kInvalid, fmt::format("{}:{}: {}", path, where.begin.line, why));
   };
@@ -49,9 +49,11 @@ void apply_keys(const std::string& path, std::string_view only, CLI::App& comman
     throw bad(error.source(), error.description());
   }
   for (const auto& [key, value] : settings) {
-    if (!only.empty() && key.str() != only) continue;
+    std::string name(key.str());
+    std::ranges::replace(name, '_', '-');
+    if (is_left_out("--" + name)) continue;
     try {
-      apply_setting(std::string(key.str()), value, command);
+      apply_setting(name, value, command);
     } catch (const CLI::Error& error) {
       throw bad(key.source(), error.what());
     }
@@ -60,8 +62,10 @@ void apply_keys(const std::string& path, std::string_view only, CLI::App& comman
 
 }  // namespace
 
-void apply_config_file(const std::string& path, CLI::App& command) {
-  apply_keys(path, "", command);
+void apply_config_file(const std::string& path, CLI::App& command, const CLI::App* other) {
+  apply_keys(path, command, [&](const std::string& flag) {
+    return other && other->get_option_no_throw(flag) && !command.get_option_no_throw(flag);
+  });
 }
 
 std::vector<std::string> etcd_in(const std::string& path) {
@@ -69,7 +73,7 @@ std::vector<std::string> etcd_in(const std::string& path) {
   std::vector<std::string> endpoints;
   CLI::App command;
   command.add_option("--etcd", endpoints)->delimiter(',');
-  apply_keys(path, "etcd", command);
+  apply_keys(path, command, [](const std::string& flag) { return flag != "--etcd"; });
   return endpoints;
 }
 

@@ -13,6 +13,7 @@
 #include "app/daemon/config.h"
 #include "app/daemon/fatal_error.h"
 #include "core/placement/code.h"
+#include "wire/cluster_id.h"
 
 namespace shardkeep::cli {
 namespace {
@@ -180,19 +181,17 @@ void lay_out_nodes(const UpOptions& options, const Arenas& arenas, int first_por
     node.arena = fmt::format("{}/{}-{}", arenas.in_shared_memory ? kSharedMemory : cluster.data, id,
                              node.name);
     node.log = log_of(options, node.name);
-    node.command = {program,    "node",
-                    "--name",   node.name,
-                    "--rack",   node.rack,
-                    "--listen", node.address,
-                    "--http",   node.http,
-                    "--dir",    cluster.data + "/" + node.name,
-                    "--arena",  node.arena,
-                    "--memory", std::to_string(arenas.bytes_each),
-                    "--etcd",   fmt::format("{}", fmt::join(etcd, ","))};
+    node.command = {program,        "node",
+                    "--name",       node.name,
+                    "--rack",       node.rack,
+                    "--listen",     node.address,
+                    "--http",       node.http,
+                    "--dir",        cluster.data + "/" + node.name,
+                    "--arena",      node.arena,
+                    "--memory",     std::to_string(arenas.bytes_each),
+                    "--etcd",       fmt::format("{}", fmt::join(etcd, ",")),
+                    "--cluster-id", text_of(cluster.id)};
     if (!options.tls.empty()) node.command.insert(node.command.end(), {"--tls", options.tls});
-    if (options.tolerance != 0) {
-      node.command.insert(node.command.end(), {"--tolerance", std::to_string(options.tolerance)});
-    }
   }
 }
 
@@ -209,6 +208,7 @@ ClusterLayout lay_out_cluster(const UpOptions& options) {
   const int etcd_ports = 2 * options.etcd_members;
   const auto first_port = reserve_ports(etcd_ports + 2 * nodes, random, layout.ports);
 
+  layout.cluster.id = random.id<ClusterId>();
   layout.cluster.data = fmt::format("{}/shardkeep-{:08x}", options.dir, random.next() >> 32);
   lay_out_etcd(options, etcd, first_port, layout.cluster);
   lay_out_nodes(options, arenas, first_port + etcd_ports, layout.cluster);

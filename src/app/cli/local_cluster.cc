@@ -1,15 +1,15 @@
 #include "app/cli/local_cluster.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <boost/describe.hpp>
 #include <boost/json.hpp>
 #include <fstream>
 
+#include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
 #include "app/daemon/file.h"
 #include "app/daemon/witness_segment.h"
+#include "wire/cluster_id.h"
 
 namespace shardkeep::cli {
 
@@ -33,7 +33,9 @@ LocalCluster LocalCluster::load(const std::filesystem::path& file) {
   if (!input) throw FatalError(file_error("read", file));
   try {
     const json::value root = json::parse(std::string(std::istreambuf_iterator(input), {}));
-    return LocalCluster{.data = json::value_to<std::string>(root.at("data")),
+    const json::value* id = root.as_object().if_contains("id");
+    return LocalCluster{.id = id ? or_throw(parse_cluster_id(id->as_string())) : ClusterId{},
+                        .data = json::value_to<std::string>(root.at("data")),
                         .etcd = json::value_to<std::vector<LocalProcess>>(root.at("etcd")),
                         .nodes = json::value_to<std::vector<LocalProcess>>(root.at("nodes"))};
   } catch (const std::exception&) {
@@ -43,10 +45,11 @@ LocalCluster LocalCluster::load(const std::filesystem::path& file) {
 }
 
 void LocalCluster::save(const std::filesystem::path& file) const {
-  const json::object root{{"seeds", fmt::format("{}", fmt::join(seeds(), ","))},
-                          {"nodes", json::value_from(nodes)},
-                          {"etcd", json::value_from(etcd)},
-                          {"data", data}};
+  json::object root{{"seeds", seeds_with_id()},
+                    {"nodes", json::value_from(nodes)},
+                    {"etcd", json::value_from(etcd)},
+                    {"data", data}};
+  if (id != ClusterId{}) root["id"] = text_of(id);
   or_throw(write_durably(file, json::serialize(root) + "\n"));
 }
 
@@ -55,6 +58,8 @@ std::vector<Address> LocalCluster::seeds() const {
   for (const auto& node : nodes) addresses.push_back(node.address);
   return addresses;
 }
+
+std::string LocalCluster::seeds_with_id() const { return text_of_seeds(id, seeds()); }
 
 bool LocalCluster::has_remains() const {
   return !processes_of(*this).empty() || std::ranges::any_of(nodes, [](const auto& node) {

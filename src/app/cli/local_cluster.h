@@ -26,12 +26,14 @@ struct LocalCluster {
   void save(const std::filesystem::path& file) const;
 
   std::vector<Address> seeds() const;
+  std::string seeds_with_id() const;
 
   // Whether a process still runs, or an arena still holds data.
   bool has_remains() const;
   // Kills the processes, and deletes all but the logs.
   void destroy() const;
 
+  ClusterId id{};    // Zero if the file has none.
   std::string data;  // A folder of our own making, with etcd's data and the nodes' ids.
   std::vector<LocalProcess> etcd;
   std::vector<LocalProcess> nodes;

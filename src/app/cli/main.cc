@@ -6,11 +6,13 @@
 
 #include <CLI/CLI.hpp>
 
+#include "app/cli/ask.h"
 #include "app/cli/commands.h"
 #include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
 #include "app/daemon/node.h"
 #include "io/crypto/watched_files.h"
+#include "wire/cluster_id.h"
 
 namespace shardkeep::cli {
 namespace {
@@ -101,8 +103,10 @@ void add_ttl(CLI::App& command, Invocation& in, const char* help) {
 CLI::App& add_client_command(CLI::App& app, Invocation& in, const char* name, const char* help) {
   CLI::App& command = *app.add_subcommand(name, help);
   command.add_option("--seeds", in.client.seeds,
-                     "Any nodes, as host:port,... (default: $SHARDKEEP_SEEDS, or else the cluster "
-                     "of a plain `shardkeep up`)");
+                     "Any nodes, as ID@host:port,... or without the cluster's id (default: "
+                     "$SHARDKEEP_SEEDS, or else the cluster of a plain `shardkeep up`)");
+  command.add_option("--cluster", in.client.cluster,
+                     "Ignore seeds in a cluster of another name (default: $SHARDKEEP_CLUSTER)");
   add_seconds(command, "--timeout", in.client.timeout, "For each call (default: 30)");
   command.add_option("--tls", in.client.tls, "The cluster's ca.pem (default: $SHARDKEEP_TLS)");
   // There is no --token, which `ps` would show.
@@ -153,6 +157,48 @@ void add_kill_and_restart(CLI::App& app, Invocation& in) {
   restart.callback([&in] { run_restart(in.up.dir, in.victims); });
 }
 
+// `found` and `node` share these, so that one file of settings serves both.
+void add_cluster_flags(CLI::App& command, NodeConfig& config, const char* help_of_id,
+                       const char* group) {
+  command.add_option("--etcd", config.etcd, "etcd's members, as host:port,...")
+      ->delimiter(',')
+      ->capture_default_str();
+  command.add_option("--cluster", config.cluster, "Tells apart clusters that share an etcd")
+      ->capture_default_str();
+  const auto set_id = [&config](const std::string& text) {
+    const Result<ClusterId> id = parse_cluster_id(text);
+    if (!id) throw CLI::ValidationError("--cluster-id", id.error().message);
+    config.cluster_id = *id;
+  };
+  command.add_option_function<std::string>("--cluster-id", set_id, help_of_id);
+  command
+      .add_option("--tolerance", config.tolerance,
+                  "How many racks a critical block outlives (default: 3)")
+      ->check(CLI::Range(1, 100))
+      ->group(group);
+  command.add_option("--max-k", config.max_k, "The most data fragments of a block (default: 8)")
+      ->group(group);
+  command
+      .add_option("--critical-parity", config.critical_parity,
+                  "Parity fragments of a critical block (default: the tolerance and one more)")
+      ->group(group);
+}
+
+void add_found(CLI::App& app, Invocation& in) {
+  CLI::App& found =
+      *app.add_subcommand("found", "Found a cluster in etcd, and print the id that its nodes need");
+  found.add_option("--config", in.node.file, "A node's TOML file, in place of the flags below");
+  add_cluster_flags(found, in.node,
+                    "Use this id, as after etcd was lost without a snapshot (default: a new one)",
+                    "These cannot be changed later");
+  found.add_option("--tls", in.node.tls, "A folder with ca.pem, node.pem and node.key, for etcd");
+  add_seconds(found, "--timeout", in.client.timeout, "How long to wait for etcd (default: 30)");
+  found.callback([&in, &app, &found] {
+    if (!in.node.file.empty()) apply_config_file(in.node.file, found, app.get_subcommand("node"));
+    run_found(in.node, in.client.timeout);
+  });
+}
+
 void add_node(CLI::App& app, Invocation& in) {
   CLI::App& node = *app.add_subcommand("node", "Run one node, until SIGTERM or Ctrl-C");
   NodeConfig& config = in.node;
@@ -168,11 +214,8 @@ void add_node(CLI::App& app, Invocation& in) {
                   "host:port for metrics, health and the status page (default: none)");
   add_size(node, "--memory", config.memory_bytes, "The size of its arena (default: 256MiB)");
   node.add_option("--arena", config.arena, "The arena's file (default: /dev/shm/shardkeep-<id>)");
-  node.add_option("--etcd", config.etcd, "etcd's members, as host:port,...")
-      ->delimiter(',')
-      ->capture_default_str();
-  node.add_option("--cluster", config.cluster, "Tells apart clusters that share an etcd")
-      ->capture_default_str();
+  add_cluster_flags(node, config, "Required at a node's first start: what `found` has printed",
+                    "Fixed by `found`. A node that is given another value raises an alarm");
   node.add_option("--repair-reserve", config.repair_reserve, "The share that only repair may fill")
       ->check(CLI::Range(0.0, 0.5))
       ->capture_default_str();
@@ -189,17 +232,6 @@ void add_node(CLI::App& app, Invocation& in) {
   node.add_option("--log-level", config.log_level)
       ->check(CLI::IsMember({"debug", "info", "warn", "error"}))
       ->capture_default_str();
-
-  const char* founding = "For the whole cluster, taken from the first node that ever starts";
-  node.add_option("--tolerance", config.tolerance,
-                  "How many racks a critical block outlives (default: 3)")
-      ->check(CLI::Range(1, 100))
-      ->group(founding);
-  node.add_option("--max-k", config.max_k, "The most data fragments of a block (default: 8)")
-      ->group(founding);
-  node.add_option("--critical-parity", config.critical_parity,
-                  "Parity fragments of a critical block (default: the tolerance and one more)")
-      ->group(founding);
 
   node.callback([&in, &node] {
     if (const std::string& file = in.node.file; !file.empty()) {
@@ -361,6 +393,13 @@ void add_eviction(CLI::App& app, Invocation& in) {
   });
 }
 
+void guard_destructive_commands(CLI::App& app, Invocation& in) {
+  for (const char* name : {"rm", "recover", "forget", "eviction"}) {
+    app.get_subcommand(name)->parse_complete_callback(
+        [&in] { require_a_named_cluster(in.client); });
+  }
+}
+
 // The transport stays within any limit, but a higher one saves handshakes.
 void allow_many_connections() {
   rlimit files{};
@@ -378,6 +417,7 @@ int run(int argc, char** argv) {
   Invocation in;
   add_up_and_down(app, in);
   add_kill_and_restart(app, in);
+  add_found(app, in);
   add_node(app, in);
   add_status(app, in);
   add_put_and_get(app, in);
@@ -389,6 +429,8 @@ int run(int argc, char** argv) {
   add_repair(app, in);
   add_eviction(app, in);
   add_secret_commands(app);
+
+  guard_destructive_commands(app, in);
 
   allow_many_connections();
   try {

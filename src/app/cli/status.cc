@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/json.hpp>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "app/cli/ask.h"
@@ -26,6 +27,8 @@ namespace json = boost::json;
 
 // Of a larger cluster, the table shows only the nodes that are not up.
 constexpr size_t kMaxTableRows = 100;
+// Enough to outlive the loss of three racks with some to spare.
+constexpr size_t kSeedsShown = 6;
 
 std::string table_of(const std::vector<ClusterReport::Node>& nodes) {
   std::vector<std::vector<std::string>> rows = {
@@ -150,11 +153,24 @@ std::string releases_of(const ClusterReport& cluster) {
   return text;
 }
 
+// A node that is up in each of a few racks.
+std::string seeds_of(const ClusterReport& cluster) {
+  std::set<std::string_view> racks;
+  std::vector<Address> seeds;
+  for (const auto& node : cluster.nodes) {
+    if (seeds.size() < kSeedsShown && node.state != "down" &&
+        racks.insert(node.member.rack()).second)
+      seeds.push_back(node.member.address());
+  }
+  return fmt::format("seeds   {}\n",
+                     printable(text_of_seeds(ClusterId{cluster.cluster_id}, seeds)));
+}
+
 std::string to_text(const ClusterReport& cluster) {
   std::string text = headline_of(cluster) + "\n\n" + table_of(cluster.nodes);
   text += fmt::format("nodes   {} of {} up, in {} of {} racks\n", cluster.nodes_up,
                       cluster.nodes.size(), cluster.racks_up, cluster.racks);
-  text += releases_of(cluster);
+  text += seeds_of(cluster) + releases_of(cluster);
   text += fmt::format(
       "memory  {} used of {}, with room for about {} of bulk blocks or {} of critical ones\n",
       format_bytes(used_bytes(cluster.memory)), format_bytes(cluster.memory.capacity_bytes()),
@@ -175,7 +191,7 @@ std::string to_text(const ClusterReport& cluster) {
 }  // namespace
 
 void run_status(const ClientOptions& cluster, const StatusOptions& options) {
-  or_throw(find_seeds(cluster.seeds));  // Watching does not help with seeds that cannot be parsed.
+  or_throw(find_seeds(cluster));  // Watching does not help with seeds that cannot be parsed.
   const bool redraws = options.watch && !options.json && isatty(STDOUT_FILENO) == 1;
   EventLoop loop(or_throw(find_credentials(cluster)));
   while (true) {

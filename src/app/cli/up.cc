@@ -11,8 +11,10 @@
 
 #include "app/cli/ask.h"
 #include "app/cli/commands.h"
+#include "app/cli/found.h"
 #include "app/cli/layout.h"
 #include "app/client/settings.h"
+#include "app/daemon/config.h"
 #include "app/daemon/fatal_error.h"
 #include "app/daemon/file.h"
 #include "io/crypto/tls.h"
@@ -143,17 +145,21 @@ void spawn_all(std::vector<LocalProcess>& processes) {
 }
 
 // etcd starts first, because a node that starts before it logs warnings.
-void start_processes(LocalCluster& cluster, const std::shared_ptr<Tls>& tls,
+void start_processes(LocalCluster& cluster, uint32_t tolerance, const std::shared_ptr<Tls>& tls,
                      const StopSignals& signals) {
   EventLoop loop({.tls = tls});
   const Time deadline = Time::clock::now() + kStartTimeout;
   spawn_all(cluster.etcd);
+  std::vector<std::string> endpoints;
   for (const LocalProcess& member : cluster.etcd) {
-    const auto kv =
-        or_throw(etcd_member(loop.io(), (tls ? "https://" : "") + member.address, tls.get()));
+    endpoints.push_back((tls ? "https://" : "") + member.address);
+    const auto kv = or_throw(etcd_member(loop.io(), endpoints.back(), tls.get()));
     await([&] { return has_quorum(loop, *kv); }, cluster, signals, deadline,
           "etcd did not become ready; see " + member.log);
   }
+  Founding founding{.name = NodeConfig().cluster, .id = cluster.id};
+  founding.settings.set_tolerance(tolerance);
+  found_cluster(loop, endpoints, tls.get(), founding, deadline - Time::clock::now());
   spawn_all(cluster.nodes);
   await([&] { return all_know_each_other(loop, cluster); }, cluster, signals, deadline,
         "the cluster did not become ready; see " + cluster.nodes.front().log);
@@ -166,7 +172,7 @@ void launch(LocalCluster& cluster, const UpOptions& options, const StopSignals& 
   cluster.save(dir / kStartingFile);
   make_directories(dir / "logs");
   make_directories(cluster.data);
-  start_processes(cluster, tls, signals);
+  start_processes(cluster, options.tolerance, tls, signals);
   cluster.save(dir / kStartingFile);
   fs::rename(dir / kStartingFile, dir / kReadyFile);
 }
@@ -191,7 +197,7 @@ void announce(const LocalCluster& cluster, const UpOptions& options) {
   fmt::print("{} nodes in {} racks are ready. {}/cluster.json describes them.\n",
              cluster.nodes.size(), options.racks, options.dir);
   const bool is_default = options.dir == fs::weakly_canonical(default_cluster_dir());
-  if (!is_default) fmt::print("export SHARDKEEP_SEEDS={}\n", fmt::join(cluster.seeds(), ","));
+  if (!is_default) fmt::print("export SHARDKEEP_SEEDS={}\n", cluster.seeds_with_id());
   if (!options.tls.empty()) {
     fmt::print("export SHARDKEEP_TLS={0} SHARDKEEP_TOKEN=$(shardkeep token {0} --admin)\n",
                options.tls);

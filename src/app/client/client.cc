@@ -57,7 +57,7 @@ Result<Client> Client::connect(const ClientOptions& options) {
   if (options.timeout.count() <= 0) {
     return Error{ErrorCode::kInvalid, "the timeout must be positive"};
   }
-  Result<std::vector<Address>> seeds = find_seeds(options.seeds);
+  Result<Seeds> seeds = find_seeds(options);
   if (!seeds) return seeds.error();
   Result<Credentials> credentials = find_credentials(options);
   if (!credentials) return credentials.error();
@@ -66,12 +66,12 @@ Result<Client> Client::connect(const ClientOptions& options) {
   const LoopOptions loop{.threads = {.most_threads = net::usable_cores()}, .dscp = *marks};
   Engine impl;
   try {
-    impl = std::make_shared<Impl>(*std::move(seeds), options.timeout, *credentials, loop);
+    impl = std::make_shared<Impl>(std::move(seeds->addresses), options.timeout, *credentials, loop);
   } catch (const std::runtime_error& refusal) {  // The system has no descriptor or thread left.
     return Error{ErrorCode::kUnavailable, std::string("cannot start a client: ") + refusal.what()};
   }
-  impl->post([&context = impl->context(), name = cluster_name(options)] {
-    context.catalog_client.insist_on_cluster(name);
+  impl->post([&context = impl->context(), wanted = seeds->cluster] {
+    context.catalog_client.insist_on_cluster(wanted);
   });
   return Client(std::move(impl));
 }

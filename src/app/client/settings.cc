@@ -1,9 +1,10 @@
 #include "app/client/settings.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <google/protobuf/struct.pb.h>
 #include <google/protobuf/util/json_util.h>
 
+#include <boost/algorithm/string.hpp>
 #include <cstdlib>
 #include <fstream>
 #include <sstream>
@@ -11,6 +12,7 @@
 #include "io/crypto/tls.h"
 #include "io/crypto/token.h"
 #include "io/net/address.h"
+#include "wire/cluster_id.h"
 
 namespace shardkeep {
 namespace {
@@ -20,13 +22,31 @@ std::string variable(const char* name) {
   return value == nullptr ? "" : value;
 }
 
-Result<std::vector<Address>> parse_seeds(const std::string& list, const std::string& source) {
-  auto seeds = parse_address_list(list);
-  if (seeds) return seeds;
-  return Error{ErrorCode::kInvalid, fmt::format("{}: {}", source, seeds.error().message)};
+// Any address may have the id in front of it, so that lists can be joined and reordered.
+Result<Seeds> parse_seeds(const std::string& list, const std::string& source) {
+  const auto bad = [&](std::string_view why) {
+    return Error{ErrorCode::kInvalid, fmt::format("{}: {}", source, why)};
+  };
+  Seeds seeds;
+  std::vector<std::string> words;
+  boost::split(words, list, [](char letter) { return letter == ','; });
+  for (std::string& word : words) {
+    const size_t at = word.find('@');
+    if (at == std::string::npos) continue;
+    const Result<ClusterId> id = parse_cluster_id(boost::trim_copy(word.substr(0, at)));
+    if (!id) return bad(id.error().message);
+    if (seeds.cluster.id != ClusterId{} && seeds.cluster.id != *id)
+      return bad("they have the ids of two clusters");
+    seeds.cluster.id = *id;
+    word.erase(0, at + 1);
+  }
+  auto addresses = parse_address_list(boost::join(words, ","));
+  if (!addresses) return bad(addresses.error().message);
+  seeds.addresses = *std::move(addresses);
+  return seeds;
 }
 
-Result<std::vector<Address>> seeds_of_local_cluster() {
+Result<Seeds> seeds_of_local_cluster() {
   const std::string path = default_cluster_dir() / "cluster.json";
   std::ifstream file(path);
   if (!file) {
@@ -45,15 +65,17 @@ Result<std::vector<Address>> seeds_of_local_cluster() {
 
 }  // namespace
 
-Result<std::vector<Address>> find_seeds(const std::string& given) {
-  if (!given.empty()) return parse_seeds(given, "seeds");
-  const std::string inherited = variable("SHARDKEEP_SEEDS");
-  if (!inherited.empty()) return parse_seeds(inherited, "SHARDKEEP_SEEDS");
-  return seeds_of_local_cluster();
+Result<Seeds> find_seeds(const ClientOptions& options) {
+  const std::string list = given_or_inherited(options.seeds, "SHARDKEEP_SEEDS");
+  Result<Seeds> seeds =
+      list.empty() ? seeds_of_local_cluster()
+                   : parse_seeds(list, options.seeds.empty() ? "SHARDKEEP_SEEDS" : "seeds");
+  if (seeds) seeds->cluster.name = given_or_inherited(options.cluster, "SHARDKEEP_CLUSTER");
+  return seeds;
 }
 
-std::string cluster_name(const ClientOptions& options) {
-  return given_or_inherited(options.cluster, "SHARDKEEP_CLUSTER");
+std::string text_of_seeds(ClusterId cluster, const std::vector<Address>& addresses) {
+  return (cluster == ClusterId{} ? "" : text_of(cluster) + "@") + boost::join(addresses, ",");
 }
 
 std::filesystem::path default_cluster_dir() {

@@ -6,14 +6,23 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "core/session/context/seed_poll.h"
 #include "io/net/credentials.h"
 #include "shardkeep/client.h"
 #include "shardkeep/result.h"
 
 namespace shardkeep {
 
-// The addresses in `given`, else in SHARDKEEP_SEEDS, else those of a plain `shardkeep up`.
-Result<std::vector<Address>> find_seeds(const std::string& given);
+struct Seeds {
+  std::vector<Address> addresses;
+  WantedCluster cluster;
+};
+
+// Those in the options, else in SHARDKEEP_SEEDS, else those of a plain `shardkeep up`. The
+// cluster's name is that in the options, else in SHARDKEEP_CLUSTER.
+Result<Seeds> find_seeds(const ClientOptions& options);
+// As ID@host:port,host:port,..., or bare if the id is zero.
+std::string text_of_seeds(ClusterId cluster, const std::vector<Address>& addresses);
 
 // Where a plain `shardkeep up` keeps its cluster.
 std::filesystem::path default_cluster_dir();
@@ -23,8 +32,5 @@ Result<Credentials> find_credentials(const ClientOptions& options = {});
 
 // `given`, or if that is empty the environment variable.
 std::string given_or_inherited(const std::string& given, const char* name);
-
-// Empty if any name will do.
-std::string cluster_name(const ClientOptions& options);
 
 }  // namespace shardkeep

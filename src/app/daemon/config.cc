@@ -76,11 +76,17 @@ ServerSettings NodeConfig::server_settings() const {
   return settings;
 }
 
+void check_cluster_settings(const NodeConfig& config) {
+  check_label("cluster", config.cluster);
+  or_throw(validate(config.server_settings().founding));
+  if (config.etcd.empty()) throw bad("etcd", "it is required");
+}
+
 NodeConfig complete(NodeConfig config) {
   if (config.name.empty()) config.name = host_name();
   if (config.advertise.empty()) config.advertise = config.listen;
 
-  check_label("cluster", config.cluster);
+  check_cluster_settings(config);
   check_label("name", config.name);
   check_label("rack", config.rack);
   if (!config.zone.empty()) check_label("zone", config.zone);
@@ -88,10 +94,8 @@ NodeConfig complete(NodeConfig config) {
   check_address("advertise", config.advertise);
   if (!config.http.empty()) check_address("http", config.http);
   check_exposure(config);
-  or_throw(validate(config.server_settings().founding));
   if (const auto marks = parse_dscp(config.dscp); !marks) throw bad("dscp", marks.error().message);
   if (config.dir.empty()) throw bad("dir", "it is required");
-  if (config.etcd.empty()) throw bad("etcd", "it is required");
   if (config.memory_bytes < kMinMemoryBytes) throw bad("memory", "give at least 1MiB");
   return config;
 }

@@ -18,6 +18,7 @@ inline constexpr uint64_t kMinMemoryBytes = 1 * kMiB;
 // `shardkeep node --help` explains each setting.
 struct NodeConfig {
   std::string cluster = "shardkeep";
+  ClusterId cluster_id{};
   std::string name;
   std::string rack;
   std::string zone;
@@ -57,6 +58,9 @@ struct NodeConfig {
 
   ServerSettings server_settings() const;
 };
+
+// Checks those that describe the whole cluster, which are all that `shardkeep found` needs.
+void check_cluster_settings(const NodeConfig& config);
 
 // Fills in the name and the advertised address, and checks everything that can be checked without
 // touching anything.

@@ -70,6 +70,7 @@ class Node {
     if (config_.arena.empty()) config_.arena = default_arena_path(identity().node);
     // The server checks this too, but by then a refused start would have allocated an arena.
     if (const Status same = check_identity(identity_file_.record(), identity()); !same) {
+      if (identity_file_.record().is_blank()) throw FatalError(same.error());
       throw FatalError(same.error().code,
                        fmt::format("{} (the folder is {}, and the arena {})", same.error().message,
                                    config_.dir, config_.arena));
@@ -108,7 +109,8 @@ class Node {
             .name = config_.name,
             .address = config_.advertise,
             .rack = config_.rack,
-            .zone = config_.zone};
+            .zone = config_.zone,
+            .cluster_id = config_.cluster_id};
   }
 
   std::unique_ptr<Server> open_server() {

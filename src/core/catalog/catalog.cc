@@ -1,24 +1,19 @@
-// The keys, under shardkeep/<cluster name>/:
-//   id         the cluster's id
-//   <id>/...   everything else, so a node that is pointed at the wrong etcd can harm nothing there
 #include "core/catalog/catalog.h"
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/ids.h"
-#include "core/catalog/registrar.h"
 #include "core/catalog/tuning.h"
+#include "wire/cluster_id.h"
 
 namespace shardkeep {
 namespace {
 
-constexpr std::string_view kRoot = "shardkeep/";
 constexpr int kTokensKept = 8;
 constexpr uint64_t kBytesPerRevision = 128;  // What etcd keeps beside a key and its value.
 constexpr size_t kHeadBytes =
@@ -32,16 +27,6 @@ Duration lifetime_of_guess(Urgency urgency) {
 }
 
 Error unavailable(std::string why) { return {ErrorCode::kUnavailable, std::move(why)}; }
-
-std::string text_of(ClusterId cluster) { return fmt::format("{:016x}", raw(cluster)); }
-
-ClusterId cluster_in(const KvPage& page) {
-  uint64_t id = 0;
-  for (const KvEntry& entry : page.entries) {
-    std::from_chars(entry.value.data(), entry.value.data() + entry.value.size(), id, 16);
-  }
-  return ClusterId{id};
-}
 
 // The first key after all that start with `prefix`.
 std::string end_of(std::string prefix) {
@@ -78,123 +63,54 @@ Result<Catalog::Item> item_in(const KvPage& page, Revision as_of, wire::Stored& 
 
 }  // namespace
 
+// Waits until etcd has the cluster under its name.
 class Catalog::Opening : public Operation {
  public:
-  Opening(Catalog& catalog, wire::ClusterSettings founding, wire::Member self,
-          std::function<void()> done)
-      : catalog_(catalog),
-        settings_(std::move(founding)),
-        self_(std::move(self)),
-        done_(std::move(done)) {
-    const auto cluster = catalog_.runtime_.random.id<ClusterId>();
-    founding_ = {.conditions = {{.key = catalog_.id_key()}},
-                 .writes = {{catalog_.id_key(), text_of(cluster)},
-                            {catalog_.key_prefix(cluster).append(kSettingsKey), stored_settings()}},
-                 .reads = {{.key = catalog_.id_key()}}};
+  Opening(Catalog& catalog, ClusterId cluster, std::function<void()> done)
+      : catalog_(catalog), cluster_(cluster), done_(std::move(done)) {
     read_id();
   }
 
  private:
-  std::string stored_settings() const {
-    wire::Stored stored;
-    stored.set_value(settings_.SerializeAsString());
-    return stored.SerializeAsString();
-  }
-
-  // It also asks whether etcd has the keys of any other cluster.
   void read_id() {
-    ask({.reads = {founding_.reads[0], first_key(std::string(kRoot), catalog_.root_),
-                   first_key(end_of(catalog_.root_))},
-         .serializable = true});
-  }
-
-  static KvRange first_key(std::string from, std::string end = end_of(std::string(kRoot))) {
-    return {.key = std::move(from), .end = std::move(end), .limit = 1, .keys_only = true};
-  }
-
-  void ask(const KvTxn& txn) {
+    const KvTxn txn{.reads = {{.key = id_key(catalog_.name_)}}, .serializable = true};
     step_ = catalog_.client_.txn(txn, Urgency::kForeground,
                                  [this](const Result<KvReply>& reply) { on_reply(reply); });
   }
 
   void on_reply(const Result<KvReply>& reply) {
-    if (reply && (cluster_in(reply->pages[0]) != ClusterId{} || reply->pages[0].entries.empty())) {
-      found_ = {.cluster = cluster_in(reply->pages[0]),
-                .revision = reply->revision,
-                .etcd = reply->cluster_id};
-      const bool is_alone = std::none_of(reply->pages.begin() + 1, reply->pages.end(),
-                                         [](const KvPage& page) { return page.count > 0; });
-      return is_alone ? enter() : look_for_self(std::string(kRoot), "");
+    if (reply && cluster_in(reply->pages[0]) == cluster_) {
+      catalog_.stamp_ = {
+          .cluster = cluster_, .revision = reply->revision, .etcd = reply->cluster_id};
+      catalog_.alarm_.clear();
+      return finish(done_);
     }
-    if (!std::exchange(warned_, true)) {
-      spdlog::warn("waiting for etcd: {}",
-                   reply ? "the cluster's id is damaged" : reply.error().message);
+    if (reply) {
+      catalog_.alarm_ = objection_to(reply->pages[0]);
+    } else if (!std::exchange(warned_, true)) {
+      spdlog::warn("waiting for etcd: {}", reply.error().message);
     }
-    retry_after(kCatalogOpenRetryDelay);
-  }
-
-  void enter() {
-    if (found_.cluster == ClusterId{}) return ask(founding_);
-    catalog_.stamp_ = found_;
-    catalog_.alarm_.clear();
-    finish(done_);
-  }
-
-  // A machine that was reinstalled has forgotten its cluster. With a wrong name it would found or
-  // join another and get ready, and the operator would go on to the next machine. So this looks
-  // for the node's record in the cluster whose keys begin with `prefix`, and then in the next.
-  // `claimant` is empty, or the prefix of another cluster that has the node as a member.
-  void look_for_self(const std::string& prefix, std::string claimant) {
-    const KvTxn txn{.reads = {{.key = prefix + member_key(self_.name())},
-                              first_key(prefix == kRoot ? prefix : end_of(prefix))}};
-    step_ = catalog_.client_.txn(txn, Urgency::kForeground, [=, this](const auto& reply) mutable {
-      if (!reply) return on_reply(reply);
-      const auto own = own_record(reply->pages[0]);
-      if (own && prefix.starts_with(catalog_.root_)) {
-        if (!own->forgotten() && found_.cluster != ClusterId{}) return enter();
-      } else if (own && !own->forgotten()) {
-        claimant = prefix;
-      } else if (own) {
-        settings_.set_founded_on_purpose(true);  // The operator has done what the refusal says.
-        founding_.writes.back().value = stored_settings();
-      }
-      if (reply->pages[1].entries.empty()) return claimant.empty() ? enter() : refuse(claimant);
-      // A key is shardkeep/NAME/id, or else begins with shardkeep/NAME/ID/.
-      const std::string key = reply->pages[1].entries.front().key + '/';
-      look_for_self(key.substr(0, key.find('/', key.find('/', kRoot.size()) + 1)) + '/', claimant);
-    });
-  }
-
-  std::optional<wire::Member> own_record(const KvPage& page) const {
-    wire::Stored stored;
-    wire::Member member;
-    const bool is_own =
-        !page.entries.empty() && stored.ParseFromString(page.entries.front().value) &&
-        member.ParseFromString(stored.value()) && member.address() == self_.address();
-    return is_own ? std::optional(member) : std::nullopt;
-  }
-
-  void refuse(const std::string& prefix) {
-    catalog_.alarm_ = fmt::format(
-        "this node does not found or join a cluster, because its name and address belong to the "
-        "cluster '{0}'. Delete its folder and its arena, and start it with --cluster={0}. If the "
-        "new cluster is meant, run `shardkeep forget {1}` in the old one. If the old one is gone, "
-        "delete its keys in etcd, which begin with shardkeep/{0}/",
-        prefix.substr(kRoot.size(), prefix.find('/', kRoot.size()) - kRoot.size()), self_.name());
-    retry_after(kRefusedFoundingRetryDelay);
-  }
-
-  void retry_after(Duration pause) {
     Runtime& runtime = catalog_.runtime_;
-    step_ = runtime.clock.after(runtime.random.around(pause), [this] { read_id(); });
+    step_ =
+        runtime.clock.after(runtime.random.around(kCatalogOpenRetryDelay), [this] { read_id(); });
+  }
+
+  std::string objection_to(const KvPage& page) const {
+    if (page.entries.empty()) {
+      return fmt::format(
+          "this node does not join, because its etcd has no cluster named '{}'. Mend its `etcd` or "
+          "its `cluster`. If the cluster is yet to be founded, run `shardkeep found`",
+          catalog_.name_);
+    }
+    return fmt::format(
+        "this node does not join, because the cluster named '{}' in its etcd does not have the id "
+        "{}. Mend its `etcd`, its `cluster` or its `cluster_id`",
+        catalog_.name_, text_of(cluster_));
   }
 
   Catalog& catalog_;
-  wire::ClusterSettings settings_;
-  const wire::Member self_;
+  const ClusterId cluster_;
   std::function<void()> done_;
-  KvTxn founding_;
-  CatalogStamp found_;  // Its cluster is zero if there is none of this name yet.
   bool warned_ = false;
   Pending step_;
 };
@@ -314,17 +230,14 @@ class Catalog::Update : public Operation {
 
 Catalog::Catalog(Runtime runtime, std::vector<Kv*> members, std::string_view cluster_name,
                  CatalogStamp known)
-    : runtime_(runtime),
-      client_(runtime, std::move(members)),
-      root_(fmt::format("{}{}/", kRoot, cluster_name)),
-      stamp_(known) {
+    : runtime_(runtime), client_(runtime, std::move(members)), name_(cluster_name), stamp_(known) {
   if (known.went_back) raise_alarm("etcd's revision went back before this node was restarted");
 }
 
-Pending Catalog::open(const wire::ClusterSettings& founding, std::function<void()> done,
-                      const wire::Member& self) {
+Pending Catalog::open(ClusterId cluster, std::function<void()> done) {
   if (stamp_.cluster != ClusterId{}) return runtime_.clock.after(0s, std::move(done));
-  return std::make_unique<Opening>(*this, founding, self, std::move(done));
+  check(cluster != ClusterId{}, "a catalog is told its cluster");
+  return std::make_unique<Opening>(*this, cluster, std::move(done));
 }
 
 Pending Catalog::get(std::vector<std::string> keys, Consistency consistency,
@@ -415,9 +328,10 @@ Pending Catalog::try_a_write(Callback<Ok> done) {
 
 // No revision is below 0, so the put is never made. etcd still treats the request as a write.
 Pending Catalog::try_a_write(std::string_view key_to_read, Callback<Item> done) {
-  const std::string key = key_prefix(stamp_.cluster) + "probe";
+  const std::string key = key_prefix(name_, stamp_.cluster) + "probe";
   KvTxn txn{.conditions = {{key, KvCondition::Is::kBelow, 0}}, .writes = {{key, "1"}}};
-  if (!key_to_read.empty()) txn.reads.push_back({key_prefix(stamp_.cluster).append(key_to_read)});
+  if (!key_to_read.empty())
+    txn.reads.push_back({key_prefix(name_, stamp_.cluster).append(key_to_read)});
   return in_turn(Urgency::kForeground, [this, txn, done = std::move(done)] {
     return client_.txn(txn, Urgency::kForeground, [this, done](const Result<KvReply>& reply) {
       if (reply.is(ErrorCode::kFull)) compact("catalog.compacted");
@@ -429,8 +343,6 @@ Pending Catalog::try_a_write(std::string_view key_to_read, Callback<Item> done) 
     });
   });
 }
-
-std::string Catalog::key_prefix(ClusterId cluster) const { return root_ + text_of(cluster) + "/"; }
 
 KvTxn Catalog::reading(Consistency consistency) {
   KvTxn txn{.serializable = consistency == Consistency::kAnyCopy};
@@ -462,14 +374,14 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
   }
   const bool of_one_key = !txn.serializable && txn.reads.size() == 1 && txn.reads[0].end.empty();
   const auto only_key = of_one_key ? std::optional(txn.reads[0].key) : std::nullopt;
-  const std::string prefix = key_prefix(stamp_.cluster);
+  const std::string prefix = key_prefix(name_, stamp_.cluster);
   for (KvCondition& condition : txn.conditions) condition.key.insert(0, prefix);
   for (KvWrite& write : txn.writes) write.key.insert(0, prefix);
   for (KvRange& range : txn.reads) {
     range.key.insert(0, prefix);
     if (!range.end.empty()) range.end.insert(0, prefix);
   }
-  txn.reads.push_back({.key = id_key()});
+  txn.reads.push_back({.key = id_key(name_)});
   compact_by_chance(txn);
 
   const Revision floor = txn.serializable ? 0 : stamp_.revision;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "core/catalog/founding.h"
 #include "core/catalog/kv_client.h"
 #include "core/catalog/recent_values.h"
 #include "wire/cluster.pb.h"
@@ -77,11 +78,9 @@ class Catalog {
   Catalog(Runtime runtime, std::vector<Kv*> members, std::string_view cluster_name,
           CatalogStamp known = {});
 
-  // Learns the cluster's id, or founds the cluster with these settings, and retries until it has.
-  // With a known id it finishes at once. Until then every other call fails.
-  // It enters none, and raises an alarm, while another cluster has `self`'s name and address.
-  [[nodiscard]] Pending open(const wire::ClusterSettings& founding, std::function<void()> done,
-                             const wire::Member& self = {});
+  // Waits until etcd has this cluster, with an alarm while it has none or another. It finishes at
+  // once if the stamp that it was given has a cluster. Until then every other call fails.
+  [[nodiscard]] Pending open(ClusterId cluster, std::function<void()> done);
 
   void add_etcd_member(Kv& member) { client_.add_member(member); }
 
@@ -134,8 +133,6 @@ class Catalog {
   class Opening;
   class Update;
 
-  std::string id_key() const { return root_ + "id"; }
-  std::string key_prefix(ClusterId cluster) const;
   KvTxn reading(Consistency consistency);
   [[nodiscard]] Pending read(KvTxn txn, Callback<KvReply> done);
   [[nodiscard]] Pending run(KvTxn txn, Urgency urgency, Callback<KvReply> done);
@@ -146,14 +143,12 @@ class Catalog {
 
   Runtime runtime_;
   KvClient client_;
-  std::string root_;
+  std::string name_;
   CatalogStamp stamp_;
   RecentValues recent_;
   std::string alarm_;
   Pending rollback_check_;
   Pending compaction_;
 };
-
-inline constexpr std::string_view kSettingsKey = "settings";
 
 }  // namespace shardkeep

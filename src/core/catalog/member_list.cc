@@ -17,7 +17,7 @@ bool fits(const std::string& label) { return !label.empty() && label.size() <= k
 // tie.
 auto rank_of(const wire::Rumour& r) {
   return std::tuple(r.registered_at(), r.epoch(), r.accused(), r.member().incarnation(),
-                    std::string_view(r.member().address()), r.handicap(), r.vouches());
+                    std::string_view(r.member().address()), r.moved(), r.handicap(), r.vouches());
 }
 
 uint64_t digest_of(const wire::Rumour& r) {
@@ -36,13 +36,13 @@ uint64_t name_digest_of(const wire::Rumour& r) {
 bool is_same_run(const wire::Rumour& a, const wire::Rumour& b) {
   return a.registered_at() == b.registered_at() &&
          a.member().incarnation() == b.member().incarnation() &&
-         a.member().address() == b.member().address() &&
+         a.member().address() == b.member().address() && a.moved() == b.moved() &&
          a.member().forgotten() == b.member().forgotten();
 }
 
 // Both have the same address.
 bool replaces(const wire::Rumour& a, const wire::Rumour& b) {
-  return replaces_before(a.member(), a.registered_at()) > b.registered_at();
+  return !b.moved() && replaces_before(a.member(), a.registered_at()) > b.registered_at();
 }
 
 }  // namespace

@@ -65,6 +65,7 @@ void Membership::hear(const wire::Rumour& rumour) {
       twin_ = rumour.member().address();
       forgetting_twin_ = runtime_.clock.after(kTwinAlarmDuration, [this] { twin_.clear(); });
     }
+    own_.set_moved(rumour.moved() || rumour.member().address() != self().address());
     announce_self(rumour.registered_at(), rumour.epoch() + 1,
                   replaces_before(rumour, self().address()));
   }
@@ -138,6 +139,7 @@ void Membership::announce_self(Revision registered_at, uint64_t epoch, Revision 
   may_have_predecessor_ |= registered_at > own_.registered_at();
   own_.set_registered_at(registered_at);
   own_.set_epoch(epoch);
+  if (epoch == 0) own_.clear_moved();  // It has just registered.
   own_.mutable_member()->clear_replaces_before();
   if (replaces_before < registered_at) own_.mutable_member()->set_replaces_before(replaces_before);
   if (member_list_.merge(own_)) send_updates();
@@ -320,6 +322,7 @@ std::string Membership::alarm() const {
         twin_);
   }
   if (own_.registered_at() == 0 || has_its_address()) return "";
+  if (own_.moved() && find(NodeId{self().node()})) return "";  // Its registration will settle it.
   return fmt::format(
       "another node has joined under the name {} or at the address {}, and has replaced this one; "
       "give each node its own",

@@ -42,8 +42,6 @@ inline constexpr Backoff kEveryCopyBackoff{.first = 2ms, .longest = 500ms};
 
 // The pause between attempts to reach etcd while a node starts.
 inline constexpr Duration kCatalogOpenRetryDelay = 250ms;
-// A node that may not found a cluster checks again seldom, because that makes etcd walk all keys.
-inline constexpr Duration kRefusedFoundingRetryDelay = 10s;
 // A compare-and-swap gives up after losing this many races, rather than retrying without end.
 inline constexpr int kMaxSwapTries = 32;
 // A node remembers this many recent values, of at most this size, so that a swap can start without
@@ -73,8 +71,6 @@ inline constexpr Duration kAnchorPeriod = 1s;
 // The addresses that a member's record keeps. One is needed until the node has once been polled
 // while etcd took writes.
 inline constexpr int kMaxVacatedAddresses = 4;
-// How often a cluster may be founded anew before a client that was idle all along cannot follow.
-inline constexpr int kMaxAncestorClusters = 8;
 // Hints about changed manifests go out in bursts. A long session has over a hundred holders, and
 // telling all at once would delay this node's reads.
 inline constexpr int kHintsPerBurst = 8;

@@ -6,6 +6,7 @@
 #include <limits>
 #include <numeric>
 #include <set>
+#include <tuple>
 
 #include "wire/extent.h"
 
@@ -54,6 +55,20 @@ Status validate(const wire::ClusterSettings& settings) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("with a tolerance of {0}, critical_parity must be from {0} to {1}",
                              tolerance, 2 * tolerance)};
+  }
+  return Ok{};
+}
+
+Status check_expected(const wire::ClusterSettings& expected, const wire::ClusterSettings& actual) {
+  for (const auto& [name, given, fixed] :
+       {std::tuple("tolerance", expected.tolerance(), tolerance_of(actual)),
+        std::tuple("max_k", expected.max_k(), max_k_of(actual)),
+        std::tuple("critical_parity", expected.critical_parity(), critical_parity_of(actual))}) {
+    if (given == 0 || given == fixed) continue;
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("the setting `{}` is {}, but the cluster was founded with {}, which "
+                             "cannot be changed: mend the setting, or remove it",
+                             name, given, fixed)};
   }
   return Ok{};
 }

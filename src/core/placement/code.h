@@ -22,6 +22,9 @@ inline constexpr const char* kHowZonesCount =
 
 // Checks settings that an operator gave. The error says what is allowed.
 Status validate(const wire::ClusterSettings& settings);
+// Fails if a number that is set in `expected` is not the cluster's. These are fixed at its
+// founding.
+Status check_expected(const wire::ClusterSettings& expected, const wire::ClusterSettings& actual);
 
 uint32_t tolerance_of(const wire::ClusterSettings& settings);
 int fewest_racks(const wire::ClusterSettings& settings);

@@ -2,9 +2,16 @@
 
 #include <fmt/format.h>
 
+#include "wire/cluster_id.h"
+
 namespace shardkeep {
 
 Status check_identity(const IdentityRecord& record, const NodeIdentity& identity) {
+  if (cluster_of(record, identity) == ClusterId{}) {
+    return Error{ErrorCode::kInvalid,
+                 "a new node needs --cluster-id. `shardkeep status` shows that of a cluster that "
+                 "exists, and `shardkeep found` founds one"};
+  }
   if (record.is_blank()) return Ok{};
   std::string was;
   std::string is;
@@ -14,6 +21,8 @@ Status check_identity(const IdentityRecord& record, const NodeIdentity& identity
     is += fmt::format(" --{}={}", flag, now);
   };
   compare("cluster", record.cluster, identity.cluster);
+  if (record.cluster_id != ClusterId{} && identity.cluster_id != ClusterId{})
+    compare("cluster-id", text_of(record.cluster_id), text_of(identity.cluster_id));
   compare("name", record.name, identity.name);
   compare("rack", record.rack, identity.rack);
   if (was.empty()) return Ok{};
@@ -23,6 +32,10 @@ Status check_identity(const IdentityRecord& record, const NodeIdentity& identity
                            "copy of another node's, delete its folder and its arena, and it joins "
                            "as a new, empty node",
                            was, is)};
+}
+
+ClusterId cluster_of(const IdentityRecord& record, const NodeIdentity& identity) {
+  return record.cluster_id != ClusterId{} ? record.cluster_id : identity.cluster_id;
 }
 
 Status IdentityStore::save(const IdentityRecord& record) {

@@ -23,6 +23,7 @@ struct NodeIdentity {
   Address address;  // Where others reach this node.
   std::string rack;
   std::string zone;
+  ClusterId cluster_id{};  // It may be left at zero once the record has it.
 };
 
 // Blank before the node's first start.
@@ -31,8 +32,7 @@ struct IdentityRecord {
   std::string name;
   std::string rack;
   std::string cluster;
-  // Zero until the node has reached etcd. Another etcd may hold a cluster of the same name, or
-  // none.
+  // Zero until etcd has confirmed it, so that a mistyped id can simply be mended.
   ClusterId cluster_id{};
   // etcd's own id, so that even a node that has rebooted notices a restore. Zero until it is known.
   uint64_t etcd_id = 0;
@@ -41,8 +41,10 @@ struct IdentityRecord {
   bool operator==(const IdentityRecord&) const = default;
 };
 
-// Fails, and says what to do, unless the record is blank or is this node's.
+// Fails, and says what to do, if the record is another node's, or if neither has a cluster's id.
 Status check_identity(const IdentityRecord& record, const NodeIdentity& identity);
+// The only cluster that the node may join (R15).
+ClusterId cluster_of(const IdentityRecord& record, const NodeIdentity& identity);
 
 // Keeps the record, and notes of what a restored etcd may forget. This class keeps them in memory,
 // which stands for a simulated machine's disk.

@@ -1,8 +1,6 @@
 // A copy of the member list in the node's folder. A snapshot of etcd lacks the nodes that joined
 // after it, and only those may know of a forced recovery (R8). So after a restore a node lists the
 // members that it remembers, and they count as down until they start or are forgotten.
-//
-// The copy also shows whether a new cluster is the old one, founded anew in an empty etcd (R15).
 #pragma once
 
 #include "core/catalog/membership.h"
@@ -15,23 +13,12 @@ class Roster {
  public:
   Roster(IdentityStore& disk, const Storage& store, Membership& membership);
 
-  // Whether the copy in this folder has the node as a member.
-  static bool lists(const IdentityStore& disk, NodeId node);
-
-  uint64_t origin() const { return stored_.origin(); }  // See wire::Member.
-
   // Once the node is ready: lists what it remembers, if etcd has been restored.
   void recall();
   // Does that too, and then writes the present members down if they have changed.
   void save();
 
-  // Whether this cluster has taken that one's place, which no other can then do.
-  bool succeeds(ClusterId cluster) const;
-
  private:
-  bool has_last_cluster_come_here() const;
-  void succeed_last_cluster();
-
   IdentityStore& disk_;
   const Storage& store_;
   Membership& membership_;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <list>
-#include <set>
 
 #include "core/catalog/manifests.h"
 #include "core/catalog/membership.h"
@@ -24,7 +23,6 @@
 #include "core/server/forced_notes.h"
 #include "core/server/restore_check.h"
 #include "core/server/roster.h"
-#include "core/server/session_watch.h"
 #include "core/store/store.h"
 #include "wire/batch.h"
 #include "wire/reply.h"
@@ -62,17 +60,6 @@ CatalogStamp known_stamp(const Storage& store, const IdentityRecord& record) {
       store.anchor().cluster() != 0 ? stamp_of(store.anchor()) : CatalogStamp{record.cluster_id};
   stamp.etcd = record.etcd_id;
   return stamp;
-}
-
-// Former members count too, because a cluster that has lost racks is not new.
-int racks_lacking(const Membership& membership) {
-  const int needed = fewest_racks(membership.settings());
-  std::set<std::string_view> racks;
-  for (const auto& [name, known] : membership.member_list().by_name()) {
-    racks.insert(known.member().rack());
-    if (std::ssize(racks) >= needed) return 0;
-  }
-  return needed - static_cast<int>(racks.size());
 }
 
 wire::Remains latest_slots_of(const std::string& session, const Storage& store) {
@@ -113,7 +100,7 @@ Status check_input(const ServerSettings& settings, const NodeIdentity& identity,
 struct Server::Roles {
   // The catalog is open, and `self` carries the incarnation.
   Roles(Runtime& runtime, Transport& transport, Catalog& catalog, Storage& store,
-        IdentityStore& disk, wire::Member self, uint32_t repair_batch_records)
+        IdentityStore& disk, const wire::Member& self, uint32_t repair_batch_records)
       : client(runtime, transport, {self.address()}),
         membership(client.peers, catalog),
         manifests(runtime, transport, catalog, membership),
@@ -133,14 +120,12 @@ struct Server::Roles {
         roster(disk, store, membership),
         forced_notes(client.peers, disk, membership),
         restore_check(runtime, transport, store, manifests, membership, roster),
-        session_watch(manifests),
         collector(client.peers, NodeId{self.node()}, store, cache, manifests, membership),
         repair(client, catalog, membership, manifests, cache, store, repair_batch_records),
         readiness(runtime, transport, membership) {
     gateway.on_forced(std::bind_front(&ForcedNotes::spread, &forced_notes));
     gateway.on_erasing(std::bind_front(&ForcedNotes::spread_by_name, &forced_notes));
     if (store.anchor().restores() > 0) gateway.note_restore();
-    self.set_origin(roster.origin());
     membership.join(self);
   }
 
@@ -156,7 +141,6 @@ struct Server::Roles {
   Roster roster;
   ForcedNotes forced_notes;
   RestoreCheck restore_check;
-  SessionWatch session_watch;
   GarbageCollector collector;
   repair::Repair repair;
   repair::Readiness readiness;
@@ -180,17 +164,16 @@ Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transpo
                                              const NodeIdentity& identity, IdentityStore& disk,
                                              std::unique_ptr<Storage> store, Witness& witness) {
   if (Status valid = check_input(settings, identity, disk); !valid) return valid.error();
-  const IdentityRecord known = settings.trust_catalog ? IdentityRecord() : disk.record();
-  const IdentityRecord record{identity.node,    identity.name,    identity.rack,
-                              identity.cluster, known.cluster_id, known.etcd_id};
+  const IdentityRecord& known = disk.record();
+  const IdentityRecord record{identity.node,    identity.name,
+                              identity.rack,    identity.cluster,
+                              known.cluster_id, settings.trust_catalog ? 0 : known.etcd_id};
   if (Status saved = disk.save(record); !saved) return saved.error();
   if (settings.trust_catalog) {
     wire::CatalogAnchor anchor;
     // Even slots that are younger than an alarm are checked, since it hides any further restore.
     anchor.set_restores(restores_known(*store) + 1);
     anchor.set_unchecked(true);
-    const wire::CatalogAnchor& last = store->anchor();
-    anchor.set_last_cluster(last.cluster() != 0 ? last.cluster() : last.last_cluster());
     // A vote that forgot the restore could make a session silently shorter, so it must not count.
     if (!store->set_anchor(anchor)) witness.renew(runtime.random.id<Incarnation>());
   }
@@ -204,32 +187,20 @@ Server::Server(Runtime runtime, Transport& transport, std::vector<Kv*> etcd,
     : runtime_(runtime),
       transport_(transport),
       repair_batch_records_(settings.repair_batch_records),
+      expected_settings_(settings.founding),
       disk_(disk),
       witness_(witness),
       self_(member_of(identity, store->memory_use().capacity_bytes())),
       store_(std::move(store)),
-      catalog_(runtime, std::move(etcd), identity.cluster, known_stamp(*store_, disk.record())) {
+      catalog_(runtime, std::move(etcd), identity.cluster,
+               settings.trust_catalog ? CatalogStamp() : known_stamp(*store_, disk.record())) {
   self_.set_incarnation(raw(witness.incarnation()));
-  // A node cannot change its cluster's name and keep its folder. So if it has been a member, a
-  // record of it in another cluster is one that a restore of etcd has brought back.
-  const bool was_admitted = Roster::lists(disk, identity.node);
-  step_ = catalog_.open(
-      settings.founding, [this] { serve(); }, was_admitted ? wire::Member() : self_);
+  step_ = catalog_.open(cluster_of(disk.record(), identity), [this] { serve(); });
 }
 
 Server::~Server() = default;
 
-// Clients follow a cluster that is founded anew (R15). Their open handles must not go on writing to
-// slots that are about to be freed.
-void Server::end_votes_of_another_cluster() {
-  const uint64_t last = store_->anchor().last_cluster();
-  if (last == 0 || last == raw(catalog_.stamp().cluster)) return;
-  witness_.renew(runtime_.random.id<Incarnation>());
-  self_.set_incarnation(raw(witness_.incarnation()));
-}
-
 void Server::serve() {
-  end_votes_of_another_cluster();
   keep_saving_anchor();
   roles_ = std::make_unique<Roles>(runtime_, transport_, catalog_, *store_, disk_, self_,
                                    repair_batch_records_);
@@ -240,7 +211,6 @@ void Server::keep_saving_anchor() {
   save_anchor();
   if (serving()) roles_->roster.save();
   if (serving()) roles_->absence.tick();
-  if (racks_to_come() > 0) roles_->session_watch.look();
   step_ = runtime_.clock.after(kAnchorPeriod, [this] { keep_saving_anchor(); });
 }
 
@@ -259,7 +229,6 @@ void Server::save_anchor() {
   if (stamp == stamp_of(store_->anchor())) return;
   wire::CatalogAnchor anchor = store_->anchor();
   anchor.set_cluster(raw(stamp.cluster));
-  anchor.clear_last_cluster();
   anchor.set_revision(stamp.revision);
   anchor.set_went_back(stamp.went_back);
   store_->set_anchor(anchor);
@@ -294,26 +263,12 @@ const wire::Manifest* Server::cached_manifest(const std::string& session) const 
 }
 
 std::string Server::waiting_for() const {
-  const std::optional<wire::Safety> refusal = held_up_by();
+  const wire::Safety* refusal = held_up_by();
   return refusal ? repair::why_not_safe(*refusal, /*with_names=*/true) : "";
 }
 
-// A new machine with a wrong `cluster` or `etcd` founds a cluster in which nothing is at stake. If
-// it were ready, the operator would go on to switch off the next machine of the real one (R15).
-std::optional<wire::Safety> Server::held_up_by() const {
-  if (!serving()) return std::nullopt;
-  if (racks_to_come() > 0 && !roles_->membership.settings().founded_on_purpose()) {
-    wire::Safety safety;
-    safety.set_racks_to_come(racks_to_come());
-    return safety;
-  }
-  const wire::Safety* refusal = roles_->readiness.held_up_by();
-  return refusal ? std::optional(*refusal) : std::nullopt;
-}
-
-int Server::racks_to_come() const {
-  if (!ready() || roles_->session_watch.has_seen_one()) return 0;
-  return racks_lacking(roles_->membership);
+const wire::Safety* Server::held_up_by() const {
+  return serving() ? roles_->readiness.held_up_by() : nullptr;
 }
 
 wire::NodeReport Server::report() const {
@@ -334,9 +289,13 @@ wire::NodeReport Server::report() const {
                                              roles_->cache.index_bytes());
     *report.mutable_repair() = roles_->repair.report();
     report.set_ready(ready());
-    if (const auto safety = held_up_by()) *report.mutable_held_up_by() = *safety;
+    if (const auto* safety = held_up_by()) *report.mutable_held_up_by() = *safety;
     if (std::string alarm = roles_->membership.alarm(); !alarm.empty())
       report.add_alarms(std::move(alarm));
+    if (const Status same = check_expected(expected_settings_, roles_->membership.settings());
+        ready() && !same) {
+      report.add_alarms(same.error().message);
+    }
     if (std::string alarm = roles_->repair.alarm(); !alarm.empty())
       report.add_alarms(std::move(alarm));
     if (std::string alarm = roles_->restore_check.alarm(); !alarm.empty())
@@ -356,16 +315,6 @@ bool Server::is_for_another(const wire::Request& request) const {
          differ(request.to_cluster(), raw(catalog_.stamp().cluster));
 }
 
-wire::Reply Server::refusal_as_another(const wire::Request& request) const {
-  wire::Reply reply = not_the_addressee();
-  if (ready() && roles_->roster.succeeds(ClusterId{request.to_cluster()}) && racks_to_come() == 0) {
-    reply.mutable_cluster()->set_id(raw(catalog_.stamp().cluster));
-    reply.mutable_cluster()->set_name(disk_.record().cluster);
-    reply.mutable_cluster()->set_succeeds(request.to_cluster());
-  }
-  return reply;
-}
-
 Bytes Server::receive_buffer_for(const wire::Request& request, size_t size) {
   if (is_for_another(request)) return {};
   if (request.has_batch()) return receive_buffer_for_batch(runtime_.buffers, size);
@@ -376,7 +325,7 @@ void Server::handle(const wire::Request& request, Bytes payload, Responder respo
   // Membership refuses such a poll itself, and learns from it that its address is contested.
   if (is_for_another(request) && !(request.has_gossip() && serving())) {
     runtime_.counters.add("server.requests_for_another");
-    return respond(refusal_as_another(request), {});
+    return respond(not_the_addressee(), {});
   }
   if (request.has_batch()) return serve_batch(*this, runtime_.buffers, request, payload, respond);
   if (request.has_node_status() && !request.node_status().has_stopping()) {
@@ -388,31 +337,18 @@ void Server::handle(const wire::Request& request, Bytes payload, Responder respo
     return respond(reply_of(wire::Reply::UNAVAILABLE, "the node is starting or stopping"), {});
   note_a_new_alarm();
   if (request.to_cluster() == 0 && (request.has_ping() || Gateway::serves(request))) {
-    return serve_newcomer(request, std::move(respond));
+    respond = adding_label(std::move(respond));
   }
   route(request, payload, std::move(respond));
 }
 
-// The caller has yet to learn which cluster its seeds belong to. A cluster that has never had
-// enough racks may have been founded by mistake, so it neither offers itself nor denies sessions.
-void Server::serve_newcomer(const wire::Request& request, Responder respond) {
-  if (racks_to_come() > 0 && (request.has_lookup() || request.has_list_sessions())) {
-    const std::string why =
-        fmt::format("too few racks: the cluster '{}' is new, and needs {} more to hold a session",
-                    disk_.record().cluster, racks_to_come());
-    return respond(reply_of(wire::Reply::UNAVAILABLE, why), {});
-  }
-  route(request, {}, [this, respond = std::move(respond)](wire::Reply reply, Bytes payload) {
-    // A node that is still catching up may be such a founder too, unless it knows better already.
-    const bool is_established =
-        ready() ? racks_to_come() == 0
-                : !store_->sessions().empty() || racks_lacking(roles_->membership) == 0;
-    if (is_established) {
-      reply.mutable_cluster()->set_id(raw(catalog_.stamp().cluster));
-      reply.mutable_cluster()->set_name(disk_.record().cluster);
-    }
+// For a caller that has yet to learn which cluster its seeds belong to (R15).
+Responder Server::adding_label(Responder respond) {
+  return [this, respond = std::move(respond)](wire::Reply reply, Bytes payload) {
+    reply.mutable_cluster()->set_id(raw(catalog_.stamp().cluster));
+    reply.mutable_cluster()->set_name(disk_.record().cluster);
     respond(reply, std::move(payload));
-  });
+  };
 }
 
 // After a failure, many stewards list a node at once. Their requests travel with the votes, since a

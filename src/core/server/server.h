@@ -3,7 +3,6 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,7 +24,7 @@ struct ServerSettings {
   // bounds its memory, at about 4 MB for each repair pass. A session of 8 GB in blocks of 2 MiB
   // fits, including its dead records.
   uint32_t repair_batch_records = 16'384;
-  // The cluster's settings, if this node is the one that founds it.
+  // What the node is told that its cluster was founded with. It raises an alarm if that is wrong.
   wire::ClusterSettings founding;
   // Ends an alarm about the catalog: takes etcd as it is now, and frees what it does not name.
   // NodeConfig::trust_catalog says why it is off, and when to turn it on.
@@ -81,7 +80,6 @@ class Server : public Service {
   const Storage& store() const { return *store_; }
 
   bool is_for_another(const wire::Request& request) const override;
-  wire::Reply refusal_as_another(const wire::Request& request) const override;
   Bytes receive_buffer_for(const wire::Request& request, size_t size) override;
   void handle(const wire::Request& request, Bytes payload, Responder respond) override;
 
@@ -93,14 +91,12 @@ class Server : public Service {
          std::unique_ptr<Storage> store, Witness& witness);
 
   void serve();
-  void end_votes_of_another_cluster();
   void keep_saving_anchor();
   void record_cluster();
   void save_anchor();
   void note_a_new_alarm();
-  std::optional<wire::Safety> held_up_by() const;
-  int racks_to_come() const;
-  void serve_newcomer(const wire::Request& request, Responder respond);
+  const wire::Safety* held_up_by() const;
+  Responder adding_label(Responder respond);
   Responder adding_notes(Responder respond);
   void route(const wire::Request& request, const Bytes& payload, Responder respond);
   void list_when_idle(const wire::Request& request, Responder respond);
@@ -108,6 +104,7 @@ class Server : public Service {
   Runtime runtime_;
   Transport& transport_;
   const uint32_t repair_batch_records_;
+  const wire::ClusterSettings expected_settings_;
   IdentityStore& disk_;
   Witness& witness_;
   std::string disk_alarm_;

@@ -25,6 +25,12 @@ inline constexpr size_t kSeedsPolledNext = 32;
 inline constexpr size_t kSeedsPolledLater = 128;
 inline constexpr Duration kSeedPollPatience = 500ms;
 inline constexpr Duration kSeedPollPause = 1s;
+// A request that has only been refused for this long has all seeds searched. So has one that has
+// met only silence for twice as long, if the seeds are more than kMostGatewaysSearched. The pause
+// after a search grows with the list, so that a client dials at most 100 seeds a second while all
+// are down.
+inline constexpr Duration kSeedSearchAfter = 1s;
+inline constexpr Duration kSeedSearchPausePerSeed = 10ms;
 // How many more gateways a new client pings beside the one that it asks. It asks only one at a
 // time, because thousands of clients resume at the same moment.
 inline constexpr int kGatewayScouts = 3;

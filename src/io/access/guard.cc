@@ -67,7 +67,7 @@ class Guard::GuardedService final : public ConnectionService {
     if (guard_.node_.is_for_another(request)) {
       if (role() == Role::kNode) return guard_.node_.handle(request, {}, std::move(respond));
       if (role() == Role::kAnonymous) return respond(not_the_addressee(), {});
-      return respond(guard_.node_.refusal_as_another(request), {});
+      return respond(not_the_addressee(), {});
     }
     if (const auto refusal = refusal_of(request)) return refuse(*refusal, respond);
     if (request.has_batch()) {

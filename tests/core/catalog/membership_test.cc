@@ -312,7 +312,7 @@ TEST_F(MembershipTest, AChangeOfSettingsReachesEveryNodeWithinASecondJustAfterTh
       eventually([](TestNode& node) { return node.membership.settings().repair().paused(); }, 1s));
 }
 
-TEST_F(MembershipTest, SettingsComeFromTheFounderAndChangesReachEveryNode) {
+TEST_F(MembershipTest, SettingsComeFromTheFoundingAndChangesReachEveryNode) {
   founding.set_tolerance(2);
   start(10);
   EXPECT_EQ(nodes[7]->membership.settings().tolerance(), 2);

@@ -13,7 +13,7 @@ struct FleetNode {
         kvs(etcd.connect_to_all(process)),
         catalog(process.runtime(), pointers_to(kvs), "test") {
     catalog.set_fleet_size(4000);
-    steps["opening"] = catalog.open({}, [] {});
+    steps["opening"] = catalog.open(found_test_cluster(etcd), [] {});
   }
 
   // Tries until the key exists, as repair does.

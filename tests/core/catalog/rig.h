@@ -11,6 +11,11 @@
 
 namespace shardkeep {
 
+// Founds the cluster "test", unless etcd has it.
+inline ClusterId found_test_cluster(sim::Etcd& etcd, const wire::ClusterSettings& settings = {}) {
+  return cluster_in(etcd.commit(Founding{"test", ClusterId{0x7e57}, settings}.txn()).pages[0]);
+}
+
 struct TestNode : Service {
   TestNode(sim::Process& in, sim::Etcd& etcd, wire::Member member,
            const wire::ClusterSettings& founding, CatalogStamp known = {})
@@ -19,7 +24,9 @@ struct TestNode : Service {
         kvs(etcd.connect_to_all(process)),
         catalog(process.runtime(), pointers_to(kvs), "test", known) {
     process.listen(*this);
-    opening = catalog.open(founding, [this] { membership.join(self); });
+    opening = catalog.open(
+        known.cluster != ClusterId{} ? known.cluster : found_test_cluster(etcd, founding),
+        [this] { membership.join(self); });
   }
   ~TestNode() override { process.kill(); }
 

@@ -21,7 +21,9 @@ struct CatalogAccess {
         membership(peers, catalog),
         manifests(process.runtime(), process, catalog, membership) {
     bool open = false;
-    const Pending opening = catalog.open({}, [&] { open = true; });
+    const Founding founding{"test", ClusterId{1}};
+    etcd.commit(founding.txn());
+    const Pending opening = catalog.open(founding.id, [&] { open = true; });
     EXPECT_TRUE(process.world().run_until([&] { return open; }));
   }
 

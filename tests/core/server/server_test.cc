@@ -17,6 +17,8 @@ namespace {
 using wire::Reply;
 using wire::Request;
 
+constexpr ClusterId kCluster{0xc1};
+
 // What outlives a node's process, and the process if there is one.
 struct Machine {
   NodeIdentity identity;
@@ -32,13 +34,17 @@ class ServerTest : public testing::Test {
  protected:
   ServerTest() {
     settings_.founding.set_tolerance(1);
+    found();
     for (uint64_t i = 1; i <= 3; ++i) {
       const std::string name = "node-" + std::to_string(i);
-      machines_.push_back({{.node = NodeId{i}, .name = name, .rack = "rack of " + name}});
+      machines_.push_back(
+          {{.node = NodeId{i}, .name = name, .rack = "rack of " + name, .cluster_id = kCluster}});
       launch(machines_.back());
     }
     world_.run_for(5s);
   }
+
+  void found() { etcd_.commit(Founding{"shardkeep", kCluster, settings_.founding}.txn()); }
 
   void launch(Machine& machine) {
     machine.process = &world_.spawn(machine.identity.name);
@@ -340,7 +346,7 @@ TEST_F(ServerTest, RefusesAnotherNameRackOrClusterWithOrWithoutItsArena) {
   }
 }
 
-TEST_F(ServerTest, ARebootedNodeFoundsNoClusterInTheWrongEtcdUnlessToldToTrustIt) {
+TEST_F(ServerTest, ARebootedNodeFoundsNoClusterInTheWrongEtcd) {
   for (Machine& machine : machines_ | std::views::drop(1)) machine.process->pause();
   reboot();
   etcd_.replace_with_empty_cluster();
@@ -350,7 +356,7 @@ TEST_F(ServerTest, ARebootedNodeFoundsNoClusterInTheWrongEtcdUnlessToldToTrustIt
   EXPECT_THAT(first().server->report().alarms(),
               testing::Contains(testing::HasSubstr("the right etcd")));
 
-  // It then belongs to the new cluster, also without the flag.
+  found();
   for (const bool trust : {true, false}) {
     reboot();
     settings_.trust_catalog = trust;
@@ -360,30 +366,59 @@ TEST_F(ServerTest, ARebootedNodeFoundsNoClusterInTheWrongEtcdUnlessToldToTrustIt
   }
 }
 
-TEST_F(ServerTest, AReinstalledMachineFoundsNoClusterWhileAnotherHasItAsAMember) {
-  Machine& other = machines_.emplace_back();
-  other.identity = {.node = NodeId{4}, .name = "node-4", .rack = "rack"};
-  other.identity.cluster = "another";
-  launch(other);
-  ASSERT_TRUE(world_.run_until([&] { return other.server->ready(); }));
+TEST_F(ServerTest, ANewNodeNeedsTheClustersIdAndAMemberDoesNot) {
+  const auto refusal = [&](ClusterId given) {
+    first().identity.cluster_id = given;
+    const auto kv = etcd_.connect(client_, 0);
+    const auto server =
+        Server::open(client_.runtime(), client_, {kv.get()}, settings_, first().identity,
+                     first().disk, first().arena, first().witness);
+    return server ? "" : server.error().message;
+  };
+  reboot();
+  EXPECT_THAT(refusal(ClusterId{7}), testing::HasSubstr("with --cluster-id=00000000000000c1"));
+  EXPECT_EQ(refusal({}), "");
+  start();
+  ASSERT_TRUE(world_.run_until([&] { return first().server->ready(); }));
+  reboot();
+  first().disk = {};
+  EXPECT_THAT(refusal({}), testing::HasSubstr("needs --cluster-id"));
+}
 
+TEST_F(ServerTest, ANewNodeWithAMistypedIdJoinsOnceThatIsMended) {
   reboot();
   first().disk = {};
   first().identity.node = NodeId{5};
-  first().identity.cluster = "typo";
+  first().identity.cluster_id = ClusterId{7};
   launch(first());
   world_.run_for(1min);
   EXPECT_FALSE(first().server->serving());
   EXPECT_THAT(first().server->report().alarms(),
-              testing::ElementsAre(testing::HasSubstr("--cluster=shardkeep")));
-
-  Request forget;
-  forget.mutable_steer()->set_forget("node-1");
-  machines_[1].server->handle(forget, {},
-                              [](const Reply& reply, auto&&) { EXPECT_EQ(reply.detail(), ""); });
+              testing::ElementsAre(testing::HasSubstr("does not have the id 0000000000000007")));
+  crash();
+  first().identity.cluster_id = kCluster;
+  start();
   world_.run_for(1min);
   EXPECT_TRUE(first().server->ready());
   EXPECT_THAT(first().server->report().alarms(), testing::IsEmpty());
+}
+
+TEST_F(ServerTest, ASettingThatTheClusterWasNotFoundedWithIsAnAlarm) {
+  const auto alarms_with = [&](const std::function<void(wire::ClusterSettings&)>& set) {
+    stop();
+    set(settings_.founding = {});
+    start();
+    world_.run_for(5s);
+    return first().server->report().alarms();
+  };
+  using testing::ElementsAre, testing::HasSubstr;
+  EXPECT_THAT(alarms_with([](auto& s) { s.set_tolerance(3); }),
+              ElementsAre(HasSubstr("`tolerance` is 3, but the cluster was founded with 1")));
+  EXPECT_THAT(alarms_with([](auto& s) { s.set_max_k(4); }), ElementsAre(HasSubstr("`max_k`")));
+  EXPECT_THAT(alarms_with([](auto& s) { s.set_critical_parity(4); }),
+              ElementsAre(HasSubstr("`critical_parity`")));
+  EXPECT_THAT(alarms_with([](auto& s) { s.set_max_k(8); }), ElementsAre());
+  EXPECT_THAT(alarms_with([](auto&) {}), ElementsAre());
 }
 
 TEST_F(ServerTest, ARequestThatItDoesNotKnowIsInvalid) {

@@ -17,10 +17,13 @@ struct SevenMembers : testing::Test {
   SevenMembers() {
     std::vector<Kv*> pointers;
     for (int i = 0; i < 7; ++i) pointers.push_back(members.emplace_back(etcd.connect(i)).get());
+    const Founding founding{"test", ClusterId{1}};
+    EXPECT_TRUE(
+        etcd.await<KvReply>([&](auto done) { return members[0]->txn(founding.txn(), done); }));
     for (auto& catalog : catalogs) {
       catalog = std::make_unique<Catalog>(etcd.loop().runtime(), pointers, "test");
-      EXPECT_TRUE(
-          etcd.await<Ok>([&](auto done) { return catalog->open({}, [done] { done(Ok{}); }); }));
+      EXPECT_TRUE(etcd.await<Ok>(
+          [&](auto done) { return catalog->open(founding.id, [done] { done(Ok{}); }); }));
     }
     EXPECT_TRUE(append(*catalogs[0]));
     // Until every member's own copy has it.

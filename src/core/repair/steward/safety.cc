@@ -292,13 +292,6 @@ std::string why_not_safe(const wire::Safety& safety, bool with_names) {
   add_nodes(safety.silent_nodes(),
             "no answer, but not yet counted as down: ask again in a few seconds, and if this "
             "lasts, start those nodes or mend the network");
-  if (safety.racks_to_come() > 0) {
-    lines.push_back(fmt::format(
-        "this node's cluster is new, and needs {} more racks before it can hold a session: start "
-        "them. If the node was meant to join a cluster that exists, delete its folder and its "
-        "arena, and mend its `cluster` and `etcd`",
-        safety.racks_to_come()));
-  }
   add_nodes(safety.lagging_nodes(),
             "not yet agreed on which nodes are up: ask again in a few seconds");
   if (safety.unseen_racks() > 0) {

@@ -140,11 +140,10 @@ class CatalogClient::HedgedRequest : public Operation {
     SeedPoll& poll = catalog_client_.poll_;
     const Address& seed = catalog_client_.gateways_[attempt->gateway].address;
     poll.hear(seed, reply);
-    poll.follow(reply.cluster());
-    if (poll.is_decided() && poll.accepts(reply.cluster())) return true;
-    catalog_client_.last_failure_ = {poll.objection_to(reply.cluster()), request_.body_case(),
-                                     clock_.now()};
-    if (poll.accepts(reply.cluster())) {
+    if (poll.is_decided() && poll.wanted().matches(reply.cluster())) return true;
+    catalog_client_.last_failure_ = {poll.wanted().objection_to(reply.cluster()),
+                                     request_.body_case(), clock_.now()};
+    if (poll.wanted().matches(reply.cluster())) {
       attempt->call =
           poll.await([this, attempt, held = reply]() mutable { on_reply(attempt, held); });
     } else {
@@ -155,6 +154,7 @@ class CatalogClient::HedgedRequest : public Operation {
 
   void on_reply(std::list<Attempt>::iterator attempt, wire::Reply& reply) {
     if (reply.has_cluster() && !is_from_our_cluster(attempt, reply)) return;
+    if (reply.status() != wire::Reply::UNREACHABLE) heard_at_ = clock_.now();
     // Whichever node of the cluster has the address now will do as a gateway.
     if (reply.detail() == not_the_addressee().detail()) {
       catalog_client_.gateways_[attempt->gateway].node = {};
@@ -271,10 +271,24 @@ class CatalogClient::HedgedRequest : public Operation {
     searched_.clear();
   }
 
+  // That search needs an attempt that is out, and covers only a sample of a long list.
+  void search_seeds_if_unheard(Time now) {
+    for (const Attempt& attempt : attempts_) {
+      if (catalog_client_.seeds_ <= kMostGatewaysSearched) return;
+      heard_at_ = std::max(heard_at_, attempt.peer->last_heard());
+    }
+    if (now - heard_at_ < (attempts_.empty() ? 1 : 2) * kSeedSearchAfter) return;
+    if (const auto seed = catalog_client_.poll_.find_live_seed()) {
+      heard_at_ = now;
+      ask(*seed, now);
+    }
+  }
+
   void set_timer() {
     timer_ = clock_.after(kGatewayHedgeBackoff.delay(hedges_), [this] {
       const Time now = clock_.now();
       search_if_unheard(now);
+      search_seeds_if_unheard(now);
       if (needs_another(now) && is_affordable(now)) {
         catalog_client_.peers_.runtime().counters.add("directory.hedges");
         ++hedges_;
@@ -289,6 +303,7 @@ class CatalogClient::HedgedRequest : public Operation {
   const wire::Request request_;
   const bool is_in_haste_;
   const Time began_;
+  Time heard_at_ = began_;  // From any gateway of the cluster.
   Time next_search_;
   ReplyHandler done_;
   size_t followed_;

@@ -49,7 +49,7 @@ class CatalogClient {
   CatalogClient(Peers& peers, std::vector<Address> seeds);
 
   // See SeedPoll. Call it before the first request.
-  void insist_on_cluster(std::string name) { poll_.insist_on(std::move(name)); }
+  void insist_on_cluster(WantedCluster wanted) { poll_.insist_on(std::move(wanted)); }
 
   [[nodiscard]] Pending lookup(const std::string& name, Freshness freshness,
                                Callback<wire::SessionView> done);
