@@ -1,4 +1,4 @@
-# L65: a new machine in the wrong cluster reports ready (open)
+# L65: a new machine in the wrong cluster reports ready
 
 This is what the fix of [L6](bug-L6-mistyped-cluster.md) leaves.
 
@@ -10,13 +10,9 @@ cluster that was meant has not been repaired.
 too wide. If another cluster in the same etcd still has its name and address, the node now waits until it is forgotten there, as a
 founder does. This costs a new node one read for each cluster in etcd (reasoned).
 
-**Why no fix can close the rest.** Let one operator add a new machine to cluster B, and let another mean cluster A and type B's name and
-etcd. The machine has the same settings, the same empty folder and the same answers from etcd in both cases. In the first it must get
-ready, so it does in the second. Any further setting that names the cluster can be copied from B's file with the others. A machine that
-was forgotten and then starts in another cluster has likewise taken exactly the documented steps of a move. Only cluster A knows whether
-it is safe to go on, and `shardkeep ok-to-stop` asks it.
+**The wrong guess** was that no fix can close the rest, because a mistake and a move leave a machine with the same settings. That held only
+while one wrong word was enough to name another cluster, and while a node could found one.
 
-A client without `SHARDKEEP_CLUSTER` that hears only from another cluster's seeds is in the same position: those addresses are all that
-it has been told.
+**The fix** is that [identity is given](identity-is-given.md). A mistake now needs another cluster's `etcd`, name and id all at once, which R15 assumes to be meant.
 
-**Tests.** `ReinstalledByMistake.*`, of which `IsNotReadyIfItWasForgottenFirst` is expected to fail.
+**Tests.** `ReinstalledByMistake.*`.

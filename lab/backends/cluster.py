@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +17,9 @@ from .processes import run_tool, wait_until
 NODE_PORT = 7400
 _MEMBER_PORTS = 7410  # Two for each member, from here on.
 _START_TIMEOUT_S = 300
+# Each run has an etcd of its own, and the machines of one run need not agree on an id first.
+_CLUSTER_ID = "00000000000001ab"
+_FOUNDING_FLAG = re.compile(r"--(tls|cluster|tolerance|max-k|critical-parity)(=|$)")
 
 
 def check_room(workload, arena_dir, racks=None):
@@ -56,6 +60,7 @@ class Cluster:
             self.start_member(member)
             # A new member waits a second for each peer that listens, but does not answer yet.
             wait_until(lambda: self._answers_peers(member), timeout_s=2, gap_s=0.01)
+        self.found(self._layout.hosts[0])
         for host in self._layout.hosts:
             self.start_node(host)
         waiting = list(self._layout.hosts)
@@ -89,6 +94,17 @@ class Cluster:
     def is_ready(self, host) -> bool:
         return self.serves(host) and self._sees_all_members(host)
 
+    def found(self, host):
+        """Runs `shardkeep found` there. Any number of hosts may do so."""
+        flags = {"etcd": ",".join(self.member_addresses()), "cluster-id": _CLUSTER_ID}
+        command = [self._programs.node, "found", *_as_flags(flags), f"--timeout={_START_TIMEOUT_S}"]
+        words = iter(self._node_flags)
+        for word in words:
+            if _FOUNDING_FLAG.match(word):
+                command.append(word if "=" in word else f"{word}={next(words, '')}")
+        with self._network.inside(host):
+            run_tool(*command)
+
     def start_node(self, host):
         flags = {
             "name": host.name,
@@ -98,6 +114,7 @@ class Cluster:
             "arena": self.arena(host),
             "memory": f"{self._scenario.workload.cluster.node_memory}B",
             "etcd": ",".join(self.member_addresses()),
+            "cluster-id": _CLUSTER_ID,
         }
         if host.zone is not None:
             flags["zone"] = f"zone{host.zone}"
@@ -130,7 +147,7 @@ class Cluster:
 
     def operate(self, words) -> str:
         """Runs `shardkeep WORDS` against this cluster."""
-        seeds = f"SHARDKEEP_SEEDS={','.join(self.addresses())}"
+        seeds = f"SHARDKEEP_SEEDS={_CLUSTER_ID}@{','.join(self.addresses())}"
         return run_tool("env", seeds, self._programs.node, *words)
 
     def leader(self, members) -> int | None:

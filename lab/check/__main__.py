@@ -41,7 +41,9 @@ def parse_arguments() -> argparse.Namespace:
 @contextmanager
 def open_inspector(options: argparse.Namespace):
     with Probe(options.probe) as probe:
-        yield Inspector(probe, options.seeds.split(","), set(options.skip.split(",")))
+        yield Inspector(
+            probe, options.seeds.rpartition("@")[2].split(","), set(options.skip.split(","))
+        )
 
 
 def main() -> int:

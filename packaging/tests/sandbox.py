@@ -27,7 +27,7 @@ class SandboxedPod:
             volume["name"]: self.make_volume(volume, kubernetes.folder, secrets)
             for volume in spec["volumes"]
         }
-        for container in spec["initContainers"]:
+        for container in spec.get("initContainers", []):
             done = subprocess.run(self.command_of(container), capture_output=True, text=True)
             if done.returncode != 0:
                 raise RuntimeError(done.stderr)

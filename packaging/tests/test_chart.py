@@ -20,6 +20,7 @@ VALUES = {
     "etcd": ["https://127.0.0.1:2379"],
     "tls": {"secretName": "keys"},
     "tolerance": 1,
+    "clusterId": "0123456789abcdef",
     "memoryMiB": 32,
 }
 RACK = "topology.kubernetes.io/zone"
@@ -52,11 +53,24 @@ def test_helm_finds_no_fault():
 
 def test_each_release_is_a_cluster_of_its_own_unless_it_names_one():
     def cluster_of(release, **values):
-        (name,) = re.findall(r"--cluster=(\S+)", helm("template", release, **values).stdout)
+        (name,) = set(re.findall(r"--cluster=(\S+)", helm("template", release, **values).stdout))
         return name
 
     assert (cluster_of("keep"), cluster_of("second")) == ("ns.keep", "ns.second")
     assert cluster_of("keep", cluster="shardkeep") == "shardkeep"
+
+
+def test_an_install_draws_one_id_for_all_its_objects_and_an_upgrade_founds_nothing():
+    def ids():
+        objects = render(clusterId="")
+        given = re.findall(r"--cluster-id=(\w+)", json.dumps(objects))
+        assert len(given) == 2, "the job's and the nodes'"
+        return {objects["ConfigMap"]["data"]["id"], *given}
+
+    (first,), (second,) = ids(), ids()
+    assert first != second
+    assert "kind: Job" not in helm("template", "keep", "--is-upgrade").stdout
+    assert "Set clusterId" in helm("template", "keep", "--is-upgrade", clusterId="").stderr
 
 
 def test_every_object_fits_the_schema_of_kubernetes():
@@ -135,6 +149,8 @@ def test_nodes_take_their_racks_from_labels_and_keep_everything_over_an_update(
         status = json.loads(shardkeep("status", "--json"))
         return {(node["name"][:10], node["rack"], node["state"]) for node in status["nodes"]}
 
+    job = kubernetes.start_pod("m0.example", render()["Job"]["spec"]["template"]["spec"])
+    assert job.process.wait() == 0
     kubernetes.apply(render()["DaemonSet"])
     until(kubernetes.step)
     until(lambda: nodes() == {(name[:10], labels[RACK], "up") for name, labels in MACHINES.items()})

@@ -56,6 +56,7 @@ def connect(
     """Makes a client. Nodes are dialled when a call needs them.
 
     `seeds` are any nodes of the cluster, as "host:port,host:port" or as a list; some may be dead.
+    With the cluster's id in front, as in "ID@host:port,...", no other cluster is ever believed.
     Without them: the variable SHARDKEEP_SEEDS, or else the cluster of a plain `shardkeep up`.
     `timeout`, in seconds, is for each call that is not given its own.
     A secure cluster takes `token`, from `shardkeep token`, and `tls`, the path of its ca.pem.

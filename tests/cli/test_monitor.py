@@ -103,6 +103,7 @@ def test_every_query_of_the_dashboard_finds_series_with_the_labels_of_its_legend
 def test_a_node_without_etcd_is_healthy_but_not_ready_and_says_why(shell):
     http = shell.free_address()
     flags = ("--listen", shell.free_address(), "--etcd", shell.free_address(), "--http", http)
+    flags += ("--cluster-id", "0123456789abcdef")
     node = shell.start(
         "node", "--rack", "r", "--dir", "d", "--arena", 'a"', "--memory=1MiB", *flags
     )

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+ANY_ID = "--cluster-id=0123456789abcdef"
 GOOD = 'rack = "r"\ndir = "d"\narena = "a"\n'
 
 
@@ -115,7 +116,7 @@ def test_a_disk_that_takes_no_notes_raises_an_alarm_and_holds_up_nothing(shell, 
 def test_without_room_for_its_arena_a_node_names_those_that_no_process_uses(shell):
     def start(folder):
         flags = ("--listen", shell.free_address(), "--etcd", shell.free_address())
-        node = shell.start("node", "--rack=r", f"--dir={folder}", "--memory=1MiB", *flags)
+        node = shell.start("node", "--rack=r", f"--dir={folder}", "--memory=1MiB", ANY_ID, *flags)
         arena = json.loads(node.stderr.readline())["message"].split()[-1]
         return node, Path(arena)
 
@@ -125,7 +126,7 @@ def test_without_room_for_its_arena_a_node_names_those_that_no_process_uses(shel
         wiped.wait()
         shutil.rmtree(shell.home / "wiped")
         too_much = shutil.disk_usage("/dev/shm").total + (1 << 20)
-        error = shell.run("node", "--rack=r", "--dir=wiped", f"--memory={too_much}", code=9)
+        error = shell.run("node", "--rack=r", "--dir=wiped", f"--memory={too_much}", ANY_ID, code=9)
     finally:
         orphaned.unlink()
         in_use.unlink()
@@ -139,6 +140,7 @@ def test_a_node_from_a_config_file_joins_and_keeps_its_incarnation_over_a_clean_
     shell.stop(old)
     (shell.home / "node.toml").write_text(
         f"""{GOOD}name = "{old["name"]}"
+            cluster_id = "{cluster["id"]}"
             zone = "from-the-file"
             listen = "{old["address"]}"
             memory = "2MiB"
@@ -173,6 +175,7 @@ def test_a_node_from_a_config_file_joins_and_keeps_its_incarnation_over_a_clean_
         (GOOD + 'etcd = "https://"', "--etcd"),
         (GOOD + "tolerance = 50", "tolerance"),
         (GOOD + "critical_parity = 1", "critical_parity"),
+        (GOOD + 'cluster_id = "shardkeep"', "16 hexadecimal digits"),
         (GOOD + "[zone]", "--zone"),
     ],
 )

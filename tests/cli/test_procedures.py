@@ -90,12 +90,13 @@ def test_three_machines_grow_to_six_and_new_data_takes_less_memory(shell):
         shell.until_holding(before["fragments"] + fragments)
         return shell.status()["memory"]["fragment_bytes"] - before["fragment_bytes"]
 
-    (etcd,) = shell.up_small()["etcd"]
+    cluster = shell.up_small()
+    (etcd,) = cluster["etcd"]
     on_three = memory_for("old", 2 * 3)
     for name in ("d", "e", "f"):
         new = [f"--name={name}", f"--rack={name}", f"--dir={name}", f"--arena={name}.arena"]
         new += ["--memory=16MiB", "--listen", shell.free_address(), "--etcd", etcd["address"]]
-        shell.start("node", *new)
+        shell.start("node", *new, "--cluster-id", cluster["id"])
     six = 'shardkeep_members{state="up"} 6'
     nodes = shell.record()["nodes"]
     shell.until(lambda: all(six in shell.fetch(node["http"], "/metrics")[1] for node in nodes))
@@ -109,6 +110,7 @@ def test_a_rack_is_replaced_drained_switched_off_and_forgotten(shell):
     shell.run("drain", "rack-00")
     shell.until(lambda: b"add racks or memory" in shell.run("status"))  # It is in all four.
     new = ["--name=new", "--rack=rack-new", "--dir=new", "--arena=new.arena", "--memory=16MiB"]
+    new += ["--cluster-id", cluster["id"]]
     shell.start("node", *new, "--listen", shell.free_address(), "--etcd", etcd["address"])
     shell.until(lambda: b"rack-00: empty" in shell.run("status"))
     assert "counts as up" in shell.run("forget", "rack-00", code=2)

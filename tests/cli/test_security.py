@@ -217,7 +217,8 @@ def test_a_quota_bounds_the_whole_cluster_and_a_session_goes_on_from_share_to_sh
 
 
 def test_a_node_is_not_exposed_by_accident(shell):
-    node = ("node", "--rack", "r", "--dir", "d", "--arena", "a", "--advertise", "127.0.0.1:7700")
+    node = ("node", "--rack", "r", "--dir", "d", "--arena", "a", "--advertise", "192.0.2.1:7700")
+    node += ("--cluster-id", "0123456789abcdef")
     for address in ("0.0.0.0:7700", "[::]:7700", "192.0.2.1:7700", "some-host:7700"):
         assert "--allow-insecure" in shell.run(*node, "--listen", address, code=2)
     # Told so, it gets as far as finding that the address is not this machine's.

@@ -18,7 +18,8 @@ def assert_gone(shell, cluster):
 def test_up_starts_twenty_racks_that_clients_find_by_themselves_and_down_leaves_nothing(shell):
     cluster = shell.up()
     assert len({node["rack"] for node in cluster["nodes"]}) == 20
-    assert cluster["seeds"].split(",") == [node["address"] for node in cluster["nodes"]]
+    addresses = ",".join(node["address"] for node in cluster["nodes"])
+    assert cluster["seeds"] == f"{shell.status()['cluster']}@{addresses}"
     status = shell.status()
     assert (status["nodes_up"], status["catalog"], status["alarms"]) == (20, "available", [])
     assert b"20 of 20 up" in shell.run("status")
@@ -122,7 +123,19 @@ def test_status_can_be_watched(shell):
 
 
 def test_every_command_has_help_and_misuse_is_exit_code_2(shell):
-    for command in ("up", "down", "node", "status", "put", "get", "ls", "rm", "drain", "undrain"):
+    for command in (
+        "up",
+        "down",
+        "found",
+        "node",
+        "status",
+        "put",
+        "get",
+        "ls",
+        "rm",
+        "drain",
+        "undrain",
+    ):
         assert command.encode() in shell.run("--help")
         assert b"Usage: shardkeep " + command.encode() in shell.run(command, "--help")
         assert "--nonsense" in shell.run(command, *["x"] * 2, "--nonsense", code=2)

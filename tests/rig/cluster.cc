@@ -102,7 +102,7 @@ void Cluster::shut_down() {
   remove_all(dir_, ignored);
 }
 
-std::string Cluster::seeds() const { return fmt::format("{}", fmt::join(record_.seeds(), ",")); }
+std::string Cluster::seeds() const { return record_.seeds_with_id(); }
 
 Client Cluster::connect(std::chrono::milliseconds timeout) const {
   return must(Client::connect({.seeds = seeds(), .timeout = timeout}));

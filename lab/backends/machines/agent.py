@@ -203,6 +203,7 @@ class _Agent:
             self._recorders.watch_catalog([addresses[member] for member in members])
 
     def _start_nodes(self):
+        self._cluster.found(self._host)
         began_s = self._now_s()
         for host in self._hosts:
             self._cluster.start_node(host)

@@ -13,13 +13,18 @@ etcd: []
 # namespace and the release, so that each release is a cluster of its own.
 cluster: ""
 
+# The cluster's id, which has 16 hexadecimal digits. By default `helm install` draws one, founds the
+# cluster, and keeps the id in the ConfigMap <release>-id. Set it for a release that has no such
+# ConfigMap yet, and wherever the chart is rendered without access to Kubernetes, as by Argo CD.
+clusterId: ""
+
 # The label of each machine that names its rack. Machines without it get no pod.
 rackLabel: topology.kubernetes.io/zone
 # A label that names a group of racks that may fail together, such as a row on one power feed.
 zoneLabel: ""
 
 # How many racks a critical block outlives. 3 needs nine racks, 2 needs five, and 1 needs three. It
-# is fixed when the cluster first starts.
+# is fixed when the cluster is founded.
 tolerance: 3
 
 # The arena of each node, which is taken from the machine's /dev/shm. To change it later, drain the

@@ -3,7 +3,10 @@
 import base64
 import collections
 import contextlib
+import itertools
 import json
+import os
+import secrets
 import shutil
 import signal
 import subprocess
@@ -19,6 +22,7 @@ from isolation import require_namespaces
 PROGRAM = Path(shardkeep.__file__).parent / "bin" / "shardkeep"
 ROOT = Path(__file__).resolve().parents[3]
 PORT = 22600
+FOUNDING_FLAGS = "--etcd --config --tls --cluster --tolerance --max-k --critical-parity".split()
 
 
 def until(probe, seconds=40):
@@ -34,7 +38,11 @@ def until(probe, seconds=40):
 
 
 class Rig:
-    """Uses the ports from `port` to `port + 99`, in the test's own network namespace."""
+    """Uses the ports from `port` to `port + 99`, in the test's own network namespace.
+
+    Its seeds are bare, and SHARDKEEP_CLUSTER has its name. It founds a cluster when it starts that
+    one's first node. A node that names a cluster without an entry in `ids` gets the rig's own id.
+    """
 
     def __init__(self, port, racks=14, memory="32MiB", etcd_flags=()):
         require_namespaces()
@@ -42,6 +50,11 @@ class Rig:
         self.etcd_address = f"127.0.0.1:{port}"
         self.seeds = ",".join(f"127.0.0.1:{port + 10 + i}" for i in self.racks)
         self.processes = {}
+        self.ids, self._founded = {"shardkeep": secrets.token_hex(8)}, set()
+        os.environ["SHARDKEEP_CLUSTER"] = "shardkeep"
+
+    def add_cluster(self, name):
+        self.ids[name] = secrets.token_hex(8)
 
     def __enter__(self):
         self.dir = Path(tempfile.mkdtemp(prefix="rig-", dir="/dev/shm"))
@@ -70,7 +83,28 @@ class Rig:
         self.kill(*self.processes)
         shutil.rmtree(self.dir)
 
+    def _with_cluster_id(self, command):
+        """`found` runs as the node would, and in the background, since etcd may be yet to start."""
+        at = command.index("node")
+        words = " ".join(command[at + 1 :]).replace("--tls ", "--tls=").split()
+        flags = dict(word.partition("=")[::2] for word in words)
+        cluster = flags.get("--cluster", "shardkeep")
+        if "--cluster-id" in flags:
+            return command
+        given = f"--cluster-id={self.ids.get(cluster, self.ids['shardkeep'])}"
+        if cluster in self.ids and cluster not in self._founded:
+            self._founded.add(cluster)
+            shared = [f"{flag}={flags[flag]}" for flag in FOUNDING_FLAGS if flag in flags]
+            found = [*command[:at], "found", "--timeout=600", given, *shared]
+            Rig._spawn(self, f"found-{cluster}", *found)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                self.processes[f"found-{cluster}"].wait(3)
+        return [*command, given]
+
     def _spawn(self, name, *command):
+        command = list(map(str, command))
+        if (str(PROGRAM), "node") in itertools.pairwise(command):
+            command = self._with_cluster_id(command)
         with open(self.dir / f"{name}.log", "a") as log:
             self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
 

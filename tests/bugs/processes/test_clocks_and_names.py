@@ -269,6 +269,7 @@ def test_a_node_that_starts_before_the_name_server_answers_is_started_again(sett
                 f"--dir={tmp_path}",
                 f"--arena={tmp_path}/arena",
                 "--etcd=127.0.0.1:2379",
+                "--cluster-id=0123456789abcdef",
                 "--allow-insecure",
                 *(f"--{key}={value}" for key, value in flags.items()),
             ],

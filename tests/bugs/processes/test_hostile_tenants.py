@@ -42,7 +42,7 @@ class SecureRig(Rig):
         access = {"SHARDKEEP_TLS": self.dir / "tls", "SHARDKEEP_TOKEN": self.token("--admin")}
         subprocess.run(
             [PROGRAM, *arguments, "--seeds", self.seeds],
-            env=access,
+            env=access | {"SHARDKEEP_CLUSTER": "shardkeep"},
             check=True,
             capture_output=True,
         )

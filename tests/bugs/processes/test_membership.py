@@ -25,8 +25,7 @@ def run(*words):
 
 @pytest.mark.takes(70)
 def test_replacing_machines_with_a_mistyped_cluster_loses_nothing_if_each_is_awaited():
-    """Each new machine has a new name, so it founds or joins the mistyped cluster, and is ready at
-    once."""
+    """Each new machine has a new name, so nothing but its settings says where it belongs."""
     with Site() as site:
         names = fill(site, 50)
         for i in range(7):
@@ -39,8 +38,9 @@ def test_replacing_machines_with_a_mistyped_cluster_loses_nothing_if_each_is_awa
 
 
 @pytest.mark.takes(20)
-def test_a_seed_with_a_mistyped_cluster_makes_no_session_vanish():
+def test_a_seed_with_a_mistyped_cluster_makes_no_session_vanish(monkeypatch):
     with Site() as site:
+        monkeypatch.delenv("SHARDKEEP_CLUSTER")
         names = fill(site, 1)
         site.launch(20, rack="rack-0", cluster="shardkep")  # This adds it to the seeds.
         site.is_ready(20, 10)
@@ -57,16 +57,17 @@ def test_a_seed_with_a_mistyped_cluster_makes_no_session_vanish():
     "case", ["moved_to_another_cluster", "founded_its_own", "control_that_is_switched_off"]
 )
 @pytest.mark.takes(30)
-def test_a_seed_that_has_left_the_cluster_does_not_answer_for_it(case):
-    """maintenance.md says how a machine changes its cluster, and that a mistake in a new one's
-    settings founds one."""
+def test_a_seed_that_has_left_the_cluster_does_not_answer_for_it(case, monkeypatch):
+    """maintenance.md says how a machine changes its cluster."""
     with Site(4) as site:
         seeds, remaining = site.seeds, ",".join(map(site.address, range(3)))
         site.stop(3)
         wipe(site, 3)
         until(lambda: run("forget", "node-3", "--seeds", remaining).returncode == 0)
         names = fill(site, 40)
+        monkeypatch.delenv("SHARDKEEP_CLUSTER")
         if "control" not in case:
+            site.add_cluster("other")
             for i in (3, 10, 11) if case == "moved_to_another_cluster" else (3,):
                 site.launch(i, cluster="other")
             assert site.is_ready(3, 30)
@@ -198,10 +199,14 @@ def test_a_member_that_was_replaced_does_not_come_back(name):
 
 @pytest.mark.parametrize("case", ["at_once", "control_ten_seconds_later"])
 @pytest.mark.takes(25)
-def test_a_node_at_an_address_that_another_cluster_has_used_does_not_say_that_etcd_went_back(case):
+def test_a_node_at_an_address_that_another_cluster_has_used_does_not_say_that_etcd_went_back(
+    case, monkeypatch
+):
     with Site(4) as site:
+        monkeypatch.delenv("SHARDKEEP_CLUSTER")
         client = shardkeep.connect(site.address(0))
         sessions = [client.create(f"s{i}") for i in range(8)]
+        site.add_cluster("other")
         for i in 10, 11, 12:
             site.launch(i, cluster="other")
         assert all(site.is_ready(i, 30) for i in (10, 11, 12))

@@ -39,6 +39,7 @@ def test_a_second_release_on_the_same_machines_deletes_no_session_of_the_first(c
         sessions = {f"s{n}": client.create(f"s{n}", ttl=10) for n in range(20)}
         for session in sessions.values():
             session.append(b"a", critical=True)
+        site.add_cluster("second")
         for i in site.racks:
             site.launch(
                 20 + i,

@@ -62,13 +62,15 @@ def test_nor_if_nearly_all_seeds_are_dead():
             assert "node-00" not in site.status(), "the foreign one, where no session is stored"
 
 
-@pytest.mark.known_bug("H186", "sessions.* -> Unavailable")
+@pytest.mark.parametrize("form", ["bare", "with_the_id"])
 @pytest.mark.parametrize("dead", [400, 19], ids=["400_dead", "control_19"])
-def test_a_new_client_finds_the_one_live_seed_of_a_long_list(dead):
+@pytest.mark.takes(30)
+def test_a_new_client_finds_the_one_live_seed_of_a_long_list(dead, form):
     with shardkeep.LocalCluster(racks=9, memory="16MiB") as cluster:
+        live = cluster.nodes[0]["address"] if form == "bare" else cluster.seeds.split(",")[0]
         refusing = [f"127.0.0.1:{port}" for port in range(1, dead + 1)]
         for _ in range(10):
-            client = shardkeep.connect(",".join([cluster.nodes[0]["address"], *refusing]))
+            client = shardkeep.connect(",".join([live, *refusing]))
             assert list(client.sessions()) == []
 
 
@@ -91,9 +93,15 @@ def test_nor_if_they_are_silent():
 
 
 @pytest.mark.takes(30)
+@pytest.mark.parametrize("stray", ["mistyped", "founded"])
 @pytest.mark.parametrize("silent", [6, 5], ids=["first_6", "control_5"])
-def test_a_stray_founder_does_not_answer_a_command_while_the_first_seeds_are_silent(silent):
+def test_a_stray_does_not_answer_a_command_while_the_first_seeds_are_silent(
+    silent, stray, monkeypatch
+):
     with Site(3) as site, silent_seeds(silent) as dead:
+        monkeypatch.delenv("SHARDKEEP_CLUSTER")
+        if stray == "founded":
+            site.add_cluster("shardkep")
         fill(site, 1)
         site.settle()
         own = site.seeds.split(",")
@@ -119,7 +127,6 @@ def test_polling_a_long_list_of_silent_seeds_takes_few_descriptors():
     """
     with Site(3) as site, silent_seeds(800) as dead:
         site.settle()
-        # The poll goes on only once a client has found a living seed, which few do in time.
         command = [sys.executable, "-c", source, ",".join([*dead, *site.seeds.split(",")[:2]])]
         children = [subprocess.Popen(command) for _ in range(12)]
         assert [child.wait() for child in children] == [0] * 12

@@ -90,13 +90,8 @@ spec:
             - node
             - --config=/config/node.toml
             - --dir=/var/lib/shardkeep
-            - --cluster={{ include "shardkeep.cluster" . }}
             - --memory={{ int64 .Values.memoryMiB }}MiB
-            - --tolerance={{ .Values.tolerance }}
-            - {{ printf "--etcd=%s" (join "," .Values.etcd) | quote }}
-            {{- if .Values.tls.secretName }}
-            - --tls=/tls
-            {{- end }}
+            {{- include "shardkeep.clusterArgs" . | nindent 12 }}
             {{- if .Values.allowInsecure }}
             - --allow-insecure
             {{- end }}
@@ -125,13 +120,7 @@ spec:
             requests:
               cpu: {{ .Values.cpu | quote }}
               memory: {{ add .Values.memoryMiB .Values.overheadMiB }}Mi
-          securityContext:
-            runAsNonRoot: true
-            runAsUser: 7700
-            runAsGroup: 7700
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL]}
+          securityContext: {{- include "shardkeep.confined" . | nindent 12 }}
           volumeMounts:
             - {name: config, mountPath: /config, readOnly: true}
             - {name: identity, mountPath: /var/lib/shardkeep}
@@ -153,13 +142,6 @@ spec:
             sources:
               - serviceAccountToken: {path: token}
               - configMap: {name: kube-root-ca.crt}
-        {{- with .Values.tls.secretName }}
-        - name: tls
-          secret:
-            secretName: {{ . | quote }}
-            defaultMode: 288 # 0440
-            items:
-              {{- range list "ca.pem" "node.pem" "node.key" "token.keys" }}
-              - {key: {{ . }}, path: {{ . }}}
-              {{- end }}
+        {{- if .Values.tls.secretName }}
+        {{- include "shardkeep.tlsVolume" . | nindent 8 }}
         {{- end }}
