@@ -50,7 +50,7 @@ def test_an_arena_that_does_not_fit_the_node_is_refused_and_left_untouched(shell
 
 def test_an_arena_with_holes_that_cannot_be_filled_is_refused_and_kept(shell):
     too_much = 1 << 50  # Too much to map as well, so a node that misses the holes fills no memory.
-    flags = ("--rack=r", "--dir=d", "--listen", shell.free_address())
+    flags = ("--rack=r", "--dir=d", ANY_ID, "--listen", shell.free_address())
     with tempfile.NamedTemporaryFile(dir="/dev/shm") as arena:
         arena.truncate(too_much)
         sizes = (f"--arena={arena.name}", f"--memory={too_much}")

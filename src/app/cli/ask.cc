@@ -172,14 +172,6 @@ wire::Members list_members(EventLoop& loop, const ClientOptions& cluster) {
                    seeds.cluster.objection_to(std::ranges::find_if(replies, is_ok)->cluster()));
 }
 
-void require_a_named_cluster(const ClientOptions& cluster) {
-  if (or_throw(find_seeds(cluster)).cluster.is_given()) return;
-  throw FatalError(ErrorCode::kInvalid,
-                   "this command can destroy data, and an address may have passed to another "
-                   "cluster. Give the seeds with the cluster's id, as `shardkeep status` shows "
-                   "them, or its name with --cluster or in SHARDKEEP_CLUSTER");
-}
-
 ClusterReport ask_for_report(EventLoop& loop, const ClientOptions& cluster) {
   ClusterReport seen;
   const Pending asking = collect_report(loop.runtime(), loop.transport(),

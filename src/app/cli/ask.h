@@ -17,9 +17,6 @@ std::vector<wire::Reply> ask_all(EventLoop& loop, const std::vector<Address>& no
 wire::Reply ask_any(EventLoop& loop, const std::vector<Address>& nodes,
                     const wire::Request& request, Duration timeout);
 
-// Throws unless the options say which cluster is meant, by its id or its name (R15).
-void require_a_named_cluster(const ClientOptions& cluster);
-
 // Asks all seeds. Without the cluster's id, it believes the cluster that has the most of them.
 wire::Members list_members(EventLoop& loop, const ClientOptions& cluster);
 ClusterReport ask_for_report(EventLoop& loop, const ClientOptions& cluster);

@@ -7,6 +7,7 @@
 
 #include "app/cli/commands.h"
 #include "app/daemon/fatal_error.h"
+#include "io/crypto/watched_files.h"
 
 namespace shardkeep::cli {
 namespace {
@@ -44,7 +45,7 @@ void apply_keys(const std::string& path, CLI::App& command,
   };
   toml::table settings;
   try {
-    settings = toml::parse_file(path);
+    settings = toml::parse(or_throw(read_small_file(path)));
   } catch (const toml::parse_error& error) {
     throw bad(error.source(), error.description());
   }

@@ -6,8 +6,8 @@
 
 #include <CLI/CLI.hpp>
 
-#include "app/cli/ask.h"
 #include "app/cli/commands.h"
+#include "app/cli/size_flag.h"
 #include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
 #include "app/daemon/node.h"
@@ -71,9 +71,8 @@ struct Invocation {
 
 template <typename Bytes>
 CLI::Option* add_size(CLI::App& command, const char* flag, Bytes& bytes, const char* help) {
-  const auto with_unit = CLI::AsSizeValue(/*kb_is_1000=*/true).description("");
   return command.add_option(flag, bytes, help)
-      ->transform(with_unit)
+      ->transform(as_bytes())
       ->check(CLI::Range(1.0, 1e18).description(""))
       ->type_name("SIZE");
 }
@@ -98,6 +97,15 @@ void add_ttl(CLI::App& command, Invocation& in, const char* help) {
         std::chrono::round<std::chrono::milliseconds>(std::chrono::duration<double>(seconds));
   };
   command.add_option_function<std::string>("--ttl", set, help)->type_name("SECONDS|none");
+}
+
+// For a command that must know which cluster is meant, by its id or its name (R15).
+const ClientOptions& named(const ClientOptions& cluster) {
+  if (or_throw(find_seeds(cluster)).cluster.is_given()) return cluster;
+  throw FatalError(ErrorCode::kInvalid,
+                   "this command can destroy data, and an address may have passed to another "
+                   "cluster. Give the seeds with the cluster's id, as `shardkeep status` shows "
+                   "them, or its name with --cluster or in SHARDKEEP_CLUSTER");
 }
 
 CLI::App& add_client_command(CLI::App& app, Invocation& in, const char* name, const char* help) {
@@ -285,7 +293,7 @@ void add_ls_and_rm(CLI::App& app, Invocation& in) {
   rm.add_option("SESSION", in.session)->required();
   rm.add_flag("--force", in.remove.force,
               "Even if most of its nodes are gone; stop its owner first");
-  rm.callback([&in] { run_rm(in.client, in.session, in.remove); });
+  rm.callback([&in] { run_rm(named(in.client), in.session, in.remove); });
 }
 
 void add_options(CLI::App& app, Invocation& in) {
@@ -304,7 +312,7 @@ void add_recover(CLI::App& app, Invocation& in) {
   recover.add_option("SESSION", in.session)->required();
   recover.add_flag("--force", in.recover.force,
                    "Even if its nodes may return; stop its owner first");
-  recover.callback([&in] { run_recover(in.client, in.session, in.recover); });
+  recover.callback([&in] { run_recover(named(in.client), in.session, in.recover); });
 }
 
 void add_bench(CLI::App& app, Invocation& in) {
@@ -345,7 +353,7 @@ void add_commands_about_nodes(CLI::App& app, Invocation& in) {
     run_ok_to_stop(in.client, in.node_or_rack);
   });
   add("forget", "Take a node or a rack that is gone for good off the list")->callback([&in] {
-    run_forget(in.client, in.node_or_rack);
+    run_forget(named(in.client), in.node_or_rack);
   });
 }
 
@@ -360,7 +368,7 @@ void add_repair(CLI::App& app, Invocation& in) {
       .add_option_function<uint64_t>(
           "--cap", [&steer](uint64_t cap) { steer.set_cap_bytes_per_s(cap); },
           "The most that each node fetches in a second, such as 50MB; 0 lifts the cap")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
+      ->transform(as_bytes())
       ->type_name("SIZE");
 
   const auto add_switch = [&](const char* flag, std::function<void(bool)> set_off,
@@ -389,15 +397,8 @@ void add_eviction(CLI::App& app, Invocation& in) {
   eviction.get_option("--min-idle")->required();
   eviction.callback([&in] {
     in.steer.set_min_idle_ms(in.min_idle.count());
-    run_admin(in.client, in.steer);
+    run_admin(named(in.client), in.steer);
   });
-}
-
-void guard_destructive_commands(CLI::App& app, Invocation& in) {
-  for (const char* name : {"rm", "recover", "forget", "eviction"}) {
-    app.get_subcommand(name)->parse_complete_callback(
-        [&in] { require_a_named_cluster(in.client); });
-  }
 }
 
 // The transport stays within any limit, but a higher one saves handshakes.
@@ -430,7 +431,6 @@ int run(int argc, char** argv) {
   add_eviction(app, in);
   add_secret_commands(app);
 
-  guard_destructive_commands(app, in);
 
   allow_many_connections();
   try {

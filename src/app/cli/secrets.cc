@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "app/cli/commands.h"
+#include "app/cli/size_flag.h"
 #include "app/daemon/fatal_error.h"
 #include "io/crypto/certificates.h"
 #include "io/crypto/tls.h"
@@ -91,7 +92,7 @@ void add_secret_commands(CLI::App& app) {
   bearer->require_option(1);
   const auto add_quota = [&](const char* flag, uint64_t& bytes, const char* help) {
     token->add_option(flag, bytes, help)
-        ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
+        ->transform(as_bytes())
         ->check(CLI::Range(1.0, 1e18).description(""))
         ->type_name("SIZE")
         ->needs(tenant);

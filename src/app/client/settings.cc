@@ -87,7 +87,8 @@ std::filesystem::path default_cluster_dir() {
 Result<Credentials> find_credentials(const ClientOptions& options) {
   std::string token = given_or_inherited(options.token, "SHARDKEEP_TOKEN");
   const std::string authority = given_or_inherited(options.tls, "SHARDKEEP_TLS");
-  token.erase(token.find_last_not_of(" \r\n") + 1);
+  if (token.starts_with(kByteOrderMark)) token.erase(0, kByteOrderMark.size());
+  boost::trim(token);
   if (!token.empty() && !claims_in(token)) {
     return Error{ErrorCode::kInvalid, "that is not a token: `shardkeep token` makes one"};
   }

@@ -416,7 +416,18 @@ void Catalog::compact_by_chance(const KvTxn& txn) {
 
 void Catalog::compact(std::string_view counter) {
   compaction_ = client_.compact(stamp_.revision, [this, counter](const Status& status) {
-    if (status) runtime_.counters.add(counter);
+    if (status) {
+      runtime_.counters.add(counter);
+      return compaction_alarm_.clear();
+    }
+    if (is_refusal(status.error())) {
+      compaction_alarm_ = fmt::format(
+          "compacting etcd's history is refused, so etcd will fill up ({}). Give etcd's user with "
+          "the common name of node.pem the role root",
+          status.error().message);
+    }
+    if (compaction_alarm_.empty()) return;
+    compaction_ = runtime_.clock.after(kRefusedCompactionRetryDelay, [this, counter] { compact(counter); });
   });
 }
 

@@ -92,6 +92,8 @@ class Catalog {
 
   // Empty, or why this etcd is not trusted. From then on only kAnyCopy reads can succeed.
   const std::string& alarm() const { return alarm_; }
+  // Empty, or why etcd does not let this node compact its history.
+  const std::string& compaction_alarm() const { return compaction_alarm_; }
   // Raises the alarm that etcd was rolled back, for a caller that finds a committed change undone.
   Error went_back(std::string what);
 
@@ -149,6 +151,7 @@ class Catalog {
   std::string alarm_;
   Pending rollback_check_;
   Pending compaction_;
+  std::string compaction_alarm_;
 };
 
 }  // namespace shardkeep

@@ -13,6 +13,7 @@ namespace shardkeep {
 namespace {
 
 Error no_answer(const std::string& last_error) {
+  if (Error last{ErrorCode::kUnavailable, last_error}; is_refusal(last)) return last;
   return {ErrorCode::kUnavailable,
           fmt::format("etcd did not answer in time; check that most of its members are up{}{}",
                       last_error.empty() ? "" : ": ", last_error)};

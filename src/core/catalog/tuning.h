@@ -42,6 +42,8 @@ inline constexpr Backoff kEveryCopyBackoff{.first = 2ms, .longest = 500ms};
 
 // The pause between attempts to reach etcd while a node starts.
 inline constexpr Duration kCatalogOpenRetryDelay = 250ms;
+// So that the alarm about a refused compaction ends soon after its cause.
+inline constexpr Duration kRefusedCompactionRetryDelay = 10s;
 // A compare-and-swap gives up after losing this many races, rather than retrying without end.
 inline constexpr int kMaxSwapTries = 32;
 // A node remembers this many recent values, of at most this size, so that a swap can start without

@@ -48,6 +48,11 @@ void WriteProbe::on_failure(const Error& error, bool has_just_read) {
         "etcd is full (NOSPACE). {}. Run `etcdctl defrag --cluster`, or raise "
         "--quota-backend-bytes on every member; then run `etcdctl alarm disarm`",
         kConsequence);
+  } else if (is_refusal(error)) {
+    alarm_ = fmt::format(
+        "{}. {}. Check the certificates, and that etcd's user with the common name of node.pem has "
+        "the role root",
+        error.message, kConsequence);
   } else if (has_just_read) {
     alarm_ = fmt::format(
         "etcd answers reads, but its writes fail ({}). {}. Check its log, its disks and "

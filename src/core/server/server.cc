@@ -283,6 +283,7 @@ wire::NodeReport Server::report() const {
     counter.set_value(value);
   }
   if (!catalog_.alarm().empty()) report.add_alarms(catalog_.alarm());
+  if (!catalog_.compaction_alarm().empty()) report.add_alarms(catalog_.compaction_alarm());
   if (!disk_alarm_.empty()) report.add_alarms(disk_alarm_);
   if (serving()) {
     report.mutable_memory()->set_index_bytes(report.memory().index_bytes() +

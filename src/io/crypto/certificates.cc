@@ -28,29 +28,38 @@ Error failure(const std::string& what) {
   return {ErrorCode::kInvalid, fmt::format("cannot {}: {}", what, take_openssl_error())};
 }
 
-bool describe(X509* certificate, const std::string& title, int days) {
+Owned<X509, X509_free> read_certificate(const std::string& path) {
+  const Bio file(BIO_new_file(path.c_str(), "r"));
+  return Owned<X509, X509_free>(file ? PEM_read_bio_X509(file.get(), {}, {}, {}) : nullptr);
+}
+
+// etcd takes a certificate's common name for its user, so a renewal keeps the subject. An
+// authority's name has its serial, which keeps two apart while one replaces the other.
+bool describe(X509* certificate, const std::string& title, int days, bool is_authority,
+              const X509* earlier) {
   uint64_t serial = 0;
   if (RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) != 1) return false;
-  // The serial keeps the names of two authorities apart while one replaces the other.
-  const std::string name = fmt::format("shardkeep {} {:08x}", title, serial >> 32);
+  std::string name = "shardkeep " + title;
+  if (is_authority) name += fmt::format(" {:08x}", serial >> 32);
+  const auto* text = reinterpret_cast<const unsigned char*>(name.c_str());
   return X509_set_version(certificate, X509_VERSION_3) == 1 &&
          ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial | 1) == 1 &&
          X509_gmtime_adj(X509_getm_notBefore(certificate), -kClockSlackSeconds) != nullptr &&
          X509_time_adj_ex(X509_getm_notAfter(certificate), days, 0, nullptr) != nullptr &&
-         X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
-                                    reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1,
-                                    0) == 1;
+         (earlier ? X509_set_subject_name(certificate, X509_get_subject_name(earlier))
+                  : X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN",
+                                               MBSTRING_ASC, text, -1, -1, 0)) == 1;
 }
 
 // Without an issuer, the certificate is self-signed.
 Result<Identity> issue(const std::string& title, int days, const Extensions& extensions,
-                       const Identity* issuer) {
+                       const Identity* issuer, const X509* earlier = nullptr) {
   Identity made;
   made.key.reset(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
   made.certificate.reset(X509_new());
   if (issuer == nullptr) issuer = &made;
   X509* certificate = made.certificate.get();
-  bool good = made.key && certificate != nullptr && describe(certificate, title, days) &&
+  bool good = made.key && certificate != nullptr && describe(certificate, title, days, issuer == &made, earlier) &&
               X509_set_pubkey(certificate, made.key.get()) == 1 &&
               X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get()));
   X509V3_CTX context{};
@@ -83,12 +92,9 @@ Status save(const Identity& identity, const std::string& stem) {
 
 Result<Identity> load(const std::string& stem) {
   const Bio key(BIO_new_file((stem + ".key").c_str(), "r"));
-  const Bio certificate(BIO_new_file((stem + ".pem").c_str(), "r"));
   Identity identity;
-  if (key && certificate) {
-    identity.key.reset(PEM_read_bio_PrivateKey(key.get(), {}, {}, {}));
-    identity.certificate.reset(PEM_read_bio_X509(certificate.get(), {}, {}, {}));
-  }
+  if (key) identity.key.reset(PEM_read_bio_PrivateKey(key.get(), {}, {}, {}));
+  identity.certificate = read_certificate(stem + ".pem");
   if (identity.key && identity.certificate &&
       X509_check_private_key(identity.certificate.get(), identity.key.get()) == 1) {
     return identity;
@@ -150,9 +156,7 @@ Result<std::vector<std::string>> choose_etcd_hosts(const std::filesystem::path& 
 
 Result<std::vector<std::string>> etcd_hosts_in(const std::filesystem::path& folder) {
   const std::string path = folder / "etcd.pem";
-  const Bio file(BIO_new_file(path.c_str(), "r"));
-  const Owned<X509, X509_free> certificate(file ? PEM_read_bio_X509(file.get(), {}, {}, {})
-                                                : nullptr);
+  const auto certificate = read_certificate(path);
   const Owned<GENERAL_NAMES, GENERAL_NAMES_free> names(static_cast<GENERAL_NAMES*>(
       certificate ? X509_get_ext_d2i(certificate.get(), NID_subject_alt_name, {}, {}) : nullptr));
   std::vector<std::string> hosts;
@@ -174,7 +178,9 @@ Status make_certificates(const std::filesystem::path& folder, const CertificateO
   const auto authority = find_or_make_authority(folder);
   if (!authority) return authority.error();
   const auto make = [&](const std::string& title, const std::vector<std::string>& hosts) -> Status {
-    const auto leaf = issue(title, options.days, leaf_for(hosts), &*authority);
+    const auto earlier = read_certificate(folder / (title + ".pem"));
+    ERR_clear_error();
+    const auto leaf = issue(title, options.days, leaf_for(hosts), &*authority, earlier.get());
     return leaf ? save(*leaf, folder / title) : leaf.error();
   };
   const Status made = make("etcd", *etcd_hosts);

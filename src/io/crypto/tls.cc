@@ -11,6 +11,11 @@ namespace shardkeep {
 namespace {
 
 constexpr long kMaxPeerCertificatesBytes = 16 * kKiB;
+constexpr int kSecurityLevel = 2;  // 112 bits, so RSA needs 2,048.
+constexpr std::string_view kSignatures =
+    "ECDSA+SHA256:ECDSA+SHA384:ECDSA+SHA512:rsa_pss_rsae_sha256:rsa_pss_rsae_sha384:"
+    "rsa_pss_rsae_sha512:rsa_pss_pss_sha256:rsa_pss_pss_sha384:rsa_pss_pss_sha512:RSA+SHA256:"
+    "RSA+SHA384:RSA+SHA512";
 
 // Prefers X25519 for the key exchange, because a new client makes dozens of handshakes at once. A
 // host's default may prefer P-384, which costs five times as much and adds no strength beyond that
@@ -24,8 +29,34 @@ void prefer_a_quick_key_exchange(SSL_CTX* context) {
   ERR_clear_error();
 }
 
+// The first list needs OpenSSL 3.5, and the last has only what FIPS allows.
+void accept_the_usual_signatures(SSL_CTX* context) {
+  for (const char* more : {":ed25519:ed448:mldsa44:mldsa65:mldsa87", ":ed25519:ed448", ""}) {
+    const std::string list = std::string(kSignatures) + more;
+    if (SSL_CTX_set1_sigalgs_list(context, list.c_str()) == 1 &&
+        SSL_CTX_set1_client_sigalgs_list(context, list.c_str()) == 1) {
+      break;
+    }
+  }
+  ERR_clear_error();
+}
+
+// A new context has the settings of the host's openssl.cnf. Not loading that file is no option,
+// because the application's own use of OpenSSL shares it.
+void undo_the_hosts_policy(SSL_CTX* context) {
+  SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_clear_options(context, SSL_OP_NO_TLSv1_3);
+  SSL_CTX_set_security_level(context, kSecurityLevel);
+  accept_the_usual_signatures(context);
+  // This would take the place of ca.pem.
+  SSL_CTX_set0_verify_cert_store(context, nullptr);
+}
+
 void set_policy(SSL_CTX* context) {
+  undo_the_hosts_policy(context);
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  // What ca.pem has is trusted, even if it is an intermediate of an authority that is not.
+  X509_STORE_set_flags(SSL_CTX_get_cert_store(context), X509_V_FLAG_PARTIAL_CHAIN);
   SSL_CTX_set_ciphersuites(
       context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
   prefer_a_quick_key_exchange(context);
@@ -66,6 +97,10 @@ Status Tls::load() {
                  fmt::format("cannot use {}: {}; `shardkeep certs` makes such files", file.string(),
                              take_openssl_error())};
   };
+  for (const std::filesystem::path& file : files_) {
+    const auto text = read_small_file(file);
+    if (!text) return Error{ErrorCode::kInvalid, text.error().message + "; `shardkeep certs` makes such files"};
+  }
   const OpenSslUse use;
   if (!use) return Error{ErrorCode::kUnavailable, "the process is exiting"};
   ERR_clear_error();

@@ -9,6 +9,7 @@
 #include <array>
 #include <charconv>
 #include <set>
+#include <sstream>
 
 #include "base/check.h"
 #include "base/hash.h"
@@ -82,9 +83,8 @@ std::optional<Claims> claims_in(std::string_view token) {
 
 Result<TokenKeys> TokenKeys::parse(std::string_view text) {
   TokenKeys keys;
-  for (const std::string_view line : split(text, '\n')) {
-    if (!line.empty()) keys.keys_.emplace_back(line);
-  }
+  std::istringstream words{std::string(text)};
+  for (std::string key; words >> key;) keys.keys_.push_back(std::move(key));
   const bool good = std::ranges::all_of(keys.keys_, [](const std::string& key) {
     return key.size() == kHexDigits && key.find_first_not_of("0123456789abcdef") == key.npos;
   });

@@ -26,6 +26,11 @@ Result<std::string> read_small_file(const std::filesystem::path& path) {
   std::string text;
   for (char letter = 0; text.size() < kMaxFileBytes && file.get(letter);) text += letter;
   if (file.bad()) return cannot("read", path);
+  if (text.find('\0') != std::string::npos) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("{} is in UTF-16, or is no text: save it as UTF-8", path.string())};
+  }
+  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
   return text;
 }
 

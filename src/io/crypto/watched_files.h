@@ -10,6 +10,9 @@
 
 namespace shardkeep {
 
+inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
+// For text, which it gives without a byte order mark.
 Result<std::string> read_small_file(const std::filesystem::path& path);
 // `replace_file` is atomic: readers see the old text or the new. A kSecret file is readable only by
 // this user.

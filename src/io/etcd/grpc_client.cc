@@ -86,7 +86,7 @@ class GrpcClient::Connection : public std::enable_shared_from_this<Connection> {
   template <typename Next>
   auto then(Next next) {
     return [self = shared_from_this(), next](error_code error, const auto&... result) {
-      if (!self->closed_) error ? self->fail(error.message()) : next(result...);
+      if (!self->closed_) error ? self->fail(error) : next(result...);
     };
   }
 
@@ -118,7 +118,13 @@ class GrpcClient::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void handshake() {
-    TlsSession session = server_.tls->start_calling(server_.host);
+    std::string name = server_.host;
+    if (name.ends_with('.')) name.pop_back();  // Neither certificates nor proxies have the root's.
+    TlsSession session = server_.tls->start_calling(name);
+    // A proxy chooses its backend by the name. An address may not be sent as one (RFC 6066).
+    error_code not_numeric;
+    asio::ip::make_address(name, not_numeric);
+    if (not_numeric) SSL_ctrl(session.get(), SSL_CTRL_SET_TLSEXT_HOSTNAME, TLSEXT_NAMETYPE_host_name, name.data());
     SSL_set_alpn_protos(session.get(), kHttp2Only.data(), kHttp2Only.size());
     secured_.emplace(socket_, session.release());
     secured_->async_handshake(asio::ssl::stream_base::client, then([this] { on_connected(); }));
@@ -179,9 +185,19 @@ class GrpcClient::Connection : public std::enable_shared_from_this<Connection> {
     });
   }
 
-  void fail(const std::string& why) {
+  // One side has not accepted the other's certificate or algorithms, which no retry will change.
+  void fail(const error_code& error) {
+    if (error.category() != asio::error::get_ssl_category()) return fail(error.message());
+    const long verdict = SSL_get_verify_result(secured_->native_handle());
+    fail(verdict == X509_V_OK
+             ? error.message()
+             : std::string("its certificate is not valid: ") + X509_verify_cert_error_string(verdict),
+         ErrorCode::kDenied);
+  }
+
+  void fail(const std::string& why, ErrorCode code = ErrorCode::kUnavailable) {
     close();
-    while (!waiting_.empty()) answer(waiting_.begin()->first, Error{ErrorCode::kUnavailable, why});
+    while (!waiting_.empty()) answer(waiting_.begin()->first, Error{code, why});
   }
 
   void close() {

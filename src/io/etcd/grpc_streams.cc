@@ -30,6 +30,12 @@ bool is_one_message(std::string_view bytes) {
   return bytes.size() >= kPrefixBytes && bytes.starts_with(prefix_for(bytes.size() - kPrefixBytes));
 }
 
+// gRPC's codes for a lack of permission, a missing method and a lack of credentials. etcd calls a
+// certificate without a common name an invalid argument.
+bool is_refusal(std::string_view status, std::string_view complaint) {
+  return status == "7" || status == "12" || status == "16" || complaint.ends_with("user name is empty");
+}
+
 // nghttp2 copies both, and changes neither.
 nghttp2_nv header(std::string_view name, std::string_view value) {
   const auto bytes = [](std::string_view text) {
@@ -62,7 +68,7 @@ struct GrpcStreams::Callbacks {
     Stream* stream = find(self, frame->hd.stream_id);
     if (stream == nullptr) return 0;
     const std::string text(text_of(value, value_size));
-    if (text_of(name, name_size) == "grpc-status") stream->ok = text == "0";
+    if (text_of(name, name_size) == "grpc-status") stream->status = text;
     if (text_of(name, name_size) == "grpc-message") stream->complaint = printable(text);
     return 0;
   }
@@ -79,11 +85,12 @@ struct GrpcStreams::Callbacks {
     Stream* stream = find(self, id);
     if (stream == nullptr) return 0;
     auto& streams = *static_cast<GrpcStreams*>(self);
-    if (stream->ok && is_one_message(stream->reply)) {
+    if (stream->status == "0" && is_one_message(stream->reply)) {
       streams.ended_.push_back({id, stream->reply.substr(kPrefixBytes)});
     } else {
       if (stream->complaint.empty()) stream->complaint = "the call ended without an answer";
-      streams.ended_.push_back({id, Error{ErrorCode::kUnavailable, stream->complaint}});
+      const bool refuses = is_refusal(stream->status, stream->complaint);
+      streams.ended_.push_back({id, Error{refuses ? ErrorCode::kDenied : ErrorCode::kUnavailable, stream->complaint}});
     }
     streams.streams_.erase(id);
     return 0;

@@ -42,7 +42,7 @@ class GrpcStreams {
     std::string request;
     size_t sent_bytes = 0;
     std::string reply;
-    bool ok = false;
+    std::string status;
     std::string complaint;
   };
   struct Callbacks;

@@ -136,8 +136,12 @@ void sum_up(ClusterReport& cluster) {
   for (const std::string& name : cluster.safety.nodes_with_other_keys()) {
     cluster.alarms.push_back(fmt::format("{}: {}", name, repair::kOtherKeys));
   }
-  if (!cluster.catalog_answers) {
-    cluster.alarms.emplace_back("etcd has no quorum: sessions cannot be created or deleted");
+  // A node that etcd refuses has said so in its own alarm.
+  const auto is_refused = [](const ClusterReport::Node& node) {
+    return node.report.etcd_refuses_writes() && !node.report.etcd_out_of_reach();
+  };
+  if (!cluster.catalog_answers && std::ranges::none_of(cluster.nodes, is_refused)) {
+    cluster.alarms.emplace_back("etcd has no quorum, or is out of the nodes' reach: sessions cannot be created or deleted");
   }
 }
 
