@@ -157,7 +157,9 @@ class Node {
   void announce_when_ready(int checks) {
     if (server_->ready()) return spdlog::info("ready");
     if (checks % kChecksPerComplaint == 0) {
-      spdlog::warn("still waiting for etcd at {}", fmt::join(etcd_.listed(), ","));
+      const wire::NodeReport report = server_->report();
+      spdlog::warn("still waiting for etcd at {}{}", fmt::join(etcd_.listed(), ","),
+                   report.alarms().empty() ? "" : ": " + report.alarms(0));
     }
     start_check_ = loop_.runtime().clock.after(kStartCheckPeriod,
                                                [this, checks] { announce_when_ready(checks + 1); });

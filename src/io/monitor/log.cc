@@ -50,9 +50,9 @@ AlarmLogger::AlarmLogger(Clock& clock, std::function<wire::NodeReport()> report)
 void AlarmLogger::poll() {
   timer_ = clock_.after(kAlarmCheckPeriod, [this] { poll(); });
   const wire::NodeReport report = report_();
+  note_alarms(fmt::format("{}", fmt::join(report.alarms(), "; ")));
   if (!report.serving()) return;
   const wire::RepairReport& repair = report.repair();
-  note_alarms(fmt::format("{}", fmt::join(report.alarms(), "; ")));
   note("blocks_lost", repair.lost_blocks() > 0,
        fmt::format("{} blocks are lost; `shardkeep status` names the sessions, and says whether "
                    "nodes that are down could bring them back",
