@@ -101,7 +101,11 @@ TEST_F(RisingLoad, GoodputHoldsWhenTheMachineDropsPackets) {
   EXPECT_GE(worst_goodput(100), 70);
 }
 
-TEST_F(RisingLoad, ControlGoodputHoldsWithALongQueue) { EXPECT_GE(worst_goodput(1000), 70); }
+// It is missed by less here, and only with about half of all seeds.
+TEST_F(RisingLoad, GoodputHoldsWithALongQueue) {
+  KNOWN_BUG_MAY_PASS("H70", "worst_goodput.*actual: 6[0-9] ");
+  EXPECT_GE(worst_goodput(1000), 70);
+}
 
 TEST_F(RisingLoad, WritesAreSoonTimelyAfterTheNodesWereOverloaded) {
   KNOWN_BUG("H71", "late_writes_after");
