@@ -431,7 +431,6 @@ int run(int argc, char** argv) {
   add_eviction(app, in);
   add_secret_commands(app);
 
-
   allow_many_connections();
   try {
     app.parse(argc, argv);

@@ -5,7 +5,8 @@
 
 namespace shardkeep::cli {
 
-// Turns "1.5GiB", "1.5 Gi" or "1500MB" into whole bytes. A unit with an i counts in powers of 1,024.
+// Turns "1.5GiB", "1.5 Gi" or "1500MB" into whole bytes. A unit with an i counts in powers of
+// 1,024.
 CLI::Validator as_bytes();
 
 }  // namespace shardkeep::cli

@@ -427,7 +427,8 @@ void Catalog::compact(std::string_view counter) {
           status.error().message);
     }
     if (compaction_alarm_.empty()) return;
-    compaction_ = runtime_.clock.after(kRefusedCompactionRetryDelay, [this, counter] { compact(counter); });
+    compaction_ =
+        runtime_.clock.after(kRefusedCompactionRetryDelay, [this, counter] { compact(counter); });
   });
 }
 

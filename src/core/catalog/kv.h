@@ -100,7 +100,9 @@ inline bool is_too_far_behind(const Error& error) {
 // An error has these words if it comes from certificates or permissions, so only an operator can
 // end it.
 inline constexpr std::string_view kRefusal = " cannot be used";
-inline bool is_refusal(const Error& error) { return error.message.find(kRefusal) != std::string::npos; }
+inline bool is_refusal(const Error& error) {
+  return error.message.find(kRefusal) != std::string::npos;
+}
 
 inline std::vector<Kv*> pointers_to(const std::vector<std::unique_ptr<Kv>>& members) {
   std::vector<Kv*> pointers;

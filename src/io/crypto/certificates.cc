@@ -59,7 +59,8 @@ Result<Identity> issue(const std::string& title, int days, const Extensions& ext
   made.certificate.reset(X509_new());
   if (issuer == nullptr) issuer = &made;
   X509* certificate = made.certificate.get();
-  bool good = made.key && certificate != nullptr && describe(certificate, title, days, issuer == &made, earlier) &&
+  bool good = made.key && certificate != nullptr &&
+              describe(certificate, title, days, issuer == &made, earlier) &&
               X509_set_pubkey(certificate, made.key.get()) == 1 &&
               X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get()));
   X509V3_CTX context{};

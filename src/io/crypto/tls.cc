@@ -99,7 +99,9 @@ Status Tls::load() {
   };
   for (const std::filesystem::path& file : files_) {
     const auto text = read_small_file(file);
-    if (!text) return Error{ErrorCode::kInvalid, text.error().message + "; `shardkeep certs` makes such files"};
+    if (!text)
+      return Error{ErrorCode::kInvalid,
+                   text.error().message + "; `shardkeep certs` makes such files"};
   }
   const OpenSslUse use;
   if (!use) return Error{ErrorCode::kUnavailable, "the process is exiting"};

@@ -105,7 +105,8 @@ class EtcdMember : public Kv {
   Error named(const Error& error) const {
     const bool full = error.message.ends_with("database space exceeded");
     return {full ? ErrorCode::kFull : ErrorCode::kUnavailable,
-            fmt::format("{}{}: {}", name_, error.code == ErrorCode::kDenied ? kRefusal : "", error.message)};
+            fmt::format("{}{}: {}", name_, error.code == ErrorCode::kDenied ? kRefusal : "",
+                        error.message)};
   }
 
   std::string name_;

@@ -124,7 +124,8 @@ class GrpcClient::Connection : public std::enable_shared_from_this<Connection> {
     // A proxy chooses its backend by the name. An address may not be sent as one (RFC 6066).
     error_code not_numeric;
     asio::ip::make_address(name, not_numeric);
-    if (not_numeric) SSL_ctrl(session.get(), SSL_CTRL_SET_TLSEXT_HOSTNAME, TLSEXT_NAMETYPE_host_name, name.data());
+    if (not_numeric)
+      SSL_ctrl(session.get(), SSL_CTRL_SET_TLSEXT_HOSTNAME, TLSEXT_NAMETYPE_host_name, name.data());
     SSL_set_alpn_protos(session.get(), kHttp2Only.data(), kHttp2Only.size());
     secured_.emplace(socket_, session.release());
     secured_->async_handshake(asio::ssl::stream_base::client, then([this] { on_connected(); }));
@@ -189,9 +190,9 @@ class GrpcClient::Connection : public std::enable_shared_from_this<Connection> {
   void fail(const error_code& error) {
     if (error.category() != asio::error::get_ssl_category()) return fail(error.message());
     const long verdict = SSL_get_verify_result(secured_->native_handle());
-    fail(verdict == X509_V_OK
-             ? error.message()
-             : std::string("its certificate is not valid: ") + X509_verify_cert_error_string(verdict),
+    fail(verdict == X509_V_OK ? error.message()
+                              : std::string("its certificate is not valid: ") +
+                                    X509_verify_cert_error_string(verdict),
          ErrorCode::kDenied);
   }
 

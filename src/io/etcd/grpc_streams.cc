@@ -33,7 +33,8 @@ bool is_one_message(std::string_view bytes) {
 // gRPC's codes for a lack of permission, a missing method and a lack of credentials. etcd calls a
 // certificate without a common name an invalid argument.
 bool is_refusal(std::string_view status, std::string_view complaint) {
-  return status == "7" || status == "12" || status == "16" || complaint.ends_with("user name is empty");
+  return status == "7" || status == "12" || status == "16" ||
+         complaint.ends_with("user name is empty");
 }
 
 // nghttp2 copies both, and changes neither.
@@ -90,7 +91,8 @@ struct GrpcStreams::Callbacks {
     } else {
       if (stream->complaint.empty()) stream->complaint = "the call ended without an answer";
       const bool refuses = is_refusal(stream->status, stream->complaint);
-      streams.ended_.push_back({id, Error{refuses ? ErrorCode::kDenied : ErrorCode::kUnavailable, stream->complaint}});
+      streams.ended_.push_back(
+          {id, Error{refuses ? ErrorCode::kDenied : ErrorCode::kUnavailable, stream->complaint}});
     }
     streams.streams_.erase(id);
     return 0;

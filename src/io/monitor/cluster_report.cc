@@ -141,7 +141,8 @@ void sum_up(ClusterReport& cluster) {
     return node.report.etcd_refuses_writes() && !node.report.etcd_out_of_reach();
   };
   if (!cluster.catalog_answers && std::ranges::none_of(cluster.nodes, is_refused)) {
-    cluster.alarms.emplace_back("etcd has no quorum, or is out of the nodes' reach: sessions cannot be created or deleted");
+    cluster.alarms.emplace_back(
+        "etcd has no quorum, or is out of the nodes' reach: sessions cannot be created or deleted");
   }
 }
 

@@ -31,7 +31,8 @@ WebAnswer refusal(unsigned status, const std::string& why) {
 
 WebAnswer readiness(const wire::NodeReport& report, bool with_names) {
   if (!report.ready()) {
-    return refusal(503, "starting, stopping, or waiting for etcd" + (report.alarms().empty() ? "" : ": " + report.alarms(0)));
+    return refusal(503, "starting, stopping, or waiting for etcd" +
+                            (report.alarms().empty() ? "" : ": " + report.alarms(0)));
   }
   if (!report.has_held_up_by()) return {.body = "ready\n"};
   return refusal(503, "serving, but it is not safe yet to stop the next node:\n" +

@@ -298,11 +298,12 @@ Result<std::unique_ptr<Listening>> listen(boost::asio::io_context& io, Runtime& 
   // Debian's /etc/hosts gives a machine's own name 127.0.1.1, while others get its real address.
   const auto ip = found.begin()->endpoint().address();
   if (ip.is_loopback() && !is_loopback(parsed->host)) {
-    return cannot(ErrorCode::kInvalid,
-                  fmt::format("here that name means {}, which is loopback, so no other machine could "
-                              "connect. Listen at the machine's address, and give the name as "
-                              "--advertise. For a cluster on one machine, write localhost",
-                              ip.to_string()));
+    return cannot(
+        ErrorCode::kInvalid,
+        fmt::format("here that name means {}, which is loopback, so no other machine could "
+                    "connect. Listen at the machine's address, and give the name as "
+                    "--advertise. For a cluster on one machine, write localhost",
+                    ip.to_string()));
   }
   auto socket = start_listening(io, *found.begin(), first_mark(options));
   if (!socket) return cannot(socket.error().code, socket.error().message);
