@@ -22,7 +22,15 @@ from isolation import require_namespaces
 PROGRAM = Path(shardkeep.__file__).parent / "bin" / "shardkeep"
 ROOT = Path(__file__).resolve().parents[3]
 PORT = 22600
-FOUNDING_FLAGS = "--etcd --config --tls --cluster --tolerance --max-k --critical-parity".split()
+FOUNDING_FLAGS = [
+    "--etcd",
+    "--config",
+    "--tls",
+    "--cluster",
+    "--tolerance",
+    "--max-k",
+    "--critical-parity",
+]
 
 
 def until(probe, seconds=40):
