@@ -34,6 +34,7 @@ finished experiments that have been removed since.
 ## Nodes and the catalog
 
 - [identity](identity.md): a node refuses to start under another name, rack or cluster.
+- [identity-is-given](identity-is-given.md): only a command founds a cluster, and nodes and seeds are given its id.
 - [arena](arena.md): a layout that survives SIGKILL at any instruction.
 - [witness](witness.md): how a node proves after a crash that its memory is unbroken.
 - [safe-to-stop](safe-to-stop.md): whether a node may stop is a fact about the sessions, and not about the last node.
@@ -131,7 +132,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L60](bug-L60-partial-firewall.md): a firewall that spared one neighbour hid a node that was shut in.
 - [L90](bug-L90-node-cut-off-from-half.md): blocks stayed without margin beside a node that half of the cluster could not reach.
 - [L61](bug-L61-end-known-again.md): `ok-to-stop` did not wait for the repair of a session whose end had been unknown.
-- [L65](bug-L65-move-or-mistake.md): a new machine in the wrong cluster reports ready. **Open, at least in part.**
+- [L65](bug-L65-move-or-mistake.md): a new machine in the wrong cluster reports ready.
 - [L66](bug-L66-restore-undoes-a-deletion.md): a restore of etcd undid a forced deletion.
 - [L67](bug-L67-forgotten-members-after-a-restore.md): members that were forgotten after a restore were never asked.
 - [L68](bug-L68-stale-note-of-a-deletion.md): an old note of a deletion made an intact session lost.
@@ -314,11 +315,12 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H155](bug-H155-no-verdict-beside-a-stub.md): a resume timed out without a verdict while a stub was withheld.
 - [H158](bug-H158-successor-at-the-address.md): an old handle never reported a loss if a holder's machine had been replaced.
 - [H141](bug-H141-restarts-without-etcd.md): restarts during an outage of etcd delay a client by 5 s. **Open, at least in part.**
-- [H182](bug-H182-move-without-etcd.md): a member that moves while etcd has no majority can count as replaced. **Open, at least in part.**
+- [H182](bug-H182-move-without-etcd.md): a member that moves while etcd has no majority can count as replaced.
 - [H188](bug-H188-one-id-for-two-extents.md): a manifest with one id for two extents crashed its reader.
 - [H189](bug-H189-chunks-out-of-order.md): chunks that vLLM offered out of order were stored twice, and hid a branch.
 - [H195](bug-H195-bare-oserror.md): without a free descriptor, a Python call raised a bare `OSError`.
-- [H186](bug-H186-one-live-seed.md): a new client misses the only live seed of a long list. **Open, at least in part.**
+- [H186](bug-H186-one-live-seed.md): a new client misses the only live seed of a long list.
+- [H307, H308, H309, T301](bug-H307-others-etcd-and-tls.md): other people's etcd, authorities, hosts and editors.
 - [H240](bug-H240-no-verdict-on-a-damaged-block.md): a read of a damaged block can time out in place of a verdict. **Open, at least in part.**
 - [H159](bug-H159-own-eviction.md): a promotion rolls without end while it awaits its own session's eviction. **Open, at least in part.**
 - [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks took no large ones.

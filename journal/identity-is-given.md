@@ -40,4 +40,5 @@ The lab cannot start a build from before this change.
 
 **Tests that had passed by luck.** Founding by command shifts every simulated seed, and five tests then failed. With 20 other seeds, the code before the change failed `LateSeal.*` 13 times,
 the goodput with a long queue 12 times, `Blame.ThreeDeadRacks*` 8 times and the truncation beside queued reads twice (all simulated). The first now forces the placement that it needs. The second is H70, and is marked so.
-The third was a fault: a dead machine that was both a seed and a holder counted as two witnesses against the client.
+In the third, the node that stands for a frozen one kept running, and rightly blamed itself. It is now paused too. My first guess, that a seed which is also a holder counts as two
+witnesses, was wrong.

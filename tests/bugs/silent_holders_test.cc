@@ -133,7 +133,9 @@ class FormerHolder : public RepairTest {
   }
 
   void drain_its_successor() {
-    steer([&](wire::Steer& s) { s.set_drain(successor->name()); });
+    wire::Request request;
+    request.mutable_steer()->set_drain(successor->name());
+    ASSERT_EQ(ask(*successor, request).status(), wire::Reply::OK);  // It reaches etcd.
     run_for(1min);
   }
 

@@ -219,9 +219,10 @@ class LateSeal : public testing::Test {
     ASSERT_TRUE(owner.append("a0", kCritical).ok());
     const std::vector<Node*> first = s.holders();
     GatePtr closing = s.hold(closed_marks());
-    GatePtr elsewhere = s.hold(requests(Request::kAgree) & to(hosts_of(first, 1, 6)));
+    GatePtr elsewhere = s.hold(requests(Request::kPing) & to(hosts_of(first, 1, 6)));
     restart_without_witness(*first[0]);  // The steward rolls, and six holders are left out.
     ASSERT_TRUE(s.until_held(closing));
+    elsewhere.reset();
     const auto next = holders_of(s, s.manifest(kName)->successors(0));
     seal = s.hold(etcd_writes() & [](const Packet& packet) {
       return static_cast<const EtcdExchange&>(packet).txn().writes[0].key.ends_with(kName);

@@ -142,6 +142,7 @@ TEST(Blame, ThreeDeadRacksAndAFrozenNodeAreNoReasonEvenOnFourteenRacksOrForANewC
     const std::vector<Node*> holders = s.holders();
     for (int slot = 0; slot < 3; ++slot) holders[slot]->power_off();
     const GatePtr frozen = s.network().isolate({&holders[3]->host()});
+    holders[3]->process().pause();  // Or it may blame itself, and rightly.
     EXPECT_EQ(*a.read(0), "block");
     ScriptedSession b = *s.resume("b");
     for (int i = 0; i < 100; ++i) {

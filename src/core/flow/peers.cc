@@ -381,9 +381,7 @@ Peer* Peers::find(const wire::Member& member) {
 // A peer that is late already says nothing new about this process.
 void Peers::add_witness(Peer& peer, Time now) {
   if (peer.silence(now) > silence_timeout()) return;
-  // A machine that is both a seed and a holder has two peers, and is one witness.
-  const auto address_of = [](const Witness& witness) -> auto& { return witness.peer->address_; };
-  if (std::ranges::find(witnesses_, peer.address_, address_of) != witnesses_.end()) return;
+  if (std::ranges::find(witnesses_, &peer, &Witness::peer) != witnesses_.end()) return;
   if (witnesses_.size() == kWitnesses) witnesses_.erase(witnesses_.begin());
   witnesses_.push_back({&peer, now});
 }
