@@ -52,7 +52,7 @@ def blocks_of(manifest: dict, open_mark: dict, listings: dict) -> tuple[list[dic
     for index in range(length):
         extent, number, ballot = record = latest.get(index, (None, None, None))
         in_window = not manifest["critical_first"] <= index < length - manifest["critical_last"]
-        critical = tiers.get(index) == "PINNED" or (tiers.get(index) == "WINDOW" and in_window)
+        critical = tiers.get(index) == "PINNED" or in_window
         name = {"extent": extent, "record": number, "ballot": ballot}
         blocks.append(name | {"critical": critical, "held": held[record]})
     return blocks, sorted(set(gaps))

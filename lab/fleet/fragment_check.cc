@@ -8,9 +8,7 @@
 namespace shardkeep::fleet {
 namespace {
 
-bool is_bulk(const Log& log, uint32_t index) {
-  return log.table().class_of(index) == wire::RecordHeader::BULK;
-}
+bool is_bulk(const Log& log, uint32_t index) { return !log.table().is_critical(index); }
 
 int fragments_wanted(const wire::Code& code, bool bulk) {
   return (bulk ? bulk_spread(code) : critical_spread(code)).target;

@@ -5,6 +5,7 @@
 #include "sim/campaign/contents.h"
 #include "sim/campaign/limits.h"
 #include "sim/campaign/oracle_call.h"
+#include "sim/cluster/arena_snapshot.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -41,7 +42,7 @@ Model::Test Oracle::looks_like(const Handle& handle) {
       const BlockInfo info = log.table().info(index);
       const BlockState& block = state.blocks[index];
       if (info.size != block.size || info.name != block.name) return false;
-      if (block.critical && !info.critical) return false;
+      if (info.critical != block.critical) return false;
     }
     return true;
   };
@@ -129,7 +130,7 @@ void Oracle::check_write(const Call& call, const Edit& change, ByteView bytes,
           call, fmt::format("it was acknowledged, with index {}", *index));
   tracked.last_acknowledged = call.number;
   tracked.has_lost_its_end = false;
-  // A truncation or a demotion that changes nothing writes no record.
+  if (change.kind == Edit::Kind::kTruncate) check_protection(call);
   if (is_append || change.kind == Edit::Kind::kOverwrite) {
     ctx_.evictions.note_use(*tracked.handle.lock(), call.since);
   }
@@ -145,6 +146,37 @@ void Oracle::check_placement(const Call& call, uint32_t index, ByteView bytes) {
   const int margin = ctx_.acks.margin_of(bytes);
   if (margin >= ctx_.tolerance(critical)) return;
   require(false, call, fmt::format("it was acknowledged with a margin of {} racks", margin));
+}
+
+// A truncation that says *protected* has left what it brought back on enough racks.
+void Oracle::check_protection(const Call& call) {
+  TrackedHandle& tracked = *call.tracked;
+  const HandlePtr handle = tracked.handle.lock();
+  tracked.unprotected.push_back(call.number);
+  if (!handle->is_window_protected()) return;
+  const std::vector<CallNumber> truncations = std::exchange(tracked.unprotected, {});
+  for (const CallNumber truncation : truncations) protected_[truncation] = latest_call_;
+  const Log& log = handle->log();
+  const auto manifest = ctx_.cluster.manifest(name_);
+  if (latest_write_ != call.number || !manifest || manifest->id() != log.manifest().id()) return;
+  const State& state = model_.some_state();
+  for (uint32_t index = 0; index < state.blocks.size(); ++index) {
+    if (std::ranges::count(truncations, state.blocks[index].brought_back_by) == 0) continue;
+    const Version* version = log.certain_version(index);
+    const wire::Extent* extent = version ? find_extent(*manifest, version->extent) : nullptr;
+    if (!extent) continue;
+    const int racks = ArenaSnapshot(ctx_.cluster).racks_with(*extent, version->record()) +
+                      ctx_.ledger.fragments_out(version->extent, version->record(),
+                                                call.client.host(), call.since);
+    require(racks >= static_cast<int>(extent->code().k()) + ctx_.tolerance(true), call,
+            fmt::format("it said protected, and block {} has been on only {} racks", index, racks));
+  }
+}
+
+bool Oracle::has_critical_parity(const BlockState& block, const Call& call) const {
+  const auto said = protected_.find(block.brought_back_by);
+  return block.critical &&
+         (block.brought_back_by == 0 || (said != protected_.end() && said->second < call.number));
 }
 
 void Oracle::check_block(const Call& call, uint32_t index, const Block& block) {
@@ -205,7 +237,7 @@ void Oracle::check_timeout(const Call& call) {
 
 void Oracle::check_lost_block(const Call& call, uint32_t index) {
   const bool critical = !model_.could_see(call.number, [&](const State& state) {
-    return index < state.blocks.size() && !state.blocks[index].critical;
+    return index < state.blocks.size() && !has_critical_parity(state.blocks[index], call);
   });
   const auto was_lost_before = [&](const State& state) {
     return index < state.blocks.size() && lost_writes_.contains(state.blocks[index].bytes);

@@ -164,6 +164,7 @@ void Oracle::write(const TrackedHandlePtr& tracked, Edit change, Duration timeou
   change.handle = tracked->number;
   const CallPtr call =
       begin(*tracked->client, tracked, model_.begin(change), sim::describe(change));
+  latest_write_ = call->number;
   writes_by_size_.emplace(change.size, call->number);
   const auto bytes =
       std::make_shared<Memory>(contents_of(contents_seed_, call->number, change.size));

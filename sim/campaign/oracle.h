@@ -44,6 +44,7 @@ struct TrackedHandle {
   CallNumber last_acknowledged = number;  // Of its writes.
   CallNumber fenced_before = UINT32_MAX;  // Calls from this one on began after it was told so.
   bool has_lost_its_end = false;          // It has said so, and has given no good answer since.
+  std::vector<CallNumber> unprotected;    // Its truncations since it last said *protected*.
   PipelineCheck pipeline;
   uint64_t failures_before_pipeline = 0;  // What the library keeps for `pipelined` writes.
 };
@@ -101,6 +102,8 @@ class Oracle {
   void check_write(const Call& call, const Edit& change, ByteView bytes,
                    const Result<uint32_t>& index);
   void check_placement(const Call& call, uint32_t index, ByteView bytes);
+  void check_protection(const Call& call);
+  bool has_critical_parity(const BlockState& block, const Call& call) const;
   void check_block(const Call& call, uint32_t index, const Block& block);
   void check_error(const Call& call, const Error& error, std::optional<uint32_t> index = {});
   void check_lost_end(const Call& call, const Error& error);
@@ -117,6 +120,9 @@ class Oracle {
   Model model_;
   size_t calls_in_progress_ = 0;
   CallNumber latest_call_ = 0;
+  CallNumber latest_write_ = 0;
+  // For each truncation whose window was called protected, the latest call at that time.
+  std::map<CallNumber, CallNumber> protected_;
   bool keeps_losses_ = false;         // During `find_lost_blocks`.
   std::set<CallNumber> lost_writes_;  // Those whose bytes it has found lost.
   std::multimap<size_t, CallNumber> writes_by_size_;

@@ -96,9 +96,9 @@ inline constexpr std::array kRareBranches{
     "write.behind_a_failure",
     "write.hedges",
     "write.housekeeping_given_up",
-    "write.promotions",
     "write.sent_again",
     "write.short_of_target",
+    "write.waits_for_parity",
 };
 
 }  // namespace shardkeep::sim

@@ -89,7 +89,7 @@ std::string find_shortfall(Cluster& cluster, const wire::Manifest& manifest, con
   }
   const bool has_lost_blocks = log.last_gap() || std::ranges::any_of(spreads, &Spread::is_lost);
   for (const Spread& spread : spreads) {
-    const bool critical = log.table().info(spread.index).critical || log.is_left_bulk(spread.index);
+    const bool critical = log.table().info(spread.index).critical;
     const int wanted = fragments_wanted(*spread.extent, critical);
     if (spread.is_lost() || spread.racks >= wanted) continue;
     return fmt::format("block {} of {}, in extent {}, is in {} racks and not in {}", spread.index,

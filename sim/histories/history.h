@@ -99,7 +99,7 @@ class History {
   void excuse(Session& session);
   void check_that_nothing_is_destroyed();
   void judge_error(Session& session, const char* call, const Error& error, Duration began,
-                   std::optional<uint32_t> index, uint32_t truncated_to = 0);
+                   std::optional<uint32_t> index);
   bool needs_a_node_that_has_moved(Session& session, uint32_t index, Duration since);
 
   // Once nothing has changed for a while, every call gets its answer, even if that is *lost*.

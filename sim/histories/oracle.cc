@@ -66,7 +66,7 @@ void History::check_that_nothing_is_destroyed() {
 }
 
 void History::judge_error(Session& session, const char* call, const Error& error, Duration began,
-                          std::optional<uint32_t> index, uint32_t truncated_to) {
+                          std::optional<uint32_t> index) {
   const bool is_lost = error.is_loss(), is_end = error.lost_blocks.empty();
   const bool is_final = error.code == ErrorCode::kLost;
   const std::string what = fmt::format("{} of {} says {}", call, session.name, error.message);
@@ -123,11 +123,6 @@ void History::judge_error(Session& session, const char* call, const Error& error
     return;
   if (index && margin_of(held, session, *index) < 0) return;
   if (index && is_lost && !is_final && needs_a_node_that_has_moved(session, *index, since)) return;
-  // A truncation first reads what it brings back into the window, or waits until that is lost.
-  const uint32_t window = std::min(truncated_to, session.manifest->critical_last());
-  for (uint32_t i = truncated_to - window; i < truncated_to && !is_lost; ++i) {
-    if (i < session.blocks.size() && margin_of(held, session, i) < 0) return;
-  }
   // The reserve for truncations is only a few hundred bytes in such small arenas.
   if (writes && ((is_lost && !is_end) || (fills_up_ && (call == std::string("a write") ||
                                                         what.find("full") != std::string::npos))))

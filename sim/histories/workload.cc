@@ -174,7 +174,7 @@ void History::write(Session& session, Change::Kind kind, uint32_t index) {
     if (last_destruction_ >= began) excuse(session);
     if (!result)
       judge_error(session, kind == Change::Kind::kTruncate ? "a truncation" : "a write",
-                  result.error(), began, {}, kind == Change::Kind::kTruncate ? index : 0);
+                  result.error(), began, {});
     work(session);
   };
   session.handle.lock()->change(std::move(change), kScriptTimeout, done);

@@ -20,6 +20,7 @@ void put(State& state, size_t index, const Edit& change, CallNumber call) {
   if (!change.name.empty()) block.name = change.name;
   block.pinned = change.critical.value_or(block.pinned);
   block.critical = block.pinned || in_window(state, index);
+  block.brought_back_by = 0;
 }
 
 bool write(State& state, const Edit& change, CallNumber call) {
@@ -34,11 +35,12 @@ bool write(State& state, const Edit& change, CallNumber call) {
     put(state, change.index, change, call);
   } else {
     state.blocks[change.index].pinned = false;
-    state.blocks[change.index].critical = false;
   }
   for (size_t index = 0; index < state.blocks.size(); ++index) {
     BlockState& block = state.blocks[index];
-    block.critical = block.critical && (block.pinned || in_window(state, index));
+    const bool critical = block.pinned || in_window(state, index);
+    if (critical != block.critical) block.brought_back_by = critical ? call : 0;
+    block.critical = critical;
   }
   return true;
 }

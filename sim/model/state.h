@@ -18,9 +18,10 @@ struct BlockState {
   uint32_t size = 0;
   std::string name;
   bool pinned = false;
-  // True only if the block is guaranteed to be critical, which it is not while a truncation may
-  // still be promoting it.
-  bool critical = false;
+  bool critical = false;  // Whether it is pinned or in the window.
+  // The truncation that has made it critical, if it has not been written since. It may lack a
+  // critical block's parity until that truncation's handle has said otherwise.
+  CallNumber brought_back_by = 0;
 
   bool operator==(const BlockState&) const = default;
 };

@@ -1,7 +1,6 @@
 // What a cluster must still do when it takes no more appends.
-#include "tests/bugs/known_bug.h"
 #include "tests/core/repair/rig.h"
-#include "tests/scenarios/scenario.h"
+#include "tests/scenarios/window.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -23,12 +22,11 @@ class LongWindowInAFullCluster : public RepairTest {
   std::optional<ScriptedSession> session_;
 };
 
-// Each block that returns to the window would wait in vain for room.
 TEST_F(LongWindowInAFullCluster, IsTruncatedAndThenBecomesCritical) {
   ASSERT_EQ(session_->truncate(kWindow).outcome(), "ok");
   run_for(2min);
-  for (uint32_t i = 0; i < kWindow; ++i)
-    ASSERT_TRUE(session_->handle().log().table().info(i).critical) << i;
+  EXPECT_THAT(classes_of(*session_), testing::Each(true));
+  EXPECT_THAT(racks_of(cluster(), *session_), testing::Each(kCriticalCopies));
 }
 
 TEST_F(LongWindowInAFullCluster, IsTruncatedWhileEtcdIsDown) {
@@ -41,8 +39,8 @@ TEST_F(LongWindowInAFullCluster, IsCriticalAtOnceIfOtherNodesHaveRoom) {
   for (int rack = 0; rack < 14; ++rack) cluster().add_node(fmt::format("empty-{}", rack));
   run_for(3s);
   for (int member = 0; member < cluster().etcd().size(); ++member) cluster().etcd().freeze(member);
-  ASSERT_EQ(session_->truncate(kWindow).outcome(), "ok");
-  EXPECT_TRUE(session_->handle().log().table().info(kWindow - 1).critical);
+  ASSERT_EQ(*truncation(*session_, kWindow), "protected");
+  EXPECT_THAT(racks_of(cluster(), *session_), testing::Each(testing::Ge(kCriticalCopies - 1)));
 }
 
 // The owner cannot tell this from a cluster with room elsewhere, so it must not refuse either.
@@ -76,10 +74,11 @@ class TruncationOnFullNodes : public testing::Test {
     s.stop_etcd();
   }
   bool is_critical(uint32_t index) { return a.handle().log().table().info(index).critical; }
-  // Runs until the truncation is in the log, and keeps the promotions after it from being read.
+  // Runs until the truncation is in the log, and keeps the steward from adding parity.
   GatePtr until_cut() {
-    EXPECT_TRUE(s.world().run_until([&] { return a.handle().log().table().size() == 4; }));
-    return s.hold(requests(Request::kGet) & from(a.host()));
+    GatePtr no_parity = s.hold(requests(Request::kRestore));
+    EXPECT_TRUE(s.world().run_until([&] { return a.handle().log().table().size() < 6; }));
+    return no_parity;
   }
   void expect_the_window_to_survive_three_racks() {
     a.client().crash();
@@ -98,58 +97,51 @@ class TruncationOnFullNodes : public testing::Test {
 
 TEST_F(TruncationOnFullNodes, LeavesAWindowThatSurvivesThreeRacks) {
   fill(block.size());
-  ASSERT_EQ(a.truncate(4).outcome(), "ok");
+  ASSERT_EQ(*truncation(a, 4), "protected");
   EXPECT_TRUE(is_critical(2) && is_critical(3));
   expect_the_window_to_survive_three_racks();
 }
 
 TEST_F(TruncationOnFullNodes, DoesSoTooIfItFreesTooLittle) {
   fill(1);
-  ASSERT_EQ(a.truncate(4).outcome(), "ok");
+  ASSERT_EQ(*truncation(a, 4), "protected");
   expect_the_window_to_survive_three_racks();
 }
 
 TEST_F(TruncationOnFullNodes, CallsTheWindowCriticalIfItFreesTooLittle) {
-  KNOWN_BUG("L132", "is_critical.*Actual: false");
   fill(1);
-  ASSERT_EQ(a.truncate(4).outcome(), "ok");
+  ASSERT_EQ(*truncation(a, 4), "protected");
   EXPECT_TRUE(is_critical(2) && is_critical(3));
 }
 
-TEST_F(TruncationOnFullNodes, IsNotPassedByTheWritesBehindIt) {
+TEST_F(TruncationOnFullNodes, TakesEffectBeforeTheWritesBehindIt) {
   fill(block.size());
-  const auto cut = a.truncate(4);
-  const auto demoted = a.demote(2);
+  const auto cut = truncation(a, 4);
   const auto appended = a.append("next");
-  GatePtr unread = until_cut();
-  s.wait(1s);
-  EXPECT_FALSE(cut.is_ready() || demoted.is_ready() || appended.is_ready());
-  unread.reset();
-  ASSERT_TRUE(cut.ok() && demoted.ok());
+  EXPECT_EQ(*cut, "protected");
   EXPECT_EQ(*appended, 4);
   s.wait(1min);
-  EXPECT_TRUE(!is_critical(2) && is_critical(3) && is_critical(4));
+  EXPECT_THAT(classes_of(a), ElementsAre(false, false, false, true, true));
+  EXPECT_EQ(racks_of(s, a)[3], kCriticalCopies);
 }
 
-TEST_F(TruncationOnFullNodes, SucceedsAtItsDeadlineOnceItIsInTheLog) {
+TEST_F(TruncationOnFullNodes, SucceedsAtItsDeadlineOnceItIsInTheLogAndSaysWhatIsLeft) {
   fill(block.size());
-  const auto cut = a.truncate(4);
-  GatePtr unread = until_cut();
-  EXPECT_EQ(cut.outcome(), "ok");
-  unread.reset();
+  const auto cut = truncation(a, 4);
+  GatePtr no_parity = until_cut();
+  EXPECT_EQ(*cut, "unprotected");
+  no_parity.reset();
   EXPECT_EQ(*a.append("next"), 4);
   s.wait(1min);
-  EXPECT_TRUE(is_critical(3));
+  EXPECT_EQ(racks_of(s, a)[3], kCriticalCopies);
 }
 
-TEST_F(TruncationOnFullNodes, NeverFailsForSureOnceItIsInTheLog) {
+TEST_F(TruncationOnFullNodes, NeverFailsOnceItIsInTheLog) {
   fill(block.size());
-  const auto cut = a.truncate(4);
-  const auto appended = a.append("next");
-  const GatePtr unread = until_cut();
-  a.close();
-  EXPECT_TRUE(cut.wait().is(ErrorCode::kInDoubt));
-  EXPECT_EQ(appended.outcome(), "unavailable");
+  const auto cut = truncation(a, 4);
+  const GatePtr no_parity = until_cut();
+  a.handle().close();
+  EXPECT_EQ(*cut, "unprotected");
 }
 
 // A reboot makes every session roll, and each roll needs one more slot on each of its nodes.

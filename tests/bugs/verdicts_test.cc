@@ -147,8 +147,8 @@ TEST(ForcedDeletion, DoesNotLetALaterResumeWriteToTheDeletedSession) {
   EXPECT_THAT((*s.resume("fourth")).blocks(), ElementsAre("new", "acknowledged"));
 }
 
-// The last `critical_last` blocks are to survive any three racks. A truncation that meets a passing
-// outage leaves them bulk for good, and says nothing (writer.cc, `promotes_first`).
+// The last `critical_last` blocks are to survive any three racks. That holds again after a passing
+// outage, which kept the steward from adding their parity during the truncation.
 TEST(CriticalWindow, IsCriticalAgainAfterATruncationDuringAnOutage) {
   Scenario s;
   ScriptedSession a = s.create("a", {.critical_last = 2});
@@ -198,7 +198,7 @@ TEST_F(ForgottenHolders, DoNotKeepAnOpenHandleFromItsVerdict) {
   for (int attempt = 0; attempt < 3; ++attempt) EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
 }
 
-// A truncation first reads the blocks that return to the critical window.
+// The blocks that return to the critical window are lost.
 TEST_F(ForgottenHolders, NorFromTruncating) {
   lose_the_bulk_blocks(/*forget=*/true);
   for (int attempt = 0; attempt < 3; ++attempt) EXPECT_NE(a.truncate(3).outcome(), "unavailable");

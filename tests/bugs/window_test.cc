@@ -1,7 +1,7 @@
 // Blocks that a truncation brings into the critical window during an outage, and that stayed bulk.
+#include "tests/scenarios/window.h"
 #include "core/repair/scan/block_table.h"
 #include "tests/scenarios/hidden_headers.h"
-#include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -17,18 +17,20 @@ class WindowWithoutAnOwner : public testing::Test {
     a.close();
   }
 
-  bool is_the_last_block_critical_later() {
+  // In how many racks.
+  int last_block_later() {
     s.wait(10min);
     ScriptedSession reader = *s.open("reader");
     EXPECT_THAT(reader.blocks(), ElementsAre("a0", "a1", "a2"));
-    return reader.handle().log().table().info(2).critical;
+    EXPECT_THAT(classes_of(reader), ElementsAre(false, true, true));
+    return racks_of(s, reader)[2];
   }
 
   Scenario s;
 };
 
 TEST_F(WindowWithoutAnOwner, BecomesCriticalOnceItsHoldersAreBack) {
-  EXPECT_TRUE(is_the_last_block_critical_later());
+  EXPECT_EQ(last_block_later(), 12);
 }
 
 TEST_F(WindowWithoutAnOwner, SurvivesThreeRacksOnceItsHoldersAreBack) {
@@ -41,24 +43,25 @@ TEST_F(WindowWithoutAnOwner, SurvivesThreeRacksOnceItsHoldersAreBack) {
   EXPECT_THAT((*s.open("reader")).blocks(), ElementsAre("<lost_for_now>", "a1", "a2"));
 }
 
-TEST_F(WindowWithoutAnOwner, IsNotCalledCriticalBeforeItHasTheFragments) {
+TEST_F(WindowWithoutAnOwner, IsNotCalledProtectedBeforeItHasTheFragments) {
   const GatePtr no_repair = s.hold(requests(Request::kGet) & ~from(s.client("reader").host()));
-  EXPECT_FALSE(is_the_last_block_critical_later());
+  EXPECT_EQ(last_block_later(), 10);
+  ScriptedSession b = *s.resume("b");
+  EXPECT_EQ(protection(b).outcome(), "unavailable");
 }
 
-TEST_F(WindowWithoutAnOwner, IsCalledBulkAgainOnceAnOwnerHasDemotedIt) {
+TEST_F(WindowWithoutAnOwner, IsCalledBulkAgainOnceAnOwnerHasMovedIt) {
   s.wait(10min);
   ScriptedSession reader = *s.open("reader");
-  s.wait(1s);
-  ASSERT_TRUE(reader.handle().log().table().info(2).critical);
-  ASSERT_TRUE((*s.resume("b")).demote(2).ok());
+  ASSERT_THAT(classes_of(reader), ElementsAre(false, true, true));
+  ASSERT_TRUE((*s.resume("b")).append("a3").ok());
   ASSERT_TRUE(reader.read(0).ok());
-  EXPECT_FALSE(reader.handle().log().table().info(2).critical);
+  EXPECT_THAT(classes_of(reader), ElementsAre(false, false, true, true));
 }
 
 TEST_F(WindowWithoutAnOwner, ControlDoesSoAfterAResume) {
   ASSERT_TRUE(s.resume("b").ok());
-  EXPECT_TRUE(is_the_last_block_critical_later());
+  EXPECT_EQ(last_block_later(), 12);
 }
 
 // The block is demoted inside the window, leaves it, and is brought back by a truncation.
@@ -71,7 +74,7 @@ bool is_critical_again(bool during_an_outage) {
   EXPECT_TRUE(a.truncate(1).ok());
   outage.reset();
   s.wait(10min);
-  return a.handle().log().table().info(0).critical;
+  return classes_of(a)[0] && racks_of(s, a)[0] == 12;
 }
 
 TEST(DemotedInTheWindow, IsCriticalAgainAfterATruncationDuringAnOutage) {
@@ -81,7 +84,7 @@ TEST(DemotedInTheWindow, IsCriticalAgainAfterATruncationDuringAnOutage) {
 TEST(DemotedInTheWindow, ControlIsSoWithoutTheOutage) { EXPECT_TRUE(is_critical_again(false)); }
 
 // The same, but the block is lost together with its header from before it leaves the window until
-// after it has come back. The owner cannot end the demotion then, since the block might be pinned.
+// after it has come back.
 bool is_critical_after_a_gap(bool is_demoted) {
   constexpr uint32_t kWindow = 40;
   Shape shape{.racks = 3, .nodes_per_rack = 4, .limits = {.extent_records = 2}};
@@ -107,7 +110,9 @@ bool is_critical_after_a_gap(bool is_demoted) {
   for (Node* node : first) node->start();
   s.wait(10min);
   EXPECT_EQ(b.read(0).outcome(), "ok");
-  return b.handle().log().table().info(0).critical;
+  const wire::Code code = open_extent(b.handle().log().manifest()).code();
+  return classes_of(b)[0] &&
+         std::cmp_equal(racks_of(s, *s.open("reader"))[0], code.k() + code.critical_parity());
 }
 
 TEST(DemotedInTheWindow, IsCriticalAgainIfItLeftAndCameBackBehindAGap) {
@@ -122,8 +127,8 @@ TEST(DemotedInTheWindow, ControlBehindAGapWithoutTheDemotion) {
 // owner, which moves the window past block 1 alone, and back.
 class DepartedBehindAGap : public testing::Test {
  protected:
-  void leave_and_return(uint32_t critical_first = 0) {
-    ScriptedSession a = s.create("a", {.critical_first = critical_first, .critical_last = 3});
+  void leave_and_return() {
+    ScriptedSession a = s.create("a", {.critical_last = 3});
     for (int i = 0; i < 4; ++i) ASSERT_TRUE(a.append(block).ok());
     ASSERT_TRUE(a.demote(1).ok() && a.demote(2).ok());
     ASSERT_TRUE(a.write(0, block).ok() && a.write(3, block).ok());
@@ -139,10 +144,11 @@ class DepartedBehindAGap : public testing::Test {
     for (int i = 0; i < 40; ++i, s.wait(1s))
       ASSERT_TRUE(owner.write(index, "again", {.critical = false}).ok());
   }
-  std::vector<bool> classes_seen_by(const Future<ScriptedSession>& opened) {
-    const Table& table = (*opened).handle().log().table();
+  void expect_the_window_to_be_critical(const Future<ScriptedSession>& opened) {
+    const ScriptedSession session = *opened;
     s.wait(1min);
-    return {table.info(1).critical, table.info(2).critical};
+    EXPECT_THAT(classes_of(session), ElementsAre(false, true, true, true));
+    EXPECT_THAT(racks_of(s, session), ElementsAre(10, 12, 12, 12));
   }
 
   const std::string block = std::string(1000, 'x');
@@ -151,19 +157,19 @@ class DepartedBehindAGap : public testing::Test {
   std::optional<ScriptedSession> b;
 };
 
-TEST_F(DepartedBehindAGap, IsPromotedByTheNextOwnerAfterCompaction) {
+TEST_F(DepartedBehindAGap, IsCriticalForTheNextOwnerAfterCompaction) {
   leave_and_return();
   fill_extents(*b, 3);
   b->close();
   EXPECT_LE(s.manifest(kName)->extents_size(), 4);
-  EXPECT_THAT(classes_seen_by(s.resume("c")), ElementsAre(true, false));
+  expect_the_window_to_be_critical(s.resume("c"));
 }
 
 TEST_F(DepartedBehindAGap, GetsItsParityWithoutAnOwner) {
   leave_and_return();
   b->close();
   s.wait(10min);
-  EXPECT_THAT(classes_seen_by(s.open("reader")), ElementsAre(true, false));
+  expect_the_window_to_be_critical(s.open("reader"));
 }
 
 TEST_F(DepartedBehindAGap, GetsItFromAStewardThatHasRestarted) {
@@ -172,56 +178,58 @@ TEST_F(DepartedBehindAGap, GetsItFromAStewardThatHasRestarted) {
   for (Node& node : s.nodes()) node.crash();
   for (Node& node : s.nodes()) node.start();
   s.wait(10min);
-  EXPECT_THAT(classes_seen_by(s.open("reader")), ElementsAre(true, false));
+  expect_the_window_to_be_critical(s.open("reader"));
 }
 
-TEST_F(DepartedBehindAGap, StaysBulkIfItIsDemotedAgain) {
-  leave_and_return();
-  ASSERT_TRUE(b->demote(1).ok());
-  fill_extents(*b, 3);
-  b->close();
-  EXPECT_THAT(classes_seen_by(s.resume("c")), ElementsAre(false, false));
+// The log of a session with a window of two, as 0.2.0 wrote it. Its appends demoted the block that
+// left the window, or said in field 7 that it had departed. Field 6 kept a block bulk inside it.
+std::vector<wire::RecordHeader> log_of_the_last_release() {
+  using Header = wire::RecordHeader;
+  std::vector<Header> log;
+  const auto write = [&](uint32_t index, Header::Class tier) -> Header& {
+    Header& header = log.emplace_back();
+    header.mutable_block()->set_index(index);
+    header.mutable_block()->set_tier(tier);
+    return header;
+  };
+  write(0, Header::PINNED);
+  write(1, Header::WINDOW);
+  write(2, Header::PINNED);
+  write(3, Header::WINDOW).set_demotes(1);
+  write(4, Header::WINDOW).MergeFromString("\x38\x02");  // Block 2 departs.
+  write(5, Header::WINDOW).set_demotes(3);
+  write(6, Header::WINDOW).set_demotes(4);
+  log.emplace_back().set_demotes(0);
+  log.emplace_back().set_demotes(5);
+  log.back().MergeFromString("\x30\x01");  // On request.
+  log.emplace_back();                      // A truncation to six blocks, which left block 4 bulk.
+  for (uint32_t number = 0; Header & header : log) header.set_number(number++);
+  return log;
 }
 
-TEST_F(DepartedBehindAGap, StaysBulkAmongTheCriticalFirstWhichNeverLeave) {
-  leave_and_return(2);
-  ASSERT_TRUE(b->append("a4").ok() && b->append("a5").ok() && b->truncate(4).ok());
-  b->close();
-  s.wait(10min);
-  EXPECT_THAT(classes_seen_by(s.open("reader")), ElementsAre(false, true));
-  EXPECT_THAT(classes_seen_by(s.resume("c")), ElementsAre(false, true));
-}
-
-// Block 1 is outside the window while the extent with its departure is compacted away.
-TEST_F(DepartedBehindAGap, IsStillOwedAPromotionOnceItsDepartureHasBeenDropped) {
-  leave_and_return();
-  ASSERT_TRUE(b->append("a4").ok());
-  const ExtentId departure{open_extent(b->handle().log().manifest()).id()};
-  b->close();
-  ScriptedSession c = *s.resume("c");
-  fill_extents(c, 4);
-  c.close();
-  ASSERT_FALSE(find_extent(*s.manifest(kName), departure));
-  EXPECT_FALSE((*s.resume("d")).handle().log().is_bulk_on_request(1));
-}
-
-TEST(Departure, EndsOnlyEarlierRequestsForAStewardThatFollowsTheLog) {
-  wire::RecordHeader request;
-  request.set_demotes(0);
-  request.set_bulk_on_request(true);
-  wire::RecordHeader append;
-  append.mutable_block()->set_index(0);
-  repair::BlockTable table;
-  table.set_window(0, 1);
-  table.resize(1);
-  table.learn_newer(ExtentId{1}, append);
-  table.learn_newer(ExtentId{1}, request);
-  append.mutable_block()->set_index(1);
-  append.set_departs(0);
-  table.learn_newer(ExtentId{1}, append);
-  EXPECT_TRUE(table.is_critical(0));
-  table.learn_newer(ExtentId{1}, request);
-  EXPECT_FALSE(table.is_critical(0));
+TEST(LogOfTheLastRelease, KeepsItsPinsAndHasAWholeWindowForHandlesAndStewardsAlike) {
+  const std::vector<wire::RecordHeader> log = log_of_the_last_release();
+  wire::Extent extent;
+  extent.set_id(1);
+  Table table;
+  repair::BlockTable scanned;
+  repair::BlockTable followed;
+  const auto start = [](auto&... tables) {
+    ((tables.set_window({.last = 2}), tables.resize(6)), ...);
+  };
+  start(table, scanned, followed);
+  for (size_t i = 0; i < log.size(); ++i) {
+    ASSERT_TRUE(is_well_formed(log[i]));
+    table.learn(extent, log[i], {});
+    scanned.learn_older(ExtentId{1}, log[log.size() - 1 - i]);
+    followed.learn_newer(ExtentId{1}, log[i]);
+  }
+  for (uint32_t index = 0; const bool is_critical : {false, false, true, false, true, true}) {
+    EXPECT_EQ(table.info(index).critical, is_critical) << index;
+    EXPECT_EQ(scanned.is_critical(index), is_critical) << index;
+    EXPECT_EQ(followed.is_critical(index), is_critical) << index;
+    ++index;
+  }
 }
 
 }  // namespace

@@ -16,9 +16,17 @@ plant(EveryPartOfABatchCountsAsStored campaign core/flow/batcher.cc
 plant(AFragmentWithLostPiecesCountsAsStored IsNotNeededAfterHoldersRestartBetweenThePiecesOfAWrite
   core/stripe/upload.cc [[reply.set_status(wire::Reply::UNAVAILABLE);]] [[]])
 plant(CriticalBlocksAreSpreadLikeBulk campaign core/session/write/plan.cc
-  [[plan.stored_as_critical = tier != kBulk ||]] [[plan.stored_as_critical =]])
+  [[plan.stored_as_critical = critical ||]] [[plan.stored_as_critical =]])
 plant(AnOverwriteOfACriticalBlockIsSpreadLikeBulk AnAdoptedOverwriteOfACriticalBlockOutlivesThreeRacks
   core/session/write/plan.cc [[|| may_replace_critical;]] [[;]])
+plant(TheWindowIsOneBlockTooShort campaign core/session/records/table.cc
+  [[is_pinned(index), index, blocks, window_)]] [[is_pinned(index), index, blocks + 1, window_)]])
+plant(AWindowWithBulkParityIsCalledProtected campaign core/repair/plan/repair_plan.cc
+  [[>= critical_spread(state.extent.code()).least;]] [[>= bulk_spread(state.extent.code()).least;]])
+plant(AnyVerdictOnTheWindowWillDo IsNotAnsweredWithTheVerdictOnAnEarlierOne core/repair/steward/window_watch.cc
+  [[verdict_ && verdict_->end >= end]] [[verdict_ && (verdict_->end >= end || true)]])
+plant(ATrimIgnoresATruncation IsGivenUpIfTheSessionHasBecomeShorter core/repair/rebuild/trim.cc
+  [[end->mark.blocks() >= blocks_]] [[(end->mark.blocks() >= blocks_ || true)]])
 plant(HalfIsAMajority campaign core/paxos/rounds.cc
   [[++granted_ == needed_]] [[++granted_ == needed_ - 1]])
 plant(AWriteWhoseMarkWasSentFailsForSure campaign core/session/write/writer.cc
@@ -294,7 +302,7 @@ plant(AnExpiryDoesNotLookAgain AWriteJustBeforeTheStewardClosesCallsTheExpiryOff
 plant(RebuildersIgnorePriorities NoMarginThenResumedThenCriticalThenBulkAcrossSessionsAndStewards
   core/repair/rebuild/rebuilder.cc [[request.priority(), wire::REPAIR_NO_MARGIN,]] [[request.priority(), wire::MAINTENANCE,]])
 plant(AnOlderDemotionOutlivesAnOverwrite campaign core/repair/scan/block_table.cc
-  [[if (!demoted.has_record) demoted.bulk = true;]] [[demoted.bulk = true;]])
+  [[entries_[header.demotes()].is_demoted = true;]] [[entries_[header.demotes()].is_demoted = true, entries_[header.demotes()].is_pinned = false;]])
 plant(AnOlderRecordReplacesANewerOne campaign core/repair/scan/block_table.cc
   [[if (entry.has_record) return;]] [[]])
 plant(OnlyTheLastBatchIsRepaired campaign core/repair/steward/repair_pass.cc
@@ -354,8 +362,6 @@ plant(AProcessNeverBlamesItself AClientThatIsCutOffBlamesItselfAndGoesOnWhenTheP
   core/flow/peers.cc [[return are_most_late_ || now < blamed_until_;]] [[return false;]])
 plant(ARestartedReadLosesItsPlace ABatchKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten
   core/session/read/reader.cc [[.waiting_since = waiting_since_,]] [[.waiting_since = fetching_since_,]])
-plant(APromotionWaitsItsTurn ATruncationUnderAWindowDoesNotWaitBehindQueuedReads
-  core/session/write/writer.cc [[request{.index = index}]] [[request{.index = index, .timeout = 1h}]])
 plant(ABacklogIsServedInOrder ALargeBatchIsServedAndANewCallDoesNotWaitForIt
   core/flow/backlog.cc [[lately)) return queue.back();]] [[lately)) return queue.front();]])
 

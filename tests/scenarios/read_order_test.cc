@@ -82,7 +82,8 @@ TEST(Regression, ATruncationUnderAWindowDoesNotWaitBehindQueuedReads) {
   s.wait(10ms);
   const auto later = queue_reads(a, 40);  // A backlog serves the newest first.
   EXPECT_EQ(truncated.outcome(), "ok");
-  EXPECT_EQ(s.world().count("write.promotions"), 2);
+  EXPECT_EQ(s.world().count("write.waits_for_parity"), 1);
+  EXPECT_TRUE(a.handle().is_window_protected());
   EXPECT_GE(unfinished(earlier), 20);
   EXPECT_GE(unfinished(later), 20);
 }

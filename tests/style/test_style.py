@@ -26,11 +26,11 @@ LEVEL = {folder: level for level, line in enumerate(LAYERS) for folder in line}
 # The two largest folders have parts. Each is listed with the headers that others may include, from
 # the bottom up. A part includes only earlier ones, and the folder's own files may include any.
 PARTS = {
-    "core/session/records": {"table", "log", "log_cache"},
+    "core/session/records": {"block_class", "table", "log", "log_cache"},
     "core/session/context": {"context", "catalog_client", "coalescer", "seed_poll"},
     "core/session/log": {"log_end", "successor", "catch_up", "listing_steps"},
     "core/session/read": {"reader", "stream", "batch_read"},
-    "core/session/write": {"writer", "change", "compactor", "outbox", "promoter", "ttl_setter"},
+    "core/session/write": {"writer", "change", "compactor", "outbox", "ttl_setter"},
     "core/repair/context": {
         *("repair_context", "stewardship", "steps", "time_to_live", "questions")
     },
@@ -38,7 +38,7 @@ PARTS = {
         *("bulk_notes", "damage_reporter", "handicap", "loss_notes", "orphan_sweeper", "scrubber"),
         "total_loss",
     },
-    "core/repair/scan": {"log_summary", "extent_state", "slot_zones"},
+    "core/repair/scan": {"block_table", "log_summary", "extent_state", "slot_zones"},
     "core/repair/plan": {"guests", "repair_plan", "slot_assignment", "task_list"},
     "core/repair/rebuild": {
         *("rebuilder", "repair_tasks", "manifest_changes", "trim", "balance", "zones", "helpers"),

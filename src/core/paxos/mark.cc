@@ -37,7 +37,6 @@ void add_record(wire::Mark& mark, const wire::RecordHeader& record) {
   uint32_t lowest = length_of(mark) == 0 ? UINT32_MAX : mark.unchanged_below();
   if (record.has_block()) lowest = std::min(lowest, record.block().index());
   if (record.has_demotes()) lowest = std::min(lowest, record.demotes());
-  if (record.has_departs()) lowest = std::min(lowest, record.departs());
   mark.set_unchanged_below(lowest);
   if (record.block().tier() == wire::RecordHeader::PINNED) mark.set_pins(true);
   add_record(mark);

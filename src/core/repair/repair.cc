@@ -171,6 +171,8 @@ bool Repair::handle(const wire::Request& request, Responder& respond) {
     respond(reply, {});
   } else if (request.has_alert()) {
     respond(steward_.alert(request.alert()), {});
+  } else if (request.has_protect()) {
+    respond(steward_.protect(request.protect()), {});
   } else if (request.has_loss()) {
     loss_notes_.hear(request.loss());
     respond({}, {});

@@ -65,8 +65,12 @@ inline constexpr int kSlowdownWhenBusy = 3;
 inline constexpr Duration kGentleRollPeriod = 2s;
 // An incremental pass follows a write after this long, so that one pass covers many writes.
 inline constexpr Duration kScanAfterWrite = 1500ms;
-// A pass that finds a demotion is followed by another after this long, to trim the demoted block.
+// A pass that finds that a block has become bulk is followed by another after this long, to trim
+// it.
 inline constexpr Duration kScanAfterDemotion = 500ms;
+// A window that lacks parity waits this long for a pass that is running tasks, and then ends it. If
+// it did so at once, a session that is truncated all the time would never finish a move.
+inline constexpr Duration kWindowWaitsForOtherTasks = 2s;
 // One full pass follows once a session has not been written for this long.
 inline constexpr Duration kQuietAfter = 30s;
 // Every session gets a full pass this often, to find damage that no hint has reported.

@@ -7,7 +7,6 @@
 #include "core/session/read/batch_read.h"
 #include "core/session/read/stream.h"
 #include "core/session/write/compactor.h"
-#include "core/session/write/promoter.h"
 #include "core/session/write/ttl_setter.h"
 #include "core/session/write/writer.h"
 
@@ -45,7 +44,6 @@ Pending Handle::start(const wire::SessionView& view, log_end::Action action, Hea
     } else if (std::holds_alternative<log_end::Salvage>(action)) {
       log_.freeze();
     } else {
-      log_.trust_fragments();
       observer_.emplace(context_.runtime.clock, [this](Callback<Ok> observed) {
         if (is_recovered_)
           return context_.runtime.clock.after({}, [observed] { observed(recovered_error()); });
@@ -64,7 +62,6 @@ Pending Handle::start(const wire::SessionView& view, log_end::Action action, Hea
 void Handle::become_owner(HandleId id) {
   writer_ = std::make_unique<Writer>(context_, log_, reader_, outbox_, id, [this] {
     if (compactor_) compactor_->on_progress();
-    if (promoter_) promoter_->on_progress();
   });
   ttl_setter_ = std::make_unique<TtlSetter>(context_, log_, writer_->owner());
   if (!has_listing_steps_left(log_, lister_)) return on_listing_ended(Ok{});
@@ -102,8 +99,6 @@ void Handle::on_listing_ended(const Status& outcome) {
   for (const auto& [id, stream] : streams_) stream->on_listing_ended(outcome);
   if (!outcome) return writer_->owner().fence(outcome.error());
   compactor_ = std::make_unique<Compactor>(context_, log_, reader_, *writer_);
-  if (log_.manifest().critical_last() == 0) return;
-  promoter_ = std::make_unique<Promoter>(context_, log_, reader_, *writer_);
 }
 
 Pending Handle::confirm(Callback<Ok> done) {
@@ -135,6 +130,16 @@ void Handle::change(Change change, Duration timeout, Callback<uint32_t> done) {
   if (!writer_) return outbox_.post(std::move(done), read_only_error());
   change.call = next_id_++;
   writer_->submit(std::move(change), timeout, std::move(done));
+}
+
+bool Handle::is_window_protected() const { return writer_ && !writer_->protection().is_owed(); }
+
+void Handle::await_protection(Duration timeout, Callback<Ok> done) {
+  if (closed_) return outbox_.post(std::move(done), closed_error());
+  if (!writer_) return outbox_.post(std::move(done), read_only_error());
+  if (const auto& fenced = writer_->owner().fenced()) return outbox_.post(std::move(done), *fenced);
+  writer_->protection().wait(next_id_++, timeout, Protection::Patience::kUntilTheDeadline,
+                             std::move(done));
 }
 
 uint64_t Handle::failures_reported() const { return writer_ ? writer_->failures_reported() : 0; }
@@ -284,7 +289,6 @@ void Handle::close() {
   if (writer_) writer_->owner().fence(closed);
   ttl_setter_ = nullptr;
   compactor_ = nullptr;
-  promoter_ = nullptr;
   outbox_.flush();
 }
 

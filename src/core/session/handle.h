@@ -13,7 +13,6 @@
 namespace shardkeep {
 
 class Compactor;
-class Promoter;
 class Stream;
 class TtlSetter;
 class Writer;
@@ -32,6 +31,10 @@ class Handle {
 
   // The result is the index of the block that was changed.
   void change(Change change, Duration timeout, Callback<uint32_t> done);
+  // In the callback of a truncation: whether the blocks that it has brought back into the critical
+  // window have their parity, and those of this handle's earlier truncations.
+  bool is_window_protected() const;
+  void await_protection(Duration timeout, Callback<Ok> done);
   // Reads into `into` if it is given, and otherwise into a buffer from the pool.
   void read(uint32_t index, std::optional<ByteSpan> into, Duration timeout, Callback<Block> done);
   void read_batch(std::vector<BlockToRead> blocks, Duration timeout, BatchCallback<BlockInfo> done);
@@ -90,7 +93,6 @@ class Handle {
   Reader reader_;
   std::unique_ptr<Writer> writer_;
   std::unique_ptr<Compactor> compactor_;
-  std::unique_ptr<Promoter> promoter_;
   std::unique_ptr<TtlSetter> ttl_setter_;
   std::optional<Coalescer<Ok>> observer_;  // Refreshes the log of a read-only handle.
   bool is_recovered_ = false;  // That has found a recovery, which fences the handle for good.

@@ -151,16 +151,19 @@ inline constexpr size_t kSparseBelowOneIn = 4;
 inline constexpr size_t kCompactionOverdueFactor = 2;
 // Such a batch is abandoned after this long, because the caller's writes are waiting behind it.
 inline constexpr Duration kCompactionHoldTimeout = 250ms;
+// A move that cannot reach enough slots is abandoned after this long. A caller's write may be
+// waiting behind it, and neither a roll nor the verdict that the cluster is full may ever come.
+inline constexpr Duration kHousekeepingWaitsForSlots = 5s;
 
-// Late promotions (promoter.cc).
+// The critical window (protection.cc).
 
-// The pause before trying again to make the critical window critical. In a full cluster each try
-// asks a gateway for room, and holds up the caller's writes until that has answered.
-inline constexpr Backoff kPromotionBackoff{.first = 1s, .longest = 20s};
-// A truncation's own promotion waits this long for a roll away from full nodes, and is then put off
-// until memory has been freed. Without etcd no roll comes, and no gateway says that the cluster is
-// full.
-inline constexpr Duration kPromotionWaitsForRoom = 5s;
+// A truncation waits at most this long for the parity of the blocks that it has brought back. That
+// usually takes two repair passes, but one of those may wait for silent holders or for etcd.
+inline constexpr Duration kTruncationWaitsForParity = 10s;
+// The pauses between the questions to the steward.
+inline constexpr Backoff kProtectionPolls{.first = 2ms, .longest = 250ms};
+// A question that has had no answer for this long may have been lost.
+inline constexpr Duration kProtectionAskedAgainAfter = 2s;
 
 // Streaming reads (stream.cc).
 

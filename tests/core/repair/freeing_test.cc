@@ -64,15 +64,19 @@ TEST_F(Freeing, DemotingABlockThatHasNineFragmentsLeftFreesNone) {
   EXPECT_TRUE(owner.blocks() == Texts({text_of("first"), text_of("second")}));
 }
 
-TEST_F(Freeing, ABlockThatIsDemotedInsideTheWindowIsTrimmedAndStaysSo) {
+TEST_F(Freeing, ABlockThatIsDemotedInsideTheWindowIsTrimmedOnlyOnceItHasLeftIt) {
   start();
   ScriptedSession owner = fill("s", 0, 0, {.critical_last = 2});
-  ASSERT_TRUE(owner.append(text_of("first")).ok() && owner.append(text_of("second")).ok());
+  ASSERT_TRUE(owner.append(text_of("first"), {.critical = true}).ok() &&
+              owner.append(text_of("second")).ok());
   run_for(5s);
-  ASSERT_TRUE(owner.demote(1).ok());
+  ASSERT_TRUE(owner.demote(0).ok());
+  run_for(20min);
+  EXPECT_THAT(copies("s"), ElementsAre(kCriticalCopies, kCriticalCopies));
+  ASSERT_TRUE(owner.append(text_of("third")).ok());
   for (const Duration span : {Duration(10s), Duration(20min)}) {
     run_for(span);
-    EXPECT_THAT(copies("s"), ElementsAre(kCriticalCopies, kBulkCopies));
+    EXPECT_THAT(copies("s"), ElementsAre(kBulkCopies, kCriticalCopies, kCriticalCopies));
   }
 }
 

@@ -6,6 +6,7 @@
 #include "core/paxos/mark.h"
 #include "core/repair/plan/gc_plan.h"
 #include "core/repair/plan/slot_assignment.h"
+#include "core/stripe/scatter.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -74,6 +75,9 @@ class RestorePlanner : Planning {
     // Surplus fragments do not count, because this pass may free them.
     const int margin = std::min(record.margin, record.wanted - state.k());
     scan.blocks.count(record.header->block().index(), margin, margin >= 0 && missing > 0);
+    const bool is_in_window = scan.blocks.is_in_window(record.header->block().index());
+    if (is_in_window && is_protected(record))
+      scan.blocks.note_protected(record.header->block().index());
     task_list.live_bytes += record.header->block().size();
     plan_copies(record, record.held & ~surplus_of(record.held, record.wanted, state.staying),
                 index);
@@ -85,15 +89,29 @@ class RestorePlanner : Planning {
     // A block that has its n gets more if that is what it takes to outlast a crowded zone.
     if (to_add <= 0) return plan_spread(record, index);
     plan.bytes_left += to_add * size_of(record);
-    // A spare slot seldom has a fragment, so only the others are worth waiting for.
+    // A spare slot seldom has a fragment, so only the others are worth waiting for. None is while
+    // a truncation waits for the block's parity.
     const SlotMask usual_slots = ~(SlotMask().set() << record.wanted);
-    const SlotMask awaited = assignment_.awaited & usual_slots & ~record.held;
+    const SlotMask awaited = is_in_window && scan.is_window_awaited
+                                 ? SlotMask()
+                                 : assignment_.awaited & usual_slots & ~record.held;
     const int to_rebuild = to_add - static_cast<int>(awaited.count());
     weigh_missing(record, to_rebuild);
     const int left = plan_rebuild(record, index, to_rebuild, state.guests);
     if (left <= 0) return;
     if (plan.blocked_reason.empty()) plan.blocked_reason = kNoSlots;
     if (left == to_rebuild) plan_spread(record, index);  // Only guests are left.
+  }
+
+  // A slot that is moving counts only if the node that is to keep it has the fragment. Another
+  // steward may be about to end the move, and take the block for bulk.
+  bool is_protected(const LiveRecord& record) const {
+    SlotMask lasting = record.holders.fragment;
+    for (int slot = 0; slot < state.width(); ++slot) {
+      if (state.moving[slot] && !state.extent.slots(slot).reversed())
+        lasting[slot] = record.incoming.fragment[slot];
+    }
+    return state.racks_of(lasting) >= critical_spread(state.extent.code()).least;
   }
 
   // Nobody has listed the silent nodes, so the rebuild fails if they lack their fragments too.

@@ -120,6 +120,7 @@ struct ScanResult {
   bool may_swap = true;
   bool may_free = true;
   bool may_roll = true;
+  bool is_window_awaited = false;  // By an owner that has truncated the session.
   const Helper* helper = nullptr;  // It must outlive the tasks.
 };
 

@@ -5,16 +5,18 @@
 #include "core/paxos/rounds.h"
 #include "core/repair/context/questions.h"
 #include "core/repair/tuning.h"
+#include "core/session/log/log_end.h"
 
 namespace shardkeep::repair {
 namespace {
 
 class Trim : public Operation {
  public:
-  Trim(RepairContext& ctx, const wire::SessionView& view, uint64_t stamp,
+  Trim(RepairContext& ctx, const wire::SessionView& view, uint32_t blocks, uint64_t stamp,
        std::vector<Surplus> surpluses, Callback<Ok> done)
       : ctx_(ctx),
         view_(view),
+        blocks_(blocks),
         stamp_(stamp),
         surpluses_(std::move(surpluses)),
         began_(ctx.now()),
@@ -44,7 +46,7 @@ class Trim : public Operation {
   void ask_slots() {
     slots_.emplace(ctx_.client.peers, view_);
     step_ = peek_round(*slots_, [this](const Tally& tally) {
-      tally.outcome == Tally::Outcome::kMajority && !tally.highest.closed() ? on_confirmed()
+      tally.outcome == Tally::Outcome::kMajority && !tally.highest.closed() ? check_length()
                                                                             : give_up();
     });
   }
@@ -53,7 +55,19 @@ class Trim : public Operation {
     const std::string& name = view_.manifest().name();
     step_ = ctx_.manifests.get(name, Consistency::kProven, [this, &name](const auto& read) {
       if (read) ctx_.cache.learn(name, *read);
-      read && read->changed_at == view_.revision() ? on_confirmed() : give_up();
+      read && read->changed_at == view_.revision() ? check_length() : give_up();
+    });
+  }
+
+  void check_length() {
+    if (view_.manifest().critical_last() == 0) return on_confirmed();
+    step_ = find_log_end(ctx_.client, view_, log_end::Observe{}, [this](const Result<LogEnd>& end) {
+      deadline_ = nullptr;
+      end && end->mark.blocks() >= blocks_ ? on_confirmed() : give_up();
+    });
+    deadline_ = ctx_.runtime.clock.after(kTrimTimeout, [this] {
+      step_ = nullptr;
+      give_up();
     });
   }
 
@@ -115,6 +129,7 @@ class Trim : public Operation {
 
   RepairContext& ctx_;
   const wire::SessionView& view_;
+  const uint32_t blocks_;
   const uint64_t stamp_;
   const std::vector<Surplus> surpluses_;
   const Time began_;
@@ -123,13 +138,14 @@ class Trim : public Operation {
   std::vector<Inventory> verified_;  // One or two.
   std::optional<Slots> slots_;
   Pending step_;
+  Pending deadline_;
 };
 
 }  // namespace
 
-Pending trim(RepairContext& ctx, const wire::SessionView& view, uint64_t stamp,
+Pending trim(RepairContext& ctx, const wire::SessionView& view, uint32_t blocks, uint64_t stamp,
              std::vector<Surplus> surpluses, Callback<Ok> done) {
-  return std::make_unique<Trim>(ctx, view, stamp, std::move(surpluses), std::move(done));
+  return std::make_unique<Trim>(ctx, view, blocks, stamp, std::move(surpluses), std::move(done));
 }
 
 }  // namespace shardkeep::repair

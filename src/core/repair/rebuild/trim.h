@@ -5,8 +5,11 @@
 //  2. Only then do n lower slots verify their fragments. Going by the slots' order, two stewards
 //     never free each other's n.
 //  3. Those are shown to be the holders still, not retired ones that have yet to notice.
+//  4. Under a moving window, a mark that is chosen after the stamp shows that no truncation has
+//  made
+//     the blocks critical again. A later truncation waits for a new stamp (spec/window.pml).
 //
-// Steps 2 and 3 may wait long for a slot or for etcd, and fragments may be lost meanwhile. A trim
+// These steps may wait long for a slot or for etcd, and fragments may be lost meanwhile. A trim
 // that has waited therefore verifies once more, and frees only what was spare both times.
 #pragma once
 
@@ -14,9 +17,9 @@
 
 namespace shardkeep::repair {
 
-// Steps 2 and 3, after the inventory with this stamp. kUnavailable if something is left to trim.
-// The view must outlive the work.
-[[nodiscard]] Pending trim(RepairContext& ctx, const wire::SessionView& view, uint64_t stamp,
-                           std::vector<Surplus> surpluses, Callback<Ok> done);
+// Steps 2 to 4, after the inventory with this stamp. The surpluses are those of a session with so
+// many blocks. kUnavailable if something is left to trim. The view must outlive the work.
+[[nodiscard]] Pending trim(RepairContext& ctx, const wire::SessionView& view, uint32_t blocks,
+                           uint64_t stamp, std::vector<Surplus> surpluses, Callback<Ok> done);
 
 }  // namespace shardkeep::repair

@@ -16,29 +16,15 @@ void BlockTable::resize(uint32_t blocks) {
   entries_.erase_from(blocks);
 }
 
-void BlockTable::set_window(uint32_t critical_first, uint32_t critical_last) {
-  critical_first_ = critical_first;
-  critical_last_ = critical_last;
-}
-
 void BlockTable::learn_older(ExtentId extent, const wire::RecordHeader& header) {
-  if (header.has_departs()) departed_ = std::max(departed_.value_or(0), header.departs());
-  const auto note_request = [&](Entry& entry, uint32_t index) {
-    entry.on_request = header.bulk_on_request();
-    entry.has_departed = index <= departed_;
-  };
-  if (header.has_demotes() && header.demotes() < size_) {
-    Entry& demoted = entries_[header.demotes()];
-    if (!demoted.has_record && !demoted.bulk) note_request(demoted, header.demotes());
-    if (!demoted.has_record) demoted.bulk = true;
-  }
+  if (header.has_demotes() && header.demotes() < size_)
+    entries_[header.demotes()].is_demoted = true;
   if (!header.has_block() || header.block().index() >= size_) return;
   Entry& entry = entries_[header.block().index()];
   if (entry.has_record) return;
   set_record(entry, extent, header.number(),
              header.block().index() < hidden_from_.value_or(UINT32_MAX));
-  if (!entry.bulk) note_request(entry, header.block().index());
-  if (header.block().tier() == wire::RecordHeader::BULK) entry.bulk = true;
+  entry.is_pinned = header.block().tier() == wire::RecordHeader::PINNED && !entry.is_demoted;
 }
 
 void BlockTable::note_gap(uint32_t lowest_block) {
@@ -49,20 +35,11 @@ void BlockTable::learn_newer(ExtentId extent, const wire::RecordHeader& header) 
   if (header.has_block() && header.block().index() < size_) {
     Entry& entry = entries_[header.block().index()];
     set_record(entry, extent, header.number(), true);
-    entry.bulk = header.block().tier() == wire::RecordHeader::BULK;
-    entry.on_request = header.bulk_on_request();
-    entry.has_departed = false;
+    entry.is_pinned = header.block().tier() == wire::RecordHeader::PINNED;
+    entry.is_protected = header.block().tier() != wire::RecordHeader::BULK;  // By R2.
   }
-  if (header.has_demotes() && header.demotes() < size_) {
-    Entry& demoted = entries_[header.demotes()];
-    demoted.bulk = true;
-    demoted.on_request = header.bulk_on_request();
-    demoted.has_departed = false;
-  }
-  if (!header.has_departs()) return;
-  departed_ = std::max(departed_.value_or(0), header.departs());
-  // None of the newer records is missing, so each block that leaves has one of its own.
-  if (header.departs() < size_) entries_[header.departs()].has_departed = true;
+  if (header.has_demotes() && header.demotes() < size_)
+    entries_[header.demotes()].is_pinned = false;
 }
 
 // Records arrive extent by extent, so an extent is added to `extents_` once, or a few times if it
@@ -90,9 +67,21 @@ bool BlockTable::is_live(ExtentId extent, const wire::RecordHeader& header) cons
 
 bool BlockTable::is_critical(uint32_t index) const {
   const Entry* entry = entries_.find(index);
-  if (!entry || !entry->has_record) return false;
-  const bool stays_bulk = entry->on_request && (index < critical_first_ || !entry->has_departed);
-  return !entry->bulk || (size_ - index <= critical_last_ && !stays_bulk);
+  return is_critical_block(entry && entry->is_pinned, index, size_, window_);
+}
+
+// It visits only the entries that exist, because a forged mark may claim millions of blocks.
+WindowState BlockTable::window_state() const {
+  const uint32_t last = size_ - std::min(size_, window_.last);
+  uint32_t unprotected = std::min(window_.first, last) + size_ - last;
+  bool is_short = false;
+  entries_.for_each(window_.first > 0 ? 0 : last, [&](uint32_t index, const Entry& entry) {
+    if (index >= size_ || !is_in_window(index) || !entry.certain) return;
+    unprotected -= entry.is_protected ? 1 : 0;
+    is_short |= !entry.is_protected && (!entry.counted || entry.margin >= 0);
+  });
+  if (unprotected == 0) return WindowState::kProtected;
+  return is_short ? WindowState::kShort : WindowState::kOnlyLost;
 }
 
 void BlockTable::count(uint32_t index, int margin, bool degraded) {

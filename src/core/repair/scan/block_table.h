@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/sparse_array.h"
+#include "core/session/records/block_class.h"
 #include "wire/extent.h"
 
 namespace shardkeep::repair {
@@ -20,6 +21,12 @@ struct BlockCounts {
   int header_margin = kMaxSlots;
 };
 
+enum class WindowState : uint8_t {
+  kProtected,
+  kShort,     // Some block lacks parity that repair could add.
+  kOnlyLost,  // Those that lack it cannot be read.
+};
+
 class BlockTable {
  public:
   struct Place {
@@ -30,7 +37,7 @@ class BlockTable {
   uint32_t size() const { return size_; }
   // Takes time in proportion to the number of blocks that are cut off.
   void resize(uint32_t blocks);
-  void set_window(uint32_t critical_first, uint32_t critical_last);
+  void set_window(WindowSize window) { window_ = window; }
 
   // These take records that are in the log.
   void learn_older(ExtentId extent, const wire::RecordHeader& header);
@@ -45,9 +52,10 @@ class BlockTable {
   // The latest record known for the block.
   std::optional<Place> place_of(uint32_t index) const;
   bool is_live(ExtentId extent, const wire::RecordHeader& header) const;
-  // Also true of a block that a truncation has had to leave bulk inside the window. Only an owner
-  // can write it again, and the session may have none for a long time.
   bool is_critical(uint32_t index) const;
+  bool is_in_window(uint32_t index) const {
+    return is_critical_block(false, index, size_, window_);
+  }
 
   // Counts a block that has a record. A margin below 0 means that it is lost.
   void count(uint32_t index, int margin, bool degraded);
@@ -56,15 +64,20 @@ class BlockTable {
   // The counts exclude untraced blocks.
   const BlockCounts& counts() const { return counts_; }
 
+  // Notes that a block of the window has as many fragments as a critical one is promised.
+  void note_protected(uint32_t index) { entries_[index].is_protected = true; }
+  WindowState window_state() const;
+
  private:
   struct Entry {
     uint32_t number = 0;
     uint16_t extent = 0;  // An index into `extents_`.
     int8_t margin = 0;
     bool has_record : 1 = false;
-    bool bulk : 1 = false;          // Without a record: a demotion has been seen.
-    bool on_request : 1 = false;    // The caller has asked for it to be bulk inside the window.
-    bool has_departed : 1 = false;  // A later record `departs` it.
+    bool is_pinned : 1 = false;
+    bool is_demoted : 1 =
+        false;  // Only while older records are learned: a later demotion was seen.
+    bool is_protected : 1 = false;
     bool certain : 1 = false;
     bool counted : 1 = false;
     bool degraded : 1 = false;
@@ -75,9 +88,7 @@ class BlockTable {
   void add_to_counts(const Entry& entry, int times);
 
   uint32_t size_ = 0;
-  uint32_t critical_first_ = 0;
-  uint32_t critical_last_ = 0;
-  std::optional<uint32_t> departed_;  // The highest block that a record learned so far `departs`.
+  WindowSize window_;
   SparseArray<Entry, 512> entries_;
   std::vector<ExtentId> extents_;
   std::optional<uint32_t> hidden_from_;  // The lowest block that a gap may have written.

@@ -117,6 +117,7 @@ void RepairPass::plan() {
   scan.may_swap = !without_catalog_;
   scan.may_free = scan_->end() == SessionScan::End::kKnown;  // R8.
   scan.may_roll = may_roll();
+  scan.is_window_awaited = repair_state_.window.is_awaited();
   step_ = plan_batch(ctx_, scan, plan_, task_list_, [this] { on_planned(); });
 }
 
@@ -156,12 +157,13 @@ void RepairPass::trim_batch(std::function<void()> then) {
       scan_->end() != SessionScan::End::kKnown) {
     return then();
   }
-  step_ = trim(ctx_, scan_->view(), scan_->stamp(), std::move(task_list_.surpluses),
-               [this, then = std::move(then)](const Status& status) {
-                 // A failed trim only wastes memory, so it is retried without an alarm.
-                 if (!status) schedule_.full_pass_by(ctx_.now() + kRetryTrimAfter);
-                 then();
-               });
+  step_ =
+      trim(ctx_, scan_->view(), scan_->summary().blocks.size(), scan_->stamp(),
+           std::move(task_list_.surpluses), [this, then = std::move(then)](const Status& status) {
+             // A failed trim only wastes memory, so it is retried without an alarm.
+             if (!status) schedule_.full_pass_by(ctx_.now() + kRetryTrimAfter);
+             then();
+           });
 }
 
 void RepairPass::run_batch(std::function<void()> then) {
@@ -285,12 +287,26 @@ void RepairPass::note_plan() {
     }
     return;
   }
+  if (scan_->is_full()) judge_window();
   repair_state_.blocks = table.counts();
   // Only a recovery leaves a block without any record (R8). In any other session, such a block was
   // written again after the scan's mark, and its old extent has been dropped.
   const bool may_lack_records = table.has_gap() || scan_->view().manifest().recoveries() > 0;
   repair_state_.untraced_blocks = may_lack_records ? table.untraced_blocks() : 0;
   repair_state_.lost_blocks = repair_state_.untraced_blocks + table.counts().lost;
+}
+
+void RepairPass::judge_window() {
+  const char* obstacle = nullptr;
+  if (ctx_.settings().paused()) {
+    obstacle = "repair is paused";
+  } else if (schedule_.turn() > ctx_.now() + kWindowWaitsForOtherTasks) {
+    obstacle = "repair has other sessions to mend first";
+  } else if (!plan_.has_work || schedule_.has_setback()) {
+    obstacle = "too few of the session's nodes answer and have room";
+  }
+  const LogPlace end{open_extent(scan_->view().manifest()).position(), length_of(scan_->mark())};
+  repair_state_.window.judge({end, changes_, scan_->summary().blocks.window_state(), obstacle});
 }
 
 // Whether the scan has found a new harm that holders which are up, but silent towards this node,

@@ -29,6 +29,7 @@ class RepairPass : public Operation {
   void expire();
   void note_mark();
   void note_plan();
+  void judge_window();
   bool may_be_blind() const;
   std::optional<Time> expiry() const;
   void act();

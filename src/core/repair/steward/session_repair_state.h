@@ -8,6 +8,7 @@
 #include "core/repair/plan/repair_plan.h"
 #include "core/repair/scan/log_summary.h"
 #include "core/repair/steward/pass_schedule.h"
+#include "core/repair/steward/window_watch.h"
 
 namespace shardkeep::repair {
 
@@ -16,6 +17,7 @@ struct ScanCursor {
   LogSummary summary;
   InventoryScope scope;
   uint32_t listed_up_to = 0;  // In the open extent. The summary may know later records.
+  uint32_t blocks = 0;        // The session's length at that point.
 };
 
 // What a scan has found out about the end of the log.
@@ -49,6 +51,8 @@ struct SessionRepairState {
   // The tries to spread it over the zones since that was last found needless, and when the next is.
   int spreadings = 0;
   Time spread_again_at{};
+
+  WindowWatch window;
 
   // Kept only while the session is being written.
   std::optional<ScanCursor> cursor;

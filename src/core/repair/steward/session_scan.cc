@@ -15,6 +15,16 @@ bool is_unchanged(const wire::Extent& extent, const wire::Extent* now) {
   return now && now->mark().closed() == extent.mark().closed() && have_same_slots(extent, *now);
 }
 
+// The block that a record may have made bulk, in a session that has lately had so many blocks.
+std::optional<uint32_t> block_made_bulk(const wire::RecordHeader& header, uint32_t blocks,
+                                        const wire::Manifest& manifest) {
+  if (header.has_demotes()) return header.demotes();
+  const uint32_t index = header.block().index();
+  const uint32_t last = manifest.critical_last();
+  if (!header.has_block() || last == 0 || index < std::max(blocks, last)) return std::nullopt;
+  return index - last;
+}
+
 }  // namespace
 
 SessionScan::SessionScan(RepairContext& ctx, SessionRepairState& repair_state,
@@ -60,7 +70,10 @@ void SessionScan::on_end(wire::Mark mark, End end) {
   const ExtentId open{open_extent(view_.manifest()).id()};
   std::optional<ScanCursor> last = std::exchange(repair_state_.cursor, std::nullopt);
   full_ |= end != End::kKnown || !last || last->summary.revision != view_.revision() ||
-           last->summary.open != open || last->summary.is_cut_deeply_by(mark_);
+           last->summary.open != open || last->summary.is_cut_deeply_by(mark_) ||
+           // A truncation may have brought blocks of any extent back into the window.
+           (view_.manifest().critical_last() > 0 &&
+            mark_.blocks() < std::max(last->blocks, last->summary.blocks.size()));
   if (full_) {
     summary_.set_end(view_, mark_);
   } else {
@@ -141,13 +154,15 @@ void SessionScan::learn_batch() {
   });
 }
 
-// Extends the next pass back to the blocks that have been demoted to bulk, so that it trims them.
+// Extends the next pass back to the blocks that have become bulk, so that it trims them.
 void SessionScan::follow_demotions(std::function<void()> then) {
   const auto work = [this](const Step& step) {
     for (size_t i = step.begin; i < step.end; ++i) {
       const ListedRecord record = inventory_.extents.back().at(i);
-      if (record.id.number < before_.listed_up_to || !record.header->has_demotes()) continue;
-      const auto place = summary_.blocks.place_of(record.header->demotes());
+      if (record.id.number < before_.listed_up_to) continue;
+      const auto block = block_made_bulk(*record.header, before_.blocks, view_.manifest());
+      if (!block || summary_.blocks.is_critical(*block)) continue;
+      const auto place = summary_.blocks.place_of(*block);
       if (!place || !inventory_.extents.back().runs.includes(mark_, record.id)) continue;
       uint32_t& first = next_scope_.try_emplace(place->extent, UINT32_MAX).first->second;
       first = std::min(first, place->number);
@@ -226,7 +241,8 @@ std::set<NodeId> SessionScan::missed_live_holders() const {
 
 void SessionScan::save_cursor() {
   if (!is_learned_ || failed_ || later_ || end_ != End::kKnown) return;
-  repair_state_.cursor = {std::move(summary_), std::move(next_scope_), length_of(mark_)};
+  repair_state_.cursor = {std::move(summary_), std::move(next_scope_), length_of(mark_),
+                          mark_.blocks()};
 }
 
 }  // namespace shardkeep::repair

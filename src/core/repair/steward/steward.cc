@@ -175,6 +175,27 @@ wire::Reply Steward::alert(const wire::Alert& alert) {
   return reply;
 }
 
+wire::Reply Steward::protect(const wire::Protect& question) {
+  const auto ours = managed_.find(question.session());
+  if (ours == managed_.end() || ours->second.released ||
+      raw(ours->second.repair_state.session) != question.session_id()) {
+    return reply_of(wire::Reply::NOT_FOUND);
+  }
+  ManagedSession& managed = ours->second;
+  SessionRepairState& state = managed.repair_state;
+  const LogPlace end{question.position(), question.length()};
+  const bool is_new = state.window.ask(end, ctx_.now());
+  const bool is_overdue = state.window.is_overdue(ctx_.now());
+  if (is_overdue && managed.pass && managed.pass->runs_tasks()) managed.pass = nullptr;
+  if (is_new || is_overdue) {
+    ++state.news;
+    state.schedule.on_progress();
+    state.schedule.full_pass_by(ctx_.now());
+    wake_by(ctx_.now());
+  }
+  return state.window.answer(end, state.changes);
+}
+
 // The holders are told again when they may have changed, or have restarted and forgotten.
 void Steward::tell_of_loss(const std::string& session, ManagedSession& managed) {
   const uint32_t lost = managed.repair_state.lost_blocks.value_or(0);

@@ -21,6 +21,7 @@ class Steward {
   // Takes note of a Promise or an Accept for one of the session's slots on this node.
   void observe(const std::string& session, const wire::Request& request);
   wire::Reply alert(const wire::Alert& alert);
+  wire::Reply protect(const wire::Protect& question);
 
   // Adds the sessions that name any of these nodes, or all if there are none (safety.h).
   void judge(const std::set<NodeId>& stopping, wire::Safety& safety) const;

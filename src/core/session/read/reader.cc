@@ -23,8 +23,7 @@ class Reader::Read : public Fetch, Backlog::Call {
       return;
     }
     const Table& table = log_.table();
-    const bool is_critical =
-        request_.index < table.size() && table.class_of(request_.index) != wire::RecordHeader::BULK;
+    const bool is_critical = request_.index < table.size() && table.is_critical(request_.index);
     const bool is_taken =
         reader.context_.flows.of(request_.priority).enqueue(*this, is_critical, *request_.timeout);
     if (is_taken && !is_waiting()) return;

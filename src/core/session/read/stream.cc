@@ -21,8 +21,7 @@ Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions opt
 Stream::~Stream() { stop_reads(); }
 
 // Selects the stream's blocks, or during a listing those up to the first that it has yet to settle.
-// One that a lasting gap may have overwritten may be critical, so it counts as critical. So
-// does one that is about to be promoted, or it could be in neither of two successive streams.
+// One that a lasting gap may have overwritten may be critical, so it counts as critical.
 void Stream::choose() {
   const Log& log = reader_.log();
   const uint32_t certain_below = log.certain_below();
@@ -32,8 +31,7 @@ void Stream::choose() {
     const bool is_certain =
         index < certain_below ? log.table().version(index) : log.certain_version(index);
     if (!is_certain && table_ == TableState::kListing) break;
-    const bool critical = !is_certain || log.table().class_of(index) != wire::RecordHeader::BULK ||
-                          log.is_left_bulk(index);
+    const bool critical = !is_certain || log.table().is_critical(index);
     if (which_ == Blocks::kAll || critical == (which_ == Blocks::kCritical)) {
       chosen_.push_back(index);
       bytes += log.table().info(index).size;
@@ -111,7 +109,7 @@ void Stream::read_out_of_turn() {
   log.table().for_each_version([&](const Version& version) {
     const bool fits = 2 * (out_of_turn_.size() + 1) <= context_.limits.read_ahead_blocks &&
                       2 * (read_bytes_ + version.size) <= options_.read_ahead_bytes;
-    if (!fits || log.table().class_of(version.index) == wire::RecordHeader::BULK) return;
+    if (!fits || !log.table().is_critical(version.index)) return;
     if (version.index < options_.first || version.index >= options_.end) return;
     if (log.certain_version(version.index)) {
       start_read(out_of_turn_, log.table().info(version.index));

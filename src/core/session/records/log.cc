@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/check.h"
 #include "core/paxos/mark.h"
 #include "core/stripe/scatter.h"
 
@@ -34,6 +35,7 @@ std::vector<Version> Log::advance(const LogEnd& end) {
     if (passed && extent.mark().closed() && !find_extent(manifest(), id)) dropped.push_back(id);
   }
   view_ = end.view;
+  table_.set_window(window_of(manifest()));
   if (newest_view_.revision() > view_.revision()) update_holders(wire::SessionView(newest_view_));
   forget_extents(dropped);
   std::erase_if(seen_, [&](const auto& entry) { return !find_extent(manifest(), entry.first); });
@@ -41,9 +43,12 @@ std::vector<Version> Log::advance(const LogEnd& end) {
 }
 
 std::vector<Version> Log::advance(const wire::Mark& mark) {
+  check(!is_frozen_, "a salvaged log does not advance");
   mark_ = mark;
   return table_.resize(mark.blocks());
 }
+
+LogPlace Log::end() const { return {open_extent(manifest()).position(), length_of(mark_)}; }
 
 void Log::hold_shown() {
   if (!shown_) shown_ = Shown{last_gap(), hidden_blocks()};
@@ -98,6 +103,7 @@ void Log::update_holders(const wire::SessionView& newer) {
 }
 
 void Log::note_sealed(const wire::SessionView& newer) {
+  check(!is_frozen_, "a salvaged log has no owner to seal it");
   view_.clear_unsealed();
   update_holders(newer);
 }
@@ -151,7 +157,6 @@ void Log::learn(ExtentId extent, int slot, const wire::Listing& listing) {
     if (!is_well_formed(entry.header())) continue;
     learn(*found, entry.header(), SlotMask().set(slot, entry.held()));
   }
-  count_fragments();
 }
 
 std::optional<Version> Log::learn(const wire::Extent& extent, const wire::RecordHeader& header,
@@ -174,10 +179,6 @@ std::optional<Version> Log::learn(const wire::Extent& extent, const wire::Record
 std::optional<Version> Log::take(const wire::Extent& extent, Seen& seen,
                                  const wire::RecordHeader& header, SlotMask held) {
   if (!seen.runs.includes(mark_of(extent), id_of(header))) return std::nullopt;
-  if (!seen.numbers.contains(header.number())) {
-    left_bulk_.clear();
-    table_.forget_kept_as_critical();
-  }
   seen.numbers.add(header.number(), header.number() + 1);
   if (header.has_block()) seen.blocks.add(header.block().index(), header.block().index() + 1);
   return table_.learn(extent, header, held);
@@ -261,36 +262,6 @@ RangeSet Log::blocks_maybe_written_in(const wire::Extent& extent) const {
   return blocks_written_in(ExtentId{extent.id()});
 }
 
-bool Log::is_bulk_on_request(uint32_t index) const {
-  const std::optional<LogPlace> request = table_.request_for_bulk(index);
-  return request && (index < manifest().critical_first() || table_.departure(index) < request);
-}
-
-bool Log::is_left_bulk(uint32_t index) const {
-  return index < table_.size() && table_.size() - index <= manifest().critical_last() &&
-         table_.class_of(index) == wire::RecordHeader::BULK && !is_bulk_on_request(index) &&
-         certain_version(index);
-}
-
-void Log::trust_fragments() {
-  if (manifest().critical_last() == 0) return;
-  table_.for_each_version([this](const Version& version) {
-    if (is_left_bulk(version.index)) left_bulk_.push_back(version.index);
-  });
-  count_fragments();
-}
-
-void Log::count_fragments() {
-  for (const uint32_t index : left_bulk_) {
-    const Version* version = table_.version(index);
-    const wire::Extent* extent = version ? find_extent(manifest(), version->extent) : nullptr;
-    if (extent && std::cmp_greater_equal((known_holders(*version) & ~guests_of(*extent)).count(),
-                                         critical_spread(extent->code()).least)) {
-      table_.note_kept_as_critical(index);
-    }
-  }
-}
-
 SlotMask Log::known_holders(const Version& version) const {
   SlotMask held = version.held;
   const auto seen = seen_.find(version.extent);
@@ -305,7 +276,8 @@ SlotMask Log::likely_holders(const Version& version) const {
   const wire::Extent* extent = find_extent(manifest(), version.extent);
   const auto seen = seen_.find(version.extent);
   if (!extent || seen == seen_.end()) return version.held;
-  const bool bulk = table_.class_of(version.index) == wire::RecordHeader::BULK;
+  // A block that a truncation has brought back into the window may not have its parity yet.
+  const bool bulk = version.tier == wire::RecordHeader::BULK || !table_.is_critical(version.index);
   const int usual = (bulk ? bulk_spread(extent->code()) : critical_spread(extent->code())).target;
   if (static_cast<int>(version.held.count()) >= usual) return version.held;
   const SlotMask held = known_holders(version);

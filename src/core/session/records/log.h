@@ -35,6 +35,8 @@ class Log {
   const wire::Mark& mark() const { return mark_; }
   const Table& table() const { return table_; }
   size_t manifest_bytes() const { return manifest_bytes_; }
+  // Where the next record would stand.
+  LogPlace end() const;
 
   // Moves to a later end of the log, and returns the versions that were truncated. The view must
   // have been read before the mark. Otherwise it might lack an extent that was compacted into
@@ -91,16 +93,6 @@ class Log {
   // The same, and all that its missing records may have written.
   RangeSet blocks_maybe_written_in(const wire::Extent& extent) const;
 
-  // Whether the caller has demoted the block inside the window, and it has neither been written nor
-  // left the window since.
-  bool is_bulk_on_request(uint32_t index) const;
-  // Whether a truncation has had to leave the block bulk inside the critical window.
-  bool is_left_bulk(uint32_t index) const;
-  // The steward gives such blocks a critical block's fragments. From now on `info` calls those
-  // critical that the listings show to have them, until the log grows. Only for a new read-only
-  // handle, because older listings may show fragments that have been trimmed since.
-  void trust_fragments();
-
   // The slots that were seen to hold it.
   SlotMask known_holders(const Version& version) const;
   // The slots to ask first. These are the slots seen to hold the version, and among those not
@@ -131,7 +123,6 @@ class Log {
                                SlotMask held);
   std::optional<Version> take(const wire::Extent& extent, Seen& seen,
                               const wire::RecordHeader& header, SlotMask held);
-  void count_fragments();
 
   wire::SessionView view_;
   wire::SessionView newest_view_;  // Kept so that an older view never brings old holders back.
@@ -141,7 +132,6 @@ class Log {
   Table table_;
   std::optional<Shown> shown_;
   std::map<ExtentId, Seen> seen_;
-  std::vector<uint32_t> left_bulk_;  // Those whose fragments are still being counted.
 };
 
 }  // namespace shardkeep

@@ -37,8 +37,6 @@ std::vector<Version> Table::resize(uint32_t blocks) {
   });
   versions_.erase_from(blocks);
   last_demotions_.erase(last_demotions_.lower_bound(blocks), last_demotions_.end());
-  last_requests_for_bulk_.erase(last_requests_for_bulk_.lower_bound(blocks),
-                                last_requests_for_bulk_.end());
   return removed;
 }
 
@@ -50,12 +48,7 @@ std::optional<Version> Table::learn(const wire::Extent& extent, const wire::Reco
     LogPlace& last = last_demotions_[header.demotes()];
     last = std::max(last, place);
   }
-  if (header.has_departs()) note_departure(header.departs(), place);
-  const uint32_t index = header.has_block() ? header.block().index() : header.demotes();
-  if (header.bulk_on_request() && index < size()) {
-    LogPlace& last = last_requests_for_bulk_[index];
-    last = std::max(last, place);
-  }
+  const uint32_t index = header.block().index();
   if (!header.has_block() || index >= size()) return std::nullopt;
 
   const Version* current = version(index);
@@ -63,15 +56,6 @@ std::optional<Version> Table::learn(const wire::Extent& extent, const wire::Reco
   if (current && current->place >= place) return std::nullopt;
   return replace(index, Version::of(place, ExtentId{extent.id()}, header, held),
                  header.block().name());
-}
-
-// A departure stands for all earlier ones up to its block, so compaction has to keep few of them.
-void Table::note_departure(uint32_t index, LogPlace place) {
-  if (departure(index) >= place) return;
-  const auto noted = departures_.insert_or_assign(index, place).first;
-  while (noted != departures_.begin() && std::prev(noted)->second < place) {
-    departures_.erase(std::prev(noted));
-  }
 }
 
 std::optional<Version> Table::replace(uint32_t index, const Version& version,
@@ -99,22 +83,9 @@ std::optional<LogPlace> Table::demotion(uint32_t index) const {
   return last->second;
 }
 
-std::optional<LogPlace> Table::request_for_bulk(uint32_t index) const {
+bool Table::is_pinned(uint32_t index) const {
   const Version* current = version(index);
-  const auto last = last_requests_for_bulk_.find(index);
-  if (!current || last == last_requests_for_bulk_.end()) return std::nullopt;
-  if (last->second < demotion(index).value_or(current->place)) return std::nullopt;
-  return last->second;
-}
-
-std::optional<LogPlace> Table::departure(uint32_t index) const {
-  const auto last = departures_.lower_bound(index);
-  return last == departures_.end() ? std::nullopt : std::optional(last->second);
-}
-
-Table::Class Table::class_of(uint32_t index) const {
-  const Version* current = version(index);
-  return current && !demotion(index) ? current->tier : wire::RecordHeader::BULK;
+  return current && current->tier == wire::RecordHeader::PINNED && !demotion(index);
 }
 
 const std::string& Table::name_of(uint32_t index) const {
@@ -123,17 +94,11 @@ const std::string& Table::name_of(uint32_t index) const {
   return found == name_by_index_.end() ? kNone : found->second;
 }
 
-void Table::forget_kept_as_critical() {
-  for (const uint32_t index : kept_as_critical_) keep_shown(index);
-  kept_as_critical_.clear();
-}
-
-BlockInfo Table::info(uint32_t index) const {
+BlockInfo Table::describe(uint32_t index, uint32_t blocks) const {
   const Version* current = version(index);
   if (!current) return {.index = index};
-  const bool is_critical =
-      class_of(index) != wire::RecordHeader::BULK || kept_as_critical_.contains(index);
-  return {index, current->size, is_critical, name_of(index)};
+  return {index, current->size, is_critical_block(is_pinned(index), index, blocks, window_),
+          name_of(index)};
 }
 
 std::optional<uint32_t> Table::find(const std::string& name) const {
@@ -155,11 +120,13 @@ void Table::hold_shown() {
 }
 
 void Table::keep_shown(uint32_t index) {
-  if (shown_ && index < shown_->size) shown_->changed.try_emplace(index, info(index));
+  if (!shown_ || index >= shown_->size) return;
+  shown_->changed.try_emplace(index, describe(index, shown_->size));
 }
 
 BlockInfo Table::shown_info(uint32_t index) const {
-  return shown_ && shown_->changed.contains(index) ? shown_->changed.at(index) : info(index);
+  if (shown_ && shown_->changed.contains(index)) return shown_->changed.at(index);
+  return describe(index, shown_size());
 }
 
 std::vector<uint32_t> Table::shown_named(const std::string& name) const {

@@ -13,6 +13,7 @@
 
 #include "base/sparse_array.h"
 #include "core/flow/slots.h"
+#include "core/session/records/block_class.h"
 #include "shardkeep/types.h"
 
 namespace shardkeep {
@@ -44,9 +45,8 @@ struct Version {
 
 class Table {
  public:
-  using Class = wire::RecordHeader::Class;
-
   uint32_t size() const { return size_; }
+  void set_window(WindowSize window) { window_ = window; }
   // Returns the versions that a shorter length cuts off.
   std::vector<Version> resize(uint32_t blocks);
 
@@ -64,18 +64,13 @@ class Table {
       if (version.extent != ExtentId{}) see(version);
     });
   }
-  // The record that demoted the block to bulk, unless a later write of it is known.
+  // The record that took the block's pin away, unless a later write of it is known.
   std::optional<LogPlace> demotion(uint32_t index) const;
-  // The record which says that the caller has demoted it inside the window, unless it has been
-  // written or demoted since.
-  std::optional<LogPlace> request_for_bulk(uint32_t index) const;
-  // The last record that `departs` this block or a later one.
-  std::optional<LogPlace> departure(uint32_t index) const;
-  Class class_of(uint32_t index) const;
-  // `info` calls these blocks critical although their records do not (Log::trust_fragments).
-  void note_kept_as_critical(uint32_t index) { kept_as_critical_.insert(index); }
-  void forget_kept_as_critical();
-  BlockInfo info(uint32_t index) const;
+  bool is_pinned(uint32_t index) const;
+  bool is_critical(uint32_t index) const {
+    return is_critical_block(is_pinned(index), index, size_, window_);
+  }
+  BlockInfo info(uint32_t index) const { return describe(index, size_); }
   const std::string& name_of(uint32_t index) const;
   std::optional<uint32_t> find(const std::string& name) const;
   // Several blocks seem to have one name if the record that renamed one of them is missing.
@@ -97,15 +92,13 @@ class Table {
   };
 
   void keep_shown(uint32_t index);
-  void note_departure(uint32_t index, LogPlace place);
+  BlockInfo describe(uint32_t index, uint32_t blocks) const;
   std::optional<Version> replace(uint32_t index, const Version& version, const std::string& name);
 
   uint32_t size_ = 0;
+  WindowSize window_;
   SparseArray<Version> versions_;  // Without an extent where none is known.
   std::map<uint32_t, LogPlace> last_demotions_;
-  std::map<uint32_t, LogPlace> last_requests_for_bulk_;
-  std::map<uint32_t, LogPlace> departures_;  // The higher the block, the earlier the record.
-  std::set<uint32_t> kept_as_critical_;
   std::map<uint32_t, std::string> name_by_index_;
   std::set<std::pair<std::string, uint32_t>> names_;
   std::optional<Shown> shown_;

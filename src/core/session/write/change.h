@@ -28,9 +28,7 @@ struct Change {
     kNothing,  // An empty batch. It succeeds once the writes ahead of it have.
     // The rest are the owner's own housekeeping, and do nothing unless the block is still the
     // version at `place`.
-    kMove,         // Writes the block again as it is.
-    kPromote,      // Writes it again into the critical window, ahead of a truncation.
-    kPromoteLate,  // The same after the truncation, if the block is still owed that.
+    kMove,  // Writes the block again as it is.
     kRepeatDemotion,
   };
 

@@ -1,7 +1,9 @@
 #include "core/session/write/compactor.h"
 
 #include <algorithm>
+#include <set>
 
+#include "base/check.h"
 #include "core/paxos/mark.h"
 #include "core/session/tuning.h"
 #include "core/stripe/sources.h"
@@ -36,6 +38,18 @@ bool has_any_written(const Log& log, const std::vector<const wire::Extent*>& ext
                      const RangeSet& blocks) {
   return !blocks.empty() && std::ranges::any_of(extents, [&](const wire::Extent* extent) {
     return blocks.without(log.blocks_maybe_written_in(*extent)) != blocks;
+  });
+}
+
+// It goes by the table and not by the count of what each extent is used for, so that one mistake
+// cannot drop a live record.
+void check_nothing_needs(const Log& log, const std::set<uint64_t>& positions) {
+  log.table().for_each_version([&](const Version& version) {
+    check(!positions.contains(version.place.position), "the extent of a block's record stays");
+    const std::optional<LogPlace> demotion = log.table().demotion(version.index);
+    check(version.tier != wire::RecordHeader::PINNED || !demotion ||
+              !positions.contains(demotion->position),
+          "the extent of the record that has taken a block's pin away stays");
   });
 }
 
@@ -105,12 +119,8 @@ void Compactor::end_catching_up() {
   rest(false);
 }
 
-LogPlace Compactor::log_end() const {
-  return {open_extent(log_.manifest()).position(), length_of(log_.mark())};
-}
-
 void Compactor::on_progress() {
-  const LogPlace end = log_end();
+  const LogPlace end = log_.end();
   const bool truncated = log_.table().size() < last_size_;
   last_size_ = log_.table().size();
   const bool due =
@@ -130,7 +140,7 @@ void Compactor::rest(bool run_again) {
 // A pass writes nothing while other writes to its blocks are in flight. The next pass then waits
 // for the log to advance.
 void Compactor::end_pass() {
-  stalled_ = log_end() == pass_began_at_;
+  stalled_ = log_.end() == pass_began_at_;
   rest(!stalled_);
 }
 
@@ -141,7 +151,6 @@ Compactor::UsageByPosition Compactor::usage_by_position() const {
   for (uint32_t index = 0; index < log_.table().size(); ++index) {
     const Version* version = log_.table().version(index);
     const std::optional<LogPlace> demotion = log_.table().demotion(index);
-    const std::optional<LogPlace> departure = log_.table().departure(index);
     bool is_certain = version != nullptr;
     for (const Gap& gap : gaps) {
       if (!gap.may_hide(index, version)) continue;
@@ -151,17 +160,13 @@ Compactor::UsageByPosition Compactor::usage_by_position() const {
     if (!is_certain) {
       if (version) usage[version->place.position].is_uncertain = true;
       if (demotion) usage[demotion->position].is_uncertain = true;
-      if (departure) usage[departure->position].is_uncertain = true;
       continue;
     }
     usage[version->place.position].blocks.push_back(index);
     usage[version->place.position].bytes += version->size;
-    if (demotion && demotion->position != version->place.position) {
+    if (demotion && version->tier == wire::RecordHeader::PINNED &&
+        demotion->position != version->place.position) {
       usage[demotion->position].demotions.push_back(index);
-    }
-    // The request would count again without the departure, so a plain demotion has to end it.
-    if (departure && log_.table().request_for_bulk(index) && !log_.is_bulk_on_request(index)) {
-      usage[departure->position].demotions.push_back(index);
     }
   }
   return usage;
@@ -171,6 +176,7 @@ Compactor::UsageByPosition Compactor::usage_by_position() const {
 // and if its extent were gone, an earlier record would take its place (R9).
 std::vector<ExtentId> Compactor::unused_extents(const UsageByPosition& usage) const {
   std::vector<ExtentId> unused;
+  std::set<uint64_t> positions;
   std::vector<const wire::Extent*> staying;
   for (int i = 0; i < log_.manifest().extents_size() - 1; ++i) {
     const wire::Extent& extent = log_.manifest().extents(i);
@@ -178,7 +184,9 @@ std::vector<ExtentId> Compactor::unused_extents(const UsageByPosition& usage) co
     const bool stays = own.records() > 0 || own.is_uncertain ||
                        has_any_written(log_, staying, last_sealed_in(log_, i));
     stays ? staying.push_back(&extent) : unused.push_back(ExtentId{extent.id()});
+    if (!stays) positions.insert(extent.position());
   }
+  if (!unused.empty()) check_nothing_needs(log_, positions);
   return unused;
 }
 
@@ -199,14 +207,14 @@ void Compactor::run_round() {
   context_.runtime.counters.add("compaction.extents_emptied");
   victim_ = *victim;
   to_move_ = usage.at(victim_);
-  pass_began_at_ = log_end();
+  pass_began_at_ = log_.end();
   move_next();
 }
 
 // A lost block may come back (R11). So one of the extents that were passed over is tried again for
 // each roll, beside the other work, because the read may have to wait for silent holders.
 void Compactor::probe(const UsageByPosition& usage, const std::vector<uint64_t>& passed_over) {
-  const uint64_t open = log_end().position;
+  const uint64_t open = log_.end().position;
   if (passed_over.empty() || probe_ || std::exchange(probed_at_, open) == open) return;
   const uint64_t position = passed_over[context_.runtime.random.below(passed_over.size())];
   const ReadRequest request{.index = usage.at(position).blocks.back(),
@@ -302,9 +310,7 @@ void Compactor::move_next() {
   indexes.pop_back();
   const LogPlace place = log_.table().version(index)->place;
   if (!is_block) {
-    if (!log_.table().demotion(index) && !log_.table().request_for_bulk(index)) {
-      return end_pass();  // It has been written again since.
-    }
+    if (!log_.table().demotion(index)) return end_pass();  // It has been written again since.
     return submit(repeated_demotion(index, place));
   }
   const auto on_read = [this, place](Result<Block> block) {

@@ -41,7 +41,6 @@ class Compactor {
     std::vector<uint64_t> passed_over;  // These are due as well, but seem to have a lost block.
   };
 
-  LogPlace log_end() const;
   UsageByPosition usage_by_position() const;
   std::vector<const wire::Extent*> due_extents(const UsageByPosition& usage, size_t slack) const;
   bool seems_readable(const wire::Extent& extent, const Usage& usage) const;

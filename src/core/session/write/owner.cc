@@ -1,5 +1,6 @@
 #include "core/session/write/owner.h"
 
+#include "base/check.h"
 #include "core/paxos/mark.h"
 #include "core/paxos/roll.h"
 #include "core/session/tuning.h"
@@ -23,9 +24,11 @@ Owner::Owner(Context& context, Log& log, HandleId handle, Listener& listener)
 }
 
 void Owner::propose(const wire::RecordHeader& record, uint32_t blocks_after, Fit fit) {
+  check(
+      is_open() && record.number() == length_of(proposed_) && record.ballot() == proposed_.ballot(),
+      "records enter the mark in order, and under its ballot");
   if (fit == Fit::kShort) notes_.set_fell_short(true);
-  const bool moves_window = record.has_demotes() || record.has_departs();
-  if (fit == Fit::kExact && blocks_after > proposed_.blocks() && !moves_window) {
+  if (fit == Fit::kExact && blocks_after > proposed_.blocks()) {
     const wire::Code& code = slots_->extent().code();
     const bool is_bulk = record.block().tier() == wire::RecordHeader::BULK;
     notes_.add_receipts(is_bulk ? code.bulk_parity() : code.critical_parity());
@@ -60,6 +63,7 @@ Pending Owner::send_mark(std::function<void()> on_chosen) {
 }
 
 void Owner::roll(const wire::Successor& successor) {
+  check(is_open(), "only an open owner rolls");
   context_.runtime.counters.add("owner.rolls");
   interrupt();
   proposed_.set_closed(true);

@@ -28,7 +28,7 @@ class Owner {
     virtual void on_fenced() = 0;
   };
 
-  // How the slots that were sent a record compare with those that its class needs.
+  // How the fragments that there are after a record compare with those that the classes need.
   enum class Fit : uint8_t { kExact, kShort, kMayHaveSurplus };
 
   // The log's mark must have been chosen under this handle's own ballot, or name another handle.

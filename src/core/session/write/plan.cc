@@ -10,9 +10,7 @@ namespace shardkeep {
 namespace {
 
 using Kind = Change::Kind;
-constexpr auto kBulk = wire::RecordHeader::BULK;
-constexpr auto kWindow = wire::RecordHeader::WINDOW;
-constexpr auto kPinned = wire::RecordHeader::PINNED;
+using Header = wire::RecordHeader;
 
 Error nothing_to_inherit(uint32_t index) {
   return {
@@ -41,39 +39,18 @@ const std::string& WritePlanner::name_of(uint32_t index) const {
   return log_.table().name_of(index);
 }
 
-WritePlanner::Class WritePlanner::class_of(uint32_t index) const {
-  Class tier = log_.table().class_of(index);
+bool WritePlanner::is_pinned(uint32_t index) const {
+  bool pinned = log_.table().is_pinned(index);
   for (const Plan* plan : in_flight_) {
-    if (plan->header.has_block() && plan->index == index) tier = plan->header.block().tier();
-    if (plan->header.has_demotes() && plan->header.demotes() == index) tier = kBulk;
+    const Header& header = plan->header;
+    if (plan->index == index && !is_truncation(header))
+      pinned = header.block().tier() == Header::PINNED;
   }
-  return tier;
+  return pinned;
 }
 
-bool WritePlanner::is_bulk_on_request(uint32_t index) const {
-  bool is_requested = log_.is_bulk_on_request(index);
-  for (const Plan* plan : in_flight_) {
-    const wire::RecordHeader& header = plan->header;
-    if ((header.has_block() && plan->index == index) ||
-        (header.has_demotes() && header.demotes() == index)) {
-      is_requested = header.bulk_on_request();
-    }
-    if (header.has_departs() && index <= header.departs() &&
-        index >= log_.manifest().critical_first()) {
-      is_requested = false;
-    }
-  }
-  return is_requested;
-}
-
-bool WritePlanner::is_owed_a_promotion(uint32_t index) const {
-  return index < size() && in_window(index, size()) && class_of(index) == kBulk &&
-         is_certain(index) && !is_bulk_on_request(index);
-}
-
-bool WritePlanner::in_window(uint32_t index, uint32_t blocks) const {
-  return index < log_.manifest().critical_first() ||
-         blocks - index <= log_.manifest().critical_last();
+bool WritePlanner::is_critical(uint32_t index, uint32_t blocks) const {
+  return is_critical_block(is_pinned(index), index, blocks, window_of(log_.manifest()));
 }
 
 bool WritePlanner::is_certain(uint32_t index) const {
@@ -136,93 +113,68 @@ Result<std::optional<Plan>> WritePlanner::plan(const Change& change) const {
       if (index >= size()) return no_such_block(index, size());
       if (const Status valid = check(change, index); !valid) return valid.error();
       if (!is_certain(index) && !change.critical) return nothing_to_inherit(index);
-      return {plan_overwrite(change)};
+      return {plan_block(change, index, change.critical.value_or(is_pinned(index)))};
     case Kind::kTruncate:
       if (index > size()) {
         return Error{ErrorCode::kInvalid,
                      fmt::format("cannot truncate {} blocks to {}", size(), index)};
       }
-      return {Plan{.index = index, .blocks_after = index, .stored_as_critical = true}};
+      return {plan_truncation(index)};
     case Kind::kDemote:
       if (index >= size()) return no_such_block(index, size());
-      // Outside the window, it is bulk like any other block, until a truncation brings it back.
-      return {plan_demotion(index, in_window(index, size()))};
+      return {plan_demotion(index)};
     case Kind::kNothing:
       return nothing;
     case Kind::kMove:
-      return is_still(change) ? plan_move(change) : nothing;
-    case Kind::kPromote:
-      return is_still(change) ? plan_block(change, index, kWindow) : nothing;
-    case Kind::kPromoteLate:
-      if (!is_still(change) || !is_owed_a_promotion(index)) return nothing;
-      return {plan_block(change, index, kWindow)};
+      return is_still(change) ? plan_block(change, index, is_pinned(index)) : nothing;
     case Kind::kRepeatDemotion:
-      return is_still(change) ? plan_demotion(index, is_bulk_on_request(index)) : nothing;
+      return is_still(change) ? plan_demotion(index) : nothing;
   }
   return nothing;
 }
 
 Plan WritePlanner::plan_append(const Change& change) const {
   const uint32_t index = size();
-  const Class usual = in_window(index, index + 1) ? kWindow : kBulk;
-  Plan plan = plan_block(change, index, change.critical == true ? kPinned : usual);
-  plan.blocks_after = index + 1;
-  if (const uint32_t last = log_.manifest().critical_last(); last > 0 && index >= last) {
-    const uint32_t leaving = index - last;
-    if (in_window(leaving, index + 1)) return plan;
-    // Either field ends the caller's request that the block stay bulk, so a bulk block gets one
-    // too.
-    if (!is_certain(leaving)) {
-      plan.header.set_departs(leaving);  // It might be pinned.
-    } else if (class_of(leaving) != kPinned) {
-      plan.header.set_demotes(leaving);
-    }
-  }
+  Plan plan = plan_block(change, index, change.critical == true);
+  const uint32_t last = log_.manifest().critical_last();
+  plan.makes_a_block_bulk = last > 0 && index >= last && !is_critical(index - last, index + 1);
   return plan;
 }
 
-Plan WritePlanner::plan_overwrite(const Change& change) const {
-  const bool pinned = change.critical.value_or(class_of(change.index) == kPinned);
-  const Class usual = in_window(change.index, size()) ? kWindow : kBulk;
-  return plan_block(change, change.index, pinned ? kPinned : usual);
-}
-
-Plan WritePlanner::plan_block(const Change& change, uint32_t index, Class tier) const {
+Plan WritePlanner::plan_block(const Change& change, uint32_t index, bool pins) const {
   const bool replaces = index < size();
-  Plan plan{.index = index, .blocks_after = size()};
-  wire::RecordHeader::Block& block = *plan.header.mutable_block();
+  Plan plan{.index = index, .blocks_after = std::max(size(), index + 1)};
+  const bool critical =
+      is_critical_block(pins, index, plan.blocks_after, window_of(log_.manifest()));
+  Header::Block& block = *plan.header.mutable_block();
   block.set_index(index);
   block.set_size(change.data.size());
-  block.set_tier(tier);
+  block.set_tier(pins ? Header::PINNED : critical ? Header::WINDOW : Header::BULK);
   block.set_name(replaces && change.name.empty() && is_certain(index) ? name_of(index)
                                                                       : change.name);
   // A resumer may adopt this record before it is acknowledged, in place of a critical block (R2).
   const bool may_replace_critical =
-      replaces && (class_of(index) != kBulk || !log_.certain_version(index));
-  plan.stored_as_critical = tier != kBulk || change.data.empty() || may_replace_critical;
+      replaces && (is_critical(index, size()) || !log_.certain_version(index));
+  plan.stored_as_critical = critical || change.data.empty() || may_replace_critical;
   return plan;
 }
 
-Plan WritePlanner::plan_move(const Change& change) const {
-  Plan plan = plan_block(change, change.index, class_of(change.index));
-  plan.header.set_bulk_on_request(is_bulk_on_request(change.index));
+// A block that a gap hides may be bulk, whatever its last known record says.
+Plan WritePlanner::plan_truncation(uint32_t blocks) const {
+  Plan plan{.index = blocks, .blocks_after = blocks, .stored_as_critical = true};
+  const WindowSize window = window_of(log_.manifest());
+  for (uint32_t index = blocks - std::min(blocks, window.last);
+       index < blocks && !plan.makes_blocks_critical; ++index) {
+    if (is_critical_block(false, index, size(), window)) continue;
+    plan.makes_blocks_critical = !is_pinned(index) || !is_certain(index);
+  }
   return plan;
 }
 
-Plan WritePlanner::plan_demotion(uint32_t index, bool on_request) const {
+Plan WritePlanner::plan_demotion(uint32_t index) const {
   Plan plan{.index = index, .blocks_after = size(), .stored_as_critical = true};
   plan.header.set_demotes(index);
-  plan.header.set_bulk_on_request(on_request);
   return plan;
-}
-
-std::vector<uint32_t> WritePlanner::to_promote(uint32_t blocks) const {
-  std::vector<uint32_t> indexes;
-  const uint32_t first = blocks - std::min(blocks, log_.manifest().critical_last());
-  for (uint32_t index = first; index < blocks; ++index) {
-    if (log_.certain_version(index) && class_of(index) == kBulk) indexes.push_back(index);
-  }
-  return indexes;
 }
 
 }  // namespace shardkeep

@@ -1,5 +1,5 @@
-// Turns a change into a record, by deciding its index, its class and its effect on the critical
-// window.
+// Turns a change into a record, by deciding its index, its pin and how much parity it is stored
+// with.
 #pragma once
 
 #include <optional>
@@ -15,6 +15,9 @@ struct Plan {
   uint32_t index = 0;
   uint32_t blocks_after = 0;
   bool stored_as_critical = false;
+  // What it does to other blocks, whose parity only the steward changes (R2).
+  bool makes_a_block_bulk = false;
+  bool makes_blocks_critical = false;
 };
 
 // Plans against the session as it will be once the records in flight are acknowledged.
@@ -26,33 +29,21 @@ class WritePlanner {
   // The result is empty if the change would have no effect.
   Result<std::optional<Plan>> plan(const Change& change) const;
 
-  // The bulk blocks of the window at this length, which is at most the present one. Nothing may be
-  // in flight.
-  std::vector<uint32_t> to_promote(uint32_t blocks) const;
-
-  // Whether the block is bulk inside the window, although the caller has not demoted it. That
-  // happens when a truncation could not promote it.
-  bool is_owed_a_promotion(uint32_t index) const;
-
  private:
-  using Class = wire::RecordHeader::Class;
-
   uint32_t size() const;
   const wire::RecordHeader::Block* written_in_flight(uint32_t index) const;
   const std::string& name_of(uint32_t index) const;
-  Class class_of(uint32_t index) const;
-  bool is_bulk_on_request(uint32_t index) const;
-  bool in_window(uint32_t index, uint32_t blocks) const;
+  bool is_pinned(uint32_t index) const;
+  bool is_critical(uint32_t index, uint32_t blocks) const;  // If the session had that many.
   bool is_certain(uint32_t index) const;  // No gap in the log could have overwritten it.
   bool is_still(const Change& change) const;
   Status check(const Change& change, uint32_t index) const;
   Status check_name(const std::string& name, uint32_t index) const;
 
   Plan plan_append(const Change& change) const;
-  Plan plan_overwrite(const Change& change) const;
-  Plan plan_block(const Change& change, uint32_t index, Class tier) const;
-  Plan plan_move(const Change& change) const;
-  Plan plan_demotion(uint32_t index, bool on_request) const;
+  Plan plan_block(const Change& change, uint32_t index, bool pins) const;
+  Plan plan_truncation(uint32_t blocks) const;
+  Plan plan_demotion(uint32_t index) const;
 
   const Log& log_;
   std::vector<const Plan*> in_flight_;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/check.h"
 #include "core/session/tuning.h"
 #include "core/stripe/sources.h"
 
@@ -24,6 +25,8 @@ void tell_all(Peers& peers, const Log& log, ExtentId id, wire::Request& request)
 void release_superseded(Peers& peers, const Log& log, const std::vector<Version>& versions) {
   std::map<ExtentId, wire::Request> requests;
   for (const Version& version : versions) {
+    const Version* current = log.table().version(version.index);
+    check(!current || version.place < current->place, "a block's current version is not released");
     wire::Request& request = requests[version.extent];
     *request.mutable_release()->add_superseded() = record_ref(version.record());
     if (request.release().superseded_size() == kMaxRecordsPerRelease) {
@@ -49,6 +52,7 @@ void Releaser::flush() {
 }
 
 void release_abandoned(Peers& peers, const Log& log, ExtentId extent, RecordId record) {
+  check(!log.includes(extent, record), "a record of the log is not abandoned");
   wire::Request request;
   *request.mutable_release()->add_abandoned() = record_ref(record);
   tell_all(peers, log, extent, request);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "core/paxos/mark.h"
 #include "core/session/tuning.h"
 #include "core/stripe/scatter.h"
@@ -16,7 +17,10 @@ Spread spread_of(const Plan& plan, const wire::Code& code) {
 // A block that is stored as critical although it is bulk has fragments to be trimmed.
 Owner::Fit fit_of(const Plan& plan, const wire::Code& code, const Scattered& result) {
   using enum Owner::Fit;
-  if (static_cast<int>(result.held.count()) < spread_of(plan, code).target) return kShort;
+  const auto held = static_cast<int>(result.held.count());
+  check(held >= spread_of(plan, code).least, "a record enters the mark only once it is on n slots");
+  if (held < spread_of(plan, code).target || plan.makes_blocks_critical) return kShort;
+  if (plan.makes_a_block_bulk) return kMayHaveSurplus;
   const bool is_bulk = plan.header.block().tier() == wire::RecordHeader::BULK;
   const bool has_no_more = static_cast<int>(result.sent.count()) == spread_of(plan, code).target;
   return has_no_more && is_bulk != plan.stored_as_critical ? kExact : kMayHaveSurplus;
@@ -55,7 +59,8 @@ Writer::Writer(Context& context, Log& log, Reader& reader, Outbox& outbox, Handl
       on_progress_(std::move(on_progress)),
       owner_(context, log, handle, *this),
       roller_(context, log, owner_, [this](const Error& full) { on_full(full); }),
-      releaser_(context.peers, log) {
+      releaser_(context.peers, log),
+      protection_(context, log, outbox) {
   if (roller_.must_seal_truncation()) pump_soon();
 }
 
@@ -82,6 +87,7 @@ void Writer::submit(Change change, std::optional<Duration> timeout, Callback<uin
 }
 
 void Writer::cancel(CallRange calls, const Error& error) {
+  protection_.cancel(calls, error);
   for (const Record& record : records_) {
     if (record.given_up || !calls.contains(record.write.change.call)) continue;
     return fail_from(record.write.id, error);
@@ -99,13 +105,12 @@ void Writer::hold_callers(bool hold) {
 void Writer::arm(Write& write) {
   if (write.deadline || !write.timeout) return;
   const Duration timeout = *write.timeout;
+  write.due = context_.runtime.clock.now() + timeout;
   write.deadline = context_.runtime.clock.after(
       timeout, [this, id = write.id, timeout] { on_deadline(id, timeout); });
 }
 
 void Writer::on_deadline(uint64_t id, Duration timeout) {
-  const auto late = std::ranges::find(queue_, id, &Write::id);
-  if (late != queue_.end() && late->has_taken_effect) return acknowledge_truncation(late);
   fail_from(id, {ErrorCode::kUnavailable,
                  context_.catalog_client.with_last_failure(why_late(), timeout)});
 }
@@ -143,19 +148,14 @@ void Writer::pump() {
     if (holds_callers_ && queue_.front().timeout) break;
     if (!owner_.is_open() || waits_for_roll() || !has_room_for(queue_.front())) break;
     Write& next = queue_.front();
-    if (next.change.kind == Change::Kind::kTruncate && promotes_first(next)) break;
-    if (next.has_taken_effect) {
-      acknowledge_truncation(queue_.begin());
-      continue;
-    }
     Result<std::optional<Plan>> plan = plan_next();
     if (!plan && puts_off_refusal(next, plan.error())) break;
     if (rests_on_the_table(next.change, plan) && confirms_first(next)) break;
     start_next(std::move(plan));
   }
   if (!owner_.is_open()) return;
-  if (is_held_up_by_a_promotion()) {
-    return on_full({ErrorCode::kUnavailable, "the promotion was holding up a caller's write"});
+  if (is_held_up_by_housekeeping()) {
+    return give_up_housekeeping({ErrorCode::kUnavailable, "too few slots have taken the record"});
   }
   const bool drained = records_.empty() || records_.back().proposed;
   const bool idle = drained && (queue_.empty() || !waits_for_roll());
@@ -170,62 +170,23 @@ uint32_t Writer::next_number() const {
 }
 
 bool Writer::is_beyond_extent_limit(const Write& write) const {
-  const Change::Kind kind = write.change.kind;
-  const bool truncates = kind == Change::Kind::kTruncate || kind == Change::Kind::kPromote;
+  const bool truncates = write.change.kind == Change::Kind::kTruncate;
   return next_number() >= context_.limits.unrolled_extent_records * (truncates ? 2 : 1);
 }
 
 // Compaction has no deadline, and would hold up a truncation. It fails instead, in plan_next().
 bool Writer::waits_for_roll() const {
   const Write& next = queue_.front();
-  const bool may_wait = next.timeout || next.change.kind == Change::Kind::kPromote;
-  return roller_.holds_writes() || (may_wait && is_beyond_extent_limit(next));
+  return roller_.holds_writes() || (next.timeout && is_beyond_extent_limit(next));
 }
 
 bool Writer::has_room_for(const Write& write) const {
   const Limits& limits = context_.limits;
   const size_t bytes = write.change.data.size();
   if (is_trying_for_room_ || write.change.kind == Change::Kind::kNothing) return records_.empty();
-  // Nothing passes such a truncation. Its promotions go one by one, since each frees memory too.
-  if (!records_.empty() && (write.has_taken_effect || records_.back().write.owes_promotions)) {
-    return false;
-  }
   return records_.empty() || (records_.size() < limits.pipeline_records &&
                               record_bytes_ + bytes <= limits.pipeline_bytes &&
                               context_.pipeline_bytes + bytes <= limits.client_pipeline_bytes);
-}
-
-// Blocks that return to the critical window are written again before the truncation, so that the
-// window is critical at every point of the log. Returns whether the truncation has to wait.
-bool Writer::promotes_first(Write& truncation) {
-  if (log_.manifest().critical_last() == 0) return false;
-  if (!truncation.to_promote) {
-    if (!records_.empty()) return true;
-    const uint32_t blocks = truncation.change.index;
-    const bool cuts = truncation.has_taken_effect || blocks < log_.table().size();
-    truncation.to_promote = cuts ? planner().to_promote(blocks) : std::vector<uint32_t>{};
-  }
-  if (promotion_) return true;
-  if (truncation.to_promote->empty()) return false;
-  const uint32_t index = truncation.to_promote->back();
-  const LogPlace place = log_.table().version(index)->place;
-  // Every later write waits for this, so it does not join the backlog of reads.
-  const ReadRequest request{.index = index};
-  promotion_ = reader_.read(request, [this, index, place](Result<Block> block) {
-    const Pending finished = std::move(promotion_);
-    const auto waiting = std::ranges::find_if(queue_, [](auto& w) { return !!w.to_promote; });
-    waiting->to_promote->pop_back();
-    if (block) {  // A lost block is left to the Promoter.
-      context_.runtime.counters.add("write.promotions");
-      queue_.insert(waiting, {next_id_++, Change{.kind = Change::Kind::kPromote,
-                                                 .index = index,
-                                                 .data = block->data,
-                                                 .place = place,
-                                                 .keep_alive = block->owner}});
-    }
-    pump_soon();
-  });
-  return true;
 }
 
 // Truncations and housekeeping go on when the manifest is full, since they are what shortens it.
@@ -304,6 +265,7 @@ void Writer::send(Write write, Plan plan) {
   record_bytes_ += data.size();
   context_.pipeline_bytes += data.size();
   roller_.on_record(write.change);
+  if (!write.first_sent) write.first_sent = context_.runtime.clock.now();
 
   Record& record = records_.emplace_back(Record{
       std::move(write), std::move(plan), ExtentId{extent.id()}, context_.runtime.clock.now()});
@@ -348,18 +310,14 @@ bool Writer::is_stuck() {
   return fit < (is_empty ? spread.least : spread.needed_on(slots));
 }
 
-// It has no deadline, and the roll that it waits for needs etcd. A truncation must not.
-bool Writer::is_held_up_by_a_promotion() {
+// Housekeeping has no deadline. Without etcd it would wait for a roll for ever, and so would a
+// truncation behind it. Or it would wait for its own session to be evicted, while each of its rolls
+// counts as a use.
+bool Writer::is_held_up_by_housekeeping() {
   const auto oldest = std::ranges::find(records_, false, &Record::proposed);
-  if (oldest == records_.end()) return false;
-  const Change::Kind kind = oldest->write.change.kind;
-  const bool has_waited_for_room =
-      kind == Change::Kind::kPromote && owner_.slots().is_short_of_room() &&
-      context_.runtime.clock.now() - oldest->sent >= kPromotionWaitsForRoom;
-  if (kind != Change::Kind::kPromoteLate && !has_waited_for_room) return false;
-  const auto is_callers = [](const Write& write) { return write.timeout.has_value(); };
-  return is_stuck() && (std::ranges::any_of(queue_, is_callers) ||
-                        std::ranges::any_of(oldest, records_.end(), is_callers, &Record::write));
+  return oldest != records_.end() && !oldest->write.timeout &&
+         context_.runtime.clock.now() - *oldest->write.first_sent >= kHousekeepingWaitsForSlots &&
+         is_stuck();
 }
 
 void Writer::on_interrupted() {
@@ -381,15 +339,7 @@ void Writer::on_chosen(std::vector<Version> truncated) {
     } else if (header.has_block() && record.plan.index >= log_.table().size()) {
       superseded.push_back(Version::of({.number = header.number()}, record.extent, header));
     }
-    if (record.write.timeout) ++callers_writes_;
-    if (record.write.owes_promotions && !record.given_up) {
-      record.write.has_taken_effect = true;
-      record.write.to_promote.reset();
-      queue_.push_front(std::move(record.write));
-    } else {
-      outbox_.post(std::exchange(record.write.done, nullptr), record.plan.index);
-    }
-    if (is_truncation(header)) ++truncations_;
+    acknowledge(record);
     record_bytes_ -= header.block().size();
     context_.pipeline_bytes -= header.block().size();
     records_.pop_front();
@@ -400,6 +350,23 @@ void Writer::on_chosen(std::vector<Version> truncated) {
   releaser_.release(superseded);
   pump_soon();
   on_progress_();
+}
+
+// A truncation has taken effect by now, so it succeeds however its wait for the steward ends.
+void Writer::acknowledge(Record& record) {
+  Write& write = record.write;
+  if (write.timeout) ++callers_writes_;
+  if (record.plan.makes_blocks_critical) protection_.on_blocks_returned();
+  Callback<uint32_t> done = std::exchange(write.done, nullptr);
+  if (!done || !is_truncation(record.plan.header) || !protection_.is_owed()) {
+    return outbox_.post(std::move(done), record.plan.index);
+  }
+  context_.runtime.counters.add("write.waits_for_parity");
+  const Duration left = write.due - context_.runtime.clock.now();
+  protection_.wait(
+      write.change.call, std::clamp(left, Duration{}, kTruncationWaitsForParity),
+      Protection::Patience::kWhileTheStewardWorks,
+      [done = std::move(done), blocks = record.plan.index](const Status&) { done(blocks); });
 }
 
 void Writer::on_open() {
@@ -423,16 +390,14 @@ void Writer::on_sealed() {
 // The next owner decides the records in doubt. They are dropped here, so that they do not count
 // against the client's pipeline.
 void Writer::on_fenced() {
+  protection_.cancel({0, UINT64_MAX}, *owner_.fenced());
   fail(0, 0, *owner_.fenced());
   records_.clear();
   context_.pipeline_bytes -= std::exchange(record_bytes_, 0);
 }
 
 void Writer::fail_queued(size_t first, const Error& error) {
-  for (size_t i = first; i < queue_.size(); ++i) {
-    if (queue_[i].to_promote) promotion_ = nullptr;
-    outbox_.post(std::move(queue_[i].done), queue_[i].has_taken_effect ? in_doubt(error) : error);
-  }
+  for (size_t i = first; i < queue_.size(); ++i) outbox_.post(std::move(queue_[i].done), error);
   queue_.resize(first);
 }
 
@@ -451,42 +416,22 @@ void Writer::on_full(const Error& full) {
   const auto stuck = std::ranges::find(records_, false, &Record::proposed);
   // A truncation has a reserve of memory. It waits for its slots, or for the steward's roll.
   if (stuck == records_.end() || is_truncation(stuck->plan.header)) return;
-  if (stuck->write.timeout) return fail_from(stuck->write.id, full);
+  stuck->write.timeout ? fail_from(stuck->write.id, full) : give_up_housekeeping(full);
+}
+
+// All of it goes, or each further move would wait for as long again.
+void Writer::give_up_housekeeping(const Error& why) {
   context_.runtime.counters.add("write.housekeeping_given_up");
-  outbox_.post(std::exchange(stuck->write.done, nullptr), full);
-  stuck->given_up = true;
-  if (stuck->write.change.kind == Change::Kind::kPromote) {
-    give_up_promotions(full.code == ErrorCode::kFull);
-  }
-  owner_.retake();
-}
-
-// Each further one would wait for room in vain, and a long window would outlast the truncation's
-// timeout. Unless the cluster is known to be full, the truncation tries once more when it has freed
-// memory. The Promoter makes up for what is left.
-void Writer::give_up_promotions(bool is_cluster_full) {
-  const auto promotes = [](const Write& write) {
-    return write.change.kind == Change::Kind::kPromote;
-  };
-  for (Record& record : records_) record.given_up |= !record.proposed && promotes(record.write);
-  std::erase_if(queue_, promotes);
-  const auto go_on = [&](Write& write) {
-    if (!write.to_promote) return;
-    write.to_promote->clear();
-    write.owes_promotions = !is_cluster_full;
-  };
-  for (Write& write : queue_) go_on(write);
   for (Record& record : records_) {
-    if (!record.proposed) go_on(record.write);
+    if (record.proposed || record.write.timeout) continue;
+    outbox_.post(std::exchange(record.write.done, nullptr), why);
+    record.given_up = true;
   }
-  promotion_ = nullptr;
-}
-
-void Writer::acknowledge_truncation(const std::deque<Write>::iterator& truncation) {
-  promotion_ = nullptr;
-  outbox_.post(std::move(truncation->done), truncation->change.index);
-  queue_.erase(truncation);
-  pump_soon();
+  for (Write& write : queue_) {
+    if (!write.timeout) outbox_.post(std::move(write.done), why);
+  }
+  std::erase_if(queue_, [](const Write& write) { return !write.timeout; });
+  owner_.retake();
 }
 
 // Until its caller has been told, later writes count as queued behind the one that failed.

@@ -1,6 +1,7 @@
 // The owner's pipeline. A change waits in the queue, becomes a record, is scattered over the slots,
 // enters the mark once all earlier records have, and is acknowledged when that mark is chosen (R2).
 // A caller's write that fails, of whatever kind and for whatever reason, fails all those behind it.
+// A truncation may be acknowledged after later writes, because it also waits for the steward.
 #pragma once
 
 #include <deque>
@@ -8,6 +9,7 @@
 #include "core/session/read/reader.h"
 #include "core/session/write/outbox.h"
 #include "core/session/write/plan.h"
+#include "core/session/write/protection.h"
 #include "core/session/write/release.h"
 #include "core/session/write/roller.h"
 
@@ -29,11 +31,10 @@ class Writer : Owner::Listener {
   // While this is set, callers' writes stay in the queue and housekeeping goes ahead of them.
   void hold_callers(bool hold);
 
-  WritePlanner planner() const;
   Owner& owner() { return owner_; }
+  Protection& protection() { return protection_; }
   // How many of the caller's writes have been acknowledged. Housekeeping does not count.
   uint64_t callers_writes() const { return callers_writes_; }
-  uint64_t truncations() const { return truncations_; }  // That have been acknowledged.
   uint64_t failures_reported() const { return *failures_reported_; }
 
  private:
@@ -43,11 +44,8 @@ class Writer : Owner::Listener {
     std::optional<Duration> timeout;
     Callback<uint32_t> done;
     Pending deadline;
-    std::optional<std::vector<uint32_t>> to_promote;  // Of a truncation, once it is next in line.
-    // A truncation that went ahead of its promotions, for want of room on the session's own nodes.
-    // Once it is in the log, it returns to the queue to make them in the memory that it has freed.
-    bool owes_promotions = false;
-    bool has_taken_effect = false;
+    Time due{};  // When that runs out.
+    std::optional<Time> first_sent;
     bool has_sought_headers = false;
     Pending confirmation;
     bool is_confirmed = false;  // The handle has been the owner at some time since the call.
@@ -80,7 +78,7 @@ class Writer : Owner::Listener {
   bool is_beyond_extent_limit(const Write& write) const;
   bool waits_for_roll() const;
   bool has_room_for(const Write& write) const;
-  bool promotes_first(Write& truncation);
+  WritePlanner planner() const;
   Result<std::optional<Plan>> plan_next() const;
   bool puts_off_refusal(Write& write, const Error& refusal);
   bool confirms_first(Write& write);
@@ -88,11 +86,11 @@ class Writer : Owner::Listener {
   void send(Write write, Plan plan);
   void propose_stored();
   bool is_stuck();
-  bool is_held_up_by_a_promotion();
-  void give_up_promotions(bool is_cluster_full);
-  void acknowledge_truncation(const std::deque<Write>::iterator& truncation);
+  bool is_held_up_by_housekeeping();
+  void acknowledge(Record& record);
 
   void on_full(const Error& full);
+  void give_up_housekeeping(const Error& why);
   void note_failure(const Error& error);
   void fail_from(uint64_t id, const Error& error);
   void fail(size_t first_record, size_t first_queued, const Error& error);
@@ -107,17 +105,16 @@ class Writer : Owner::Listener {
   Owner owner_;
   Roller roller_;
   Releaser releaser_;
+  Protection protection_;
   uint64_t next_id_ = 1;
   std::deque<Write> queue_;
   std::deque<Record> records_;
   size_t record_bytes_ = 0;
   uint64_t callers_writes_ = 0;
-  uint64_t truncations_ = 0;
   uint64_t failures_ = 0;
   Error last_failure_;  // As it is reported to the writes behind it.
   // Shared with the outbox, whose callbacks may destroy this.
   std::shared_ptr<uint64_t> failures_reported_ = std::make_shared<uint64_t>(0);
-  Pending promotion_;
   Pending header_search_;
   bool holds_callers_ = false;
   // After a quota has forced a roll, a single record tries the next extent. If that has a full slot

@@ -1,0 +1,46 @@
+#include "core/repair/steward/window_watch.h"
+
+#include "core/repair/tuning.h"
+#include "wire/reply.h"
+
+namespace shardkeep::repair {
+
+bool WindowWatch::has_verdict_for(LogPlace end) const { return verdict_ && verdict_->end >= end; }
+
+bool WindowWatch::ask(LogPlace end, Time now) {
+  if (std::exchange(asked_, end) == end) return false;
+  if (has_verdict_for(end) && verdict_->state == WindowState::kProtected) return false;
+  verdict_.reset();
+  is_awaited_ = true;
+  if (!unanswered_since_) unanswered_since_ = now;
+  return true;
+}
+
+bool WindowWatch::is_overdue(Time now) {
+  if (now - unanswered_since_.value_or(now) < kWindowWaitsForOtherTasks) return false;
+  unanswered_since_.reset();
+  return true;
+}
+
+void WindowWatch::judge(const Verdict& verdict) {
+  verdict_ = verdict;
+  if (!asked_ || !has_verdict_for(*asked_)) return;
+  unanswered_since_.reset();
+  if (verdict.state == WindowState::kProtected) is_awaited_ = false;
+}
+
+// A change among the holders brings a pass by itself, so an older verdict is only waited out.
+wire::Reply WindowWatch::answer(LogPlace end, uint64_t changes) const {
+  if (has_verdict_for(end) && verdict_->changes == changes) {
+    if (verdict_->state == WindowState::kProtected) return reply_of(wire::Reply::OK);
+    if (verdict_->state == WindowState::kOnlyLost) {
+      return reply_of(wire::Reply::REFUSED, "some of its blocks cannot be read");
+    }
+    if (verdict_->obstacle) return reply_of(wire::Reply::REFUSED, verdict_->obstacle);
+  }
+  wire::Reply reply = reply_of(wire::Reply::UNAVAILABLE, "repair is still at work on it");
+  reply.set_partial(true);
+  return reply;
+}
+
+}  // namespace shardkeep::repair

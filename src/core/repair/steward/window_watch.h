@@ -1,0 +1,42 @@
+// Tells a session's owner whether the critical window has its parity (R2). The verdict comes from a
+// full pass whose mark is no earlier than the owner's. That pass's listing also voids any trim that
+// was planned before the truncation (spec/window.pml).
+#pragma once
+
+#include <optional>
+
+#include "core/repair/scan/block_table.h"
+#include "core/session/records/table.h"
+#include "wire/message.pb.h"
+
+namespace shardkeep::repair {
+
+class WindowWatch {
+ public:
+  struct Verdict {
+    LogPlace end;          // Of the log, when the pass began.
+    uint64_t changes = 0;  // As in SessionRepairState, at that time.
+    WindowState state = WindowState::kShort;
+    const char* obstacle = nullptr;  // Why the pass adds no parity now, if it does not.
+  };
+
+  // Returns whether the question needs a new pass.
+  bool ask(LogPlace end, Time now);
+  // True once for a question, if it has been waiting for a pass for long.
+  bool is_overdue(Time now);
+  // Whether an owner has asked, and the window has not been found protected since.
+  bool is_awaited() const { return is_awaited_; }
+
+  void judge(const Verdict& verdict);
+  wire::Reply answer(LogPlace end, uint64_t changes) const;
+
+ private:
+  bool has_verdict_for(LogPlace end) const;
+
+  std::optional<LogPlace> asked_;
+  std::optional<Time> unanswered_since_;
+  bool is_awaited_ = false;
+  std::optional<Verdict> verdict_;
+};
+
+}  // namespace shardkeep::repair
