@@ -6,8 +6,9 @@ from typing import NamedTuple
 class Block(NamedTuple):
     digest: str
     size: int
-    rank: str  # "pinned" as critical, "demoted", or "plain": critical while inside the window.
-    on_request: bool = False  # It was demoted among the last blocks, and has not left them since.
+    is_pinned: bool
+    # A truncation has brought it back into the window at a time when repair could add no parity.
+    may_lack_parity: bool = False
 
 
 class State(NamedTuple):
@@ -21,21 +22,12 @@ class State(NamedTuple):
     def is_critical(self, index: int) -> bool:
         first, last = self.window
         inside = index < first or index >= len(self.blocks) - last
-        rank = self.blocks[index].rank
-        return rank == "pinned" or (rank == "plain" and inside)
-
-    def is_among_the_last(self, index: int) -> bool:
-        return index >= len(self.blocks) - self.window[1]
-
-    def may_await_promotion(self, index: int) -> bool:
-        """Whether a truncation has brought it back into the window as a bulk block."""
-        block = self.blocks[index]
-        return self.is_among_the_last(index) and block.rank == "demoted" and not block.on_request
+        return self.blocks[index].is_pinned or inside
 
     def shows(self, table: list) -> bool:
-        return [size for size, _ in table] == [block.size for block in self.blocks] and all(
-            critical or not self.is_critical(index) for index, (_, critical) in enumerate(table)
-        )
+        return [tuple(row) for row in table] == [
+            (block.size, self.is_critical(index)) for index, block in enumerate(self.blocks)
+        ]
 
 
 def after(state: State, call: dict) -> State | None:
@@ -57,10 +49,12 @@ def after(state: State, call: dict) -> State | None:
     if call.get("follows", state.last_write) != state.last_write:
         return None
     blocks = written(state, call)
-    if call.get("may_not_promote"):  # What is lost, or finds no room, stays bulk.
-        cut = state._replace(blocks=blocks)
+    if op == "truncate":
+        cut, excuse = state._replace(blocks=blocks), call.get("may_lack_parity", False)
         blocks = tuple(
-            block._replace(rank="demoted") if cut.is_critical(i) > state.is_critical(i) else block
+            block._replace(may_lack_parity=excuse)
+            if cut.is_critical(i) > state.is_critical(i)
+            else block
             for i, block in enumerate(blocks)
         )
     return None if blocks is None else state._replace(blocks=blocks, last_write=call["number"])
@@ -69,23 +63,20 @@ def after(state: State, call: dict) -> State | None:
 def written(state: State, call: dict) -> tuple | None:
     blocks = state.blocks
     op, index = call["op"], call.get("index", len(blocks))
-    rank = "pinned" if call.get("critical") else "plain"
+    pins = bool(call.get("critical"))
     if op == "truncate":
         return blocks[:index]
     if op == "append":
-        if 0 <= (leaving := len(blocks) - state.window[1]) < len(blocks):
-            left = blocks[leaving]._replace(on_request=False)
-            blocks = (*blocks[:leaving], left, *blocks[leaving + 1 :])
         return (
-            (*blocks, Block(call["digest"], call["size"], rank)) if index == len(blocks) else None
+            (*blocks, Block(call["digest"], call["size"], pins)) if index == len(blocks) else None
         )
     if index >= len(blocks):
         return None
     if op == "demote":
-        block = blocks[index]._replace(rank="demoted", on_request=state.is_among_the_last(index))
+        block = blocks[index]._replace(is_pinned=False)
     else:
-        stays_pinned = call.get("critical") is None and blocks[index].rank == "pinned"
-        block = Block(call["digest"], call["size"], "pinned" if stays_pinned else rank)
+        stays_pinned = call.get("critical") is None and blocks[index].is_pinned
+        block = Block(call["digest"], call["size"], pins or stays_pinned)
     return (*blocks[:index], block, *blocks[index + 1 :])
 
 
@@ -104,8 +95,7 @@ def agrees(state: State, observation: dict) -> bool:
         return state.shows(observation["table"])
     if observation["index"] >= len(state.blocks):
         return seen == "no block"
-    if seen == "left bulk":
-        return state.may_await_promotion(observation["index"])
     if seen == "bulk lost":
-        return not state.is_critical(observation["index"])
+        index = observation["index"]
+        return not state.is_critical(index) or state.blocks[index].may_lack_parity
     return seen == "block" and state.blocks[observation["index"]].digest == observation["digest"]

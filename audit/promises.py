@@ -70,8 +70,7 @@ def judge(calls: list[dict], findings: Findings) -> None:
             is_reached = any(c.get("counters", {}).get(call["counter"]) for c in calls)
             findings.check(call["promise"], is_reached, call, f"no client has {call['counter']}")
         if "listed" in call:
-            wanted = sorted(call["listed"] + streamed_although_bulk(call))
-            is_whole = [index for index, _ in call["blocks"]] == wanted
+            is_whole = [index for index, _ in call["blocks"]] == sorted(call["listed"])
             findings.check("resume", is_whole, call, "the stream differs from the list of blocks")
         if call["op"] == "weigh":
             judge_stored_bytes(call, calls, findings)
@@ -91,13 +90,6 @@ def judge(calls: list[dict], findings: Findings) -> None:
             judge_fencing(session, findings)
             judge_losses(session, findings)
             judge_order(session, findings)
-
-
-def streamed_although_bulk(call: dict) -> list[int]:
-    """The search holds each of these to be a block of the window that awaits its promotion."""
-    if "listed" not in call or call.get("which") != "critical_blocks":
-        return []
-    return sorted({index for index, _ in call["blocks"]}.difference(call["listed"]))
 
 
 def judge_expectation(call: dict, findings: Findings) -> None:
@@ -236,8 +228,6 @@ def steps_of(calls: list[dict]) -> Iterator[dict]:
             handle = by_id[call["handle"]]
             owner = None if handle["op"] == "open" else handle["id"]
             yield from observations_of(call, owner)
-            for index in streamed_although_bulk(call):
-                yield dict(call, seen="left bulk", index=index, as_owner=owner)
             if (op, outcome) == ("read", "not_found"):
                 observation = dict(call, seen="no block", as_owner=owner)
                 # After a deletion, it is the handle's session that is not found.
@@ -245,8 +235,8 @@ def steps_of(calls: list[dict]) -> Iterator[dict]:
                     observation["or_deleted_for"] = creations_since(handle, calls)
                 yield observation
         elif op == "truncate" and outcome in UNDECIDED | {"ok"}:
-            may_not_promote = full_from < call["end"] or call["racks"] > 2
-            yield dict(call, optional=outcome != "ok", may_not_promote=may_not_promote)
+            may_lack_parity = full_from < call["end"] or call["racks"] > 2
+            yield dict(call, optional=outcome != "ok", may_lack_parity=may_lack_parity)
         elif outcome == "ok" and op == "list":
             yield dict(call, seen="presence" if call["found"] else "absence")
         elif outcome == "ok" and op == "delete":

@@ -91,14 +91,21 @@ class Session {
   Call write_async(uint32_t index, std::span<const std::byte> data, WriteOptions options,
                    Callback<Ok> done);
 
-  // Keeps the first `blocks` blocks and removes the rest. Bulk blocks that this brings back into
-  // the critical window become critical again. If they are lost or the cluster is full, the
-  // truncation succeeds without that, and this or a later owner does it once it can.
-  Status truncate(uint32_t blocks, EditOptions options = {});
-  Call truncate_async(uint32_t blocks, EditOptions options, Callback<Ok> done);
+  // Keeps the first `blocks` blocks and removes the rest. Blocks that this brings back into the
+  // critical window are critical at once, and repair adds their parity. The call waits for that,
+  // for at most 10 s of its timeout, and later writes go ahead meanwhile. It succeeds either way,
+  // and says whether the window is protected. Repair goes on if it is not, with or without an
+  // owner.
+  Result<Truncation> truncate(uint32_t blocks, EditOptions options = {});
+  Call truncate_async(uint32_t blocks, EditOptions options, Callback<Truncation> done);
 
-  // Makes a block bulk, even if it is inside the critical window. To make it critical again, write
-  // it again.
+  // Waits until every block of the critical window has a critical block's parity, as of this
+  // owner's last acknowledged write or later. It fails with kUnavailable if that takes too long.
+  Status await_protection(Timeout timeout = {});
+  Call await_protection_async(Timeout timeout, Callback<Ok> done);
+
+  // Undoes `WriteOptions::critical`. The block is bulk from then on, except while it is inside the
+  // critical window.
   Status demote(uint32_t index, EditOptions options = {});
   Call demote_async(uint32_t index, EditOptions options, Callback<Ok> done);
 
@@ -131,8 +138,6 @@ class Session {
   Call restore_async(std::span<std::byte> into, RestoreOptions options, Callback<size_t> done);
 
   // These create a stream over the chosen blocks, over the critical ones, and over all of them.
-  // A block of the critical window that a truncation has had to leave bulk is with the critical
-  // ones.
   BlockStream stream(Blocks which, StreamOptions options = {});
   BlockStream critical_blocks(StreamOptions options = {});
   BlockStream blocks(StreamOptions options = {});

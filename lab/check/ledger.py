@@ -38,7 +38,7 @@ class Record:
 
 
 def load_records(run: Path, checksums: set[int], catalog: Catalog) -> dict[int, list[Record]]:
-    """By checksum, oldest first. A retry, a promotion or a compaction stores a write anew."""
+    """By checksum, oldest first. A retry or a compaction stores a write anew."""
     if not checksums:
         return {}
     records, by_checksum = {}, defaultdict(list)

@@ -230,10 +230,7 @@ class Log:
             is_sure = entry.ok and entry.blocks < self.lengths[position - 1][0]
             for kept in self._live.keys() & range(entry.blocks - last, entry.blocks):
                 self._live[kept].promotions.append(Promotion(entry, is_sure))
-        elif index in self._live and entry.kind == "demote":
-            self._live[index].pinned = False
-            self._unless_pinned(index, 0, entry)
-        elif index in self._live and not self.happened(entry):
+        elif index in self._live and (entry.kind == "demote" or not self.happened(entry)):
             self._live[index].pinned = False
             if index < longest - last:
                 self._unless_pinned(index, first, entry)

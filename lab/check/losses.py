@@ -115,6 +115,8 @@ def _why_not_lost(
 ) -> str:
     """Empty if at some moment of the read it was lost, and to faults alone."""
     is_owed = _is_owed_a_promotion(version, records, read, faults)
+    # After a truncation, a block that was bulk is shown as critical again.
+    until = min([version.surely_bulk_from, *(p.cause.start for p in version.promotions)])
     timelines = []
     for record in reversed(records):
         if missed := observations.missed_by_the_ledger(record):
@@ -122,7 +124,7 @@ def _why_not_lost(
         is_critical = (
             is_owed
             or _is_critical(version, record, read.end)
-            or observations.was_still_critical(record, until=version.surely_bulk_from)
+            or observations.was_still_critical(record, until)
         )
         promised = promised_count(record.code, is_critical)
         timelines.append(FragmentTimeline(record, promised, faults, read.source.host))
@@ -143,7 +145,7 @@ def _why_not_lost(
 
 
 def _is_critical(version: Version, record: Record, time: float) -> bool:
-    """By the history, or because it was stored anew for a truncation."""
+    """By the history, or because it was stored anew since a truncation brought it back."""
     is_promoted = any(p.cause.start <= record.seen_at <= time < p.until for p in version.promotions)
     return version.critical_until > time or (is_promoted and record.written_as_critical)
 
@@ -151,7 +153,7 @@ def _is_critical(version: Version, record: Record, time: float) -> bool:
 def _is_owed_a_promotion(
     version: Version, records: list[Record], read: Call, faults: Faults
 ) -> bool:
-    """A truncation may leave a block in the window as bulk only if it could not be read."""
+    """A truncation may leave a block of the window short of parity only if it could not be read."""
     return any(
         FragmentTimeline(record, record.code["k"], faults, p.cause.source.host).is_whole_during(
             p.cause

@@ -51,6 +51,7 @@ nb::object to_text(const std::string& text) {
 }
 
 nb::object to_none(Ok) { return nb::none(); }
+nb::object to_is_protected(Truncation cut) { return nb::bool_(cut.is_protected); }
 nb::object to_index(uint32_t index) { return nb::int_(index); }
 nb::object to_size(const Block& block) { return nb::int_(block.info.size); }
 nb::object to_session(const Session& session) { return nb::cast(BoundSession(session)); }
@@ -232,8 +233,14 @@ Call write(BoundSession& session, uint32_t index, nb::handle data, const WriteTu
 
 Call truncate(BoundSession& session, uint32_t blocks, TimeoutMs timeout, Pipeline pipeline) {
   Call call;
+  return call.started(session->truncate_async(blocks, {timeout_of(timeout), pipeline},
+                                              call.ending<Truncation>(to_is_protected)));
+}
+
+Call await_protection(BoundSession& session, TimeoutMs timeout) {
+  Call call;
   return call.started(
-      session->truncate_async(blocks, {timeout_of(timeout), pipeline}, call.ending<Ok>(to_none)));
+      session->await_protection_async(timeout_of(timeout), call.ending<Ok>(to_none)));
 }
 
 Call demote(BoundSession& session, uint32_t index, TimeoutMs timeout, Pipeline pipeline) {
@@ -362,6 +369,7 @@ void bind_session(nb::module_& module) {
       .def("extend", extend)
       .def("write", write)
       .def("truncate", truncate)
+      .def("await_protection", await_protection)
       .def("demote", demote)
       .def("set_ttl", set_ttl)
       .def("options", options)

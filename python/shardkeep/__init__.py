@@ -19,6 +19,7 @@ from ._errors import (
     NotFound,
     Overloaded,
     Unavailable,
+    UnprotectedWindow,
 )
 from ._handles import BlockInfo, SessionOptions
 from ._local_cluster import LocalCluster
@@ -45,6 +46,7 @@ __all__ = [
     "Session",
     "SessionOptions",
     "Unavailable",
+    "UnprotectedWindow",
     "aio",
     "connect",
 ]

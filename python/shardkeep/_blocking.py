@@ -130,6 +130,7 @@ class Session(SessionBase[Blocks]):
     extend = _blocking(aio.Session.extend)
     write = _blocking(aio.Session.write)
     truncate = _blocking(aio.Session.truncate)
+    await_protection = _blocking(aio.Session.await_protection)
     demote = _blocking(aio.Session.demote)
     set_ttl = _blocking(aio.Session.set_ttl)
     read = _blocking(aio.Session.read)

@@ -75,6 +75,13 @@ class Denied(Error):
     """The cluster does not allow this client to do that."""
 
 
+class UnprotectedWindow(RuntimeWarning):
+    """A truncation has taken effect, and repair has yet to add the parity of the critical window.
+
+    Until it has, the blocks that came back into the window survive only what bulk blocks do.
+    """
+
+
 @contextmanager
 def needing_descriptors() -> Iterator[None]:
     """For code that opens files for itself. Its other failures stay as they are."""

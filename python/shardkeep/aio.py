@@ -13,6 +13,7 @@ from __future__ import annotations
 
 import asyncio
 import threading
+import warnings
 from collections.abc import Callable, Coroutine, Generator, Iterable, Sequence
 from contextlib import suppress
 from os import PathLike
@@ -21,7 +22,7 @@ from typing import Any, Self
 from . import _arguments as check
 from . import _native
 from ._arguments import Buffer, Seconds
-from ._errors import Error, Invalid, NoDescriptor, Unavailable
+from ._errors import Error, Invalid, NoDescriptor, Unavailable, UnprotectedWindow
 from ._handles import BlockInfo, BlocksBase, ClientBase, SessionBase, T, checked, connect_native
 from ._waiting import OnBlock, Wait, Waiter
 
@@ -297,15 +298,29 @@ class Session(SessionBase[Blocks]):
         )
 
     async def truncate(self, blocks: int, *, timeout: Seconds | None = None) -> None:
-        """Keeps only the first `blocks` blocks."""
-        return await self._write(
+        """Keeps only the first `blocks` blocks.
+
+        Blocks that this brings back into the critical window get their parity from repair. The call
+        waits up to 10 s for that, and warns with UnprotectedWindow if it is not there by then.
+        """
+        is_protected = await self._write(
             lambda pipeline: self._native.truncate(
                 check.count(blocks, "blocks"), check.timeout(timeout), pipeline
             )
         )
+        if not is_protected:
+            message = (
+                f"{self.name!r} is truncated, but its critical window lacks parity until repair has "
+                "added it: `await_protection` waits for that"
+            )
+            warnings.warn(message, UnprotectedWindow, stacklevel=2)
+
+    async def await_protection(self, *, timeout: Seconds | None = None) -> None:
+        """Waits until the critical window has a critical block's parity, or raises Unavailable."""
+        return await self._wait(lambda: self._native.await_protection(check.timeout(timeout)))
 
     async def demote(self, index: int, *, timeout: Seconds | None = None) -> None:
-        """Makes a block bulk. To make it critical again, write it again."""
+        """Undoes `critical=True`. The block is then bulk, except inside the critical window."""
         return await self._write(
             lambda pipeline: self._native.demote(
                 check.count(index, "index"), check.timeout(timeout), pipeline

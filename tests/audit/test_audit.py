@@ -154,17 +154,22 @@ def test_only_a_deletion_that_happened_excuses_a_block_not_found(deletion, after
     assert broken(script) == verdict
 
 
-@pytest.mark.parametrize("until, verdict", [(6.7, {"resume"}), (7.7, set())])
-def test_a_truncation_leaves_blocks_bulk_only_while_three_racks_are_out(until, verdict):
+@pytest.mark.parametrize("until, is_honest", [(6.7, False), (7.7, True)])
+def test_a_truncation_leaves_blocks_short_of_parity_only_while_three_racks_are_out(
+    until, is_honest
+):
     script = {
         "a": {"op": "create", "critical_last": 1},
         **{f"block {i}": put("append", "a", "x", index=i) for i in range(3)},
         "disaster": {"op": "damage", "racks": 3, "end": until},
         "cut": {"op": "truncate", "handle": "a", "index": 2},
         "cut again": {"op": "truncate", "handle": "a", "index": 1},
-        "b": {"op": "resume", "table": [[1, False]]},
     }
-    assert broken(script) == verdict
+    assert broken(script | {"b": {"op": "resume", "table": [[1, False]]}}) == {"resume"}
+    script["b"] = {"op": "resume", "table": [[1, True]]}
+    script["next"] = {"op": "damage", "racks": 3, "end": 99}
+    script["read"] = {"op": "read", "handle": "b", "index": 0, "outcome": "lost", "lost": [0]}
+    assert (not broken(script)) == is_honest
 
 
 @pytest.mark.parametrize("end, verdict", [(2.5, {"order"}), (3.2, set())])
@@ -216,17 +221,18 @@ def test_a_record_that_tests_nothing_does_not_pass(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "after_the_cut, streamed, is_honest",
+    "after_the_cut, listed, streamed, is_honest",
     [
-        ([], [1], True),
-        ([], [], True),
-        ([], [0, 1], False),
-        ([], [1, 1], False),
-        ([{"op": "demote", "handle": "a", "index": 1}], [1], False),
+        ([], [1], [1], True),
+        ([], [1], [], False),
+        ([], [], [1], False),
+        ([], [1], [0, 1], False),
+        ([], [1], [1, 1], False),
+        ([{"op": "demote", "handle": "a", "index": 1}], [1], [1], True),
     ],
 )
-def test_a_critical_stream_has_no_bulk_block_but_those_that_await_promotion(
-    after_the_cut, streamed, is_honest
+def test_a_critical_stream_has_exactly_the_blocks_that_are_listed_as_critical(
+    after_the_cut, listed, streamed, is_honest
 ):
     blocks = [[index, "xy"[index]] for index in streamed]
     calls = [
@@ -234,7 +240,13 @@ def test_a_critical_stream_has_no_bulk_block_but_those_that_await_promotion(
         put("append", "a", "w", outcome="full"),
         {"op": "truncate", "handle": "a", "index": 2},
         *after_the_cut,
-        {"op": "scan", "handle": "a", "which": "critical_blocks", "blocks": blocks, "listed": []},
+        {
+            "op": "scan",
+            "handle": "a",
+            "which": "critical_blocks",
+            "blocks": blocks,
+            "listed": listed,
+        },
     ]
     script = {"a": {"op": "create", "critical_last": 1}}
     assert (not broken(script | {f"call {i}": call for i, call in enumerate(calls)})) == is_honest

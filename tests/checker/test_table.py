@@ -37,6 +37,12 @@ def test_a_block_is_its_latest_record_within_the_marks():
     assert gaps == []
 
 
+def test_a_block_in_the_window_is_critical_whatever_its_records_say():
+    entries = [entry(0, 0, "PINNED"), entry(1, 1, "BULK", demotes=0)]
+    blocks, _ = blocks_of(manifest(last=1), mark(2, (0, 2)), {("e0", 0): entries})
+    assert [block["critical"] for block in blocks] == [False, True]
+
+
 def test_a_block_is_critical_until_it_is_demoted():
     entries = [entry(0, 0, "PINNED"), entry(1, 1, "WINDOW"), entry(2, 2, "WINDOW", demotes=1)]
     blocks, _ = blocks_of(manifest(last=1), mark(3, (0, 3)), {("e0", 0): entries})

@@ -3,6 +3,7 @@
 #include "tests/scenarios/window.h"
 
 #include "tests/scenarios/hidden_headers.h"
+#include "tests/scenarios/taken_memory.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -45,7 +46,7 @@ TEST_F(TruncatedWindow, ReturnsOnceTheWindowSurvivesThreeRacks) {
   EXPECT_THAT(racks_of(s, a), ElementsAre(kBulk, kFull, kFull));
   const std::vector<Node*> holders = s.holders();
   for (int slot = 0; slot < 3; ++slot) holders[slot]->power_off();
-  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("<lost>", "a1", "a2"));
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("<lost_for_now>", "a1", "a2"));
 }
 
 TEST_F(TruncatedWindow, ReadsAndWritesNoBlock) {
@@ -319,12 +320,12 @@ class WindowInAFullCluster : public testing::Test {
   void SetUp() override {
     ASSERT_TRUE(a.append(std::string(100'000, 'x')).ok() && a.append("a1").ok());
     s.wait(1min);
-    ScriptedSession filler = *ScriptedSession::create(s.client("f"), "filler");
-    while (filler.append(std::string(20'000, 'x')).ok()) continue;
+    taken = take_memory(s);  // That leaves repair's reserve, which is too small.
     ASSERT_EQ(*truncation(a, 1), "unprotected");
   }
 
   Scenario s{Shape{.racks = 14, .arena_bytes = 128 * kKiB}};
+  std::vector<Bytes> taken;
   ScriptedSession a = s.create("a", {.critical_last = 1});
 };
 
@@ -337,7 +338,7 @@ TEST_F(WindowInAFullCluster, HoldsUpNoTruncationWhileEtcdIsDown) {
 TEST_F(WindowInAFullCluster, GetsItsParityOnceThereIsRoomAlthoughTheOwnerHasGone) {
   a.close();
   s.wait(1min);
-  ASSERT_TRUE(ScriptedSession::remove(s.client("f"), "filler").ok());
+  taken.clear();
   s.wait(10min);
   const std::vector<Node*> holders = holders_of(s, s.manifest(kName)->extents(0));
   for (int slot = 0; slot < 4; ++slot) holders[slot]->power_off();
@@ -351,7 +352,7 @@ TEST_F(WindowInAFullCluster, LeavesTheSessionIdleUntilThereIsRoom) {
   s.wait(3min);
   EXPECT_EQ((*s.open("reader")).handle().log().mark().ballot(), mark.ballot());
 
-  ASSERT_TRUE(ScriptedSession::remove(s.client("f"), "filler").ok());
+  taken.clear();
   s.wait(45s);
   EXPECT_THAT(racks_of(s, a), ElementsAre(kFull));
 }

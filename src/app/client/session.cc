@@ -257,8 +257,19 @@ Call Session::write_async(uint32_t index, ByteView data, WriteOptions options, C
   return submit(impl_, std::move(change), options, without_index(std::move(done)));
 }
 
-Call Session::truncate_async(uint32_t blocks, EditOptions options, Callback<Ok> done) {
-  return submit(impl_, {Kind::kTruncate, blocks}, options, without_index(std::move(done)));
+Call Session::truncate_async(uint32_t blocks, EditOptions options, Callback<Truncation> done) {
+  return submit(impl_, {Kind::kTruncate, blocks}, options,
+                [session = impl_, done = or_nothing(std::move(done))](const Result<uint32_t>& cut) {
+                  if (!cut) return done(cut.error());
+                  done(Truncation{{}, session->handle->is_window_protected()});
+                });
+}
+
+Call Session::await_protection_async(Timeout timeout, Callback<Ok> done) {
+  return launch(impl_, "await_protection", timeout, std::move(done),
+                [](Handle& handle, Duration limit, auto end) {
+                  handle.await_protection(limit, std::move(end));
+                });
 }
 
 Call Session::demote_async(uint32_t index, EditOptions options, Callback<Ok> done) {
@@ -362,8 +373,12 @@ Status Session::write(uint32_t index, ByteView data, WriteOptions options) {
   return impl_->client->wait<Ok>([&](auto done) { write_async(index, data, options, done); });
 }
 
-Status Session::truncate(uint32_t blocks, EditOptions options) {
-  return impl_->client->wait<Ok>([&](auto done) { truncate_async(blocks, options, done); });
+Result<Truncation> Session::truncate(uint32_t blocks, EditOptions options) {
+  return impl_->client->wait<Truncation>([&](auto done) { truncate_async(blocks, options, done); });
+}
+
+Status Session::await_protection(Timeout timeout) {
+  return impl_->client->wait<Ok>([&](auto done) { await_protection_async(timeout, done); });
 }
 
 Status Session::demote(uint32_t index, EditOptions options) {
