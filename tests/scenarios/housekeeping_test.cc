@@ -16,6 +16,7 @@ class MoveWithoutRoom : public testing::Test {
     for (int i = 0; i < 40 && reads->held().empty(); ++i, s.wait(10ms))
       ASSERT_TRUE(a.write(1, "again").ok());
     ASSERT_FALSE(reads->held().empty());
+    ASSERT_TRUE(a.write(1, "not to be moved").ok());
     taken = take_memory(s, 2);
     just_before();
   }
