@@ -35,6 +35,20 @@ def test_a_resumer_sees_every_change_and_fences_the_old_owner(client, name):
         old.append(b"late")
 
 
+def test_only_an_owner_awaits_the_protection_of_its_window(client, name):
+    with client.create(name, critical_last=1) as owner:
+        owner.append_batch([b"0", b"1"])
+        owner.truncate(1)
+        owner.await_protection()
+        with client.open(name) as reader, pytest.raises(shardkeep.Invalid, match="read-only"):
+            reader.await_protection()
+        client.resume(name).close()
+        with pytest.raises(shardkeep.Fenced):
+            owner.refresh()
+        with pytest.raises(shardkeep.Fenced):
+            owner.await_protection()
+
+
 def test_a_read_only_handle_follows_the_owner_and_cannot_write(client, session):
     reader = client.open(session.name)
     session.append(b"news")

@@ -70,9 +70,11 @@ TEST_F(Api, TheCriticalWindowMovesWithTheEndOfTheSession) {
   for (int i = 0; i < 8; ++i) append(session, 50 * kKiB, /*critical=*/i == 3);
   EXPECT_THAT(indexes_of(session.critical_blocks()), ElementsAre(0, 3, 6, 7));
   must(session.demote(3));
-  must(session.truncate(6));
+  must(session.demote(0));
+  EXPECT_TRUE(must(session.truncate(6)).is_protected);
   written.resize(6);
   Session resumed = resume();
+  must(resumed.await_protection());
   EXPECT_THAT(indexes_of(resumed.critical_blocks()), ElementsAre(0, 4, 5));
 
   cluster->inflict(Fault::kPowerOff, cluster->first_racks("s", 3));

@@ -161,7 +161,7 @@ plant(ARecoveredExtentsSlotsGoOnVoting ByForceEndsOldHandlesEvenIfTheSilentNodes
 # R9
 plant(ALostBlockStopsCompaction campaign core/session/write/compactor.cc
   [[if (seems_readable(*extent, usage.at(extent->position()))) continue;]] [[continue;]])
-plant(AMoveWaitsForEver DoesNotAwaitItsOwnSessionsEvictionForEver core/session/write/writer.cc
+plant(AMoveWaitsForEver DoesNotAwaitAnEvictionForEver core/session/write/writer.cc
   [[if (is_held_up_by_housekeeping()) {]] [[if (false) {]])
 plant(AGapStopsCompaction campaign core/session/write/compactor.cc
   [[  // etcd cannot drop an extent]] [[  if (log_.last_gap()) return rest(false);  //]])

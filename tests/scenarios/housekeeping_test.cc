@@ -20,11 +20,6 @@ class MoveWithoutRoom : public testing::Test {
     taken = take_memory(s, 2);
     just_before();
   }
-  void allow_eviction_after(uint64_t ms) {
-    Request request;
-    request.mutable_steer()->set_min_idle_ms(ms);
-    ASSERT_EQ(ask(s.client("operator"), s.nodes()[0], request).status(), wire::Reply::OK);
-  }
 
   Scenario s{Shape{.racks = 14,
                    .arena_bytes = 256 * kKiB,
@@ -33,14 +28,14 @@ class MoveWithoutRoom : public testing::Test {
   std::vector<Bytes> taken;
 };
 
-// Gateways say that room is being made, because this very session may be evicted. The eviction
-// never ends here, as it does not when each of the owner's rolls comes just in time to count as a
-// use.
-TEST_F(MoveWithoutRoom, DoesNotAwaitItsOwnSessionsEvictionForEver) {
-  const GatePtr evictions = s.hold(requests(Request::kPromise) & ~from(a.host()));
-  allow_eviction_after(2);
-  s.wait(10s);
-  begin_the_move([&] { s.wait(1s); });
+// Gateways keep saying that room is being made. They do if this very session may be evicted, and
+// each of its owner's rolls comes just in time to count as a use.
+TEST_F(MoveWithoutRoom, DoesNotAwaitAnEvictionForEver) {
+  const GatePtr promising = s.hold(replies(Request::kPrepare) & [](const Packet& packet) {
+    const_cast<wire::Reply*>(packet.reply)->set_making_room(true);
+    return false;
+  });
+  begin_the_move([] {});
   int searches = 0;
   s.network().tap([&](const Packet& packet) {
     searches += (requests(Request::kPrepare) & from(a.host()))(packet) ? 1 : 0;
