@@ -22,3 +22,5 @@ the session's own nodes are full, and a roll to others takes more than 5 s.
 slot on each of its nodes, and in the simulator those outgrew repair's reserve when sessions had about a kilobyte for each node or less. Repair
 is promised only with spare memory. Everything stays readable, `status` says what is lacking, and repair ends once there is room.
 `RebootInAFullCluster.*` shows that, and the guide to sizing says so.
+
+**Since then,** [a class is a function](class.md), which has replaced this fix and renamed its tests.

@@ -14,3 +14,5 @@ the room. Pings show neither quotas nor other nodes, so it also tries after five
 
 **The cost** (reasoned). Room in a quota or on other nodes may be noticed only after as long again as the shortage has lasted. The tries still
 count as uses, so such a session may expire late, by up to about twice its time to live and a few minutes.
+
+**Since then,** [a class is a function](class.md), which has replaced this fix and renamed its tests.

@@ -21,3 +21,5 @@ promotion is an ordinary write of the same bytes, and does nothing if the block 
 
 **The cost** (reasoned). A new field in the header of a demotion. A block that an older client has demoted inside the window
 becomes critical again at the next resume. In a full cluster, an owner that owes a promotion asks a gateway for room every 20 s.
+
+**Since then,** [a class is a function](class.md), which has replaced this fix and renamed its tests.

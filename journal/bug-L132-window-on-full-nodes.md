@@ -33,3 +33,5 @@ forms. The second is only a guess, since the memory may be freed on other nodes 
 
 **The cost** (reasoned). Such a truncation takes a read and a write longer for each block, and about 10 s in place of 5 s if it frees too little.
 No format changes.
+
+**Since then,** [a class is a function](class.md). That has replaced this fix and closed what remained: the truncation waits for the steward, and says if the window is not protected.

@@ -28,3 +28,5 @@ demands every listed block, once and in order, and the audit's model must show t
 
 **The cost** (reasoned). In a full cluster, the two further fragments come from repair's reserve. If that is used up, the session counts as
 short of fragments, and `ok-to-stop` says no until there is room. A stream of critical blocks now fails as *lost* at such a block if it is lost, where it used to skip it.
+
+**Since then,** [a class is a function](class.md), which has replaced this fix and renamed its tests.

@@ -23,3 +23,5 @@ behaves as it did before. Its compaction may drop the record.
 
 **The cost** (reasoned). Such an append gets no receipt, like any other that moves the window. It also counts as a demotion for the lowest block that its
 extent changes, so a gap there hides as many blocks as it would have without the first one. A header has one more field.
+
+**Since then,** [a class is a function](class.md), which has replaced this fix and renamed its tests.

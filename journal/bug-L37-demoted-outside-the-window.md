@@ -10,3 +10,5 @@ in a full cluster brought them into it. They stayed bulk after there was room, a
 **Tests.** `Demotion.OutsideTheWindowDoesNotStopALatePromotion`.
 
 A block that was demoted inside the window and has left it since was still passed over. That is [L36](bug-L36-demoted-in-the-window.md).
+
+**Since then,** [a class is a function](class.md), which has replaced this fix and renamed its tests.

@@ -15,3 +15,5 @@ headers, which worked before.
 
 **The cost** (reasoned). While a gap hides a block of its window, an owner keeps asking that extent's holders for listings, and a gateway
 for the manifest. That ends when the headers are back, or the blocks are overwritten or have left the window.
+
+**Since then,** [a class is a function](class.md), which has replaced this fix and renamed its tests.

@@ -161,7 +161,7 @@ inline constexpr Duration kHousekeepingWaitsForSlots = 5s;
 // usually takes two repair passes, but one of those may wait for silent holders or for etcd.
 inline constexpr Duration kTruncationWaitsForParity = 10s;
 // The pauses between the questions to the steward.
-inline constexpr Backoff kProtectionPolls{.first = 2ms, .longest = 250ms};
+inline constexpr Backoff kProtectionPolls{.first = 2ms, .longest = 250ms, .growth_percent = 125};
 // A question that has had no answer for this long may have been lost.
 inline constexpr Duration kProtectionAskedAgainAfter = 2s;
 
