@@ -13,6 +13,7 @@ finished experiments that have been removed since.
 - [code-width](code-width.md): eight data fragments, four parities for critical blocks, and a fifteenth slot.
 - [placement](placement.md): a session keeps to one set of racks, so that losses fall together.
 - [lost-verdicts](lost-verdicts.md): when a silent holder may be given up for dead.
+- [class](class.md): a block's class is a function of its pin and its position, and only the steward changes parity (L132, H301).
 - [failed-calls](failed-calls.md): which failures are definite, in pipelines and in races to create.
 
 ## Moving bytes
@@ -157,7 +158,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L175](bug-L175-moves-onto-full-nodes.md): repair stayed stuck on full nodes beside empty ones.
 - [L130](bug-L130-channel-added-after-a-loss.md): adding a `DeltaChannel` made a thread unreadable if its history was lost.
 - [L131](bug-L131-owner-after-a-forced-recovery.md): an old owner's write is acknowledged after a forced recovery. **Open, at least in part.**
-- [L132](bug-L132-window-on-full-nodes.md): a truncation on full nodes left the window bulk. **Open, at least in part.**
+- [L132](bug-L132-window-on-full-nodes.md): a truncation on full nodes left the window bulk.
 - [L196](bug-L196-room-only-in-a-zone-at-its-limit.md): repair stayed stuck on full nodes if the only room was in a zone at its limit.
 - [L197](bug-L197-silent-spare-given-up.md): a move gave up a spare fragment for unverified ones.
 - [L215](bug-L215-parked-as-it-returns.md): a node that was parked just as it returned was not recalled. **Open, at least in part.**
@@ -322,7 +323,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H186](bug-H186-one-live-seed.md): a new client misses the only live seed of a long list.
 - [H307, H308, H309, T301](bug-H307-others-etcd-and-tls.md): other people's etcd, authorities, hosts and editors.
 - [H240](bug-H240-no-verdict-on-a-damaged-block.md): a read of a damaged block can time out in place of a verdict. **Open, at least in part.**
-- [H159](bug-H159-own-eviction.md): a promotion rolls without end while it awaits its own session's eviction. **Open, at least in part.**
+- [H159](bug-H159-own-eviction.md): a promotion rolled without end while it awaited its own session's eviction.
 - [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks took no large ones.
 - [H49](bug-H49-full-after-a-reboot.md): after one reboot, a full cluster could not resume or delete some sessions.
 - [H87](bug-H87-late-verdict.md): with most racks out, *lost* sometimes took over 15 s.
