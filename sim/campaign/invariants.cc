@@ -153,7 +153,10 @@ void Oracle::check_protection(const Call& call) {
   TrackedHandle& tracked = *call.tracked;
   const HandlePtr handle = tracked.handle.lock();
   tracked.unprotected.push_back(call.number);
-  if (!handle->is_window_protected()) return;
+  if (!handle->is_window_protected()) {
+    if (!ctx_.ledger.was_short_of_room(call.since)) check_timeout(call);
+    return;
+  }
   const std::vector<CallNumber> truncations = std::exchange(tracked.unprotected, {});
   for (const CallNumber truncation : truncations) protected_[truncation] = latest_call_;
   const Log& log = handle->log();

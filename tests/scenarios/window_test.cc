@@ -70,6 +70,20 @@ TEST_F(TruncatedWindow, UsesSpareSlotsInPlaceOfTwoThatAreOut) {
   EXPECT_THAT(racks_of(s, a), ElementsAre(kBulk, Ge(kFull - 1), Ge(kFull - 1)));
 }
 
+TEST_F(TruncatedWindow, FindsTheNewStewardAfterARollThatItsOwnerHasNotNoticed) {
+  const GatePtr questions = s.hold(requests(Request::kProtect));
+  ASSERT_EQ(*truncation(a, 3, 1s), "unprotected");
+  const std::vector<Node*> first = s.holders();
+  restart_without_witness(*first[13]);
+  ASSERT_TRUE(s.until_rolled_to(1));
+  s.wait(10s);
+  const Future<Ok> awaited = protection(a);
+  s.wait(1s);
+  EXPECT_EQ(open_extent(a.handle().log().manifest()).position(), 1);
+  questions->release();
+  EXPECT_TRUE(awaited.ok());
+}
+
 TEST_F(TruncatedWindow, SaysAtOnceThatRepairIsPausedAndCanBeWaitedFor) {
   pause_repair(true);
   const Duration began = s.world().now();

@@ -25,6 +25,7 @@ void Protection::end(const Status& outcome, Which which) {
   }
   if (!waiters_.empty()) return;
   next_round_ = nullptr;
+  confirmation_ = nullptr;
   questions_.clear();
 }
 
@@ -69,6 +70,11 @@ void Protection::ask() {
     return now - asked.second.sent >= kProtectionAskedAgainAfter;
   });
   const std::optional<NodeId> steward = std::exchange(steward_, std::nullopt);
+  // Repair may have rolled the session, which an idle owner notices only in a round of its own.
+  if (!steward && rounds_ > 0 && !confirmation_) {
+    confirmation_ = owner_.confirm(
+        [this](const Status&) { const Pending finished = std::move(confirmation_); });
+  }
   for (const Source& source : sources_of(log_.view(), open_extent(log_.manifest()))) {
     const NodeId node = source.node;
     if (steward.value_or(node) != node || questions_.contains(node)) continue;

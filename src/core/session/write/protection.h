@@ -11,6 +11,7 @@
 #include "core/session/records/log.h"
 #include "core/session/write/change.h"
 #include "core/session/write/outbox.h"
+#include "core/session/write/owner.h"
 
 namespace shardkeep {
 
@@ -19,8 +20,8 @@ class Protection {
   // A truncation need not wait once the steward has said that it can do no more for now.
   enum class Patience : uint8_t { kWhileTheStewardWorks, kUntilTheDeadline };
 
-  Protection(Context& context, const Log& log, Outbox& outbox)
-      : context_(context), log_(log), outbox_(outbox) {}
+  Protection(Context& context, const Log& log, Owner& owner, Outbox& outbox)
+      : context_(context), log_(log), owner_(owner), outbox_(outbox) {}
 
   // Call this when a truncation that brought blocks back is in the log.
   void on_blocks_returned();
@@ -51,6 +52,7 @@ class Protection {
 
   Context& context_;
   const Log& log_;
+  Owner& owner_;
   Outbox& outbox_;
   std::optional<LogPlace> owed_since_;
   std::map<uint64_t, Waiter> waiters_;
@@ -60,6 +62,7 @@ class Protection {
   std::map<NodeId, Question> questions_;
   int rounds_ = 0;
   Pending next_round_;
+  Pending confirmation_;
   std::string why_not_;
 };
 

@@ -60,7 +60,7 @@ Writer::Writer(Context& context, Log& log, Reader& reader, Outbox& outbox, Handl
       owner_(context, log, handle, *this),
       roller_(context, log, owner_, [this](const Error& full) { on_full(full); }),
       releaser_(context.peers, log),
-      protection_(context, log, outbox) {
+      protection_(context, log, owner_, outbox) {
   if (roller_.must_seal_truncation()) pump_soon();
 }
 
