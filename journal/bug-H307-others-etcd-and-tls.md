@@ -12,7 +12,7 @@
 | A host's `MaxProtocol` or `SignatureAlgorithms` broke all handshakes | Only some settings were overridden | So are those, the security level, and a host's `VerifyCAFile`, which replaced `ca.pem` |
 | Keys with a byte order mark or CRLF were refused | Three readers of small files | One, which drops the mark and names UTF-16 as the cause |
 | `1.5GiB` was refused | CLI11 parses sizes as integers | Our own parser. It refuses a comma, since `1,500` is ambiguous |
-| A node listened on 127.0.1.1, and was ready | Debian's hosts file gives that to the machine's name | It refuses a name that means loopback |
+| A node listened on 127.0.1.1, and was ready | Debian's hosts file gives that to the machine's name | It refuses a name that means loopback. `status` also names a node that was left at the default address |
 
 **Options that lost** (reasoned). Not loading `openssl.cnf` would cover every setting at once, but a client shares OpenSSL with its application. Listening on all
 addresses when the name means loopback would open interfaces that nobody named. Passing over a member of etcd that refuses, without an alarm, is kept while another member serves.

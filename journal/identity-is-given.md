@@ -12,7 +12,7 @@
 | whether a new machine belongs elsewhere | its name and address in every other cluster of the etcd | L65, L69 |
 | whether a new cluster is an old one's heir | digests of member lists, and the racks of those who were missing | H40, and four wrong answers in its first fix |
 
-All three are gone. A command's choice among bare seeds is now one count of all replies, without a second poll.
+All three are gone. The founding is one compare-and-swap that no node takes part in, so it has no model. A command's choice among bare seeds is now one count of all replies, without a second poll.
 
 **The options** were weighed by reasoning. None of those that lost was built.
 
@@ -23,7 +23,7 @@ All three are gone. A command's choice among bare seeds is now one count of all 
 | A node's flag that founds | It stays in the file from which new machines are made. With an id, a wrong `etcd` then makes a twin of the real cluster |
 | A new id after etcd was lost, which clients follow | That needs the third guess, and the id is now in every node's and client's settings |
 | `found` prints the id of a cluster that exists, and succeeds | Whoever forgets `--cluster` for a second cluster in one etcd would add its machines to the first |
-| No bare seeds | Every application's settings would have to change. They keep their vote, and only commands that can destroy data refuse them |
+| No bare seeds | Every application's settings would have to change. They keep their vote, and only commands that can destroy data refuse them. So does `ok-to-stop`, since racks have the same names in many clusters, and its yes is followed by a reboot |
 | The chart derives the id from the release's name | Two Kubernetes clusters with the same release would have the same id |
 
 H40's entry rejected founding under the old id, because one node with a wrong `etcd` could then pass for the real cluster. That was true while

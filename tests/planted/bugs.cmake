@@ -375,6 +375,10 @@ plant(ARepairWithoutRoomIsNoReasonToWait campaign core/repair/steward/safety.cc
 plant(AGraceCountsAsARepair NothingMayStopBetweenTheEndOfAGraceAndTheEndOfTheRepair
   core/repair/steward/repair_pass.cc [[ && !is_held_up]] [[]])
 plant(ASilentNodeIsEmpty campaign io/monitor/repair_totals.cc [[drain->second.silent_nodes +=]] [[]])
+plant(ANodeJoinsAClusterThatWasNeverFounded ANodeWaitsUntilItsClusterIsFounded core/catalog/catalog.cc
+  [[cluster_in(reply->pages[0]) == cluster_]] [[true]])
+plant(TheIdInTheSeedsIsIgnored AClientWithOneClustersIdAndTheOthersNameBelievesNeither
+  core/session/context/seed_poll.cc [[(id == ClusterId{} || cluster.id() == raw(id))]] [[true]])
 plant(ANodeMayChangeItsRack campaign core/server/identity.cc [[compare("rack", record.rack, identity.rack);]] [[]])
 plant(ANodeMayChangeItsCluster campaign core/server/identity.cc
   [[compare("cluster", record.cluster, identity.cluster);]] [[]])

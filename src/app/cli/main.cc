@@ -103,8 +103,9 @@ void add_ttl(CLI::App& command, Invocation& in, const char* help) {
 const ClientOptions& named(const ClientOptions& cluster) {
   if (or_throw(find_seeds(cluster)).cluster.is_given()) return cluster;
   throw FatalError(ErrorCode::kInvalid,
-                   "this command can destroy data, and an address may have passed to another "
-                   "cluster. Give the seeds with the cluster's id, as `shardkeep status` shows "
+                   "in the wrong cluster this command could cost data, and an address may have "
+                   "passed to another "
+                   "one. Give the seeds with the cluster's id, as `shardkeep status` shows "
                    "them, or its name with --cluster or in SHARDKEEP_CLUSTER");
 }
 
@@ -350,7 +351,7 @@ void add_commands_about_nodes(CLI::App& app, Invocation& in) {
     run_admin(in.client, in.steer);
   });
   add("ok-to-stop", "Exit with 0 only if it is safe to stop a node or a rack now")->callback([&in] {
-    run_ok_to_stop(in.client, in.node_or_rack);
+    run_ok_to_stop(named(in.client), in.node_or_rack);
   });
   add("forget", "Take a node or a rack that is gone for good off the list")->callback([&in] {
     run_forget(named(in.client), in.node_or_rack);

@@ -9,6 +9,7 @@
 #include "core/placement/code.h"
 #include "core/repair/steward/safety.h"
 #include "io/monitor/limits.h"
+#include "io/net/address.h"
 
 namespace shardkeep {
 namespace {
@@ -94,6 +95,22 @@ Room room_of(const ClusterReport& cluster, const Zones& zones) {
   return estimate_room(cluster.settings, free_by_rack, zone_by_rack, zones.count);
 }
 
+// The default of `listen` is loopback, so a node that lacks that setting joins, and cannot be
+// dialled.
+void add_alarms_about_loopback(ClusterReport& cluster) {
+  const auto is_local = [](const ClusterReport::Node& node) {
+    const Result<HostPort> address = parse_address(node.member.address());
+    return address && is_loopback(address->host);
+  };
+  if (std::ranges::all_of(cluster.nodes, is_local)) return;
+  for (const ClusterReport::Node& node : cluster.nodes) {
+    if (node.state != "down" || !is_local(node)) continue;
+    cluster.alarms.push_back(fmt::format(
+        "{}: its address is loopback, so no other machine can connect: mend its `listen`",
+        node.member.name()));
+  }
+}
+
 void sum_up(ClusterReport& cluster) {
   std::set<std::string> racks;
   std::set<std::string> racks_up;
@@ -108,6 +125,7 @@ void sum_up(ClusterReport& cluster) {
     crowded_sessions += report.repair().crowded_sessions();
   }
   cluster.alarms = alarms_of(cluster.nodes);
+  add_alarms_about_loopback(cluster);
   cluster.racks = static_cast<int>(racks.size());
   cluster.racks_up = static_cast<int>(racks_up.size());
   const Zones zones = zones_of(cluster);

@@ -108,7 +108,14 @@ def test_seeds_with_the_id_reach_their_cluster_or_none():
 
 
 @pytest.mark.parametrize(
-    "words", [["rm", "s"], ["recover", "s"], ["forget", "node-00"], ["eviction", "--min-idle=1"]]
+    "words",
+    [
+        ["rm", "s"],
+        ["recover", "s"],
+        ["forget", "node-00"],
+        ["eviction", "--min-idle=1"],
+        ["ok-to-stop", "rack-00"],
+    ],
 )
 def test_a_command_that_can_destroy_data_does_not_trust_bare_seeds(words):
     with shardkeep.LocalCluster(racks=9, memory="16MiB") as cluster:

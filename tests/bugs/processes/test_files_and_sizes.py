@@ -3,7 +3,7 @@
 import subprocess
 
 import pytest
-from rig import PROGRAM, Site
+from rig import PROGRAM, Site, until
 from test_etcd_and_keys import run
 
 FORMS = {
@@ -90,3 +90,15 @@ def test_a_node_does_not_start_if_its_name_would_make_it_listen_on_loopback(tmp_
         assert site.is_ready(3, 30)
         site.launch(4, listen=f"localhost:{site.port + 14}")
         assert site.is_ready(4, 30)
+
+
+@pytest.mark.takes(20)
+def test_status_names_a_node_that_was_left_listening_on_loopback():
+    with Site(racks=3) as site:
+        subprocess.run(["ip", "address", "add", "10.77.0.1/24", "dev", "lo"], check=True)
+        site.launch(3, "--allow-insecure", listen=f"10.77.0.1:{site.port + 13}")
+        assert site.is_ready(3, 30)
+        assert site.report()["alarms"] == []
+        # As on any other machine, where nothing has that port.
+        site.kill(0)
+        until(lambda: "node-0: its address is loopback" in site.status())
