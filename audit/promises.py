@@ -32,7 +32,7 @@ PROMISES = {
     "full": "A full cluster refuses appends, evicts nothing, and can be resumed and truncated",
     "no-etcd": "Without etcd's majority sessions go on, but none is created or deleted",
     "spare-slot": "On 19 racks, critical writes outlast 3 racks, a frozen node and etcd at once",
-    "restore": "After etcd is restored, a session opens whole or says lost",
+    "restore": "After etcd is restored, a session is recovered with its writes, and says so",
     "ttl": "A session never expires early",
     "evict": "Idle evictable sessions make room, and go whole. No other session goes",
     "cached-log": "Resumes started from a cached log, in a scene that checks every answer",

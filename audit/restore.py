@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 import subprocess
-from signal import SIGCONT, SIGSTOP, SIGTERM
+from signal import SIGCONT, SIGSTOP
 
 from .cluster import Cluster, Process
 from .limits import fill, ok
@@ -12,7 +12,6 @@ from .recording_client import Handle, RecordingClient
 FLAGS = ["--racks=14", "--memory=32MiB", "--etcd-members=1"]
 MORE_RECORDS_THAN_AN_EXTENT_HAS = 4400
 BUSY_SESSIONS = 16
-WAIT_FOR_STRAGGLERS_S = 60
 
 
 def etcdctl(member: Process, *words: str) -> None:
@@ -21,27 +20,27 @@ def etcdctl(member: Process, *words: str) -> None:
 
 
 async def restored(cluster: Cluster) -> None:
-    """One session rests after the snapshot, one changes, and one goes on to a new extent."""
+    """One session rests after the snapshot, one changes, one rolls, and one rolls and is compacted."""
     client = cluster.connect()
-    _, changed, moved = [await fill(cluster, client, name) for name in ("idle", "changed", "moved")]
+    names = ("idle", "changed", "grown", "moved")
+    _, changed, grown, moved = [await fill(cluster, client, name) for name in names]
     snapshot = str(cluster.folder / "snapshot")
     etcdctl(cluster.etcd[0], "snapshot", "save", snapshot)
     await changed.put(cluster.rng, 1000, index=0)
     await changed.change("truncate", 5)
     await changed.put(cluster.rng, 1000)
-    await outgrow_extent(cluster, moved)
+    await outgrow_extent(cluster, grown, appends=True)
+    await outgrow_extent(cluster, moved, appends=False)
     client.close()
 
-    await restore(cluster, snapshot)
+    listed = await restore(cluster, snapshot)
     client = cluster.connect()
-    for name in ("idle", "changed"):
+    for name in ("idle", "changed", "grown"):
         if handle := await client.acquire("resume", name, ok("restore")):
             await handle.put(cluster.rng, 1000, expect=ok("restore"))
             await handle.scan(expect=ok("restore"))
     cluster.declare_damage(len(cluster.racks))
-    for op in ("open", "resume"):
-        await client.acquire(op, "moved", ["restore", ["lost"]])
-    await client.delete("moved", ok("restore"), force=True)
+    await open_whole_unless_listed(cluster, client, "moved", listed)
 
 
 async def interrupted(cluster: Cluster) -> None:
@@ -70,13 +69,12 @@ async def interrupted(cluster: Cluster) -> None:
     await load
     client.close()
     cluster.send(frozen, SIGCONT)
-    await asyncio.sleep(WAIT_FOR_STRAGGLERS_S)
 
-    await restore(cluster, snapshot, "--initial-cluster-token=restored")
+    listed = await restore(cluster, snapshot, "--initial-cluster-token=restored")
     client = cluster.connect()
     cluster.declare_damage(len(cluster.racks))
     await client.try_unauthorized("open", "latecomer", ["restore", ["not_found"]])
-    await asyncio.gather(*(open_whole_or_not_at_all(cluster, client, name) for name in names))
+    await asyncio.gather(*(open_whole_unless_listed(cluster, client, n, listed) for n in names))
 
 
 async def resume_repeatedly(
@@ -90,30 +88,39 @@ async def resume_repeatedly(
         await asyncio.sleep(pause_s)
 
 
-async def open_whole_or_not_at_all(cluster: Cluster, client: RecordingClient, name: str) -> None:
+async def open_whole_unless_listed(
+    cluster: Cluster, client: RecordingClient, name: str, listed: dict[str, str]
+) -> None:
+    """The command has told the operator of each session that lacks writes."""
+    if listed.get(name, "").startswith("lost"):
+        for op in ("open", "resume"):
+            await client.acquire(op, name, ["restore", ["lost"]])
+    if name in listed:
+        await client.delete(name, ok("restore"), force=True)
+        return
     for op in ("open", "resume"):
-        if handle := await client.acquire(op, name, ["restore", ["ok", "lost"]]):
+        if handle := await client.acquire(op, name, ok("restore")):
             await handle.scan(expect=ok("restore"))
     if handle:
         await handle.put(cluster.rng, 1000, expect=ok("restore"))
 
 
-async def outgrow_extent(cluster: Cluster, handle: Handle) -> None:
+async def outgrow_extent(cluster: Cluster, handle: Handle, appends: bool) -> None:
     for _ in range(MORE_RECORDS_THAN_AN_EXTENT_HAS // 4):
-        await asyncio.gather(*(handle.put(cluster.rng, 64, index=i) for i in range(4)))
+        indexes = [None] * 4 if appends else range(4)
+        await asyncio.gather(*(handle.put(cluster.rng, 64, index=i) for i in indexes))
 
 
-async def restore(cluster: Cluster, snapshot: str, *options: str) -> None:
+async def restore(cluster: Cluster, snapshot: str, *options: str) -> dict[str, str]:
+    """Returns what the command has said of the sessions that it lists."""
     (member,) = cluster.etcd
     cluster.stop([member])
     flags = {word.split("=")[0]: word for word in member.command}
     shutil.rmtree(flags["--data-dir"].split("=", 1)[1])
     kept = ("--name", "--data-dir", "--initial-cluster", "--initial-advertise-peer-urls")
-    etcdctl(member, "snapshot", "restore", snapshot, *(flags[flag] for flag in kept), *options)
+    tool = shutil.which("etcdutl") or "etcdctl"
+    words = ["snapshot", "restore", snapshot, *(flags[flag] for flag in kept), *options]
+    subprocess.run([tool, *words], check=True, capture_output=True, timeout=60)
     cluster.start([member])
-    await asyncio.sleep(8)
-    cluster.stop(cluster.nodes, SIGTERM)
-    for node in cluster.nodes:
-        node.command.append("--trust-catalog")
-    cluster.start(cluster.nodes)
-    await asyncio.sleep(8)
+    printed = await asyncio.to_thread(cluster.ask, "accept-restore")
+    return dict(line.split(": ", 1) for line in printed.splitlines() if ": " in line)

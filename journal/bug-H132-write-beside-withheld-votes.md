@@ -1,5 +1,7 @@
 # H132: a write timed out beside withheld votes
 
+[Epochs](epochs.md) have since replaced this fix. The story is still tested.
+
 **How it showed.** Random history 155 failed as *hang* on `4328405`. A minute after a restore of etcd, a demotion was *unavailable* after 30 s. Seven nodes were
 partly cut off, so some surveys took minutes, and four of the open extent's nine nodes still withheld their votes. The other five were a majority, so a resume worked.
 

@@ -1,5 +1,7 @@
 # H14: after a restore of etcd, `recover` never ended
 
+[Epochs](epochs.md) have since replaced this fix. The story is still tested.
+
 Found by the outside review of `0f9f5e8`.
 
 **Cause.** The session had rolled twice since the snapshot, and the salvage followed both rolls. A recovery can seal only the

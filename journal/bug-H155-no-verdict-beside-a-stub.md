@@ -1,5 +1,7 @@
 # H155: a resume timed out without a verdict while a stub was withheld
 
+[Epochs](epochs.md) have since replaced this fix. The story is still tested.
+
 **How it showed.** Random history 9301745 failed as *verdict* on `7fc44d71`. A restored etcd had forgotten a drop, and the node with the stub could not end its survey
 while four racks were dead. Every resume was *unavailable* after 30 s, without a reason. The checker was given an excuse for that, but a review found that the guarantees have none.
 

@@ -1,5 +1,7 @@
 # L110: three more ways in which a restore of etcd undid a forced change
 
+[Epochs](epochs.md) have since replaced this fix. The story is still tested.
+
 The first two were known remainders of [L31](bug-L31-late-nodes-after-a-restore.md). The third was found while fixing [W81](bug-W81-roll-beside-an-alarm.md).
 In each, a session opened after the restore as it had been before a forced recovery or deletion. The rules are in [R8](../docs/internals/protocol.md#r8).
 

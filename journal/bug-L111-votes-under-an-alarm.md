@@ -1,5 +1,7 @@
 # L111: `ok-to-stop` and `status` counted the votes of a node with the alarm of a restore
 
+[Epochs](epochs.md) have since replaced this fix. The story is still tested.
+
 Found by an independent tester of the operator's tools, as a hole that the last fix of [L67](bug-L67-forgotten-members-after-a-restore.md) had opened.
 
 **How it showed.** A machine was off during a restore of etcd, and later started by itself, without `trust_catalog`. It rightly withheld its votes in all older sessions. But after 30 s

@@ -1,5 +1,7 @@
 # L20: a restore of etcd silently undid a forced recovery
 
+[Epochs](epochs.md) have since replaced this fix. The story is still tested.
+
 Found by the outside review of `0f9f5e8`.
 
 **How it showed.** A session was recovered by force and written. After a restore from an earlier snapshot it opened as it

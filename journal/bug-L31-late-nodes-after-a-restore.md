@@ -1,4 +1,6 @@
-# L31: a restore undoes a recovery until the newer nodes have started (open in part)
+# L31: a restore undoes a recovery until the newer nodes have started
+
+**Closed** by [epochs](epochs.md), which gave up the first of the two promises below. The rest of this entry is about the surveys that they replaced.
 
 Found by an independent tester, as a hole in the fix of [L20](bug-L20-restore-undoes-a-recovery.md).
 

@@ -1,5 +1,7 @@
 # L66: a restore of etcd undid a forced deletion
 
+[Epochs](epochs.md) have since replaced this fix. The story is still tested.
+
 Found by following a lead from the review of [L20](bug-L20-restore-undoes-a-recovery.md).
 
 **How it showed.** A session was deleted by force while most of its nodes were down, and its name was used again. After a restore, the

@@ -1,5 +1,7 @@
 # L67: members that were forgotten after a restore were never asked
 
+[Epochs](epochs.md) have since replaced this fix. The story is still tested.
+
 Found by an independent tester of the fixes of [L31](bug-L31-late-nodes-after-a-restore.md) and [H10](bug-H10-ghost-member.md), which caused it.
 
 **How it showed.** A session is recovered by force on nodes that joined after the snapshot. After the restore the older nodes remember

@@ -1,5 +1,7 @@
 # L68: an old note of a deletion made an intact session lost
 
+[Epochs](epochs.md) have since replaced this fix. The story is still tested.
+
 Found by an independent tester of the fix of [L66](bug-L66-restore-undoes-a-deletion.md), which caused it.
 
 **How it showed.** A restore brought back a session that had been deleted by force. A script recovered it in the first 0.3 s, and it worked.

@@ -1,5 +1,7 @@
 # T103: `status` and `ok-to-stop` counted a vote that was withheld
 
+[Epochs](epochs.md) have since replaced this fix. The story is still tested.
+
 **How it showed.** In random history 8101108, one voter had not finished its survey after a restore of etcd when nodes in two other racks failed. It rightly
 withheld its vote (R8), but `status` did not allow for that. With three slots, it said that one more rack may fail and that any node may stop, although either
 would have made the session unavailable.

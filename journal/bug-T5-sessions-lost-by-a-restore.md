@@ -1,5 +1,7 @@
 # T5: `status` did not name the sessions that a restore of etcd had lost
 
+[Epochs](epochs.md) have since replaced this fix. The story is still tested.
+
 Found by the outside review of `0f9f5e8`.
 
 **Cause.** A restored manifest may name only nodes that have long freed the session. They are up and in the same incarnation,

@@ -1,5 +1,7 @@
 # W111: after a restore, a session was called lost for good and came back
 
+[Epochs](epochs.md) have since replaced this fix. The story is still tested.
+
 **How it showed.** Random history 9300783 failed as *returned* on `7fc44d71`. After a restore of etcd, a resume said that the session was lost, without `may_return`. When two more of its nodes had started, it opened.
 
 **Cause.** The first fix of [W81](bug-W81-roll-beside-an-alarm.md) lets a majority without a closed mark prove that the roll was never chosen. But while silent slots were needed for that majority, the error was still the final one.

@@ -1,5 +1,7 @@
 # W81: one node with the alarm of a restore made a later session *lost*
 
+[Epochs](epochs.md) have since replaced this fix. The story is still tested.
+
 **How it showed.** Random history 8100279 failed as *snapshot* on `72866c4b`. After a restore of etcd, five nodes of fifteen ran with the alarm, and had not been
 told to trust it. They took slots of new extents. A resume that came between a roll and its seal was told that the session was lost for good, and should be recovered.
 Nothing was lost. One such node is enough, for example one that was down during the restore and started by itself.

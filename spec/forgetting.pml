@@ -11,15 +11,18 @@ bool has_old = true;           /* The older extent is in the log. */
 bool has_session = true;
 byte count, newest_count;      /* Of recoveries. */
 
-bool alarm;                    /* The nodes have noticed the restore, and do not trust etcd yet. */
+bool alarmed;                    /* The nodes have noticed the restore, which is not accepted yet. */
+bool awaits_recovery;
 bool used, freed;              /* The slot of extent 1. */
 byte slots_count;
 bool has_headers = true, has_stub, open_has_note;  /* Of the older extent. */
 
 #ifdef BUG_THE_ALARM_STOPS_NO_PROOF
-#define proves true
+#define proves (!awaits_recovery)
+#elif defined(BUG_A_RESTORED_SESSION_IS_COLLECTED)
+#define proves (!alarmed)
 #else
-#define proves (!alarm)
+#define proves (!alarmed && !awaits_recovery)
 #endif
 
 active proctype Collector() {
@@ -29,11 +32,7 @@ active proctype Collector() {
      atomic { proves -> is_named = has_new; proven_count = count };
      atomic {
        if
-#ifdef BUG_FORGOTTEN_EXTENTS_GO_AT_ONCE
-       :: was_used && !is_named -> freed = true
-#else
        :: was_used && !is_named && proven_count > slots_count -> freed = true
-#endif
        :: else
        fi;
        was_used = false; is_named = false; proven_count = 0
@@ -46,7 +45,7 @@ active proctype Collector() {
      }
   :: atomic { proves && !has_session && used -> freed = true }
   /* The open extent's nodes may be full for ever. */
-  :: atomic { !alarm && !has_old && !has_headers -> open_has_note = true; has_stub = false }
+  :: atomic { proves && !has_old && !has_headers -> open_has_note = true; has_stub = false }
   od
 }
 
@@ -58,25 +57,24 @@ active proctype Operator() {
   fi;
   atomic {
     newest_has_new = has_new; newest_count = count;
-    has_new = false; count = 0; has_old = true; alarm = true;
+    has_new = false; count = 0; has_old = true; alarmed = true;
     if :: has_session = false :: skip fi
   };
   /* Under the alarm, a newer snapshot can still be taken in its place. */
   atomic {
     if :: has_new = newest_has_new; count = newest_count :: skip fi;
-    has_session = true; alarm = false;
-    if :: has_stub || open_has_note -> has_old = false :: else fi;
-    assert(!has_old || has_headers)
+    has_session = true; alarmed = false; awaits_recovery = true
   };
-  /* Until the operator recovers the session, a salvage may read extent 1. */
-  assert(!freed);
+  /* The session is retraced. */
   atomic {
-    !has_new ->
+    if :: has_stub || open_has_note -> has_old = false :: else fi;
+    assert(!has_old || has_headers);
 #ifdef BUG_A_RECOVERY_ONLY_COUNTS_ON
-    count++;
+    count++
 #else
-    count = CLOCK;
+    count = CLOCK
 #endif
-    assert(count > slots_count)  /* So the collector frees it. */
-  }
+  };
+  /* Until the recovery, a salvage may read extent 1. Afterwards the collector can free it. */
+  atomic { assert(!freed && count > slots_count); awaits_recovery = false }
 }

@@ -1,61 +1,103 @@
-/* A forced recovery (R8), followed by a restore of etcd from before it. The recovery seals extent 0
-   without its slots, which keep their open marks, and the session is then written in another extent.
-   Nodes read the manifest and restart at any time. A majority's promises are one step.
+/* A restore of etcd, and the procedure after it (R8). The session's owner goes on writing for as long
+   as it finds a majority. Nodes notice the restore, enter the new epoch and crash at any time, and one
+   of them may be forgotten. Applications and the evictor never stop.
 
-   A forced deletion is the same without the later extent: `counted` is then a note in a node's folder.
-   Those nodes may have joined after the snapshot, while the first ones were up. */
+   Whatever else the snapshot has forgotten, such as a recovery, leaves these slots as they are. So no
+   caller may be served from their votes. */
 
 #define W 3
-bool cached[W];  /* The node's copy of the manifest has the recovery. */
-bool ended[W];   /* Its arena says that the vote has ended. */
-bool counted[W]; /* This slot of the later extent has stored the count of recoveries. */
-bool checked[W]; /* After the restore, the node has had its survey. */
-bool recovered, restored;
-byte informed;   /* How many nodes have ever read the recovery. */
+byte mark[W];    /* The length that the slot remembers. */
+bool renewed[W]; /* Its node is in a new incarnation. */
+bool entered[W]; /* Its node's anchor has the new epoch. */
+bool alarmed[W], forgotten[W];
+byte acknowledged;
 
-#ifdef BUG_VOTES_BEFORE_THE_SURVEY
-#define votes(s) (!cached[s] && !ended[s])
-#else
-#define votes(s) (!cached[s] && !ended[s] && checked[s])
-#endif
+bool restored, begun; /* etcd has the new epoch. */
+bool retraced, recovered;
+byte found;           /* The length in the manifest. */
+
+#define is_on(s) (!forgotten[s] && (entered[s] || !alarmed[s]))
+#define votes(s) (is_on(s) && !renewed[s])
+#define has_a_majority (votes(0) + votes(1) + votes(2) > W / 2)
+#define is_gone(s) (forgotten[s] || (entered[s] && renewed[s]))
+#define has_lost_it (is_gone(0) + is_gone(1) + is_gone(2) > W / 2)
 
 proctype Node(byte s) {
-  bool has_read;
   do
+  :: atomic { restored && !entered[s] -> alarmed[s] = true }
   :: atomic {
-       recovered && !restored -> cached[s] = true;
-#ifndef BUG_ONLY_THE_CACHE_ENDS_A_VOTE
-       ended[s] = true;
+       begun && !entered[s] ->
+#if defined(BUG_THE_ANCHOR_COMES_FIRST)
+       entered[s] = true
+#elif !defined(BUG_A_VOTE_OUTLIVES_THE_EPOCH)
+       renewed[s] = true
+#else
+       skip
 #endif
-       informed = informed + !has_read; has_read = true
-     }
-  :: atomic {  /* A survey, which may miss a minority of the later extent. */
-       restored && !checked[s] ->
-       if
-       :: ended[s] = ended[s] || counted[0] || counted[1]
-       :: ended[s] = ended[s] || counted[0] || counted[2]
-       :: ended[s] = ended[s] || counted[1] || counted[2]
-#ifdef BUG_SURVEY_MISSES_A_MAJORITY
-       :: ended[s] = ended[s] || counted[2]
+     };
+     if
+#ifdef BUG_THE_ANCHOR_COMES_FIRST
+     :: renewed[s] = true
+#else
+     :: entered[s] = true
 #endif
-#ifdef BUG_NEWER_MEMBERS_ARE_NOT_MISSED
-       :: skip
-#endif
-       fi;
-       checked[s] = true
-     }
-  :: cached[s] = false  /* It restarts. */
+     :: skip  /* It crashes, and starts again. */
+     fi
   od
 }
 
-active proctype Operator() {
-  atomic { run Node(0); run Node(1); run Node(2) };
-  recovered = true;
+active proctype Owner() {
+  byte length, s, accepted;
+  do
+  :: length < 2 ->
+     length++; accepted = 0;
+     for (s : 0 .. W - 1) {
+       atomic { if :: votes(s) -> mark[s] = length; accepted++ :: skip fi }
+     };
+     if
+     :: atomic { accepted > W / 2 -> acknowledged = length; assert(!recovered || found >= length) }
+     :: else -> break
+     fi
+  od
+}
+
+/* A gateway reads the epoch with every manifest. */
+#ifdef BUG_OLD_MANIFESTS_ARE_SERVED
+#define is_readable begun
+#else
+#define is_readable retraced
+#endif
+
+active proctype ApplicationOrEvictor() {
   if
-  :: counted[0] = true; counted[1] = true  /* A write is acknowledged, or the notes are taken. */
-  :: skip
-  fi;
+  :: atomic { is_readable && !recovered && has_a_majority -> assert(false) }  /* Silently served. */
+#ifdef BUG_IT_IS_LOST_BEFORE_ITS_RECOVERY
+  :: atomic { is_readable && !recovered && has_lost_it -> assert(false) }  /* Discarded. */
+#endif
+  fi
+}
+
+active proctype Operator() {
+  byte s, highest;
+  atomic { run Node(0); run Node(1); run Node(2) };
   restored = true;
-  /* A resume opens extent 0, only if most nodes never knew, and nothing was written since. */
-  atomic { votes(0) + votes(1) + votes(2) > W / 2 -> assert(informed <= W / 2 && !counted[1]) }
+  begun = true;
+  if :: forgotten[0] = true :: skip fi;
+  for (s : 0 .. W - 1) {
+    atomic {
+      if
+      :: forgotten[s]
+#ifdef BUG_TESTIMONY_FROM_ANY_EPOCH
+      :: !forgotten[s] -> highest = (mark[s] > highest -> mark[s] : highest)
+#else
+      :: !forgotten[s] && entered[s] -> highest = (mark[s] > highest -> mark[s] : highest)
+#endif
+#ifdef BUG_A_SILENT_NODE_IS_NOT_AWAITED
+      :: s == 1
+#endif
+      fi
+    }
+  };
+  atomic { found = highest; retraced = true };
+  atomic { has_lost_it -> recovered = true; assert(found >= acknowledged) }
 }

@@ -118,10 +118,8 @@ SET_TTL = Search("owners change the time to live", "expiry.pml", {"SET_TTL": 1})
 RECOVERY = Search("a session whose end is lost is recovered", "recovery.pml", {})
 TWO_ATTEMPTS = Search("a roll took two attempts", "recovery.pml", {"TWO_ATTEMPTS": 1})
 DROPS = Search("extents are dropped around a gap and a recovery", "dropping.pml", {})
-RESTORE = Search("etcd is restored after a forced recovery", "restoring.pml", {})
+RESTORE = Search("etcd is restored, and the cluster enters a new epoch", "restoring.pml", {})
 FORGET = Search("nodes free around a restore of etcd", "forgetting.pml", {})
-SURVEY = Search("members come and go during the survey after a restore", "surveying.pml", {})
-DOUBT = Search("a roll is found beside the alarm of a restore", "doubting.pml", {})
 PUBLISH = Search("an extent is published while its nodes reboot", "publishing.pml", {})
 
 QUICK = [
@@ -132,8 +130,6 @@ QUICK = [
     DROPS,
     RESTORE,
     FORGET,
-    SURVEY,
-    DOUBT,
     PUBLISH,
     ROLL,
     STEWARDED,
@@ -190,19 +186,14 @@ PLANTED = [
     DROPS.planted("BUG_DROPS_A_GAP_THAT_HIDES_A_BLOCK", "a gap that hides a block is dropped"),
     DROPS.planted("BUG_A_GAP_HAS_WRITTEN_NOTHING", "a gap is dropped before the next roll"),
     DROPS.planted("BUG_DROP_IGNORES_RECOVERIES", "a drop from before a recovery applies after it"),
-    RESTORE.planted("BUG_ONLY_THE_CACHE_ENDS_A_VOTE", "a restart forgets a forced recovery"),
-    RESTORE.planted("BUG_VOTES_BEFORE_THE_SURVEY", "a node votes at once after a restore"),
-    RESTORE.planted("BUG_SURVEY_MISSES_A_MAJORITY", "the survey after a restore hears too few"),
-    RESTORE.planted("BUG_NEWER_MEMBERS_ARE_NOT_MISSED", "a survey waits only for etcd's members"),
-    SURVEY.planted("BUG_THE_DIGEST_ONLY_COUNTS_RECORDS", "a forgotten member returns unnoticed"),
-    SURVEY.planted("BUG_A_DISPLACED_MEMBER_IS_NOT_MISSED", "a lost address ends the wait"),
-    SURVEY.planted("BUG_A_NEW_MACHINE_FORGETS_AT_ONCE", "a new machine ends the wait"),
-    SURVEY.planted("BUG_A_RECOVERY_COUNTS_BELOW_THE_NOTE", "an old note outlives a recovery"),
-    DOUBT.planted("BUG_A_DOUBT_IS_ALWAYS_A_LOSS", "an alarm makes a later session lost"),
-    DOUBT.planted("BUG_THE_ID_IS_NOT_COMPARED", "a roll is followed after a second restore"),
-    DOUBT.planted("BUG_THE_ID_ALONE_IS_TRUSTED", "a roll is followed into a forgotten successor"),
+    RESTORE.planted("BUG_A_VOTE_OUTLIVES_THE_EPOCH", "a node keeps its votes over a restore"),
+    RESTORE.planted("BUG_THE_ANCHOR_COMES_FIRST", "a crash leaves old votes in the new epoch"),
+    RESTORE.planted("BUG_OLD_MANIFESTS_ARE_SERVED", "a session opens on nodes that lag behind"),
+    RESTORE.planted("BUG_TESTIMONY_FROM_ANY_EPOCH", "a slot testifies while it still votes"),
+    RESTORE.planted("BUG_A_SILENT_NODE_IS_NOT_AWAITED", "a session is retraced from too few"),
+    RESTORE.planted("BUG_IT_IS_LOST_BEFORE_ITS_RECOVERY", "a restored session is discarded"),
     FORGET.planted("BUG_THE_ALARM_STOPS_NO_PROOF", "a node frees on a restored etcd's word"),
-    FORGET.planted("BUG_FORGOTTEN_EXTENTS_GO_AT_ONCE", "a forgotten extent goes before a salvage"),
+    FORGET.planted("BUG_A_RESTORED_SESSION_IS_COLLECTED", "a node frees before the recovery"),
     FORGET.planted("BUG_A_RECOVERY_ONLY_COUNTS_ON", "a recovery repeats a forgotten one's count"),
     FORGET.planted("BUG_HEADERS_GO_WITHOUT_A_STUB", "a drop is noted only by the open extent"),
     PUBLISH.planted("BUG_PUBLISHES_WITHOUT_COMPARING", "publishing compares no registrations"),

@@ -29,7 +29,9 @@ shardkeep_layer(core/holder sk_store sk_paxos sk_catalog)
 
 shardkeep_layer(core/repair sk_holder sk_session sk_placement)
 
-shardkeep_layer(core/server sk_repair sk_gateway)
+shardkeep_layer(core/epoch sk_holder sk_session)
+
+shardkeep_layer(core/server sk_repair sk_gateway sk_epoch)
 
 shardkeep_layer(io/crypto sk_base OpenSSL::SSL)
 if(IPSEC_MB_LIBRARY)

@@ -45,10 +45,7 @@ class Node {
   Etcd& etcd_;
   const NodeIdentity identity_;
   const ServerSettings settings_;
-  // Thousands of copies of the member list would take gigabytes, and etcd is never restored here.
-  struct : IdentityStore {
-    void write_note(const std::string& /*name*/, std::string /*bytes*/) override {}
-  } disk_;
+  IdentityStore disk_;
   Memory memory_;
   Witness witness_;
   std::optional<Memory> copy_;

@@ -246,12 +246,14 @@ class Survivor {
     for (Node& node : cluster_.nodes()) node.crash();
     world().run_for(1min);
     cluster_.etcd().restore_backup(backup);
-    for (Node& node : cluster_.nodes()) {
-      node.settings().trust_catalog = true;
-      node.start();
-      node.settings().trust_catalog = false;
-    }
-    recover_if_lost();
+    for (Node& node : cluster_.nodes()) node.start();
+    Future<epoch::Acceptance> accepted(world());
+    cluster_.client("operator").restart();
+    cluster_.client("operator")
+        .accept_restore({.cluster = cluster_.id(), .even_if_unnoticed = true}, accepted.callback());
+    if (!require(accepted.ok() && (*accepted).left.empty(), "the restore is not finished")) return;
+    if (!(*accepted).lost.empty()) recover(false);
+    take_stock(/*was_recovered=*/true);
     resume();
   }
 

@@ -57,6 +57,11 @@ void Client::recover(const std::string& name, const RecoverOptions& options, Dur
       [&](auto end) { return recover_session(*context_, name, options.force, timeout, end); });
 }
 
+void Client::accept_restore(epoch::AcceptOptions options, Callback<epoch::Acceptance> done) {
+  if (options.seeds.empty()) options.seeds = seeds_;
+  run(std::move(done), [&](auto end) { return epoch::accept_restore(*context_, options, end); });
+}
+
 void Client::close(const HandlePtr& handle) {
   handle->close();
   std::erase(handles_, handle);

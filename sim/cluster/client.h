@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/epoch/procedure.h"
 #include "core/session/handle.h"
 #include "sim/world/world.h"
 
@@ -27,6 +28,8 @@ class Client {
               Callback<Ok> done);
   void recover(const std::string& name, const RecoverOptions& options, Duration timeout,
                Callback<Recovery> done);
+  // At its own seeds.
+  void accept_restore(epoch::AcceptOptions options, Callback<epoch::Acceptance> done);
   void close(const HandlePtr& handle);
 
   // Callbacks that are owed never run.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "core/catalog/epoch_record.h"
 #include "core/catalog/registrar.h"
 #include "core/store/format.h"
 #include "wire/cluster.pb.h"
@@ -88,6 +89,11 @@ std::optional<wire::Manifest> Cluster::manifest(const std::string& session) cons
 
 std::optional<wire::Member> Cluster::member(const std::string& name) const {
   return find_by_suffix<wire::Member>(etcd_.keys(), member_key(name));
+}
+
+uint64_t Cluster::epoch() const {
+  const KeySpace& keys = etcd_.keys();
+  return epoch_in(keys.range({id_key(NodeIdentity().cluster)}, keys.revision())).number;
 }
 
 wire::ClusterSettings Cluster::settings() const {

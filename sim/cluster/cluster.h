@@ -45,6 +45,7 @@ class Cluster {
   Node* find_node(NodeId id);
 
   // As they truly are in etcd.
+  uint64_t epoch() const;
   wire::ClusterSettings settings() const;
   std::optional<wire::Member> member(const std::string& name) const;
   std::optional<wire::Manifest> manifest(const std::string& session) const;

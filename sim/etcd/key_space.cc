@@ -11,9 +11,7 @@ KvReply KeySpace::commit(const KvTxn& txn) {
     for (const KvWrite& write : txn.writes) {
       if (!write.value && revision_of(write.key, before) == 0) continue;
       revision_ = before + 1;
-      History& history = keys_[write.key];
-      const Version* last = version_at(history, before);
-      history.push_back({revision_, write.value, last ? last->created_at : revision_});
+      keys_[write.key].push_back({revision_, write.value});
     }
   }
   KvReply reply = read_at(txn, revision_);
@@ -35,8 +33,7 @@ KvPage KeySpace::range(const KvRange& range, Revision revision) const {
     if (version == nullptr) continue;
     ++page.count;
     if (range.limit != 0 && page.count > range.limit) continue;
-    page.entries.push_back({at->first, range.keys_only ? "" : *version->value, version->revision,
-                            version->created_at});
+    page.entries.push_back({at->first, range.keys_only ? "" : *version->value, version->revision});
   }
   return page;
 }

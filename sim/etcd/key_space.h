@@ -28,7 +28,6 @@ class KeySpace {
   struct Version {
     Revision revision = 0;
     std::optional<std::string> value;
-    Revision created_at = 0;
   };
   using History = std::vector<Version>;
 

@@ -228,7 +228,6 @@ void History::take_down(Node& node, int kind, Duration length) {
       if (state.is_dead || restoring_) return;
       say("{} starts", node.name());
       node.start();
-      node.settings().trust_catalog = false;
     });
   }
 }
@@ -293,58 +292,6 @@ void History::undrain(const std::string& name) {
     if (std::ranges::count(drained, name)) return undrain(name);
     --drains_[name].faults, drains_[name].since = now();
   });
-}
-
-void History::restore_etcd() {
-  say("FAULT etcd is lost");
-  check_that_nothing_is_destroyed();
-  const Revision revision = std::exchange(backup_, 0);
-  working_ = injecting_ = false;
-  ++era_;
-  std::vector<Node*> down;
-  for (Node& node : cluster_.nodes()) {
-    if (!node.is_up() && chance(random_, 0.7)) down.push_back(&node);
-  }
-  for (Session& session : sessions_) session.client->restart();
-  restoring_ = true;
-  for (Node& node : cluster_.nodes()) node.crash();
-  while (!active_.empty()) active_.extract(active_.begin()).mapped().first();
-  for (Node& node : cluster_.nodes()) node.crash();
-  cluster_.world().run_for(1min);
-  while (!active_.empty()) active_.extract(active_.begin()).mapped().first();
-  cluster_.etcd().restore_backup(revision);
-  cluster_.etcd().renew_id();
-  say("FAULT etcd is restored");
-  restoring_ = false;
-  for (Node& node : cluster_.nodes()) {
-    node.settings().trust_catalog = true;
-    health_[&node.host()].old_memory.clear();  // It would need that flag once more.
-    if (health_[&node.host()].is_dead) continue;
-    take_down(node, kCrash,
-              std::ranges::count(down, &node) ? spread(random_, 1s, longest_fault_)
-                                              : spread(random_, 1ms, 1s));
-  }
-  working_ = injecting_ = true;
-  for (Session& session : sessions_) {
-    const auto before = std::exchange(session.manifest, cluster_.manifest(session.name));
-    if (!before || !session.manifest || before->id() != session.manifest->id()) {
-      reset(session);
-      session.recovered = session.may_be_deleted = session.manifest.has_value();
-    }
-    if (session.manifest) say("{} is now {}", session.name, describe(*session.manifest));
-    session.is_restored = session.manifest.has_value();
-    if (session.manifest) {
-      for (const wire::Extent& next : session.manifest->successors()) {
-        session.reserved_at_restore.insert(next.id());
-      }
-    }
-    session.used_at = {};
-    session.end_called_lost_for_good = false;
-    for (Block& block : session.blocks) block.called_lost_for_good = false;
-    excuse(session);
-    session.calls_left = std::max(session.calls_left, 30);
-    work(session);
-  }
 }
 
 void History::heal_everything() {

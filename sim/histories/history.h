@@ -41,12 +41,12 @@ class History {
     std::vector<std::vector<Block>> states;  // That it has or may have had.
     std::vector<Block> blocks;
     size_t shortest = 0;  // Less than blocks.size() after a write in doubt.
-    bool may_be_deleted = false, is_restored = false, was_forced = false, end_called_lost = false,
-         recovered = false, end_excused = false, end_called_lost_for_good = false;
-    // Successors that a snapshot had reserved. A roll or a recovery may have closed them before the
-    // restore.
-    std::set<uint64_t> reserved_at_restore;
-    int life = 0;  // Rises when it expires or is recovered.
+    bool may_be_deleted = false, was_forced = false, end_called_lost = false, recovered = false,
+         end_excused = false, end_called_lost_for_good = false;
+    bool is_restored = false;    // It has come from a snapshot, and is not recovered yet.
+    bool must_be_whole = false;  // Its slots have every write for that recovery to find.
+    Duration reshaped_at = -1h;  // By a recovery, or by a move of one of its slots.
+    int life = 0;                // Rises when it expires or is recovered.
     int calls_left = 0;
     Duration used_at{};
     Duration rescued_at = -1h;  // By a roll out of an extent that had no majority on calm nodes.
@@ -77,7 +77,6 @@ class History {
   void use_deposed(Session& session);
   void remove(Session& session);
   void recover(Session& session);
-  static void on_recovered(Session& session);
   void resume(Session& session, std::function<void()> then);
   void write(Session& session, Change::Kind kind, uint32_t index);
 
@@ -159,12 +158,21 @@ class History {
   void disturb(std::vector<Host*> hosts, Duration length, std::function<void()> cure);
   void undrain(const std::string& name);
 
-  // As incidents.md says. Nodes that are down stay so for a while.
-  void restore_etcd();
   void heal_everything();
   Node* a_calm_node();
   void steer(std::function<void(wire::Steer&)> fill);
   void wait(Duration span);
+
+  // Restores of etcd.
+
+  void consider_a_backup();
+  // As incidents.md says, but applications go on. Nodes that are down stay so for a while.
+  void restore_etcd();
+  void calm_once_it_has_entered(Node& node, uint64_t epoch_of_the_snapshot);
+  void find_in_the_snapshot(Session& session);
+  // Runs the operator's command until it has recovered every session, beside all other faults.
+  void accept_restore(int era, uint64_t epoch_of_the_snapshot, Duration taken_at);
+  void on_restored_manifest(Session& session, const wire::Manifest& manifest);
 
   template <typename T>
   static std::string outcome(const Result<T>& result) {
@@ -222,6 +230,7 @@ class History {
   int era_ = 0;  // Rises when etcd is restored.
   bool restoring_ = false, working_ = true, injecting_ = true;
   Revision backup_ = 0;
+  Duration backup_at_{}, restored_at_ = -1h;
   std::string violation_;
 };
 

@@ -70,14 +70,18 @@ void History::judge_error(Session& session, const char* call, const Error& error
   const bool is_lost = error.is_loss(), is_end = error.lost_blocks.empty();
   const bool is_final = error.code == ErrorCode::kLost;
   const std::string what = fmt::format("{} of {} says {}", call, session.name, error.message);
+  if (session.is_restored) {
+    if (is_final || (error.code == ErrorCode::kNotFound && !session.may_be_deleted))
+      fail("lost", "{}, before its recovery", what);
+    return;
+  }
   if (error.code == ErrorCode::kFenced || (is_final && is_end)) drop_handle(session);
   session.end_called_lost = is_lost && is_end;
   if (is_final) {
     if (is_end) session.end_called_lost_for_good = true;
     if (!is_end && index)
       session.blocks[*index].called_lost_for_good = !std::ranges::count(faults_, kOldMemory);
-    if (is_end && !session.end_excused && what.find("snapshot") == std::string::npos)
-      fail("lost", "{}", what);
+    if (is_end && !session.end_excused) fail("lost", "{}", what);
     if (!is_end && index && !session.blocks[*index].excused &&
         session.blocks[*index].texts.size() == 1)
       fail("lost", "{}", what);
@@ -94,14 +98,6 @@ void History::judge_error(Session& session, const char* call, const Error& error
     fail("verdict", "{}", what);
   // The rest is an error only if nodes that nothing has touched could have served the call.
   const Duration since = began - 5s;
-  if (session.is_restored && is_lost && is_end) return;
-  if (is_lost && !session.is_restored && what.find("snapshot") != std::string::npos) {
-    // A recovery that ended in doubt may have got only as far as such an extent.
-    if (session.manifest &&
-        session.reserved_at_restore.contains(open_extent(*session.manifest).id()))
-      return;
-    fail("snapshot", "{}", what);
-  }
   if (!is_calm(session.client->host(), since) || !is_calm(cluster_.etcd().host(0), since) ||
       !session.manifest)
     return;
@@ -109,18 +105,6 @@ void History::judge_error(Session& session, const char* call, const Error& error
   if (session.rescued_at > std::max(began, now() - 5s)) return;
   const Holdings held = on_calm_nodes(session, since);
   if (held.least_spare_votes < 0 || (!held.gaps.empty() && !index)) return;
-  // After a restore of etcd, a node must withhold its votes while it misses so many racks (R8).
-  std::set<std::string> unheard;
-  for (Node& node : cluster_.nodes()) {
-    if (!is_calm(node.host(), since)) unheard.insert(node.rack());
-  }
-  const auto votes = [&](Node& node) {
-    return is_calm(node.host(), since) &&
-           !(node.is_answering() && node.server().store().anchor().unchecked());
-  };
-  if (std::ssize(unheard) > fewest_racks(cluster_.settings()) / 2 &&
-      Holdings(cluster_, *session.manifest, votes).least_spare_votes < 0)
-    return;
   if (index && margin_of(held, session, *index) < 0) return;
   if (index && is_lost && !is_final && needs_a_node_that_has_moved(session, *index, since)) return;
   // The reserve for truncations is only a few hundred bytes in such small arenas.
@@ -145,7 +129,8 @@ bool History::needs_a_node_that_has_moved(Session& session, uint32_t index, Dura
 bool History::is_a_hang(Session& session, const Error& error, Duration began, bool needs_room) {
   const Duration since = began - 30s;
   if (error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kInDoubt) return false;
-  if (last_change_ > since || partial_cuts_ > 0 || !is_calm(session.client->host(), since))
+  if (session.is_restored || last_change_ > since || partial_cuts_ > 0 ||
+      !is_calm(session.client->host(), since))
     return false;
   for (int member = 0; member < cluster_.etcd().size(); ++member) {
     if (!is_calm(cluster_.etcd().host(member), since)) return false;
@@ -204,6 +189,10 @@ void History::check_at_the_end(Session& session) {
     start([&] { done = true; });
     if (!cluster_.world().run_until([&] { return done; }, 2min)) std::abort();
   };
+  if (session.is_restored && std::ssize(calm_racks(now())) >= fewest_racks(cluster_.settings()) &&
+      !fills_up_ && !cluster_.world().run_until([&] { return !session.is_restored; }, 5min)) {
+    fail("hang", "{} is never recovered after the restore", session.name);
+  }
   if (!session.manifest || !violation_.empty()) return;
   // First through the old handles, which may have been idle through all the faults.
   for (uint32_t i = 0; i < session.shortest; ++i) {

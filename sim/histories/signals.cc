@@ -90,8 +90,8 @@ std::string History::false_claim() {
     const auto but = [&](std::string truth) {
       return fmt::format("'{}', but {} {}", headline, session.name, truth);
     };
-    is_anything_lost |= held.least_spare_votes < 0 || session.is_restored || session.recovered ||
-                        session.shortest < session.blocks.size();
+    is_anything_lost |=
+        held.least_spare_votes < 0 || session.recovered || session.shortest < session.blocks.size();
     if (held.spare_votes < 0 && all_is_well && has_etcd) return but("has no majority");
     if (held.spare_votes < 0) continue;
     if (held.spare_votes < claimed) return but(fmt::format("has {} spare votes", held.spare_votes));

@@ -82,17 +82,8 @@ void History::recover(Session& session) {
                             say("{} recover: {}", session.name, outcome(result));
                             if (!result && is_a_hang(session, result.error(), began, true))
                               fail("verdict", "recover {}: {}", session.name, outcome(result));
-                            if (result) on_recovered(session);
                             work(session);
                           });
-}
-
-// The session now goes on in its open extent, so only what is still reserved can have been closed.
-void History::on_recovered(Session& session) {
-  std::erase_if(session.reserved_at_restore, [&](uint64_t id) {
-    return !session.manifest ||
-           std::ranges::count(session.manifest->successors(), id, &wire::Extent::id) == 0;
-  });
 }
 
 void History::resume(Session& session, std::function<void()> then) {
@@ -107,6 +98,7 @@ void History::resume(Session& session, std::function<void()> then) {
     if (life == session.life && !status)
       judge_error(session, "a resume", status.error(), began, {});
     if (life != session.life || !status) return drop_handle(session), then();
+    if (session.is_restored) fail("wrong", "{} opens before its recovery", session.name);
     if (session.end_called_lost_for_good)
       fail("returned", "{}'s end was lost for good, and is back", session.name);
     const size_t size = session.handle.lock()->log().table().size();
@@ -215,6 +207,14 @@ void History::read(Session& session, uint32_t index, std::function<void()> then,
 
 void History::on_manifest(const wire::Manifest& manifest) {
   Session& session = *std::ranges::find(sessions_, manifest.name(), &Session::name);
+  if (session.is_restored) return on_restored_manifest(session, manifest);
+  const auto is_moving = [](const wire::Extent& extent) {
+    return std::ranges::any_of(extent.slots(), &wire::Slot::has_incoming);
+  };
+  if (!session.manifest || session.manifest->recoveries() != manifest.recoveries() ||
+      std::ranges::any_of(manifest.extents(), is_moving)) {
+    session.reshaped_at = now();
+  }
   if (session.manifest && session.manifest->recoveries() != manifest.recoveries()) {
     if (!session.end_excused && !session.was_forced && !session.recovered)
       fail("lost", "{} is recovered without need", session.name);
@@ -227,7 +227,7 @@ void History::on_manifest(const wire::Manifest& manifest) {
   }
   const bool is_new = !std::exchange(session.manifest, manifest);
   if (is_new) excuse(session);
-  if (restores_ && chance(random_, 0.1)) backup_ = cluster_.etcd().keys().revision(), say("BACKUP");
+  consider_a_backup();
   if (options_.tells_story) say("{} is now {}", session.name, describe(manifest));
   if (shares_a_rack(cluster_, manifest))
     fail("wrong", "two slots of {} are in one rack", session.name);
@@ -238,6 +238,8 @@ void History::on_manifest(const wire::Manifest& manifest) {
 
 void History::on_deleted(Session& session) {
   say("{} is deleted", session.name);
+  if (session.is_restored && !session.may_be_deleted)
+    fail("wrong", "{} is discarded before its recovery", session.name);
   if (!std::exchange(session.may_be_deleted, false) && session.manifest &&
       (session.options.ttl == 0s || now() < session.used_at + session.options.ttl))
     fail("wrong", "{} has expired early", session.name);

@@ -1,6 +1,7 @@
 // Helpers that read and validate the messages for extents, marks and records.
 #pragma once
 
+#include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <string_view>
@@ -68,6 +69,16 @@ inline RecordId id_of(const wire::RecordRef& record) {
 
 inline const wire::Extent& open_extent(const wire::Manifest& manifest) {
   return *manifest.extents().rbegin();
+}
+
+// The cluster's epoch that the manifest belongs to. One of an earlier epoch is from a snapshot.
+inline uint64_t epoch_of(const wire::Manifest& manifest) {
+  return std::max(manifest.retraced_in(), open_extent(manifest).epoch());
+}
+// Whether a restore of etcd has ended the session's votes, and its recovery is still to come (R8).
+// Until then no caller is told that it is lost, and nothing of it expires, is evicted or is freed.
+inline bool awaits_recovery(const wire::Manifest& manifest) {
+  return open_extent(manifest).epoch() < manifest.retraced_in();
 }
 
 // Returns null if the manifest has no such extent.

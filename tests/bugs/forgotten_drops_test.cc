@@ -1,6 +1,5 @@
 // A restore of etcd makes the cluster forget that an extent was dropped, or that a session rolled.
 #include "core/store/storage.h"
-#include "tests/bugs/known_bug.h"
 #include "tests/bugs/procedures.h"
 
 namespace shardkeep::sim {
@@ -81,6 +80,24 @@ TEST(ForgottenDrop, NorIfTheOpenExtentsNodesNeverHeardOfIt) {
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("state 2", "history"));
 }
 
+TEST(ForgottenDrop, NorIfTheSessionRolledBeforeTheyHeardOfIt) {
+  Scenario s;
+  leave_a_needless_extent(s);
+  const Revision backup = s.etcd().keys().revision();
+  GatePtr notes = s.hold(requests(Request::kNoteDrops));
+  drop_it_while_full(s, {});
+  ScriptedSession b = *s.resume("b");
+  ASSERT_TRUE(b.append("third").ok());
+  const uint64_t next = s.position() + 1;
+  restart_without_witness(*s.holders()[0]);
+  ASSERT_TRUE(s.until_rolled_to(next));
+  ASSERT_TRUE(b.append("fourth").ok());
+  s.wait(1min);
+  notes->drop();
+  restore_etcd(s, backup);
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("state 2", "history", "third", "fourth"));
+}
+
 TEST(ForgottenDrop, AStubHidesNothingFromAReaderWithAnOlderManifest) {
   Scenario s;
   leave_a_needless_extent(s);
@@ -107,22 +124,22 @@ TEST(ForgottenDrop, LeavesNoStubOnceTheNodesHaveRoomAgain) {
   EXPECT_EQ(stubs(), 0);
 }
 
-// The nodes with the stubs cannot end their surveys, so they neither repeat the drop nor list.
-class WithheldStubs : public testing::Test {
+// Only the stubs know of the drop, and their nodes are late to enter the epoch.
+class LateStubs : public testing::Test {
  protected:
   void restore(Limits limits) {
     s.emplace(Shape{.racks = 14, .nodes_per_rack = 4, .limits = limits});
     leave_a_needless_extent(*s);
-    const std::vector<Node*> with_stubs = holders_of(*s, s->manifest(kName)->extents(1));
+    with_stubs = holders_of(*s, s->manifest(kName)->extents(1));
     roll_away_from(with_stubs);
     const Revision backup = s->etcd().keys().revision();
     const GatePtr notes = s->hold(requests(Request::kNoteDrops));
     drop_it_while_full(*s, {});
     notes->drop();
-    no_survey = s->hold(from(hosts_of(with_stubs)) & requests(Request::kOkToStop));
-    restore_etcd(*s, backup);
+    for (Client& client : s->clients()) client.restart();
+    for (Node* node : with_stubs) node->crash();
+    roll_etcd_back(*s, backup);
     ASSERT_EQ(s->manifest(kName)->extents_size(), 4);
-    began = s->world().now();
   }
 
   void roll_away_from(const std::vector<Node*>& nodes) {
@@ -136,75 +153,64 @@ class WithheldStubs : public testing::Test {
     for (Node* node : s->holders()) ASSERT_EQ(std::ranges::count(nodes, node), 0);
   }
 
-  template <typename T>
-  void expect_a_verdict(const Future<T>& call) {
-    ASSERT_EQ(call.outcome(), "lost_for_now");
-    EXPECT_TRUE(call.wait().is(ErrorCode::kLostForNow));
-    EXPECT_THAT(call.wait().error().message, testing::HasSubstr("etcd was restored"));
-    EXPECT_LT(s->world().now() - began, 15s);
-  }
-
-  void let_the_surveys_end() {
-    no_survey.reset();
-    s->wait(10s);
-  }
-
   std::optional<Scenario> s;
-  GatePtr no_survey;
-  Duration began{};
+  std::vector<Node*> with_stubs;
 };
 
-TEST_F(WithheldStubs, LeaveASessionLostForNowInPlaceOfATimeout) {
+TEST_F(LateStubs, PutTheSessionOffWithTheReasonAndLeaveNoGap) {
   restore({});
-  expect_a_verdict(s->resume("c"));
-  let_the_surveys_end();
-  EXPECT_THAT((*s->resume("c")).blocks(), ElementsAre("state 2", "history"));
+  EXPECT_EQ((*accept_restore(*s)).silent_members.size(), with_stubs.size());
+  const Future<ScriptedSession> resumed = s->resume("c");
+  ASSERT_TRUE(is_put_off(resumed));
+  EXPECT_THAT(resumed.wait().error().message, testing::HasSubstr("etcd was restored"));
+  start_all_that_are_down(*s);
+  ASSERT_EQ((*accept_restore(*s)).recovered, 1);
+  EXPECT_THAT(recovered_blocks(*s), ElementsAre("state 2", "history"));
 }
 
-TEST_F(WithheldStubs, DoNotEndAHandleThatIsStillListing) {
+TEST_F(LateStubs, ControlThatAreWaitedForIfTheyStartSoon) {
   restore({.records_listed_at_once = 0});
-  ScriptedSession c = *s->resume("c");
-  const Future<Ok> listed(s->world());
-  c.handle().await_listing(kScriptTimeout, listed.callback());
-  expect_a_verdict(c.append("refused"));
-  expect_a_verdict(listed);
-  let_the_surveys_end();
-  EXPECT_TRUE(c.append("more").ok());
-  EXPECT_THAT(c.blocks(), ElementsAre("state 2", "history", "more"));
-}
-
-TEST_F(WithheldStubs, ControlThatAreWaitedForIfTheSurveysEndSoon) {
-  restore({});
+  const Future<epoch::Acceptance> accepted = accept_restore(*s);
+  s->wait(15s);
   const Future<ScriptedSession> resumed = s->resume("c");
   s->wait(1s);
-  ASSERT_FALSE(resumed.is_ready());
-  no_survey.reset();
-  EXPECT_THAT((*resumed).blocks(), ElementsAre("state 2", "history"));
+  start_all_that_are_down(*s);
+  ScriptedSession c = *resumed;
+  EXPECT_TRUE(c.append("more").ok());
+  EXPECT_THAT(c.blocks(), ElementsAre("state 2", "history", "more"));
+  EXPECT_EQ((*accepted).recovered, 1);
+}
+
+// The drop is noted in an extent that etcd has forgotten too.
+TEST(ForgottenDrop, LeavesNoGapIfItCameAfterAForgottenRoll) {
+  Scenario s;
+  leave_a_needless_extent(s);
+  ScriptedSession b = *s.resume("b");
+  ASSERT_TRUE(b.append("third").ok());
+  const Revision backup = s.etcd().keys().revision();
+  const ExtentId superseded{s.manifest(kName)->extents().rbegin()[1].id()};
+  for (const char* text : {"state 3", "fourth"}) {
+    const uint64_t next = s.position() + 1;
+    restart_without_witness(*s.holders()[0]);
+    ASSERT_TRUE(s.until_rolled_to(next));
+    ASSERT_TRUE((text[0] == 's' ? b.write(0, text) : b.append(text)).ok());
+  }
+  s.wait(1min);
+  ASSERT_FALSE(find_extent(*s.manifest(kName), superseded));
+  restore_etcd(s, backup);
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("state 3", "history", "third", "fourth"));
 }
 
 TEST(ForgottenDrop, ControlWithRoom) {
   EXPECT_THAT(blocks_after_a_forgotten_drop(false), ElementsAre("state 2", "history"));
 }
 
-// Some nodes have not been told to trust a restored etcd. They hold slots of a later session, whose
-// owner dies between a roll and its seal, and they are the first to answer the resume.
-class RollBesideAnAlarm : public testing::Test {
+// After a restore, a later session's owner dies between a roll and its seal (W81).
+class RollAfterARestore : public testing::Test {
  protected:
-  ScriptedSession create_beside(size_t alarms) {
+  RollAfterARestore() {
     s.wait(5s);
-    for (Node& node : s.nodes()) node.crash();
-    s.etcd().restore_backup(s.etcd().keys().revision());
-    s.etcd().renew_id();
-    size_t left = s.nodes().size();
-    for (Node& node : s.nodes()) {
-      node.settings().trust_catalog = left-- > alarms;
-      if (!node.settings().trust_catalog) alarmed.push_back(&node.host());
-      node.start();
-    }
-    s.wait(10s);
-    ScriptedSession a = s.create("a");
-    EXPECT_EQ(s.holders().size(), s.nodes().size());
-    return a;
+    restore_etcd(s, s.etcd().keys().revision());
   }
 
   void die_before_the_seal(ScriptedSession a) {
@@ -214,89 +220,49 @@ class RollBesideAnAlarm : public testing::Test {
     s.client("a").crash();
   }
 
-  Future<ScriptedSession> resume_beside(size_t alarms) {
-    die_before_the_seal(create_beside(alarms));
-    const GatePtr others =
-        s.hold(replies(Request::kPromise) & to(s.client("b").host()) & ~from(alarmed));
-    Future<ScriptedSession> resumed = s.resume("b");
-    s.wait(20ms);
-    return resumed;
-  }
-
   Scenario s{{.racks = 14, .limits = {.extent_records = 2}}};
-  std::vector<Host*> alarmed;
   GatePtr seals;
 };
 
-TEST_F(RollBesideAnAlarm, IsFollowedIfOneNodeHasIt) {
-  const Future<ScriptedSession> resumed = resume_beside(1);
-  ASSERT_EQ(resumed.outcome(), "ok");
-  EXPECT_THAT((*resumed).blocks(), ElementsAre("a0", "a1", "a2"));
-}
-
-TEST_F(RollBesideAnAlarm, IsFollowedIfABareMajorityIsWithoutIt) {
-  EXPECT_EQ(resume_beside(6).outcome(), "ok");
-}
-
-TEST_F(RollBesideAnAlarm, IsFollowedIfHalfOfTheNodesHaveIt) {
-  EXPECT_EQ(resume_beside(7).outcome(), "ok");
-}
-
-TEST_F(RollBesideAnAlarm, IsFollowedAndSealedIfAllButOneHaveIt) {
-  const Future<ScriptedSession> resumed = resume_beside(13);
-  ASSERT_EQ(resumed.outcome(), "ok");
-  EXPECT_THAT((*resumed).blocks(), ElementsAre("a0", "a1", "a2"));
+TEST_F(RollAfterARestore, IsFollowedAndSealedWithoutARecovery) {
+  die_before_the_seal(s.create("a"));
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0", "a1", "a2"));
   seals.reset();
   EXPECT_TRUE(s.until_rolled_to(1));
+  EXPECT_EQ(s.manifest(kName)->recoveries(), 0);
 }
 
-TEST_F(RollBesideAnAlarm, IsFollowedOnceTheyHaveBeenToldToTrustEtcd) {
-  die_before_the_seal(create_beside(7));
-  for (Node& node : s.nodes()) {
-    if (node.settings().trust_catalog) continue;
-    node.crash();
-    node.settings().trust_catalog = true;
-    node.start();
-  }
-  s.wait(10s);
-  const Future<ScriptedSession> resumed = s.resume("b");
-  ASSERT_EQ(resumed.outcome(), "ok");
-  EXPECT_THAT((*resumed).blocks(), ElementsAre("a0", "a1", "a2"));
-}
-
-TEST_F(RollBesideAnAlarm, NorIsADeletionTakenForALoss) {
-  create_beside(7).close();
+TEST_F(RollAfterARestore, NorIsADeletionTakenForALoss) {
+  s.create("a").close();
   GatePtr removals = s.hold(requests(Request::kRemove) & from(s.client("d").host()));
   const Future<Ok> removed = ScriptedSession::remove(s.client("d"), kName);
   ASSERT_TRUE(s.until_held(removals));
   EXPECT_EQ(s.resume("b").outcome(), "not_found");
 }
 
-TEST_F(RollBesideAnAlarm, IsNotFollowedAfterASecondRestore) {
-  die_before_the_seal(create_beside(7));
+TEST_F(RollAfterARestore, IsFoundAfterASecondRestore) {
+  die_before_the_seal(s.create("a"));
+  seals->drop();
   restore_etcd(s, s.etcd().keys().revision());
-  EXPECT_EQ(s.resume("b").outcome(), "lost");
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "a1", "a2"));
 }
 
 // The operator has used the same token again, so etcd keeps its id.
-TEST_F(RollBesideAnAlarm, NorIntoASuccessorThatAnEtcdWithTheSameIdHasForgotten) {
-  ScriptedSession a = create_beside(7);
+TEST_F(RollAfterARestore, EvenIfAnEtcdWithTheSameIdHasForgottenTheSuccessor) {
+  ScriptedSession a = s.create("a");
   const Revision backup = s.etcd().keys().revision();
   ASSERT_TRUE(s.manifest(kName)->successors().empty());
   die_before_the_seal(a);
+  s.wait(1s);
   for (Node& node : s.nodes()) node.crash();
   s.etcd().restore_backup(backup);
-  for (Node& node : s.nodes()) {
-    node.settings().trust_catalog = true;
-    node.start();
-  }
-  s.wait(10s);
-  EXPECT_EQ(s.resume("b").outcome(), "lost");
+  start_all_that_are_down(s);
+  ASSERT_EQ((*accept_restore(s, {.even_if_unnoticed = true})).recovered, 1);
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "a1", "a2"));
 }
 
-// Six slots missed the roll. With the two that are down they would be a majority, so the resume
-// waits for those, but not for ever.
-TEST(ForgottenRoll, IsNotFollowedIfOnlyAMinorityMissedIt) {
+// Six slots missed the roll. With the two that are down they would be a majority.
+TEST(ForgottenRoll, IsFoundIfOnlyAMinorityMissedIt) {
   Scenario s(with_extents_of(2));
   ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
@@ -305,60 +271,30 @@ TEST(ForgottenRoll, IsNotFollowedIfOnlyAMinorityMissedIt) {
   const GatePtr missed = s.hold(closed_marks() & to(hosts_of(first, 0, 6)));
   ASSERT_TRUE(a.append("a1").ok() && a.append("a2").ok() && s.until_rolled_to(1));
   s.client("a").crash();
-  for (Node& node : s.nodes()) node.crash();
   missed->drop();
-  s.etcd().restore_backup(backup);
-  s.etcd().renew_id();
-  for (Node& node : s.nodes()) {
-    node.settings().trust_catalog = true;
-    node.start();
+  for (const int slot : {12, 13}) first[slot]->crash();
+  roll_etcd_back(s, backup);
+  ASSERT_EQ((*accept_restore(s)).left.size(), 1);
+  EXPECT_TRUE(is_put_off(s.resume("b")));
+  start_all_that_are_down(s);
+  ASSERT_EQ((*accept_restore(s)).recovered, 1);
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "a1", "a2"));
+}
+
+// The owner had sent its closed mark to only some slots.
+TEST(ForgottenRoll, ThatWasNotChosenCostsNoWrite) {
+  for (const size_t slots : {6, 7}) {
+    Scenario s(with_extents_of(2));
+    ScriptedSession a = s.create("a");
+    EXPECT_TRUE(a.append("a0").ok());
+    const Revision backup = s.etcd().keys().revision();
+    const GatePtr missed = s.hold(closed_marks() & to(s.slots(slots, 14 - slots)));
+    ASSERT_TRUE(a.append("a1").ok() && s.until_held(missed));
+    s.wait(5ms);
+    missed->drop();
+    EXPECT_THAT(restore_etcd(s, backup).cut_short, testing::IsEmpty());
+    EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "a1"));
   }
-  s.wait(10s);
-  first[12]->power_off();
-  first[13]->power_off();
-  const Future<ScriptedSession> resumed = s.resume("b");
-  ASSERT_EQ(resumed.outcome(), "lost_for_now");
-  EXPECT_THAT(resumed.wait().error().message, testing::HasSubstr("snapshot"));
-}
-
-// The owner had sent its closed mark to only some slots, and two of the others are down.
-Error error_after_a_roll_that_reached(size_t slots, Scenario& s) {
-  ScriptedSession a = s.create("a");
-  EXPECT_TRUE(a.append("a0").ok());
-  const Revision backup = s.etcd().keys().revision();
-  const std::vector<Node*> first = s.holders();
-  const GatePtr missed = s.hold(closed_marks() & to(hosts_of(first, slots, 14 - slots)));
-  const auto appends = {a.append("a1"), a.append("a2")};
-  EXPECT_TRUE(s.until_held(missed));
-  s.wait(5ms);
-  s.client("a").crash();
-  for (Node& node : s.nodes()) node.crash();
-  missed->drop();
-  s.etcd().restore_backup(backup);
-  s.etcd().renew_id();
-  for (Node& node : s.nodes()) {
-    node.settings().trust_catalog = true;
-    if (&node != first[12] && &node != first[13]) node.start();
-  }
-  s.wait(10s);
-  const auto resumed = s.resume("b").wait();
-  for (const int slot : {12, 13}) first[slot]->start();
-  s.wait(10s);
-  return resumed ? Error() : resumed.error();
-}
-
-TEST(ForgottenRoll, ThatMayNotHaveBeenChosenLeavesTheSessionLostOnlyForNow) {
-  Scenario s(with_extents_of(2));
-  const Error error = error_after_a_roll_that_reached(6, s);
-  EXPECT_EQ(error.code, ErrorCode::kLostForNow);
-  EXPECT_EQ(s.resume("c").outcome(), "ok");
-}
-
-TEST(ForgottenRoll, ControlThatNoMajorityCanHaveMissed) {
-  Scenario s(with_extents_of(2));
-  const Error error = error_after_a_roll_that_reached(7, s);
-  EXPECT_EQ(error.code, ErrorCode::kLost);
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
 }
 
 }  // namespace

@@ -9,10 +9,8 @@ void lose_etcd(Scenario& s) {
   for (Node& node : s.nodes()) node.crash();
   s.etcd().replace_with_empty_cluster();
   s.found();
-  for (Node& node : s.nodes()) {
-    node.settings().trust_catalog = true;
-    node.start();
-  }
+  start_all_that_are_down(s);
+  ASSERT_TRUE((*accept_restore(s)).has_begun_it);
 }
 
 std::string create_after_etcd_was_lost(const std::string& client) {
@@ -54,7 +52,7 @@ TEST(EtcdWithoutASnapshot, AcknowledgesNoWriteOfAnOldHandle) {
   EXPECT_FALSE(old.append("in no session").ok());
 }
 
-// Nodes start with `trust_catalog` in another etcd. For all that they can tell, the old cluster
+// Nodes start in another etcd. For all that they can tell, the old cluster
 // is still running, until the operator says otherwise by founding it there. The client knows only
 // the first node.
 class MoveToAnotherEtcd : public testing::Test {
@@ -70,10 +68,9 @@ class MoveToAnotherEtcd : public testing::Test {
   }
 
   void move(int from, int to) {
-    for (int i = from; i < to; ++i) {
-      s.nodes()[i].settings().trust_catalog = true;
-      s.nodes()[i].start();
-    }
+    for (int i = from; i < to; ++i) s.nodes()[i].start();
+    s.wait(5s);
+    std::ignore = accept_restore(s).ok();
     s.wait(1min);
   }
 
@@ -93,6 +90,7 @@ TEST_F(MoveToAnotherEtcd, DrawsNoClientUntilTheClusterIsFoundedThere) {
   move(0, 18);
   EXPECT_EQ(outcome(), "unavailable");
   s.found();
+  ASSERT_TRUE(accept_restore(s).ok());
   EXPECT_EQ(outcome(), "not_found");
 }
 

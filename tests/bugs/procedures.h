@@ -2,7 +2,7 @@
 #pragma once
 
 #include "io/monitor/repair_totals.h"
-#include "tests/scenarios/scenario.h"
+#include "tests/scenarios/restores.h"
 
 namespace shardkeep::sim {
 
@@ -23,20 +23,6 @@ inline Future<Recovery> recover(Scenario& s, RecoverOptions options = {}) {
   const Future<Recovery> future(s.world());
   s.client("operator").recover(kName, options, kScriptTimeout, future.callback());
   return future;
-}
-
-// The procedure of incidents.md. Nodes that are down start with the others.
-inline void restore_etcd(Scenario& s, Revision backup) {
-  for (Client& client : s.clients()) client.restart();
-  for (Node& node : s.nodes()) node.crash();
-  s.wait(1min);
-  s.etcd().restore_backup(backup);
-  s.etcd().renew_id();
-  for (Node& node : s.nodes()) {
-    node.settings().trust_catalog = true;
-    node.start();
-  }
-  s.wait(10s);
 }
 
 }  // namespace shardkeep::sim

@@ -1,11 +1,6 @@
-// What a restore of etcd makes the cluster forget: a forced recovery or deletion, or a member.
-#include <ranges>
-
-#include "core/holder/tuning.h"
-#include "core/repair/steward/safety.h"
+// What a restore of etcd makes the cluster forget: a recovery, a deletion, or a member. Whatever
+// the nodes know, and in whatever order they start, no session opens as if nothing had happened.
 #include "core/store/storage.h"
-#include "sim/etcd/exchange.h"
-#include "tests/bugs/known_bug.h"
 #include "tests/bugs/procedures.h"
 
 namespace shardkeep::sim {
@@ -40,18 +35,30 @@ class ForgottenRecovery : public testing::Test {
     ScriptedSession owner = *s.resume("b");
     ASSERT_TRUE(owner.truncate(0).ok() && owner.append("acknowledged", kCritical).ok());
     s.client("b").crash();
-    afterwards();
+    forgotten_count = s.manifest(kName)->recoveries();
     for (Node* node : later) node->crash();
     s.wait(1min);
-    s.etcd().restore_backup(backup);
-    s.etcd().renew_id();
+    roll_etcd_back(s, backup);
   }
 
-  void start(const std::vector<Node*>& nodes, bool trusting = true) {
-    for (Node* node : nodes) {
-      node->settings().trust_catalog = trusting;
-      node->start();
+  // The operator does as the command says, and forgets the nodes that it waits for.
+  void finish_the_procedure() {
+    for (const std::string& name : (*accept_restore(s)).silent_members) {
+      EXPECT_TRUE(is_put_off(s.resume("c")));
+      forget(*std::ranges::find(s.nodes(), name, &Node::name));
     }
+    EXPECT_THAT((*accept_restore(s)).left, testing::IsEmpty());
+  }
+
+  void expect_that_it_opens_only_as_recovered() {
+    EXPECT_TRUE(is_put_off(s.resume("c")));
+    finish_the_procedure();
+    EXPECT_THAT(recovered_blocks(s), ElementsAre("before"));
+    EXPECT_GT(s.manifest(kName)->recoveries(), forgotten_count);
+  }
+
+  void start(const std::vector<Node*>& nodes) {
+    for (Node* node : nodes) node->start();
     s.wait(5s);
   }
 
@@ -97,123 +104,76 @@ class ForgottenRecovery : public testing::Test {
   std::vector<Node*> first;
   std::vector<Node*> later;
   std::vector<std::string> free_addresses;  // For the later nodes.
-  std::function<void()> afterwards = [] {};
+  uint32_t forgotten_count = 0;
 };
 
-TEST_F(ForgottenRecovery, IsNotUndoneByNodesThatHaveOnlyRaisedTheAlarm) {
+TEST_F(ForgottenRecovery, IsNotUndoneInSilenceIfAllNodesStart) {
   recover_and_restore(true);
   start(later);
-  start(first, /*trusting=*/false);
-  EXPECT_EQ(s.resume("c").outcome(), "lost_for_now");
+  start(first);
+  expect_that_it_opens_only_as_recovered();
 }
 
-TEST_F(ForgottenRecovery, IsNotUndoneOnceTheNodesThatJoinedAfterTheSnapshotHaveStarted) {
+// The first nodes cannot reach etcd, so they still vote, and the others serve as gateways.
+TEST_F(ForgottenRecovery, NorByNodesThatHaveNotNoticedTheRestore) {
+  recover_and_restore(true);
+  start(later);
+  GatePtr no_etcd = s.hold(from(hosts_of(first)) & [](const Packet& p) { return !p.request; });
+  start(first);
+  EXPECT_EQ((*accept_restore(s)).left.size(), 1);
+  EXPECT_TRUE(is_put_off(s.resume("newcomer")));
+  no_etcd->break_off();
+  no_etcd.reset();
+  s.wait(10s);
+  expect_that_it_opens_only_as_recovered();
+}
+
+TEST_F(ForgottenRecovery, NorOnceTheNodesThatJoinedAfterTheSnapshotHaveStarted) {
   recover_and_restore(false);
   start(first);
   start(later);
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
+  expect_that_it_opens_only_as_recovered();
 }
 
-TEST_F(ForgottenRecovery, IsNotUndoneBeforeTheyHaveStarted) {
+TEST_F(ForgottenRecovery, NorBeforeTheyHaveStarted) {
   recover_and_restore(false);
   start(first);
-  EXPECT_EQ(s.resume("c").outcome(), "lost_for_now");
+  expect_that_it_opens_only_as_recovered();
 }
 
-// The first nodes and the snapshot are then just as if nothing had happened since.
-TEST_F(ForgottenRecovery, IsNotUndoneIfAllOlderNodesWereDownWhenTheyJoined) {
-  KNOWN_BUG("L31", "outcome.*\"ok\".*\"lost\"");
+// The first nodes and the snapshot are then just as if nothing had happened since (L31).
+TEST_F(ForgottenRecovery, NorIfAllOlderNodesWereDownWhenTheyJoined) {
   recover_and_restore(false, /*have_met=*/false);
   start(first);
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
+  expect_that_it_opens_only_as_recovered();
 }
 
-TEST_F(ForgottenRecovery, IsNotUndoneIfTheNodesThatKnewOfItHaveRebooted) {
+TEST_F(ForgottenRecovery, NorIfTheNodesThatKnewOfItHaveRebooted) {
   recover_and_restore(true);
   for (Node* node : later) node->wipe();
   start(later);
   start(first);
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
+  expect_that_it_opens_only_as_recovered();
 }
 
-TEST_F(ForgottenRecovery, IsNotPushedOutOfTheNotesByAnotherTenant) {
-  afterwards = [&] {
-    Request request;
-    request.mutable_remove()->set_session("other/absent");
-    for (uint64_t id = 1; id <= kMaxForcedNotes; ++id) {
-      request.mutable_remove()->set_session_id(id);
-      ASSERT_EQ(ask(s.client("other"), *later[0], request).status(), wire::Reply::NOT_FOUND);
-    }
-    s.wait(1s);
-  };
+TEST_F(ForgottenRecovery, DoesNotHarmTheRecoveredSessionWhenItsNodesStartLate) {
   recover_and_restore(true);
-  for (Node* node : later) node->wipe();
+  start(first);
+  expect_that_it_opens_only_as_recovered();
+  ScriptedSession d = *s.resume("d");
+  ASSERT_TRUE(d.append("after", kCritical).ok());
   start(later);
-  start(first);
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
+  s.wait(20min);
+  EXPECT_TRUE(d.append("more", kCritical).ok());
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("before", "after", "more"));
 }
 
-// Only one of the newer nodes is remembered, which is too few to wait for.
-TEST_F(ForgottenRecovery, IsFoundWhenARememberedNodeStartsLate) {
-  ASSERT_TRUE(s.create("a").append("before", kCritical).ok());
-  s.client("a").crash();
-  const Revision backup = s.etcd().keys().revision();
-  first = s.holders();
-  later.push_back(&s.add_node("x"));
-  s.wait(5s);
-  for (Node* node : first) node->crash();
-  for (const char* rack : {"y", "z"}) later.push_back(&s.add_node(rack));
-  s.wait(1min);
-  ASSERT_TRUE(recover(s, {.force = true}).ok());
-  s.wait(1s);
-  for (Node* node : later) node->crash();
-  s.etcd().restore_backup(backup);
-  s.etcd().renew_id();
-  start(first);
-  s.wait(1min);
-  start({later[0]});
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
-}
-
-TEST_F(ForgottenRecovery, ControlInWhichNoneTookPlaceAndTheNewerNodesStartOrAreForgotten) {
-  ASSERT_TRUE(s.create("a").append("before", kCritical).ok());
-  const Revision backup = s.etcd().keys().revision();
-  first = s.holders();
-  for (const char* rack : {"x", "y", "z"}) later.push_back(&s.add_node(rack));
-  s.wait(5s);
-  for (Node& node : s.nodes()) node.crash();
-  s.etcd().restore_backup(backup);
-  s.etcd().renew_id();
-  start(first);
-  EXPECT_TRUE(s.resume("b").wait().is(ErrorCode::kLostForNow));
-  start({later[0]});
-  Request request;
-  request.mutable_steer()->set_forget(later[1]->name());
-  s.wait(30s);
-  ASSERT_EQ(ask(s.client("operator"), *first[0], request).status(), wire::Reply::OK);
-  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("before"));
-}
-
-TEST_F(ForgottenRecovery, IsFoundWhenMembersThatWereForgottenStartAfterAll) {
-  recover_and_restore(false);
-  start(first);
-  for (Node* node : later) forget(*node);
-  s.wait(1min);
-  start(later);
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
-}
-
-TEST_F(ForgottenRecovery, IsNotUndoneByNodesThatStartAtTheAddressesOfTheNewerOnes) {
+TEST_F(ForgottenRecovery, IsNotUndoneInSilenceByNodesThatStartAtTheAddressesOfTheNewerOnes) {
   recover_and_restore(false);
   exchange_addresses();
   start(first);
   s.wait(1min);
-  EXPECT_EQ(s.resume("c").outcome(), "lost_for_now");
-  for (Node* node : first) node->crash();
-  start(first, /*trusting=*/false);
-  EXPECT_EQ(s.resume("d").outcome(), "lost_for_now");
-  start(later);
-  EXPECT_EQ(s.resume("e").outcome(), "lost");
+  expect_that_it_opens_only_as_recovered();
 }
 
 TEST_F(ForgottenRecovery, NorIfTheSnapshotHasTheMembersWhoseAddressesTheyTake) {
@@ -221,10 +181,10 @@ TEST_F(ForgottenRecovery, NorIfTheSnapshotHasTheMembersWhoseAddressesTheyTake) {
   exchange_addresses();
   start(first);
   s.wait(1min);
-  EXPECT_EQ(s.resume("c").outcome(), "lost_for_now");
+  expect_that_it_opens_only_as_recovered();
 }
 
-TEST_F(ForgottenRecovery, IsNotUndoneIfTheNewerNodesJoinedAtAddressesThatTheOthersHadLeft) {
+TEST_F(ForgottenRecovery, NorIfTheNewerNodesJoinedAtAddressesThatTheOthersHadLeft) {
   for (int i = 0; i < 3; ++i) {
     Node& node = s.nodes()[i];
     free_addresses.push_back(node.host().name);
@@ -236,7 +196,31 @@ TEST_F(ForgottenRecovery, IsNotUndoneIfTheNewerNodesJoinedAtAddressesThatTheOthe
   recover_and_restore(false);
   start(first);
   s.wait(1min);
-  EXPECT_EQ(s.resume("c").outcome(), "lost_for_now");
+  expect_that_it_opens_only_as_recovered();
+}
+
+TEST_F(ForgottenRecovery, NorByNewMachinesAtTheAddressesOfTheNewerOnes) {
+  recover_and_restore(true);
+  start(first);
+  add_machines_at_the_later_addresses();
+  expect_that_it_opens_only_as_recovered();
+}
+
+// All that those can see is what they would see if they replaced three dead machines (L31).
+TEST_F(ForgottenRecovery, NorIfThoseMachinesStartBeforeAllOlderNodes) {
+  recover_and_restore(true);
+  add_machines_at_the_later_addresses();
+  start(first);
+  expect_that_it_opens_only_as_recovered();
+}
+
+TEST_F(ForgottenRecovery, NorAfterAnEarlierRestore) {
+  s.wait(5s);
+  restore_etcd(s, s.etcd().keys().revision());
+  recover_and_restore(true);
+  start(later);
+  start(first);
+  expect_that_it_opens_only_as_recovered();
 }
 
 TEST_F(ForgottenRecovery, ControlInWhichNoneTookPlaceAndAddressesHaveChangedHands) {
@@ -246,40 +230,19 @@ TEST_F(ForgottenRecovery, ControlInWhichNoneTookPlaceAndAddressesHaveChangedHand
   for (const char* rack : {"x", "y", "z"}) later.push_back(&s.add_node(rack));
   s.wait(5s);
   for (Node& node : s.nodes()) node.crash();
-  s.etcd().restore_backup(backup);
-  s.etcd().renew_id();
+  roll_etcd_back(s, backup);
   exchange_addresses();
   start(first);
-  s.wait(30s);
-  EXPECT_EQ(status(s).nodes.size(), 6) << "the operator must see whom to start or forget";
   start({later[0]});
-  forget(*later[1]);
-  s.wait(30s);
-  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("before"));
-  // The third is forgotten by its successor after all, so it does not return as a ghost.
+  expect_that_it_opens_only_as_recovered();
+  // Those that have not started do not return as ghosts.
   first[2]->crash();
   first[2]->change_host("elsewhere", first[2]->rack());
-  start({first[2]}, /*trusting=*/false);
+  start({first[2]});
   first[1]->crash();
-  start({first[1]}, /*trusting=*/false);
+  start({first[1]});
   s.wait(1min);
   EXPECT_TRUE(first[1]->is_caught_up());
-}
-
-TEST_F(ForgottenRecovery, IsNotUndoneByNewMachinesAtTheAddressesOfTheNewerOnes) {
-  recover_and_restore(true);
-  start(first);
-  add_machines_at_the_later_addresses();
-  EXPECT_EQ(s.resume("c").outcome(), "lost_for_now");
-}
-
-// All that those can see is what they would see if they replaced three dead machines.
-TEST_F(ForgottenRecovery, NorIfThoseMachinesStartBeforeAllOlderNodes) {
-  KNOWN_BUG("L31", "outcome.*\"ok\".*\"lost\"");
-  recover_and_restore(true);
-  add_machines_at_the_later_addresses();
-  start(first);
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
 }
 
 TEST_F(ForgottenRecovery, ControlInWhichNewMachinesReplaceMembersLongAfterARestore) {
@@ -289,29 +252,6 @@ TEST_F(ForgottenRecovery, ControlInWhichNewMachinesReplaceMembersLongAfterAResto
   for (Node* node : later) node->crash();
   add_machines_at_the_later_addresses();
   for (Node* node : later) EXPECT_TRUE(is_forgotten(*node));
-}
-
-// The first nodes still have the alarm of an earlier restore when the session is created.
-TEST_F(ForgottenRecovery, IsNotUndoneByNodesThatHadMissedAnEarlierRestore) {
-  s.wait(5s);
-  for (Node& node : s.nodes()) node.crash();
-  s.etcd().restore_backup(s.etcd().keys().revision());
-  s.etcd().renew_id();
-  Node& trusting = s.nodes()[0];
-  start({&s.nodes()[1], &s.nodes()[2]}, /*trusting=*/false);
-  start({&trusting});
-  trusting.settings().trust_catalog = false;
-  recover_and_restore(true);
-  start(later);
-  start(first);
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
-}
-
-TEST_F(ForgottenRecovery, ControlInWhichTheyStartFirst) {
-  recover_and_restore(false);
-  start(later);
-  start(first);
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
 }
 
 // Most of the session's nodes are down while it is deleted, and its name is used again.
@@ -335,50 +275,28 @@ class ForgottenDeletion : public testing::Test {
   Revision backup = 0;
 };
 
-TEST_F(ForgottenDeletion, DoesNotBringTheSessionBack) {
+TEST_F(ForgottenDeletion, DoesNotBringTheSessionBackInSilence) {
   delete_and_restore(true);
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
-  EXPECT_TRUE(ScriptedSession::remove(s.client("operator"), kName, {.force = true}).ok());
+  EXPECT_THAT(recovered_blocks(s), ElementsAre(testing::AnyOf("deleted", "<lost>")));
+  EXPECT_TRUE(ScriptedSession::remove(s.client("operator"), kName).ok());
   EXPECT_TRUE(s.create("d").append("new").ok());
 }
 
-TEST_F(ForgottenDeletion, DoesNotHarmTheSessionAtTheNextRestoreOnceItHasBeenRecovered) {
-  delete_and_restore(true);
-  ASSERT_TRUE(recover(s).ok());
-  s.wait(5min);
-  restore_etcd(s, s.etcd().keys().revision());
-  EXPECT_EQ(s.resume("c").outcome(), "ok");
-}
-
-TEST_F(ForgottenDeletion, NorIfItWasRecoveredBeforeTheRestoreWasInTheSettings) {
-  GatePtr settings = s.hold(etcd_writes() & [](const Packet& packet) {
-    return dynamic_cast<const EtcdExchange&>(packet).txn().writes.back().key.ends_with("/settings");
-  });
-  delete_and_restore(true);
-  ASSERT_TRUE(recover(s).ok());
-  ASSERT_FALSE(settings->held().empty());
-  EXPECT_GT(s.manifest(kName)->recoveries(), 1) << "it must be above forgotten recoveries too";
-  settings.reset();
-  s.wait(5min);
-  restore_etcd(s, s.etcd().keys().revision());
-  EXPECT_EQ(s.resume("c").outcome(), "ok");
-}
-
-TEST_F(ForgottenDeletion, NorIfItWasNotedByAClockThatWasFarAhead) {
+TEST_F(ForgottenDeletion, DoesNotHarmTheSessionAtTheNextRestoreEvenIfAClockWasFarAhead) {
   s.wait(5s);
   restore_etcd(s, s.etcd().keys().revision());
   for (Node& node : s.nodes()) node.host().wall_clock_ahead = 24h;
   delete_and_restore(true);
   for (Node& node : s.nodes()) node.host().wall_clock_ahead = {};
-  ASSERT_TRUE((*recover(s)).was_lost);
+  ASSERT_TRUE((*s.resume("c")).write(0, "again").ok());
   s.wait(5min);
   restore_etcd(s, s.etcd().keys().revision());
-  EXPECT_EQ(s.resume("c").outcome(), "ok");
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("again"));
 }
 
 TEST_F(ForgottenDeletion, ControlWithoutIt) {
   delete_and_restore(false);
-  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("deleted"));
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("deleted"));
 }
 
 // The same with a manifest that is damaged, while all of the session's nodes are down.
@@ -404,13 +322,12 @@ class ForgottenDeletionOfADamagedManifest : public testing::Test {
   Scenario s{{.racks = 28}};
 };
 
-TEST_F(ForgottenDeletionOfADamagedManifest, DoesNotBringTheSessionBackUntilItIsRecovered) {
+TEST_F(ForgottenDeletionOfADamagedManifest, DoesNotBringTheSessionBackInSilence) {
   restore_etcd(s, create_and_delete());
-  ASSERT_EQ(s.resume("c").outcome(), "lost");
-  ASSERT_TRUE(recover(s).ok());
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("deleted"));
   s.wait(1min);
   restore_etcd(s, s.etcd().keys().revision());
-  EXPECT_THAT((*s.resume("d")).blocks(), ElementsAre("deleted"));
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("deleted"));
 }
 
 TEST_F(ForgottenDeletionOfADamagedManifest, SparesALaterSessionOfThatName) {
@@ -419,15 +336,10 @@ TEST_F(ForgottenDeletionOfADamagedManifest, SparesALaterSessionOfThatName) {
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("acknowledged"));
 }
 
-// By its time, the session then looks like that later one.
-TEST_F(ForgottenDeletionOfADamagedManifest, IsFoundEvenIfTheCreatorsClockWasFarAhead) {
+TEST_F(ForgottenDeletionOfADamagedManifest, NorIfTheCreatorsClockWasFarAhead) {
   s.client("a").host().wall_clock_ahead = 24h;
   restore_etcd(s, create_and_delete());
-  ASSERT_EQ(s.resume("c").outcome(), "lost");
-  ASSERT_TRUE(recover(s).ok());
-  s.wait(1min);
-  restore_etcd(s, s.etcd().keys().revision());
-  EXPECT_THAT((*s.resume("d")).blocks(), ElementsAre("deleted"));
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("deleted"));
 }
 
 // The restored etcd uses its revisions again, so that session's is lower than the deleted one's.
@@ -451,8 +363,7 @@ TEST(RestoreAlarm, KeepsStatusFromSayingThatEverythingIsReadable) {
   s.wait(1min);
   const Revision backup = s.etcd().keys().revision();
   const std::vector<Node*> holders = s.holders();
-  s.etcd().restore_backup(backup);
-  s.etcd().renew_id();
+  roll_etcd_back(s, backup);
   const auto has_noticed = [](Node* node) { return node->server().store().anchor().went_back(); };
   int alarmed = 0;
   for (int i = 0; i < 100; ++i) {
@@ -467,89 +378,15 @@ TEST(RestoreAlarm, KeepsStatusFromSayingThatEverythingIsReadable) {
   EXPECT_THAT(headline_of(status(s)), testing::StartsWith("Everything is readable"));
 }
 
-TEST(RestoreAlarm, OfOneNodeDoesNotKeepOthersFromGettingReady) {
-  Scenario s({.racks = 14});
-  s.wait(5s);
-  for (Node& node : s.nodes()) node.crash();
-  s.etcd().restore_backup(s.etcd().keys().revision());
-  s.etcd().renew_id();
-  for (Node& node : s.nodes()) {
-    node.settings().trust_catalog = &node != &s.nodes().back();
-    node.start();
-  }
-  s.wait(10s);
+TEST(RestoreAlarm, NorDoesItSaySoOnceTheEpochHasBegunWhileASessionIsLeft) {
+  Scenario s;
   ASSERT_TRUE(s.create("a").append("a0").ok());
-  ASSERT_TRUE(s.nodes().back().server().store().anchor().went_back());
-  s.nodes().front().crash();
-  s.nodes().front().start();
-  s.wait(2min);
-  EXPECT_TRUE(s.nodes().front().is_caught_up());
-  EXPECT_THAT(headline_of(status(s)), testing::StartsWith("Everything is readable"));
-}
-
-// Some machines were off during the restore, and start by themselves. Every node has a slot.
-class AlarmBesideAnOlderSession : public testing::Test {
- protected:
-  void restore_without(
-      int late, const std::function<void()>& before_they_start = [] {}) {
-    ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
-    s.client("a").crash();
-    s.wait(10s);
-    for (Node& node : s.nodes()) node.crash();
-    s.etcd().restore_backup(s.etcd().keys().revision());
-    s.etcd().renew_id();
-    for (Node& node : s.nodes() | std::views::drop(late)) {
-      node.settings().trust_catalog = true;
-      node.start();
-    }
-    s.wait(3s);
-    before_they_start();
-    for (Node& node : s.nodes() | std::views::take(late)) node.start();
-    s.wait(5s);
-    std::ignore = status(s);
-    s.wait(1min);
-  }
-
-  void expect_the_full_tolerance() {
-    EXPECT_TRUE(repair::is_safe(status(s).safety));
-    for (Node& node : s.nodes()) EXPECT_TRUE(node.is_caught_up());
-    s.nodes().back().crash();
-    EXPECT_EQ(s.resume("b").outcome(), "ok");
-  }
-
-  static Shape three_racks() {
-    Shape shape{.racks = 3};
-    shape.server.founding.set_tolerance(1);
-    return shape;
-  }
-
-  Scenario s{three_racks()};
-};
-
-TEST_F(AlarmBesideAnOlderSession, CostsItNoVoteForLong) {
-  restore_without(1);
-  expect_the_full_tolerance();
-}
-
-TEST_F(AlarmBesideAnOlderSession, NorIfTheNodeReachesEtcdOnlyLater) {
-  GatePtr cut;
-  restore_without(1, [&] {
-    cut = s.hold(from(s.nodes()[0].host()) & [](const Packet& packet) { return !packet.request; });
-  });
-  cut.reset();
-  s.wait(15s);
-  ASSERT_TRUE(s.nodes()[0].server().store().anchor().went_back());
-  std::ignore = status(s);
-  s.wait(35s);
-  expect_the_full_tolerance();
-}
-
-TEST_F(AlarmBesideAnOlderSession, IsNotCountedAsAVoteWhileTheSessionCannotRoll) {
-  GatePtr rolls;
-  restore_without(1, [&] { rolls = s.hold(requests(Request::kAgree)); });
-  const wire::Safety safety = status(s).safety;
-  EXPECT_FALSE(repair::is_safe(safety));
-  EXPECT_EQ(safety.margin(), 0);
+  s.client("a").crash();
+  roll_etcd_back(s, s.etcd().keys().revision());
+  const GatePtr recoveries = s.hold(requests(Request::kPrepare));
+  ASSERT_EQ((*accept_restore(s)).left.size(), 1);
+  for (int i = 0; i < 10; ++i, s.wait(10s))
+    ASSERT_THAT(headline_of(status(s)), testing::StartsWith("It is not known"));
 }
 
 // The snapshot has the machine in the cluster that it has left since.
@@ -575,6 +412,7 @@ TEST(MoveBetweenClusters, IsNotUndoneByARestore) {
   s.wait(1min);
   ASSERT_TRUE(machine.is_caught_up());
   restore_etcd(s, backup);
+  ASSERT_TRUE(accept_restore(s, {.cluster = other}).ok());
   s.wait(1min);
   EXPECT_TRUE(machine.is_caught_up());
 }

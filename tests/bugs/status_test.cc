@@ -29,11 +29,15 @@ TEST(Status, NamesTheSessionsThatARestoreOfEtcdHasLost) {
       ASSERT_TRUE(session.write(0, std::to_string(version)).ok());
   }
   s.wait(30s);
-  restore_etcd(s, backup);
+  const epoch::Acceptance acceptance = restore_etcd(s, backup);
   s.wait(3min);
   size_t lost = 0;
-  for (const auto& [name, old] : sessions)
-    lost += ScriptedSession::resume(s.client("b"), name).wait().is_loss();
+  for (const auto& [name, old] : sessions) {
+    const Future<ScriptedSession> resumed = ScriptedSession::resume(s.client("b"), name);
+    lost += !resumed.ok() || std::ranges::count((*resumed).blocks(), "<lost>") > 0;
+    EXPECT_EQ(acceptance.lost.contains(name), !resumed.ok());
+  }
+  EXPECT_GT(lost, 0);
   EXPECT_EQ(RepairTotals(status(s)).troubles.size(), lost);
 }
 
@@ -200,74 +204,6 @@ TEST_F(RepairIsIdle, OnceADeadNodeHasBeenReplaced) {
   holders[0]->power_off();
   s.wait(3min);
   EXPECT_TRUE(is_idle());
-}
-
-// After a restore of etcd, two nodes fail before one voter has made its survey. That survey
-// cannot end, so it withholds its vote (R8), and the session is one rack from losing its majority.
-class LateVoter : public testing::Test {
- protected:
-  static Shape shape() {
-    Shape shape{.racks = 3, .nodes_per_rack = 2};
-    shape.server.founding.set_tolerance(1);
-    return shape;
-  }
-
-  Scenario s{shape()};
-};
-
-TEST_F(LateVoter, IsNotCountedBeforeItVotes) {
-  ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
-  s.client("a").crash();
-  s.wait(10s);
-  const Revision backup = s.etcd().keys().revision();
-  const std::vector<Node*> holders = s.holders();
-  for (Node& node : s.nodes()) node.crash();
-  s.wait(1min);
-  s.etcd().restore_backup(backup);
-  s.etcd().renew_id();
-  GatePtr no_survey = s.hold(from(holders[0]->host()) & requests(Request::kOkToStop));
-  std::vector<Node*> others;
-  for (Node& node : s.nodes()) {
-    node.settings().trust_catalog = true;
-    node.start();
-    if (std::ranges::count(holders, &node) == 0) others.push_back(&node);
-  }
-  s.wait(10s);
-  for (const int i : {0, 1}) others[i]->crash();
-  no_survey.reset();
-  s.wait(2min);
-  ASSERT_TRUE(holders[0]->server().store().anchor().unchecked());
-  ASSERT_EQ(s.holders(), holders);
-  EXPECT_FALSE(repair::is_safe(status(s).safety));
-  EXPECT_THAT(headline_of(status(s)), Not(HasSubstr("any 1 more rack")));
-
-  for (const int i : {0, 1}) others[i]->start();
-  s.wait(1min);
-  EXPECT_TRUE(repair::is_safe(status(s).safety));
-}
-
-// One holder has not been told to trust a restored etcd, so it never learns of the deletion.
-TEST(Status, ForgetsTheLossesOfADeletedSessionBesideANodeWithAnAlarm) {
-  Scenario s({.racks = 14});
-  ASSERT_TRUE(s.create("a").append("a0").ok());
-  s.client("a").crash();
-  const std::vector<Node*> holders = s.holders();
-  power_cycle({holders[0], holders[1], holders[2]});
-  s.wait(1min);
-  const Revision backup = s.etcd().keys().revision();
-  for (Node& node : s.nodes()) node.crash();
-  s.wait(1min);
-  s.etcd().restore_backup(backup);
-  s.etcd().renew_id();
-  for (Node& node : s.nodes()) {
-    node.settings().trust_catalog = &node != holders[5];
-    node.start();
-  }
-  s.wait(1min);
-  ASSERT_EQ(RepairTotals(status(s)).lost_blocks, 1);
-  ASSERT_TRUE(ScriptedSession::remove(s.client("b"), kName).ok());
-  s.wait(1min);
-  EXPECT_EQ(RepairTotals(status(s)).lost_blocks, 0);
 }
 
 }  // namespace

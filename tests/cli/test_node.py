@@ -91,28 +91,6 @@ def test_a_folder_that_has_only_an_id_keeps_it_and_records_the_rest(shell):
     shell.until(lambda: record.read_text() == whole)
 
 
-@pytest.mark.parametrize("spoil", [os.mkdir, os.mkfifo], ids=["failing", "hanging"])
-def test_a_disk_that_takes_no_notes_raises_an_alarm_and_holds_up_nothing(shell, spoil):
-    node = shell.up_small()["nodes"][0]
-    folder = Path(node["command"][node["command"].index("--dir") + 1])
-    shell.until((folder / "members").exists)
-    shell.stop(node)
-    (folder / "members").write_bytes(b"damaged")
-    spoil(folder / "members.new")
-    shell.start_nodes([node])
-    shell.until(lambda: any(str(folder) in alarm for alarm in shell.status()["alarms"]))
-    shell.until_ready([node])
-
-    if spoil is os.mkfifo:
-        shell.stop(node)
-        (folder / "members.new").unlink()
-        shell.start_nodes([node])
-    else:
-        (folder / "members.new").rmdir()
-    shell.until(lambda: node["name"].encode() in (folder / "members").read_bytes())
-    shell.until(lambda: not any(str(folder) in alarm for alarm in shell.status()["alarms"]))
-
-
 def test_without_room_for_its_arena_a_node_names_those_that_no_process_uses(shell):
     def start(folder):
         flags = ("--listen", shell.free_address(), "--etcd", shell.free_address())

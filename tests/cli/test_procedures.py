@@ -216,42 +216,51 @@ def test_an_etcd_member_moves_to_a_new_address_that_a_node_takes_at_its_restart(
     assert shell.status()["alarms"] == []
 
 
-def restore(shell, cluster, snapshot, at_a_time):
+def restore(shell, cluster, snapshot, restarts):
     (member,) = cluster["etcd"]
     shell.stop(member, signal.SIGKILL)
     flags = flags_of(member)
     shutil.rmtree(flags["--data-dir"])
     same = ("--name", "--data-dir", "--initial-cluster", "--initial-advertise-peer-urls")
-    restored = etcdctl(member, "snapshot", "restore", snapshot, *(f"{f}={flags[f]}" for f in same))
-    assert restored.returncode == 0, restored.stderr
+    tool = shutil.which("etcdutl") or "etcdctl"
+    words = ["snapshot", "restore", snapshot, *(f"{f}={flags[f]}" for f in same)]
+    subprocess.run([tool, *words, "--initial-cluster-token=new"], check=True, capture_output=True)
     shell.start_other(*member["command"])
 
-    shell.until(lambda: any("--trust-catalog" in alarm for alarm in shell.status()["alarms"]))
-    for first in range(0, len(cluster["nodes"]), at_a_time):
-        for node in cluster["nodes"][first : first + at_a_time]:
-            shell.stop(node)
-        for node in cluster["nodes"][first : first + at_a_time]:
-            start_while_others_are_down(shell, node, "--trust-catalog")
+    shell.until(lambda: any("accept-restore" in alarm for alarm in shell.status()["alarms"]))
+    for node in cluster["nodes"][:restarts]:
+        shell.stop(node)
+    for node in cluster["nodes"][:restarts]:
+        start_while_others_are_down(shell, node)
+    shell.run("get", "s", "--timeout=2", code=6)
+    assert b"Sessions recovered: 1. Lost: 0." in shell.run("accept-restore")
     shell.until_ready(cluster["nodes"])
     shell.until(lambda: shell.status()["alarms"] == [])
 
 
-@pytest.mark.parametrize("at_a_time", [3, 1])
-def test_a_restored_etcd_is_distrusted_until_the_operator_says_otherwise(shell, at_a_time):
+def test_accepting_a_restore_that_never_took_place_changes_nothing(shell):
+    cluster = up(shell, 3)
+    shell.run("accept-restore", code=2)
+    assert shell.run("get", "s") == DATA
+    shell.until_ready(cluster["nodes"])
+
+
+@pytest.mark.parametrize("restarts", [0, 3])
+def test_a_restored_etcd_is_distrusted_until_the_operator_says_otherwise(shell, restarts):
     cluster = up(shell, 3)
     (member,) = cluster["etcd"]
     snapshot = shell.home / "snapshot"
     assert etcdctl(member, "snapshot", "save", snapshot).returncode == 0
     for number in range(20):
         shell.run("put", f"later-{number}", "-", stdin=b"later")
-    restore(shell, cluster, snapshot, at_a_time)
+    restore(shell, cluster, snapshot, restarts)
     assert shell.run("ls") == b"s\n"
     shell.run("put", "s", "-", stdin=b"more")
     assert shell.run("get", "s") == DATA + b"more"
 
 
-@pytest.mark.parametrize("at_a_time", [4, 1])
-def test_a_session_that_rolled_after_a_snapshot_is_lost_not_silently_shorter(shell, at_a_time):
+@pytest.mark.parametrize("restarts", [0, 4])
+def test_a_session_that_rolled_after_a_snapshot_is_recovered_with_its_last_write(shell, restarts):
     cluster = up(shell, 4)
     snapshot = shell.home / "snapshot"
     assert etcdctl(cluster["etcd"][0], "snapshot", "save", snapshot).returncode == 0
@@ -260,11 +269,9 @@ def test_a_session_that_rolled_after_a_snapshot_is_lost_not_silently_shorter(she
     shell.start_nodes([cluster["nodes"][0]])  # As a new incarnation, so the session rolls.
     shell.until(lambda: any("repair.rolls" in n["counters"] for n in shell.status()["nodes"]))
     shell.run("put", "s", "-", stdin=b"after")
-    restore(shell, cluster, snapshot, at_a_time)
-    shell.run("get", "s", code=5)
-    shell.run("put", "s", "-", stdin=b"more", code=5)
-    assert shell.run("get", "s", "--salvage") == DATA + b"before"
-    shell.run("rm", "s", "--force")
+    restore(shell, cluster, snapshot, restarts)
+    shell.run("put", "s", "-", stdin=b"more")
+    assert shell.run("get", "s") == DATA + b"beforeaftermore"
 
 
 def test_a_full_cluster_is_still_read_and_takes_data_again_after_a_deletion(shell):

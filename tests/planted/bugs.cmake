@@ -48,6 +48,16 @@ plant(ANodeAnswersInAnothersPlace histories core/server/server.cc
   [[differ(request.to_node(), self_.node()) ||]] [[]])
 plant(AnyIncarnationVotes campaign core/holder/holder.cc
   [[  if (holding->state.incarnation() != self_.incarnation() ||]] [[  if (false &&]])
+plant(AVoteOutlivesARestore RecoversASessionWithTheWritesAfterTheSnapshotAndRestartsNoProcess
+  core/server/server.cc [[witness_.renew(runtime_.random.id<Incarnation>());]] [[]])
+plant(AManifestFromASnapshotIsServed NamesTheNodesForWhichASessionWaitsAndGoesOnOnceTheyStartOrAreForgotten
+  core/catalog/manifests.cc
+  [[epoch_of(*read->manifest) != epoch) return]] [[epoch_of(*read->manifest) > epoch) return]])
+plant(ASessionIsRetracedWithoutItsSilentNodes NamesTheNodesForWhichASessionWaitsAndGoesOnOnceTheyStartOrAreForgotten
+  core/epoch/retrace.cc
+  [[!unheard_.empty() || lacks_newer_nodes()]] [[lacks_newer_nodes()]])
+plant(AForgottenDropIsNotRepeated DoesNotBringBackADroppedExtentAsAGap core/epoch/findings.cc
+  [[dropped_.add(numbers_in(testimony.dropped()));]] [[]])
 plant(AWitnessMatchesAnyArena campaign core/store/witness.cc
   [[ && (found == digest_ || found == next_digest_)]] [[]])
 plant(ACrashCostsTheVotes campaign core/store/witness.cc [[if (!unbroken) renew(fresh);]] [[renew(fresh);]])

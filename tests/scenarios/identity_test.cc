@@ -2,7 +2,7 @@
 #include <deque>
 
 #include "core/store/storage.h"
-#include "tests/scenarios/scenario.h"
+#include "tests/scenarios/restores.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -237,7 +237,7 @@ TEST_F(TwoClusters, AClientStaysWithItsClusterWhenItsSeedsAddressPassesToAnother
   EXPECT_EQ(resume(client), "ok");
 }
 
-TEST(RestoredEtcd, IsNoticedByANodeThatHasRebootedUntilItIsToldToTrustIt) {
+TEST(RestoredEtcd, IsNoticedByANodeThatHasRebootedUntilItIsAccepted) {
   Scenario s;
   Node& node = s.nodes().front();
   node.power_off();
@@ -245,16 +245,15 @@ TEST(RestoredEtcd, IsNoticedByANodeThatHasRebootedUntilItIsToldToTrustIt) {
   node.power_on();
   s.wait(10s);
   EXPECT_THAT(node.server().report().alarms(), testing::Contains(testing::HasSubstr("new id")));
-  for (const bool trusts : {true, false}) {
-    node.crash();
-    node.settings().trust_catalog = trusts;
-    node.start();
-    s.wait(10s);
-    EXPECT_THAT(node.server().report().alarms(), testing::IsEmpty());
-  }
+  ASSERT_TRUE(accept_restore(s).ok());
+  EXPECT_THAT(node.server().report().alarms(), testing::IsEmpty());
+  power_cycle({&node});
+  s.wait(10s);
+  EXPECT_THAT(node.server().report().alarms(), testing::IsEmpty());
+  EXPECT_TRUE(node.is_caught_up());
 }
 
-TEST(RestoredEtcd, IsNotRepairedFromUntilItIsTrusted) {
+TEST(RestoredEtcd, IsNotRepairedFromUntilItIsAccepted) {
   Scenario s;
   ASSERT_TRUE(s.create("a").append("a0").ok());
   s.client("a").crash();
@@ -266,42 +265,8 @@ TEST(RestoredEtcd, IsNotRepairedFromUntilItIsTrusted) {
   s.wait(5min);
   EXPECT_EQ(passes(), before);
 
-  for (Node& node : s.nodes()) node.crash();
-  for (Node& node : s.nodes()) {
-    node.settings().trust_catalog = true;
-    node.start();
-  }
-  EXPECT_TRUE(s.until_rolled_to(1));
-  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0"));
-}
-
-void restore(Scenario& s, Revision backup, size_t nodes_left_off = 0) {
-  for (Client& client : s.clients()) client.restart();
-  for (Node& node : s.nodes()) node.crash();
-  s.wait(1min);
-  s.etcd().restore_backup(backup);
-  s.etcd().renew_id();
-  for (Node& node : s.nodes()) node.settings().trust_catalog = true;
-  for (size_t i = nodes_left_off; i < s.nodes().size(); ++i) s.nodes()[i].start();
-  s.wait(10s);
-}
-
-TEST(RestoredEtcd, WithholdsOldSessionsOnlyWhileTooManyRacksAreSilent) {
-  Scenario s;
-  ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
-  restore(s, s.etcd().keys().revision(), 5);
-  const Result<ScriptedSession> early = s.resume("b").wait();
-  ASSERT_TRUE(early.is(ErrorCode::kLostForNow));
-  EXPECT_THAT(s.nodes().back().server().report().alarms(),
-              testing::Contains(testing::HasSubstr("enough racks")));
-  s.nodes()[0].start();
-  s.nodes()[1].start();
-  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("a0"));
-  // Each node asks for itself, about five times a second, and the resume needs only most of them.
-  s.wait(1s);
-  for (size_t i = 5; i < s.nodes().size(); ++i) {
-    EXPECT_THAT(s.nodes()[i].server().report().alarms(), testing::IsEmpty()) << i;
-  }
+  ASSERT_EQ((*accept_restore(s)).recovered, 1);
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("a0"));
 }
 
 TEST(RestoredEtcd, KeepsASessionThatWasRecoveredBeforeTheSnapshot) {
@@ -316,7 +281,7 @@ TEST(RestoredEtcd, KeepsASessionThatWasRecoveredBeforeTheSnapshot) {
   for (int slot = 6; slot < 14; ++slot) first[slot]->start();
   ASSERT_TRUE((*s.resume("b")).append("b0", kCritical).ok());
   s.wait(5min);
-  restore(s, s.etcd().keys().revision());
+  restore_etcd(s, s.etcd().keys().revision());
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("a0", "b0"));
 }
 
@@ -341,7 +306,7 @@ TEST(RestoredEtcd, DoesNotBringBackADroppedExtentAsAGap) {
   ASSERT_TRUE(s.resume("b").ok());
   s.wait(1min);
   ASSERT_EQ(s.manifest(kName)->extents_size(), 3);
-  restore(s, backup);
+  restore_etcd(s, backup);
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("state 2", "history"));
 }
 

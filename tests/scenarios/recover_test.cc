@@ -1,7 +1,7 @@
 // Recovering a session whose end is lost.
 #include "core/paxos/roll.h"
 #include "core/repair/steward/steward.h"
-#include "tests/scenarios/scenario.h"
+#include "tests/scenarios/restores.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -479,17 +479,10 @@ TEST(Recover, ByForceIsNotUndoneInSilenceByARestoreOfEtcd) {
   s.client("b").crash();
   s.wait(5s);
 
-  for (Node& node : s.nodes()) node.crash();
-  s.wait(1min);
-  s.etcd().restore_backup(backup);
-  for (Node& node : s.nodes()) {
-    node.settings().trust_catalog = true;
-    node.start();
-  }
-  s.wait(5s);
-  ASSERT_EQ(s.position(), 0);
-  EXPECT_EQ(s.resume("c").outcome(), "lost");
-  EXPECT_EQ((*recover(s)).blocks, 1);
+  const uint32_t forgotten_count = s.manifest(kName)->recoveries();
+  restore_etcd(s, backup);
+  EXPECT_THAT(recovered_blocks(s), testing::SizeIs(1));
+  EXPECT_GT(s.manifest(kName)->recoveries(), forgotten_count);
 }
 
 // The owner truncates a sealed extent away, and no node remembers that. What the owner has sent

@@ -1,7 +1,7 @@
 // One scenario for each bug in the session's code that journal/bugs.md lists.
 #include "core/flow/rtt.h"
 #include "tests/scenarios/hidden_headers.h"
-#include "tests/scenarios/scenario.h"
+#include "tests/scenarios/restores.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -283,14 +283,8 @@ TEST(Regression, NoStewardRollsAgainWhenARestoredEtcdsRevisionHasCaughtUpUnseen)
   for (int i = 0; i < 100; ++i) s.etcd().commit({.writes = {{"filler", "1"}}});
   s.wait(1min);
   EXPECT_EQ(s.position(), 0);
-  for (Node& node : s.nodes()) node.stop_cleanly();
-  s.wait(10s);
-  for (Node& node : s.nodes()) {
-    node.settings().trust_catalog = true;
-    node.start();
-  }
-  s.wait(10s);
-  EXPECT_EQ(s.resume("b").outcome(), "lost");
+  ASSERT_EQ((*accept_restore(s)).recovered, 1);
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "a1", "a2"));
 }
 
 TEST(Regression, ACreateWhoseAnswerIsLostDoesNotTakeEffectTwice) {

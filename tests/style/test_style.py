@@ -13,7 +13,7 @@ LAYERS = [
     {"core/catalog"},
     {"core/paxos", "core/stripe", "core/placement"},
     {"core/session", "core/holder", "core/gateway"},
-    {"core/repair"},
+    {"core/repair", "core/epoch"},
     {"core/server"},
     {"io/crypto"},
     {"io/net"},

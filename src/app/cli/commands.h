@@ -114,6 +114,13 @@ void run_forget(const ClientOptions& cluster, const std::string& name);
 // Fails, with the reasons, unless it is safe to stop the node or rack of this name now.
 void run_ok_to_stop(const ClientOptions& cluster, const std::string& name);
 
+// In accept_restore.cc. core/epoch/procedure.h explains the flags.
+struct AcceptFlags {
+  bool even_if_unnoticed = false;
+  bool without_newer_nodes = false;
+};
+void run_accept_restore(const ClientOptions& cluster, AcceptFlags flags);
+
 // In secrets.cc: `certs`, `keys` and `token`. They work on a folder, and talk to no cluster.
 void add_secret_commands(CLI::App& app);
 

@@ -65,6 +65,7 @@ struct Invocation {
   RecoverOptions recover;
   BenchOptions bench;
   wire::Steer steer;
+  AcceptFlags accept;
   std::chrono::milliseconds min_idle{0};
   std::string node_or_rack;
 };
@@ -228,8 +229,6 @@ void add_node(CLI::App& app, Invocation& in) {
   node.add_option("--repair-reserve", config.repair_reserve, "The share that only repair may fill")
       ->check(CLI::Range(0.0, 0.5))
       ->capture_default_str();
-  node.add_flag("--trust-catalog", config.trust_catalog,
-                "After etcd was restored: take it as it is, and free what it does not name");
   node.add_option("--tls", config.tls,
                   "A folder with ca.pem, node.pem, node.key and token.keys: use TLS, and demand "
                   "tokens. The files may be replaced at any time");
@@ -358,6 +357,17 @@ void add_commands_about_nodes(CLI::App& app, Invocation& in) {
   });
 }
 
+void add_accept_restore(CLI::App& app, Invocation& in) {
+  CLI::App& accept = add_client_command(
+      app, in, "accept-restore",
+      "After etcd was restored: take it as it is, and recover every session that it names");
+  accept.add_flag("--even-if-unnoticed", in.accept.even_if_unnoticed,
+                  "Begin a new epoch even if no seed has noticed a restore");
+  accept.add_flag("--without-newer-nodes", in.accept.without_newer_nodes,
+                  "Give up what is on nodes that joined after the snapshot, and are down");
+  accept.callback([&in] { run_accept_restore(named(in.client), in.accept); });
+}
+
 void add_repair(CLI::App& app, Invocation& in) {
   CLI::App& repair =
       add_client_command(app, in, "repair", "Pause or cap repair, on all nodes and at once");
@@ -428,6 +438,7 @@ int run(int argc, char** argv) {
   add_recover(app, in);
   add_bench(app, in);
   add_commands_about_nodes(app, in);
+  add_accept_restore(app, in);
   add_repair(app, in);
   add_eviction(app, in);
   add_secret_commands(app);

@@ -69,7 +69,7 @@ void check_exposure(const NodeConfig& config) {
 }  // namespace
 
 ServerSettings NodeConfig::server_settings() const {
-  ServerSettings settings{.repair_reserve = repair_reserve, .trust_catalog = trust_catalog};
+  ServerSettings settings{.repair_reserve = repair_reserve};
   settings.founding.set_tolerance(tolerance);
   settings.founding.set_max_k(max_k);
   settings.founding.set_critical_parity(critical_parity);

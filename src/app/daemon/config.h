@@ -36,10 +36,6 @@ struct NodeConfig {
   uint32_t max_k = 0;
   uint32_t critical_parity = 0;
   double repair_reserve = ServerSettings().repair_reserve;
-  // Ends the alarm after a restore of etcd, so that the cluster works again. It is off because
-  // nodes then free whatever the snapshot does not name. Turn it on only in the step of the restore
-  // that asks for it. The gain was not measured (journal/collection.md).
-  bool trust_catalog = false;
   // Turns on TLS, tokens and quotas. It is off because it needs certificates, which a cluster on
   // loopback can do without. Set it for any other. The gain is safety, and was not measured. At
   // dca1112 it made the p99 of resumes in storm-fast 1.18 to 1.40 times as long

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/ids.h"
+#include "core/catalog/epoch_record.h"
 #include "core/catalog/tuning.h"
 #include "wire/cluster_id.h"
 
@@ -51,8 +52,7 @@ Result<Catalog::Item> unwrap(const KvEntry& entry, Revision as_of, wire::Stored&
   if (!stored.ParseFromString(entry.value)) {
     return unavailable(fmt::format("the value of {} in etcd is damaged", entry.key));
   }
-  return Catalog::Item{entry.key, std::move(*stored.mutable_value()), entry.revision, as_of,
-                       entry.created_at};
+  return Catalog::Item{entry.key, std::move(*stored.mutable_value()), entry.revision, as_of};
 }
 
 Result<Catalog::Item> item_in(const KvPage& page, Revision as_of, wire::Stored& stored) {
@@ -112,6 +112,58 @@ class Catalog::Opening : public Operation {
   const ClusterId cluster_;
   std::function<void()> done_;
   bool warned_ = false;
+  Pending step_;
+};
+
+class Catalog::Accepting : public Operation {
+ public:
+  Accepting(Catalog& catalog, wire::AcceptRestore request, Callback<wire::Accepted> done)
+      : catalog_(catalog), request_(std::move(request)), done_(std::move(done)) {
+    // A proven read raises the alarm if anything can.
+    step_ = catalog_.get({}, Consistency::kProven, [this](const auto&) { ask({}); });
+  }
+
+ private:
+  void ask(KvTxn txn) {
+    txn.reads = {{.key = id_key(catalog_.name_)}};
+    step_ = catalog_.client_.txn(txn, Urgency::kForeground, [this](const Result<KvReply>& reply) {
+      reply ? on_reply(*reply) : finish(done_, unavailable(reply.error().message));
+    });
+  }
+
+  void on_reply(const KvReply& reply) {
+    const CatalogStamp own = catalog_.stamp_;
+    if (cluster_in(reply.pages[0]) != own.cluster) {
+      return finish(done_, unavailable("etcd does not hold cluster " + text_of(own.cluster)));
+    }
+    const EpochRecord found = epoch_in(reply.pages[0]);
+    if (!is_over(found, reply.cluster_id)) {
+      wire::Accepted accepted;
+      accepted.set_epoch(found.number);
+      accepted.set_has_begun_it(has_found_it_over_);
+      return finish(done_, accepted);
+    }
+    has_found_it_over_ = true;
+    Runtime& runtime = catalog_.runtime_;
+    const uint64_t next =
+        epoch_after(std::max(found.number, own.epoch), runtime.clock.wall_time(), runtime.random);
+    const std::string key = id_key(catalog_.name_);
+    ask({.conditions = {{.key = key, .revision = reply.pages[0].entries.front().revision}},
+         .writes = {{key, id_value(own.cluster, {next, reply.cluster_id})}}});
+  }
+
+  // Whether etcd has been restored since that epoch began. An alarm from an earlier epoch is about
+  // a restore that has been accepted already.
+  bool is_over(EpochRecord epoch, uint64_t etcd_id) const {
+    return (epoch.number != 0 && !epoch.is_of(etcd_id)) ||
+           (!catalog_.alarm_.empty() && catalog_.stamp_.epoch >= epoch.number) ||
+           (request_.has_restored_in() && request_.restored_in() == epoch.number);
+  }
+
+  Catalog& catalog_;
+  const wire::AcceptRestore request_;
+  Callback<wire::Accepted> done_;
+  bool has_found_it_over_ = false;
   Pending step_;
 };
 
@@ -302,7 +354,7 @@ Pending Catalog::get_even_if_damaged(std::string key, Callback<Item> done) {
     const Result<Item> item = item_in(reply->pages[0], reply->revision, stored);
     if (item) return done(*item);
     const KvEntry& entry = reply->pages[0].entries.front();
-    done(Item{entry.key, "", entry.revision, reply->revision, entry.created_at});
+    done(Item{entry.key, "", entry.revision, reply->revision});
   });
 }
 
@@ -435,13 +487,20 @@ void Catalog::compact(std::string_view counter) {
 // `floor` is a revision that etcd had reached before the transaction was sent.
 Status Catalog::check_reply(const KvReply& reply, bool wrote, Revision floor) {
   const bool ours = cluster_in(reply.pages.back()) == stamp_.cluster;
+  const EpochRecord epoch = ours ? epoch_in(reply.pages.back()) : EpochRecord();
+  if (epoch.is_of(reply.cluster_id) && epoch.number > stamp_.epoch) {
+    later_ = {stamp_.cluster, reply.revision, /*went_back=*/false, reply.cluster_id, epoch.number};
+    on_later_epoch_();
+    return unavailable("this node is starting again after a restore of etcd");
+  }
+  if (epoch.number != 0 && epoch.number >= stamp_.epoch) stamp_.etcd = epoch.etcd;
   // This shows a restore even to a node that has seen no revision beyond the snapshot.
   if (ours && stamp_.etcd == 0) stamp_.etcd = reply.cluster_id;
   if (ours && stamp_.etcd != reply.cluster_id && !stamp_.went_back) {
     return went_back("etcd went back: it has a new id");
   }
   const Revision before = reply.revision - (wrote && reply.succeeded ? 1 : 0);
-  if (ours && before >= floor) {
+  if (ours && before >= floor && epoch.number >= stamp_.epoch) {
     stamp_.revision = std::max(stamp_.revision, reply.revision);
     if (wrote && !alarm_.empty()) return unavailable(alarm_);
     return Ok{};
@@ -458,16 +517,31 @@ Status Catalog::check_reply(const KvReply& reply, bool wrote, Revision floor) {
   return unavailable("etcd answered from a state older than this node has seen");
 }
 
+Pending Catalog::accept_restore(const wire::AcceptRestore& request, Callback<wire::Accepted> done) {
+  return std::make_unique<Accepting>(*this, request, std::move(done));
+}
+
+void Catalog::enter_later_epoch() {
+  check(later_.epoch > stamp_.epoch, "epochs only rise");
+  stamp_ = later_;
+  alarm_.clear();
+  recent_ = {};
+  rollback_check_ = nullptr;
+  compaction_ = nullptr;
+}
+
 Error Catalog::went_back(std::string what) {
-  stamp_.went_back = true;
+  if (!std::exchange(stamp_.went_back, true)) alarm_.clear();
   return raise_alarm(std::move(what));
 }
 
 Error Catalog::raise_alarm(std::string what) {
   if (alarm_.empty()) {
     alarm_ = std::move(what) +
-             ". This node changes no manifest and frees nothing until it is restarted with " +
-             (stamp_.went_back ? "--trust-catalog" : "the right etcd, or with --trust-catalog");
+             (stamp_.went_back
+                  ? ". This node serves nothing and frees nothing until `shardkeep accept-restore`"
+                  : ". This node changes no manifest and frees nothing until it is restarted with "
+                    "the right etcd");
     runtime_.counters.add("catalog.alarm");
     spdlog::error("{}", alarm_);
   }

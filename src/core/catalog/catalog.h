@@ -12,6 +12,7 @@
 #include "core/catalog/kv_client.h"
 #include "core/catalog/recent_values.h"
 #include "wire/cluster.pb.h"
+#include "wire/epoch.pb.h"
 
 namespace shardkeep {
 
@@ -22,7 +23,8 @@ struct CatalogStamp {
   // etcd was rolled back. This outlives a restart, because a restored etcd's revision catches up
   // while its contents do not.
   bool went_back = false;
-  uint64_t etcd = 0;  // etcd's own cluster id, which a restore under a new token changes.
+  uint64_t etcd = 0;   // etcd's own cluster id, which a restore under a new token changes.
+  uint64_t epoch = 0;  // Rises whenever an operator accepts a restore (R8).
   bool operator==(const CatalogStamp&) const = default;
 };
 
@@ -48,7 +50,6 @@ class Catalog {
     std::optional<std::string> value;
     Revision changed_at = 0;
     Revision as_of = 0;  // Of the whole catalog, when this was read.
-    Revision created_at = 0;
   };
   struct Page {
     std::vector<Item> items;
@@ -97,6 +98,14 @@ class Catalog {
   // Raises the alarm that etcd was rolled back, for a caller that finds a committed change undone.
   Error went_back(std::string what);
 
+  // Runs, in the middle of other work, whenever a reply shows that etcd is in a later epoch. Every
+  // call fails so until `enter_later_epoch`, before which all operations must have been cancelled.
+  void on_later_epoch(std::function<void()> seen) { on_later_epoch_ = std::move(seen); }
+  void enter_later_epoch();
+  // See wire::AcceptRestore. It works in spite of the alarm.
+  [[nodiscard]] Pending accept_restore(const wire::AcceptRestore& request,
+                                       Callback<wire::Accepted> done);
+
   [[nodiscard]] Pending get(std::vector<std::string> keys, Consistency consistency,
                             Callback<std::vector<Item>> done);
   // As `get`, but a damaged value fails only its own item.
@@ -132,6 +141,7 @@ class Catalog {
   [[nodiscard]] Pending try_a_write(std::string_view key_to_read, Callback<Item> done);
 
  private:
+  class Accepting;
   class Opening;
   class Update;
 
@@ -147,6 +157,8 @@ class Catalog {
   KvClient client_;
   std::string name_;
   CatalogStamp stamp_;
+  CatalogStamp later_;  // What the last reply of a later epoch has shown.
+  std::function<void()> on_later_epoch_ = [] {};
   RecentValues recent_;
   std::string alarm_;
   Pending rollback_check_;

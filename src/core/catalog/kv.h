@@ -54,7 +54,6 @@ struct KvEntry {
   std::string key;
   std::string value;
   Revision revision = 0;
-  Revision created_at = 0;  // Of the first put since the key was last absent.
 };
 
 struct KvPage {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <google/protobuf/arena.h>
 
+#include "base/check.h"
 #include "base/hash.h"
 #include "core/catalog/share.h"
 #include "core/catalog/tuning.h"
@@ -33,10 +34,8 @@ std::string tombstone_value() {
   return stored.SerializeAsString();
 }
 
-Result<ManifestRead> parse(const Catalog::Item& item,
-                           ErrorCode if_damaged = ErrorCode::kUnavailable) {
-  ManifestRead read{
-      .changed_at = item.changed_at, .as_of = item.as_of, .created_at = item.created_at};
+Result<ManifestRead> parse_any(const Catalog::Item& item, ErrorCode if_damaged) {
+  ManifestRead read{.changed_at = item.changed_at, .as_of = item.as_of};
   if (!item.value) return read;
   google::protobuf::Arena arena;
   auto& manifest = *google::protobuf::Arena::CreateMessage<wire::Manifest>(&arena);
@@ -49,9 +48,21 @@ Result<ManifestRead> parse(const Catalog::Item& item,
   return read;
 }
 
-Result<ManifestRead> parse_one_of_many(const Result<Catalog::Item>& item) {
+Error not_recovered_yet() {
+  return {ErrorCode::kLostForNow,
+          "etcd was restored, and `shardkeep accept-restore` has yet to recover the session"};
+}
+
+Result<ManifestRead> parse(const Catalog::Item& item, uint64_t epoch,
+                           ErrorCode if_damaged = ErrorCode::kUnavailable) {
+  Result<ManifestRead> read = parse_any(item, if_damaged);
+  if (read && read->manifest && epoch_of(*read->manifest) != epoch) return not_recovered_yet();
+  return read;
+}
+
+Result<ManifestRead> parse_one_of_many(const Result<Catalog::Item>& item, uint64_t epoch) {
   if (!item) return Error{ErrorCode::kLost, item.error().message};
-  return parse(*item, ErrorCode::kLost);
+  return parse(*item, epoch, ErrorCode::kLost);
 }
 
 }  // namespace
@@ -93,9 +104,30 @@ Manifests::Manifests(Runtime runtime, Transport& transport, Catalog& catalog,
 
 Pending Manifests::get(std::string_view name, Consistency consistency,
                        Callback<ManifestRead> done) {
-  return catalog_.get({key_of(name)}, consistency, [done](const auto& items) {
-    done(items ? parse(items->front()) : items.error());
+  return catalog_.get({key_of(name)}, consistency, [this, done](const auto& items) {
+    done(items ? parse(items->front(), epoch()) : items.error());
   });
+}
+
+Pending Manifests::get_of_any_epoch(std::string_view name, Callback<ManifestRead> done) {
+  return catalog_.get_each({key_of(name)}, Consistency::kLinearizable, [done](const auto& items) {
+    if (!items) return done(items.error());
+    const Result<Catalog::Item>& item = items->front();
+    const Result<ManifestRead> read = item ? parse_any(*item, ErrorCode::kInvalid) : item.error();
+    done(read ? read : Error{ErrorCode::kInvalid, read.error().message});
+  });
+}
+
+Pending Manifests::carry_over(const ManifestRead& read, wire::Manifest retraced,
+                              Callback<ManifestOutcome> done) {
+  check(epoch_of(*read.manifest) != epoch() && epoch_of(retraced) == epoch(),
+        "a manifest is carried into an epoch once");
+  const auto attempt = std::make_shared<Attempt>();
+  auto edit = [=, seen = read.changed_at](const Catalog::Item& item) {
+    *attempt = {.is_announced = false};
+    return item.changed_at == seen ? attempt->change_to(retraced, {}) : std::nullopt;
+  };
+  return swap(retraced.name(), attempt, std::move(edit), Urgency::kForeground, std::move(done));
 }
 
 Pending Manifests::get_many(const std::vector<std::string>& names, Consistency consistency,
@@ -103,10 +135,13 @@ Pending Manifests::get_many(const std::vector<std::string>& names, Consistency c
   std::vector<std::string> keys;
   keys.reserve(names.size());
   for (const std::string& name : names) keys.push_back(key_of(name));
-  return catalog_.get_each(std::move(keys), consistency, [done](const auto& items) {
+  return catalog_.get_each(std::move(keys), consistency, [this, done](const auto& items) {
     if (!items) return done(items.error());
     ManifestReads reads;
-    for (const auto& item : *items) reads.push_back(parse_one_of_many(item));
+    for (const auto& item : *items) {
+      Result<ManifestRead>& read = reads.emplace_back(parse_one_of_many(item, epoch()));
+      if (read && read->manifest && awaits_recovery(*read->manifest)) read = not_recovered_yet();
+    }
     done(std::move(reads));
   });
 }
@@ -115,20 +150,19 @@ Pending Manifests::prove(const std::vector<std::string>& names, std::vector<Revi
                          Callback<ManifestReads> done) {
   std::vector<std::string> keys;
   for (const std::string& name : names) keys.insert(keys.end(), {key_of(name), tombstone_of(name)});
-  return catalog_.get_each(std::move(keys), Consistency::kProven,
-                           [this, seen, done](const auto& items) {
-                             if (!items) return done(items.error());
-                             ManifestReads reads;
-                             for (size_t i = 0; i < seen.size(); ++i) {
-                               const Result<Catalog::Item>& manifest = (*items)[2 * i];
-                               const Result<Catalog::Item>& latest =
-                                   !manifest || manifest->value ? manifest : (*items)[2 * i + 1];
-                               if (latest && latest->changed_at < seen[i])
-                                 return done(lost_change(seen[i]));
-                               reads.push_back(parse_one_of_many(latest ? manifest : latest));
-                             }
-                             done(std::move(reads));
-                           });
+  return catalog_.get_each(
+      std::move(keys), Consistency::kProven, [this, seen, done](const auto& items) {
+        if (!items) return done(items.error());
+        ManifestReads reads;
+        for (size_t i = 0; i < seen.size(); ++i) {
+          const Result<Catalog::Item>& manifest = (*items)[2 * i];
+          const Result<Catalog::Item>& latest =
+              !manifest || manifest->value ? manifest : (*items)[2 * i + 1];
+          if (latest && latest->changed_at < seen[i]) return done(lost_change(seen[i]));
+          reads.push_back(parse_one_of_many(latest ? manifest : latest, epoch()));
+        }
+        done(std::move(reads));
+      });
 }
 
 Error Manifests::lost_change(Revision changed_at) {
@@ -168,12 +202,13 @@ Pending Manifests::deleted_since(std::string_view name, Revision revision, Callb
 Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgency urgency,
                           Callback<ManifestOutcome> done, std::vector<KvCondition> only_if) {
   const auto attempt = std::make_shared<Attempt>();
-  auto edit_item = [=](const Catalog::Item& item) -> std::optional<Catalog::Change> {
+  auto edit_item = [=,
+                    epoch = epoch()](const Catalog::Item& item) -> std::optional<Catalog::Change> {
     *attempt = {};
     google::protobuf::Arena arena;
     auto& manifest = *google::protobuf::Arena::CreateMessage<wire::Manifest>(&arena);
     if (!item.value || !manifest.ParseFromString(*item.value) || !is_well_formed(manifest) ||
-        SessionId{manifest.id()} != id) {
+        SessionId{manifest.id()} != id || epoch_of(manifest) != epoch) {
       return std::nullopt;
     }
     attempt->old_holders = nodes_of(manifest);
@@ -187,11 +222,11 @@ Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgenc
   return swap(std::string(name), attempt, std::move(edit_item), urgency, std::move(done));
 }
 
-Pending Manifests::find_damage(std::string_view name, Callback<DamagedValue> done) {
+Pending Manifests::find_damage(std::string_view name, Callback<Revision> done) {
   return catalog_.get_even_if_damaged(key_of(name), [done](const Result<Catalog::Item>& item) {
     if (!item) return done(item.error());
-    const bool is_damaged = parse(*item, ErrorCode::kLost).is(ErrorCode::kLost);
-    done(is_damaged ? DamagedValue{item->changed_at, item->created_at} : DamagedValue{});
+    const bool is_damaged = parse_any(*item, ErrorCode::kLost).is(ErrorCode::kLost);
+    done(is_damaged ? item->changed_at : 0);
   });
 }
 
@@ -205,7 +240,7 @@ Pending Manifests::swap(std::string name, std::shared_ptr<Attempt> attempt, Cata
   auto on_outcome = [this, name, attempt, done](const Result<Catalog::Outcome>& outcome) {
     if (!outcome) return done(outcome.error());
     if (attempt->error) return done(*attempt->error);
-    auto now = parse(outcome->item);
+    auto now = parse(outcome->item, epoch());
     if (!now) return done(now.error());
     if (outcome->applied && attempt->is_announced) {
       std::set<NodeId>& nodes = attempt->old_holders;

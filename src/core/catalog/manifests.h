@@ -12,14 +12,7 @@ namespace shardkeep {
 struct ManifestRead {
   std::shared_ptr<const wire::Manifest> manifest;  // Null if there is no such session.
   Revision changed_at = 0;
-  Revision as_of = 0;       // Of the whole catalog.
-  Revision created_at = 0;  // Of its key. It is 0 in a copy that has not come straight from etcd.
-};
-
-// The revisions of a key whose value is damaged. Both are 0 for any other key.
-struct DamagedValue {
-  Revision changed_at = 0;
-  Revision created_at = 0;
+  Revision as_of = 0;  // Of the whole catalog.
 };
 
 using ManifestReads = std::vector<Result<ManifestRead>>;
@@ -33,7 +26,8 @@ struct ManifestOutcome {
   bool was_resent = false;  // As in Catalog.
 };
 
-// Errors are as in Catalog, and kInvalid for a manifest that is malformed or too large.
+// Errors are as in Catalog, and kInvalid for a manifest that is malformed or too large. One of an
+// earlier epoch can be neither read nor changed, except by the two calls for that (R8).
 class Manifests {
  public:
   enum class EditAction : uint8_t {
@@ -53,15 +47,22 @@ class Manifests {
                             Callback<ManifestRead> done);
   // At most Catalog::kMaxKeysPerGet, in one transaction. The answers are in the same order. A
   // manifest that cannot be read fails only its own answer: as kLost if it is damaged, and as
-  // kUnavailable if it is in a later release's format.
+  // kUnavailable if it is in a later release's format. One that awaits its recovery after a restore
+  // fails as kLostForNow, so that no work in the background touches it.
   [[nodiscard]] Pending get_many(const std::vector<std::string>& names, Consistency consistency,
                                  Callback<ManifestReads> done);
 
-  // Like a proven get_many, for half as many names. `seen` has for each name the latest change that
-  // the caller knows of. If etcd has none as late, it was rolled back, whatever its revision is by
-  // now.
+  // Like a proven get_many, for half as many names, but with those that are retraced. `seen` has
+  // for each name the latest change that the caller knows of. If etcd has none as late, it was
+  // rolled back, whatever its revision is by now.
   [[nodiscard]] Pending prove(const std::vector<std::string>& names, std::vector<Revision> seen,
                               Callback<ManifestReads> done);
+
+  // Linearizable. A manifest that cannot be read fails as kInvalid.
+  [[nodiscard]] Pending get_of_any_epoch(std::string_view name, Callback<ManifestRead> done);
+  // Replaces a manifest of an earlier epoch, unless it has changed since that read.
+  [[nodiscard]] Pending carry_over(const ManifestRead& read, wire::Manifest retraced,
+                                   Callback<ManifestOutcome> done);
 
   // Raises the catalog's alarm, for a caller that has read a state without that change.
   Error lost_change(Revision changed_at);
@@ -82,8 +83,9 @@ class Manifests {
                                Callback<ManifestOutcome> done,
                                std::vector<KvCondition> only_if = {});
 
-  // A value in a later release's format is not damaged.
-  [[nodiscard]] Pending find_damage(std::string_view name, Callback<DamagedValue> done);
+  // Ends with the revision of a damaged value, or 0. One in a later release's format is not
+  // damaged.
+  [[nodiscard]] Pending find_damage(std::string_view name, Callback<Revision> done);
   // Deletes the value of that revision, and no later one. Ends with whether the name is free.
   [[nodiscard]] Pending erase_damaged(std::string_view name, Revision damaged_at,
                                       Callback<bool> done);
@@ -113,6 +115,7 @@ class Manifests {
 
  private:
   struct Attempt;
+  uint64_t epoch() const { return catalog_.stamp().epoch; }
   [[nodiscard]] Pending swap(std::string name, std::shared_ptr<Attempt> attempt, Catalog::Edit edit,
                              Urgency urgency, Callback<ManifestOutcome> done);
 

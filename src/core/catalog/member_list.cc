@@ -26,13 +26,6 @@ uint64_t digest_of(const wire::Rumour& r) {
   return mix(mix(run + r.handicap(), r.vouches()), 2 * r.epoch() + (r.accused() ? 1 : 0));
 }
 
-uint64_t name_digest_of(const wire::Rumour& r) {
-  if (r.registered_at() == 0) return 0;
-  const bool is_registered = r.registered_at() != kRecalledRevision && !r.member().forgotten();
-  return mix(hash_of(r.member().name()),
-             is_registered ? r.member().node() : uint64_t{r.member().forgotten()});
-}
-
 bool is_same_run(const wire::Rumour& a, const wire::Rumour& b) {
   return a.registered_at() == b.registered_at() &&
          a.member().incarnation() == b.member().incarnation() &&
@@ -90,9 +83,6 @@ bool MemberList::merge(const wire::Rumour& rumour) {
   KnownMember& peer = peers_[rumour.member().name()];
   if (!supersedes(rumour, peer.rumour)) return false;
 
-  names_digest_ ^= name_digest_of(peer.rumour) ^ name_digest_of(rumour);
-  recalled_ -= peer.rumour.registered_at() == kRecalledRevision ? 1 : 0;
-  recalled_ += rumour.registered_at() == kRecalledRevision ? 1 : 0;
   digest_ ^= digest_of(peer.rumour) ^ digest_of(rumour);
   by_sequence_.erase(peer.sequence);
   peer.sequence = ++sequence_;

@@ -15,10 +15,6 @@
 
 namespace shardkeep {
 
-// The revision of a record that a node remembers, and that a restored etcd lacks. Every write to
-// etcd has a later one, so any registration takes its name or its address.
-inline constexpr int64_t kRecalledRevision = 1;
-
 // News that somebody gets a member's bytes, though late.
 struct Vouches {
   Time last = Time::min();
@@ -70,15 +66,6 @@ class MemberList {
   const std::map<std::string, KnownMember>& by_name() const { return peers_; }
   // How many members there are, up or down, without those that are replaced.
   size_t size() const { return by_id_.size(); }
-  // How many names come from etcd, and not from a node's memory.
-  size_t registered_names() const { return peers_.size() - recalled_; }
-  // Of all that `by_name` has. It also changes when a member that was remembered or forgotten
-  // registers, or a name passes to another node, but not when a member restarts.
-  uint64_t names_digest() const { return names_digest_; }
-  // Whether a new machine has only taken the member's address, so that it may yet start at another.
-  bool is_displaced(const KnownMember& peer) const {
-    return peer.replaced && !peer.member().forgotten() && !find(peer.id());
-  }
 
   // Whether a member's silence may well mean overload: this node blames itself, or a suspicion has
   // lately proved wrong. Accusations and suspicions then take longer.
@@ -126,8 +113,6 @@ class MemberList {
   Time last_suspicion_ = Time::min();
   uint64_t sequence_ = 0;
   uint64_t digest_ = 0;
-  uint64_t names_digest_ = 0;
-  size_t recalled_ = 0;
   uint64_t members_version_ = 0;
 };
 

@@ -145,15 +145,6 @@ void Membership::announce_self(Revision registered_at, uint64_t epoch, Revision 
   if (member_list_.merge(own_)) send_updates();
 }
 
-void Membership::recall(const wire::Member& member) {
-  if (member_list_.find_name(member.name())) return;
-  runtime_.counters.add("membership.recalled");
-  wire::Rumour rumour;
-  *rumour.mutable_member() = member;
-  rumour.set_registered_at(kRecalledRevision);
-  hear(rumour);
-}
-
 void Membership::set_handicap(uint32_t handicap, const std::vector<uint64_t>& missed) {
   if (handicap == own_.handicap() && std::ranges::equal(missed, own_.missed())) return;
   if (handicap != own_.handicap()) runtime_.counters.add("membership.handicap_changed");
@@ -201,7 +192,6 @@ void Membership::accuse_the_displaced() {
 // it forgotten, when a poll has just proved whose address it is. If it has moved on before etcd
 // took that write, it makes up for it, unless the old member has registered since.
 void Membership::forget_a_predecessor() {
-  if (awaits_displaced_) return;
   if (!may_have_predecessor_ || forgetting_predecessor_ || !find(NodeId{self().node()})) return;
   for (const auto& [name, known] : member_list_.by_name()) {
     const wire::Member& member = known.member();
@@ -211,7 +201,6 @@ void Membership::forget_a_predecessor() {
         member.node() == self().node() || predecessors_tried_.contains(known.sequence)) {
       continue;
     }
-    if (settings_revision_ == 0 || (may_forget_ && !may_forget_())) return;
     predecessors_tried_.insert(known.sequence);
     // It may only be restarting at another address.
     const auto has_stayed = [address = member.address()](const wire::Member& now) {
@@ -286,16 +275,14 @@ int Membership::racks_ever() const {
   return static_cast<int>(racks.size());
 }
 
-wire::Members Membership::list(bool with_displaced) const {
+wire::Members Membership::list() const {
   wire::Members members;
   members.set_cluster(raw(cluster()));
   *members.mutable_settings() = settings();
   members.set_settings_revision(settings_revision_);
   members.set_racks_ever(racks_ever());
   for (const auto& [name, peer] : member_list().by_name()) {
-    const bool is_awaited =
-        (with_displaced || awaits_displaced_) && member_list_.is_displaced(peer);
-    if (peer.replaced && !is_awaited) continue;
+    if (peer.replaced) continue;
     wire::Members::Entry& entry = *members.add_entries();
     *entry.mutable_member() = peer.member();
     entry.set_up(peer.up);
@@ -384,7 +371,7 @@ Pending Membership::forget_if(const wire::Member& member,
   auto mark = [member, still_applies = std::move(still_applies),
                unless_changed_after](const Catalog::Item& item) -> std::optional<Catalog::Change> {
     if (is_newer(item, unless_changed_after)) return std::nullopt;
-    wire::Member registered = member;  // A restored etcd may have no record of it.
+    wire::Member registered = member;
     if ((item.value && !registered.ParseFromString(*item.value)) ||
         registered.node() != member.node()) {
       return std::nullopt;  // A new node has taken the name, which has the same effect.

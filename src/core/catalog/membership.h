@@ -33,13 +33,13 @@ class Membership : LocalMember {
   bool ready() const;
   const wire::Member& self() const override { return own_.member(); }
   ClusterId cluster() const { return catalog_.stamp().cluster; }
-  uint64_t etcd_id() const { return catalog_.stamp().etcd; }
+  uint64_t epoch() const { return catalog_.stamp().epoch; }
   bool has_etcd_gone_back() const { return catalog_.stamp().went_back; }
   std::string alarm() const;  // Empty, or what an operator should look at.
 
   const MemberList& member_list() const { return member_list_; }
-  // For those who have no copy of their own. Displaced members are listed as down.
-  wire::Members list(bool with_displaced = false) const;
+  // For those who have no copy of their own.
+  wire::Members list() const;
   const KnownMember* find(NodeId node) const { return member_list().find(node); }
   bool is_up(NodeId node) const;
   bool is_drained(NodeId node) const;  // By its name or by its rack.
@@ -70,16 +70,6 @@ class Membership : LocalMember {
   // gossip cannot bring it back. If it is alive after all, it refutes that and is a member again.
   [[nodiscard]] Pending forget(const wire::Member& member, Callback<Ok> done,
                                std::optional<Revision> unless_changed_after = {});
-
-  // Lists a member that a restored etcd may lack, until it registers or is forgotten.
-  void recall(const wire::Member& member);
-  // While this is on, a member that has lost its address stays listed and is not forgotten by its
-  // successor. After a restore of etcd it may be the only one that knows of a recovery (R8).
-  void await_displaced(bool awaits) { awaits_displaced_ = awaits; }
-  // Asked whenever this node is about to have a predecessor forgotten, since others may await it.
-  void forget_predecessors_only_if(std::function<bool()> allows) {
-    may_forget_ = std::move(allows);
-  }
 
   // Tells the others how badly this node is kept from a steward's work, and whom it cannot call.
   void set_handicap(uint32_t handicap, const std::vector<uint64_t>& missed = {});
@@ -141,8 +131,6 @@ class Membership : LocalMember {
   std::set<uint64_t> predecessors_tried_;  // By their records' sequence.
   Pending forgetting_predecessor_;
   std::set<NodeId> displaced_accused_;  // Once each, since one that is running refutes it.
-  bool awaits_displaced_ = false;
-  std::function<bool()> may_forget_;
 };
 
 }  // namespace shardkeep

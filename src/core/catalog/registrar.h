@@ -30,7 +30,7 @@ class Registrar {
   Registrar(Peers& peers, Catalog& catalog, const MemberList& member_list, LocalMember& node);
 
   // Whether the member list has as many members as etcd had just after this node registered.
-  bool caught_up() const { return expected_ && member_list_.registered_names() >= *expected_; }
+  bool caught_up() const { return expected_ && member_list_.by_name().size() >= *expected_; }
 
   // Gives the node's record a later revision. Returns false if a registration is under way already.
   bool register_again();

@@ -70,6 +70,8 @@ inline constexpr int kProbesBeforeOutOfReach = 2;
 // How often a node saves etcd's revision in its arena, so that it notices a rollback of etcd even
 // after a restart.
 inline constexpr Duration kAnchorPeriod = 1s;
+// The least pause between two looks at etcd for a later epoch, which any member's copy answers.
+inline constexpr Duration kEpochPollPause = 500ms;
 // The addresses that a member's record keeps. One is needed until the node has once been polled
 // while etcd took writes.
 inline constexpr int kMaxVacatedAddresses = 4;

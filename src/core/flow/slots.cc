@@ -17,8 +17,7 @@ Slots::Slots(Peers& peers, const wire::SessionView& view)
     : peers_(peers),
       extent_(open_extent(view.manifest())),
       recoveries_(view.manifest().recoveries()),
-      full_until_(size(), Time::min()),
-      withheld_at_(size(), Time::min()) {
+      full_until_(size(), Time::min()) {
   for (const auto& slot : extent_.slots()) {
     const NodeId node{slot.holder().node()};
     slot_peers_.push_back(&peers.at(address_of(view, node), node));
@@ -46,11 +45,7 @@ void Slots::note(int slot, const wire::Reply& reply) {
     case wire::Reply::DENIED:
       denied_[slot] = true;
       break;
-    case wire::Reply::UNAVAILABLE:
-      if (reply.has_vote()) withheld_at_[slot] = peers_.runtime().clock.now();
-      break;
     case wire::Reply::OK:
-      withheld_at_[slot] = Time::min();
       gone_[slot] = false;
       denied_[slot] = false;
       if (reply.free_bytes() > 0)
@@ -93,12 +88,6 @@ SlotMask Slots::unfit(Duration silence) {
   for (int slot = 0; slot < size(); ++slot) {
     if (lacks_room(slot, peers_.runtime().clock.now())) mask.set(slot);
   }
-  return mask;
-}
-
-SlotMask Slots::withheld_as_of(Time time) const {
-  SlotMask mask;
-  for (int slot = 0; slot < size(); ++slot) mask[slot] = withheld_at_[slot] >= time;
   return mask;
 }
 

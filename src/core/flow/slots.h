@@ -59,8 +59,6 @@ class Slots {
   SlotMask failed(Duration silence = {});
   // Those, and the ones that are full.
   SlotMask unfit(Duration silence = {});
-  // The slots that have withheld their votes (R8) at that time or later, and have not voted since.
-  SlotMask withheld_as_of(Time time) const;
   // The nodes to keep out of the next extent. One that merely restarted is as good as any.
   std::vector<NodeId> to_avoid();
 
@@ -72,7 +70,6 @@ class Slots {
   SlotMask gone_;
   SlotMask denied_;
   std::vector<Time> full_until_;
-  std::vector<Time> withheld_at_;
   uint64_t least_free_bytes_ = UINT64_MAX;
   std::string why_full_;
   Time quota_refused_at_ = Time::min();

@@ -20,9 +20,9 @@ class FindRemains : public Operation {
         session_(std::move(session)),
         otherwise_(std::move(otherwise)),
         done_(std::move(done)) {
-    step_ = manifests_.find_damage(session_, [this](const Result<DamagedValue>& damage) {
-      if (!damage || damage->changed_at == 0) return finish(done_, std::move(otherwise_));
-      remains_.set_damaged_at(damage->changed_at);
+    step_ = manifests_.find_damage(session_, [this](const Result<Revision>& damage) {
+      if (!damage || *damage == 0) return finish(done_, std::move(otherwise_));
+      remains_.set_damaged_at(*damage);
       ask_the_members();
     });
   }
@@ -80,9 +80,8 @@ class FindRemains : public Operation {
 
   // This shows that no slot is of a later session of that name.
   void read_again() {
-    step_ = manifests_.find_damage(session_, [this](const Result<DamagedValue>& damage) {
-      if (!damage || damage->changed_at != remains_.damaged_at())
-        return finish(done_, std::move(otherwise_));
+    step_ = manifests_.find_damage(session_, [this](const Result<Revision>& damage) {
+      if (!damage || *damage != remains_.damaged_at()) return finish(done_, std::move(otherwise_));
       wire::Reply reply = reply_of(wire::Reply::CORRUPT);
       *reply.mutable_remains() = std::move(remains_);
       finish(done_, std::move(reply));

@@ -23,8 +23,6 @@ using EditAction = Manifests::EditAction;
 using wire::Reply;
 using wire::Request;
 
-constexpr uint32_t kHighestJumpOfRecoveries = UINT32_MAX - UINT32_MAX / 16;  // Far from overflow.
-
 // Messages may quote a session's name, which need not be the UTF-8 that `detail` must be.
 Reply refusal_for(const Error& error) {
   return reply_of(error.code == ErrorCode::kInvalid ? Reply::INVALID : Reply::UNAVAILABLE,
@@ -47,6 +45,7 @@ bool is_well_formed(const Request& request) {
     case Request::kCreate:
       return shardkeep::is_well_formed(request.create().manifest()) &&
              request.create().manifest().id() != 0 &&
+             request.create().manifest().retraced_in() == 0 &&
              request.create().prepared_at() < std::numeric_limits<Revision>::max() &&
              request.create().manifest().successors().empty();
     case Request::kSeal:
@@ -100,26 +99,26 @@ std::vector<KvCondition> registrations_unchanged(const Membership& membership,
   return conditions;
 }
 
-void count_a_recovery(wire::Manifest& manifest, uint32_t least_count) {
-  manifest.set_recoveries(std::max(manifest.recoveries() + 1, least_count));
+void count_a_recovery(wire::Manifest& manifest) {
+  manifest.set_recoveries(manifest.recoveries() + 1);
 }
 
 // A recovery's extent is opened at once, so nobody can have entered it and it needs no reservation.
 EditAction add_to(wire::Manifest& manifest, const wire::Prepare& prepare,
-                  const wire::Extent& successor, uint32_t least_count) {
+                  const wire::Extent& successor) {
   if (!lacks_successor(manifest, prepare)) return EditAction::kLeave;
   if (prepare.has_recovery()) {
     apply_roll(manifest, prepare.recovery().final_mark(), successor);
-    count_a_recovery(manifest, least_count);
+    count_a_recovery(manifest);
     return EditAction::kSwap;
   }
   *manifest.add_successors() = successor;
   return EditAction::kSwapQuietly;  // The seal follows, and is announced.
 }
 
-EditAction seal_in(wire::Manifest& manifest, const wire::Seal& seal, uint32_t least_count) {
+EditAction seal_in(wire::Manifest& manifest, const wire::Seal& seal) {
   if (!seal_reserved(manifest, seal.roll())) return EditAction::kLeave;
-  if (seal.recovers()) count_a_recovery(manifest, least_count);
+  if (seal.recovers()) count_a_recovery(manifest);
   return EditAction::kSwap;
 }
 
@@ -347,9 +346,8 @@ void Gateway::end_placing(const Job& job) {
 
 void Gateway::reserve(Job& job, const wire::Extent& successor, Revision placed_after) {
   const wire::Prepare& prepare = job.request.prepare();
-  const auto edit = [this, &prepare, successor](wire::Manifest& manifest) {
-    return add_to(manifest, prepare, successor,
-                  least_count_of_recoveries(prepare.recovery().forgotten_count()));
+  const auto edit = [&prepare, successor](wire::Manifest& manifest) {
+    return add_to(manifest, prepare, successor);
   };
   const auto on_outcome = [this, &job, &prepare,
                            id = successor.id()](const Result<ManifestOutcome>& outcome) {
@@ -382,6 +380,10 @@ void Gateway::create_if_counted(Job& job) {
 
 void Gateway::create(Job& job) {
   const wire::Create& create = job.request.create();
+  // Its slots have agreed before a restore of etcd, so they have no votes.
+  if (open_extent(create.manifest()).epoch() != membership_.epoch()) {
+    return answer(job, reply_of(Reply::CONFLICT));
+  }
   const auto on_outcome = [this, &job, &create](const Result<ManifestOutcome>& outcome) {
     if (!outcome || is_session(outcome->now, create.manifest().id())) {
       return answer(job, view_after(outcome, create.manifest().id()));
@@ -414,10 +416,8 @@ void Gateway::seal(Job& job) {
   };
   job.step = manifests_.update(
       seal.session(), SessionId{seal.session_id()},
-      [this, &seal](wire::Manifest& manifest) {
-        return seal_in(manifest, seal, least_count_of_recoveries(seal.roll().forgotten_count()));
-      },
-      Urgency::kForeground, on_outcome);
+      [&seal](wire::Manifest& manifest) { return seal_in(manifest, seal); }, Urgency::kForeground,
+      on_outcome);
 }
 
 void Gateway::copy_ttl(Job& job) {
@@ -449,8 +449,7 @@ void Gateway::drop(Job& job) {
 
 void Gateway::remove(Job& job) {
   const wire::Delete& remove = job.request.remove();
-  const auto edit = [&job, &remove](const wire::Manifest& manifest) {
-    job.recoveries = manifest.recoveries();
+  const auto edit = [&remove](const wire::Manifest& manifest) {
     const uint64_t closed = remove.closed_extent();
     return closed == 0 || closed == open_extent(manifest).id() ? EditAction::kDelete
                                                                : EditAction::kLeave;
@@ -474,13 +473,9 @@ void Gateway::remove_damaged(Job& job) {
   };
   job.step = manifests_.find_damage(remove.session(), [=, this, &job, &remove](const auto& found) {
     if (!found) return answer(job, refusal_for(found.error()));
-    const bool is_meant = found->changed_at == remove.damaged_at();
-    // It is noted beforehand, because a request that finds the value gone has nothing to go by.
-    if (is_meant && on_erasing_)
-      on_erasing_(remove.session(), found->created_at, count_by_the_clock());
+    const bool is_meant = *found == remove.damaged_at();
     // No key has a revision below 0, so that only finds out whether the name is free.
-    job.step =
-        manifests_.erase_damaged(remove.session(), is_meant ? found->changed_at : -1, on_erased);
+    job.step = manifests_.erase_damaged(remove.session(), is_meant ? *found : -1, on_erased);
   });
 }
 
@@ -500,21 +495,6 @@ void Gateway::list_members(Job& job) {
   answer(job, reply);
 }
 
-// Far above what counting one by one reaches.
-uint32_t Gateway::count_by_the_clock() const {
-  return std::clamp<int64_t>(runtime_.clock.wall_time() / 1s, 1, kHighestJumpOfRecoveries);
-}
-
-// A restored etcd may have forgotten recoveries, and slots may still have their counts. Those slots
-// are freed only once the manifest has a higher one (R13). Nobody knows them all, so the count
-// jumps to the time. With a wrong clock it still rises, and they only stay longer. A count that has
-// ended the session's votes is passed in any case, or it would do so again at the next restore.
-uint32_t Gateway::least_count_of_recoveries(uint32_t forgotten_count) const {
-  const bool was_restored = knows_of_restore_ || membership_.settings().was_restored();
-  return std::max(was_restored ? count_by_the_clock() : 0,
-                  std::min(forgotten_count, kHighestJumpOfRecoveries) + 1);
-}
-
 // Forgotten and replaced members count as gone.
 bool Gateway::could_a_majority_be_down() const {
   std::set<std::string_view> racks;
@@ -524,31 +504,9 @@ bool Gateway::could_a_majority_be_down() const {
   return std::ssize(racks) > fewest_racks(membership_.settings()) / 2;
 }
 
-// A request that finds its change made tells of it too, since the gateway that made it may have
-// died.
-void Gateway::tell_if_forced(const Job& job, const Reply& reply) const {
-  if (!on_forced_) return;
-  const wire::Manifest& manifest = reply.view().manifest();
-  if ((job.request.prepare().has_recovery() || job.request.seal().recovers()) &&
-      manifest.recoveries() > 0) {
-    on_forced_(manifest.name(), SessionId{manifest.id()}, manifest.recoveries());
-  }
-  const wire::Delete& remove = job.request.remove();
-  if (remove.session_id() != 0 && remove.closed_extent() == 0 &&
-      (reply.status() == Reply::OK || reply.status() == Reply::NOT_FOUND)) {
-    // It counts as a recovery would, so that no later one counts less. Only a request that has not
-    // seen the manifest must go by the clock.
-    const uint32_t least =
-        reply.status() == Reply::OK ? least_count_of_recoveries() : count_by_the_clock();
-    on_forced_(remove.session(), SessionId{remove.session_id()},
-               std::max(job.recoveries + 1, least));
-  }
-}
-
 void Gateway::answer(Job& job, const Reply& reply) {
   end_placing(job);
   if (reply.status() == Reply::NOT_FOUND && !job.has_read_surely) return prove_absence(job);
-  tell_if_forced(job, reply);
   const auto ended = jobs_.extract(job.number);
   ended.mapped().respond(reply, {});
 }
@@ -558,10 +516,6 @@ wire::SessionView Gateway::view_of(const wire::Manifest& manifest,
   wire::SessionView view;
   *view.mutable_manifest() = manifest;
   view.set_fleet_size(membership_.member_list().by_name().size());
-  if (open_extent(manifest).placed_in() != 0 ||
-      std::ranges::any_of(manifest.successors(), &wire::Extent::placed_in)) {
-    view.set_etcd(membership_.etcd_id());
-  }
   for (const NodeId node : nodes_of(manifest)) {
     const KnownMember* peer = membership_.find(node);
     const bool has_left = changed_at && manifests_.departures().has_left(node, *changed_at);

@@ -27,18 +27,6 @@ class Gateway {
           FitnessOf fitness_of = nullptr, OnReserved on_reserved = nullptr,
           MakeRoom make_room = nullptr);
 
-  // Runs when etcd has recovered a session or deleted it by force, with a count of recoveries that
-  // is above that of every earlier manifest. It may run several times for one such change.
-  using OnForced = std::function<void(const std::string& session, SessionId, uint32_t recoveries)>;
-  void on_forced(OnForced forced) { on_forced_ = std::move(forced); }
-  // The same before a damaged manifest is deleted. It has no id, but etcd knows when its key was
-  // created.
-  using OnErasing = std::function<void(const std::string& session, Revision created_at, uint32_t)>;
-  void on_erasing(OnErasing erasing) { on_erasing_ = std::move(erasing); }
-
-  // This node knows that etcd has been restored, even if the settings do not say so yet.
-  void note_restore() { knows_of_restore_ = true; }
-
   static bool serves(const wire::Request& request);
   void handle(const wire::Request& request, Responder respond);
 
@@ -50,7 +38,6 @@ class Gateway {
     Responder respond;
     std::unique_ptr<Slots> slots;  // Those that the step is asking.
     bool has_read_surely = false;  // See prove_absence().
-    uint32_t recoveries = 0;       // Of the manifest that a deletion has found.
     Pending turn;
     Pending step;
   };
@@ -78,10 +65,7 @@ class Gateway {
   void list_sessions(Job& job);
   void list_members(Job& job);
 
-  uint32_t count_by_the_clock() const;
-  uint32_t least_count_of_recoveries(uint32_t forgotten_count = 0) const;
   bool could_a_majority_be_down() const;
-  void tell_if_forced(const Job& job, const wire::Reply& reply) const;
   void answer(Job& job, const wire::Reply& reply);
   wire::SessionView view_of(const wire::Manifest& manifest,
                             std::optional<Revision> changed_at) const;
@@ -95,11 +79,8 @@ class Gateway {
   FitnessOf fitness_of_;
   OnReserved on_reserved_;
   MakeRoom make_room_;
-  OnForced on_forced_;
-  OnErasing on_erasing_;
   TopologyCache topology_;
   bool reservation_failed_ = false;
-  bool knows_of_restore_ = false;
   uint64_t jobs_started_ = 0;
   std::map<uint64_t, Job> jobs_;
   std::set<uint64_t> placing_;  // The numbers of jobs.

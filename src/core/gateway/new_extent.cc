@@ -62,6 +62,7 @@ class NewExtent : public Operation {
   void ask_to_agree(const NodeSearch::Outcome& found) {
     extent_.set_id(raw(ctx_.runtime.random.id<ExtentId>()));
     extent_.set_position(request_.agree().position());
+    extent_.set_epoch(ctx_.membership.epoch());
     *extent_.mutable_code() = found.code;
     request_.mutable_agree()->set_extent(extent_.id());
     for (const NodeId node : found.nodes) {
@@ -88,7 +89,6 @@ class NewExtent : public Operation {
     if (reply.status() == wire::Reply::OK && reply.agreed().node() == holder.node() &&
         reply.agreed().rack() == holder.rack()) {
       holder.set_incarnation(reply.agreed().incarnation());
-      if (reply.doubts_marks()) extent_.set_placed_in(ctx_.membership.etcd_id());
     } else {
       all_agreed_ = false;
       (reply.status() == wire::Reply::FULL ? constraints_.full : constraints_.failed)

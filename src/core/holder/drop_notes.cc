@@ -36,7 +36,7 @@ void DropNotes::hand_over(const std::string& session) {
   if (!timer_) go_on_after({});
 }
 
-// A stub whose extent a restored etcd names again must stay until this node has repeated the drop.
+// A stub stays if a restored etcd names its extent again.
 std::vector<HoldingKey> DropNotes::stubs_to_hand_over(const std::string& session) const {
   std::vector<HoldingKey> stubs;
   const ManifestRead* read = cache_.find(session);
@@ -61,38 +61,45 @@ void DropNotes::send_next() {
   if (membership_.has_etcd_gone_back()) return go_on_after(kDropNoteRetryPause);
   const auto next = sessions_.upper_bound(current_);
   current_ = next == sessions_.end() ? *sessions_.begin() : *next;
-  const std::vector<HoldingKey> stubs = stubs_to_hand_over(current_);
+  std::vector<HoldingKey> stubs = stubs_to_hand_over(current_);
   if (stubs.empty()) {
     sessions_.erase(current_);
     return go_on_after({});
   }
 
+  // A stub may be from a history that a restore of etcd has undone, with other extents in those
+  // positions. So only what this manifest lacks is passed on.
+  const wire::Manifest& manifest = *cache_.find(current_)->manifest;
+  const RangeSet missing = missing_positions(manifest);
   RangeSet positions;
-  for (const HoldingKey key : stubs)
-    positions.add(numbers_in(store_.find(key)->state.vote().dropped()));
+  size_t taken = 0;
+  for (; taken < stubs.size() && positions.ranges().size() < kDropNoteRangesAtOnce; ++taken) {
+    const RangeSet noted = numbers_in(store_.find(stubs[taken])->state.vote().dropped());
+    positions.add(noted.without(noted.without(missing)));
+  }
+  stubs.resize(taken);
   wire::Request request;
   *request.mutable_note_drops()->mutable_positions() = ranges_of(positions);
-  const wire::Extent& open = open_extent(*cache_.find(current_)->manifest);
+  const wire::Extent& open = open_extent(manifest);
   notes_lacking_ = majority_of(open);
   for (int slot = 0; slot < open.slots_size(); ++slot) {
     const KnownMember* known = membership_.find(NodeId{open.slots(slot).holder().node()});
     if (!known || !known->up) continue;
     *request.mutable_note_drops()->mutable_slot() = slot_ref(open, slot);
-    calls_.push_back(peers_.at(known->member())
-                         .call(request, [this, stubs, id = open.id()](const wire::Reply& reply) {
-                           if (reply.status() == wire::Reply::OK && --notes_lacking_ == 0)
-                             on_noted(stubs, id);
-                         }));
+    calls_.push_back(
+        peers_.at(known->member()).call(request, [this, stubs](const wire::Reply& reply) {
+          if (reply.status() == wire::Reply::OK && --notes_lacking_ == 0) on_noted(stubs);
+        }));
   }
   timer_ =
       peers_.runtime().clock.after(kDropNoteTimeout, [this] { go_on_after(kDropNoteRetryPause); });
 }
 
-// Every majority that votes after a restore now has a node that has repeated the drop.
-void DropNotes::on_noted(const std::vector<HoldingKey>& stubs, uint64_t open) {
+// The note now lasts as long as the open extent's mark does.
+void DropNotes::on_noted(const std::vector<HoldingKey>& stubs) {
   for (const HoldingKey key : stubs) {
     const HoldingView* stub = store_.find(key);
-    if (!stub || stub->state.vote().dropped_in() != open || stub->last_record()) continue;
+    if (!stub || stub->state.vote().dropped_in() == 0 || stub->last_record()) continue;
     store_.erase(key);
     peers_.runtime().counters.add("collector.holdings_freed");
   }
@@ -122,7 +129,7 @@ std::optional<wire::Vote> stub_for(const HoldingView& holding, const wire::Manif
 
 bool is_stub_in(const HoldingView& holding, const wire::Manifest& manifest) {
   return holding.state.session_id() == manifest.id() && !holding.last_record() &&
-         holding.state.vote().dropped_in() == open_extent(manifest).id();
+         holding.state.vote().dropped_in() != 0;
 }
 
 // A full node leaves its reserve to the votes, without which no session could be resumed there.
@@ -137,26 +144,9 @@ bool note_drops(Storage& store, HoldingKey key, const RangeSet& positions) {
   return store.set_vote(key, vote);
 }
 
-// The notes are from the same open extent, so every record that made those extents needless is in
-// the log of this manifest too.
-bool repeat_drops(const Storage& store, wire::Manifest& manifest) {
-  const auto held = store.sessions().find(manifest.name());
-  if (held == store.sessions().end()) return false;
-  const uint64_t open = open_extent(manifest).id();
-  RangeSet dropped;
-  for (const HoldingKey key : held->second) {
-    const wire::StoredHolding& state = store.find(key)->state;
-    const uint64_t noted_in = state.vote().dropped_in();
-    if (state.session_id() == manifest.id() && (noted_in != 0 ? noted_in : raw(key.extent)) == open)
-      dropped.add(numbers_in(state.vote().dropped()));
-  }
-  auto& extents = *manifest.mutable_extents();
-  const int before = extents.size();
-  for (int i = before - 2; i >= 0; --i) {
-    const uint64_t position = extents[i].position();
-    if (position < UINT32_MAX && dropped.contains(position)) extents.DeleteSubrange(i, 1);
-  }
-  return extents.size() < before;
+RangeSet drops_noted_in(HoldingKey key, const wire::Vote& vote, ExtentId open) {
+  const ExtentId noted_in = vote.dropped_in() != 0 ? ExtentId{vote.dropped_in()} : key.extent;
+  return noted_in == open ? numbers_in(vote.dropped()) : RangeSet();
 }
 
 }  // namespace shardkeep

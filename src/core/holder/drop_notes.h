@@ -1,11 +1,10 @@
 // Only etcd knows that an extent has been dropped, and a restored one may name it again. It would
 // be a gap, and hide every older block that it might have replaced (R9). So nodes note each drop,
-// and repeat it after a restore.
+// and it is repeated when the session is retraced after a restore (core/epoch/retrace.h).
 //
 // A node that frees a dropped extent's headers first turns its slot into a *stub*, which has the
 // note in place of the vote, and so needs no memory. The stub goes once a majority of the open
-// extent's slots have taken the note, or once the session has rolled. A snapshot that has the
-// dropped extent is then too old to open the session in any case.
+// extent's slots have taken the note.
 #pragma once
 
 #include <optional>
@@ -29,7 +28,7 @@ class DropNotes {
   std::vector<HoldingKey> stubs_to_hand_over(const std::string& session) const;
   void go_on_after(Duration pause);
   void send_next();
-  void on_noted(const std::vector<HoldingKey>& stubs, uint64_t open);
+  void on_noted(const std::vector<HoldingKey>& stubs);
 
   Peers& peers_;
   Storage& store_;
@@ -46,13 +45,13 @@ class DropNotes {
 // The vote that makes the holding a stub, or nothing if its extent has not been dropped or it has
 // no header whose absence could be a gap.
 std::optional<wire::Vote> stub_for(const HoldingView& holding, const wire::Manifest& manifest);
-// Whether the holding is a stub with a note that a restore of this manifest could need.
+// Whether the holding is a stub of this session.
 bool is_stub_in(const HoldingView& holding, const wire::Manifest& manifest);
 
 // Adds positions to the note in a slot of the open extent. Returns false if it has no room.
 bool note_drops(Storage& store, HoldingKey key, const RangeSet& positions);
 
-// Removes the extents that this node has noted as dropped, and returns whether there were any.
-bool repeat_drops(const Storage& store, wire::Manifest& manifest);
+// The positions that the holding has noted as dropped while that extent was open.
+RangeSet drops_noted_in(HoldingKey key, const wire::Vote& vote, ExtentId open);
 
 }  // namespace shardkeep

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "core/holder/tuning.h"
 #include "wire/extent.h"
 
@@ -27,8 +28,7 @@ bool names(const wire::Extent& extent, uint32_t slot, NodeId node) {
 
 // Whether a restore of etcd has lost the extent, which the manifest does not have in its log. It
 // was reserved before its first use, so if it is not reserved now, it never will be. It is kept
-// until the session has been recovered since, because a salvage may read it, and because a slot
-// that has seen more recoveries than the manifest is the evidence that one was forgotten (R8).
+// until the session has been recovered since, because a salvage may read it.
 bool is_forgotten(ExtentId extent, const wire::StoredHolding& state,
                   const wire::Manifest& manifest) {
   return manifest.recoveries() > state.vote().recoveries() &&
@@ -227,6 +227,7 @@ void GarbageCollector::collect(const std::string& session,
   for (const HoldingSnapshot& snapshot : snapshots) {
     if (proof.manifest) complete_vote(snapshot.key, *proof.manifest);
   }
+  if (proof.manifest && awaits_recovery(*proof.manifest)) return;
   if (cache_.latest_change(session) > proof.as_of) {
     runtime_.counters.add("collector.outdated_proofs");
     return;
@@ -235,6 +236,7 @@ void GarbageCollector::collect(const std::string& session,
     if (!proof.manifest && awaits_creation(snapshot) && !snapshot.creation_refused) continue;
     const HoldingView* holding = store_.find(snapshot.key);
     if (!holding || !is_garbage(snapshot, proof)) continue;
+    check_that_it_may_go(snapshot.key, holding->state, proof);
     // The drop is noted before any header goes, so that no restore of etcd finds a bare gap.
     if (const auto stub = proof.manifest ? stub_for(*holding, *proof.manifest) : std::nullopt) {
       if (!store_.set_vote(snapshot.key, *stub)) continue;
@@ -244,9 +246,22 @@ void GarbageCollector::collect(const std::string& session,
   }
 }
 
+// R13, stated apart from the reasons for which `is_garbage` has chosen the holding.
+void GarbageCollector::check_that_it_may_go(HoldingKey key, const wire::StoredHolding& state,
+                                            const ManifestRead& proof) const {
+  check(proof.as_of > 0 && proof.as_of >= cache_.latest_change(state.session()),
+        "a proof is no older than any change that the node knows of");
+  if (!proof.manifest || proof.manifest->id() != state.session_id()) return;
+  check(epoch_of(*proof.manifest) == membership_.epoch() && !awaits_recovery(*proof.manifest),
+        "nothing of a session is freed between a restore of etcd and its recovery");
+  const wire::Extent* extent = find_extent(*proof.manifest, key.extent, state.position());
+  check(!extent || !names(*extent, key.slot, self_), "no slot is freed that the log names");
+}
+
 // Frees a holding's records from the last to the first, and then the holding itself. If it is
 // adopted meanwhile, its steward finds those records missing and sends them again.
 void GarbageCollector::free_some() {
+  if (membership_.has_etcd_gone_back()) proven_.clear();
   for (size_t left = kRecordsFreedPerStep; left > 0 && !proven_.empty();) {
     const HoldingSnapshot snapshot = proven_.front();
     if (!still_holds(snapshot)) {

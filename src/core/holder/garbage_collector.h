@@ -49,6 +49,8 @@ class GarbageCollector {
   void prove(const std::vector<std::string>& sessions, const Snapshots& snapshots);
   void collect(const std::string& session, const std::vector<HoldingSnapshot>& snapshots,
                const ManifestRead& proof);
+  void check_that_it_may_go(HoldingKey key, const wire::StoredHolding& state,
+                            const ManifestRead& proof) const;
   void free_some();
   bool still_holds(const HoldingSnapshot& snapshot) const;
   std::vector<HoldingSnapshot> snapshots_of(const std::string& session) const;

@@ -6,7 +6,6 @@
 #include "core/flow/tuning.h"
 #include "core/holder/drop_notes.h"
 #include "core/holder/listing.h"
-#include "core/holder/restores.h"
 #include "core/holder/tuning.h"
 #include "core/paxos/mark.h"
 #include "shardkeep/types.h"
@@ -39,6 +38,14 @@ wire::StoredHolding state_of(const wire::Agree& slot) {
   state.set_session_id(slot.session_id());
   state.set_position(slot.position());
   return state;
+}
+
+// Release 0.2.0 kept its votes over a restore of etcd, and only marked those that were closed then.
+// They may lead into an extent that etcd has forgotten.
+bool has_ended(const wire::Vote& vote, const wire::CatalogAnchor& anchor) {
+  return vote.ended() ||
+         (vote.mark().closed() &&
+          (vote.closed_before_restore() || vote.restores_when_closed() != anchor.restores()));
 }
 
 Answer plain(Reply::Status status, const char* detail = "") { return {reply_of(status, detail)}; }
@@ -114,13 +121,11 @@ Answer Holder::agree(const wire::Agree& request) {
 
   wire::StoredHolding state = state_of(request);
   state.set_incarnation(self_.incarnation());
-  state.set_restores(restores_known(store_));
   if (!store_.adopt(key, state)) return full();
 
   Answer answer;
   *answer.reply.mutable_agreed() = self_;
   answer.reply.set_free_bytes(store_.free_bytes());
-  answer.reply.set_doubts_marks(store_.anchor().went_back());
   return answer;
 }
 
@@ -266,12 +271,6 @@ void Holder::tell_of_rivals(wire::Priority priority, Reply& reply) {
 Answer Holder::list(const wire::List& request) {
   const HoldingKey key = key_of(request.slot());
   if (!store_.find(key)) return plain(Reply::NO_SLOT);
-  // After a restore, a stub's node is about to repeat the drop. Until then it must not show a gap.
-  if (vote_of(request.slot()).dropped_in() != 0 && is_withheld(store_, store_.find(key)->state)) {
-    Answer answer = plain(Reply::UNAVAILABLE);
-    answer.reply.mutable_listing()->set_withheld(true);
-    return answer;
-  }
   if (request.stamp() != 0) store_.set_stamp(key, request.stamp());
   // A recovery may have made superseded fragments live again. The sender is about to count on them.
   if (request.recoveries() > vote_of(request.slot()).recoveries()) {
@@ -282,8 +281,6 @@ Answer Holder::list(const wire::List& request) {
   Answer answer;
   *answer.reply.mutable_listing() = listing_of(store_, key, request);
   answer.reply.mutable_listing()->set_incarnation(self_.incarnation());
-  answer.reply.mutable_listing()->set_withheld(store_.anchor().went_back() &&
-                                               is_withheld(store_, store_.find(key)->state));
   return answer;
 }
 
@@ -320,11 +317,11 @@ std::optional<Answer> Holder::reject_unless_voter(const wire::SlotRef& slot) {
   if (holding->lacks_its_successor())
     return plain(Reply::UNAVAILABLE, "this node has yet to read the session's manifest");
   if (holding->state.incarnation() != self_.incarnation() ||
-      slot.incarnation() != self_.incarnation() || holding->state.vote().ended()) {
+      slot.incarnation() != self_.incarnation() ||
+      has_ended(holding->state.vote(), store_.anchor())) {
     runtime_.counters.add("holder.wrong_incarnation");
     return with_vote(Reply::WRONG_INCARNATION, slot);
   }
-  if (is_withheld(store_, holding->state)) return with_vote(Reply::UNAVAILABLE, slot);
   return std::nullopt;
 }
 
@@ -335,7 +332,7 @@ const wire::Vote& Holder::vote_of(const wire::SlotRef& slot) const {
 Answer Holder::with_vote(Reply::Status status, const wire::SlotRef& slot) const {
   Answer answer = plain(status);
   wire::Vote& vote = *answer.reply.mutable_vote() = vote_of(slot);
-  vote.set_closed_before_restore(was_closed_before_restore(store_, vote));
+  vote.clear_closed_before_restore();
   vote.clear_restores_when_closed();
   vote.clear_dropped();
   vote.clear_dropped_in();

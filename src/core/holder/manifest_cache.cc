@@ -30,6 +30,8 @@ Pending ManifestCache::on_change(std::function<void(const std::string&)> changed
 
 void ManifestCache::learn(const std::string& session, const ManifestRead& read) {
   if (!store_.sessions().contains(session)) return;
+  if (read.manifest && shardkeep::awaits_recovery(*read.manifest)) return;
+  if (awaits_recovery(session)) unreadable_.erase(session);
   // A manifest that is older than a known change means that etcd was restored. A steward that used
   // it would roll an extent a second time.
   const Revision latest = latest_change(session);
@@ -53,8 +55,9 @@ void ManifestCache::take(const std::vector<std::string>& sessions, const Manifes
     const std::string& session = sessions[i];
     if (!store_.sessions().contains(session)) continue;
     if (!reads[i]) {
-      unreadable_[session] = {reads[i].is(ErrorCode::kLost),
-                              runtime_.clock.now() + kRetryUnreadableAfter};
+      // A stale copy of etcd may still show the time before the recovery.
+      if (reads[i].is(ErrorCode::kLostForNow) && known_.contains(session)) continue;
+      unreadable_[session] = {reads[i].error().code, runtime_.clock.now() + kRetryUnreadableAfter};
       continue;
     }
     unreadable_.erase(session);
@@ -67,7 +70,17 @@ void ManifestCache::take(const std::vector<std::string>& sessions, const Manifes
 
 bool ManifestCache::is_damaged(const std::string& session) const {
   const auto found = unreadable_.find(session);
-  return found != unreadable_.end() && found->second.is_damaged;
+  return found != unreadable_.end() && found->second.why == ErrorCode::kLost;
+}
+
+bool ManifestCache::awaits_recovery(const std::string& session) const {
+  const auto found = unreadable_.find(session);
+  return found != unreadable_.end() && found->second.why == ErrorCode::kLostForNow;
+}
+
+bool ManifestCache::does_any_await_recovery() const {
+  return std::ranges::any_of(
+      unreadable_, [](const auto& entry) { return entry.second.why == ErrorCode::kLostForNow; });
 }
 
 bool ManifestCache::is_current_as_of(const std::string& session, Time time) const {

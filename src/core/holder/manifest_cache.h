@@ -32,6 +32,9 @@ class ManifestCache {
 
   // Whether etcd's copy of the manifest was damaged when it was last read.
   bool is_damaged(const std::string& session) const;
+  // Whether it then awaited its recovery after a restore of etcd. Such a manifest is not kept.
+  bool awaits_recovery(const std::string& session) const;
+  bool does_any_await_recovery() const;
 
   // Runs, until the Pending is destroyed, whenever find() has a new answer for a session, null
   // included. It runs in the middle of other work, so it should only take a note and act from a
@@ -51,7 +54,7 @@ class ManifestCache {
 
  private:
   struct Unreadable {
-    bool is_damaged = false;
+    ErrorCode why = ErrorCode::kUnavailable;  // As in Manifests::get_many.
     Time retry_at;
   };
 

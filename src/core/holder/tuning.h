@@ -48,6 +48,8 @@ inline constexpr size_t kOtherSideFromOneIn = 4;
 // The ranges that a slot of the open extent takes. They are rewritten with every vote, and most
 // sessions have one or two.
 inline constexpr size_t kMaxDropNoteRanges = 64;
+// A request takes no further stub once it has this many, so that a slot can always take some.
+inline constexpr size_t kDropNoteRangesAtOnce = 16;
 // A node with less free memory takes no note.
 inline constexpr size_t kRoomForDropNoteBytes = 2 * kKiB;
 // A stub's vote, with its entry's version, fits the room that every slot has for its vote.
@@ -56,13 +58,6 @@ inline constexpr size_t kMaxStubVoteBytes = 100;
 // stub that stays costs a few hundred bytes, so there is no hurry.
 inline constexpr Duration kDropNoteTimeout = 1s;
 inline constexpr Duration kDropNoteRetryPause = 1s;
-
-// The notes of recoveries and forced deletions that a node keeps (server/forced_notes.cc). It
-// rewrites them all for each new one, and those of all nodes must fit into one reply.
-inline constexpr size_t kMaxForcedNotes = 4096;
-inline constexpr size_t kMaxForcedNotesOfAll = 131'072;
-// A tenant with more than one in this many of them makes room with its own.
-inline constexpr int kFairSharesOfForcedNotes = 8;
 
 // Garbage collection (garbage_collector.cc).
 

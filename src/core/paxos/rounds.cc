@@ -58,8 +58,7 @@ class Round : public Operation {
     if (unasked > 0 && peers.may_react(unasked, waited)) {
       ask_the_rest();
     } else if (unasked == 0 && is_hopeless(now) && peers.may_react(2 * slots_.size(), waited)) {
-      if (set_aside_.empty()) return end(failure());
-      if (grant_those_set_aside()) return;
+      return end(failure());
     }
     look_after(std::min(waited, flow::kPingPeriod));
   }
@@ -104,7 +103,6 @@ class Round : public Operation {
     const wire::Mark& mark = reply.vote().has_mark() ? reply.vote().mark() : slots_.extent().mark();
     const bool sound = is_well_formed(mark);
     if (sound && precedes(tally_.remembered, mark)) tally_.remembered = mark;
-    tally_.forgotten_count = std::max(tally_.forgotten_count, reply.vote().forgotten_count());
 
     if (sound && reply.status() == wire::Reply::REFUSED) {
       count(reply.vote(), mark);
@@ -112,21 +110,13 @@ class Round : public Operation {
     }
     if (sound && reply.status() == wire::Reply::OK) {
       tally_.all_away_at = std::min(tally_.all_away_at, away_at(reply));
-      if (sets_aside_ && reply.vote().closed_before_restore() && reply.vote().has_mark()) {
-        set_aside_.push_back(reply.vote());
-        tally_.doubting.set(slot);
-      } else if (grant(reply.vote(), mark)) {
-        return;
-      }
+      count(reply.vote(), mark);
+      if (++granted_ == needed_) return end(Outcome::kMajority);
     } else {
       if (slots_.is_gone(slot)) ++gone_;
-      tally_.withheld[slot] = reply.status() == wire::Reply::UNAVAILABLE && reply.has_vote();
       ask_the_rest();
     }
     const int unanswered = slots_.size() - static_cast<int>(answered_.count());
-    const bool needs_them =
-        unanswered == 0 || blocks_majority(gone_ + static_cast<int>(tally_.doubting.count()));
-    if (needs_them && grant_those_set_aside()) return;
     if (ends_voting_ && blocks_majority(granted_ + gone_)) return end(Outcome::kImpossible);
     if (unanswered == 0 || (!hear_all_ && blocks_majority(gone_))) end(failure());
   }
@@ -137,25 +127,8 @@ class Round : public Operation {
     return slots_.peers().runtime().clock.now() - ms * 1ms;
   }
 
-  // Returns whether that has ended the round.
-  bool grant(const wire::Vote& vote, const wire::Mark& mark) {
-    count(vote, mark);
-    const bool is_enough = ++granted_ == needed_;
-    if (is_enough) end(Outcome::kMajority);
-    return is_enough;
-  }
-
-  // A majority without such a vote shows that no roll had been chosen before the restore (R8). So
-  // these count as if they had arrived last, and one node's doubt cannot make a session *lost*.
-  bool grant_those_set_aside() {
-    sets_aside_ = false;
-    const std::vector<wire::Vote> votes = std::exchange(set_aside_, {});
-    return std::ranges::any_of(votes, [&](const auto& vote) { return grant(vote, vote.mark()); });
-  }
-
   void count(const wire::Vote& vote, const wire::Mark& mark) {
     tally_.promised = std::max(tally_.promised, Ballot{vote.promised()});
-    tally_.closed_before_restore |= vote.closed_before_restore();
     if (vote.has_untouched_ms()) {
       tally_.untouched_ms = std::min(tally_.untouched_ms, vote.untouched_ms());
     }
@@ -190,8 +163,6 @@ class Round : public Operation {
   Tally tally_;
   int granted_ = 0;
   int gone_ = 0;
-  bool sets_aside_ = !request_.has_accept();
-  std::vector<wire::Vote> set_aside_;  // Those that were closed before a restore of etcd.
   std::vector<Pending> calls_;
   SlotMask asked_;
   SlotMask answered_;

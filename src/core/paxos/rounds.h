@@ -25,10 +25,6 @@ struct Tally {
   wire::Mark highest;                  // The highest mark of the slots that counted or refused.
   int holding_highest = 0;             // How many of those slots hold exactly that mark.
   wire::Mark remembered;               // The highest mark from any node, even one without a vote.
-  SlotMask withheld;                   // These do not vote yet, after a restore of etcd.
-  SlotMask doubting;                   // These have a mark that may be from before that restore.
-  bool closed_before_restore = false;  // Whether any slot that counted reported this.
-  uint32_t forgotten_count = 0;        // The highest from any node, even one without a vote.
   uint64_t untouched_ms = UINT64_MAX;  // Since the latest touch of any slot that counted.
   // The latest time at which all slots that granted the request may have been away (R8).
   Time all_away_at = Time::max();

@@ -1,6 +1,5 @@
 #include "core/repair/repair.h"
 
-#include "core/holder/restores.h"
 #include "core/repair/context/stewardship.h"
 #include "core/repair/steward/safety.h"
 #include "core/repair/tuning.h"
@@ -13,26 +12,6 @@ const wire::SlotRef* slot_written_by(const wire::Request& request) {
   if (request.has_accept()) return &request.accept().slot();
   if (request.peek().touch()) return &request.peek().slot();
   return request.has_promise() ? &request.promise().slot() : nullptr;
-}
-
-// Until its survey after a restore of etcd has ended, a node lists its slots but withholds their
-// votes (R8). Their stewards cannot tell, and would count them.
-void add_sessions_without_our_vote(const RepairContext& ctx, const std::set<NodeId>& stopping,
-                                   wire::Safety& safety) {
-  if (!ctx.store.anchor().unchecked() || stopping.contains(ctx.self())) return;
-  for (const auto& [session, holdings] : ctx.store.sessions()) {
-    const ManifestRead* read = ctx.cache.find(session);
-    if (!read || !read->manifest) continue;
-    const ExtentId open{open_extent(*read->manifest).id()};
-    const auto is_stopping = [&](NodeId node) {
-      return stopping.empty() || stopping.contains(node);
-    };
-    const auto lacks_the_vote = [&](HoldingKey key) {
-      return key.extent == open && is_withheld(ctx.store, ctx.store.find(key)->state);
-    };
-    if (std::ranges::any_of(holdings, lacks_the_vote) && names_any(*read->manifest, is_stopping))
-      add_unchecked(session, safety);
-  }
 }
 
 }  // namespace
@@ -88,18 +67,14 @@ wire::Safety Repair::judge(const std::string& stopping) {
   wire::Safety safety;
   if (!ctx_.membership.ready() || health_.has_unreported_changes()) return safety;
   safety.set_view(view_of(ctx_.membership));
-  add_recovered_sessions(ctx_.store, safety);
   const std::set<NodeId> nodes = nodes_called(stopping, ctx_.membership);
   steward_.judge(nodes, safety);
   for (const std::string& session : orphans_.awaiting_nodes(nodes)) add_orphan(session, safety);
   safety.set_unreachable_sessions(safety.unreachable_sessions() + orphans_.damaged_manifests());
-  // Its slots have stopped voting, which their stewards may not have noticed yet.
+  // Nothing of this node can be used until the restore has been accepted.
   if (ctx_.membership.has_etcd_gone_back() && !ctx_.store.sessions().empty()) {
-    if (!alarm_seen_at_) alarm_seen_at_ = ctx_.now();
-    if (ctx_.now() - *alarm_seen_at_ < kTimeToNoticeAnAlarm)
-      add_unchecked(ctx_.store.sessions().begin()->first, safety);
+    add_unchecked(ctx_.store.sessions().begin()->first, safety);
   }
-  add_sessions_without_our_vote(ctx_, nodes, safety);
   safety.set_covers_orphans(orphans_.knows_all());
   if (const auto parity = bulk_notes_.least_parity()) lower_margin(*parity, safety);
   add_sessions_in_doubt(safety);
@@ -121,6 +96,10 @@ void Repair::add_sessions_in_doubt(wire::Safety& safety) {
   for (const auto& [session, holdings] : ctx_.store.sessions()) {
     if (ctx_.cache.is_damaged(session)) {
       add_damaged(session, safety);
+      continue;
+    }
+    if (ctx_.cache.awaits_recovery(session)) {
+      in_doubt.push_back(session);
       continue;
     }
     const ManifestRead* read = ctx_.cache.find(session);

@@ -63,7 +63,6 @@ class Repair {
   Handicap handicap_;
   AdminService admin_;
   Time members_changed_at_ = Time::max();
-  std::optional<Time> alarm_seen_at_;  // The alarm of a restore lasts until the node restarts.
 };
 
 }  // namespace shardkeep::repair

@@ -320,9 +320,6 @@ inline constexpr Duration kReadinessPause = 100ms;
 inline constexpr Duration kReadinessPausePerMember = 2ms;
 // It waits this long for an answer, which covers the survey under way and its own.
 inline constexpr Duration kReadinessTimeout = 20s;
-// How often a new machine asks whether others still wait for their survey after a restore of etcd.
-// Only the forgetting of its predecessor waits for that, which is in no hurry.
-inline constexpr Duration kAwaitedSurveyPause = 5s;
 
 // Bounds on operators' requests and on reports (admin_service.cc, health.cc, steward.cc).
 
@@ -338,8 +335,5 @@ inline constexpr int kMaxLossesReported = 1024;
 // How often a holder asks for the count of a session that has lost blocks. `status` shows a loss
 // for about this long after it has ended.
 inline constexpr Duration kLossNoteCheckPeriod = 2s;
-// For this long, a node with the alarm of a restore says that its sessions are unchecked. Their
-// stewards notice within seconds, and one such node must not hold up every restart for good.
-inline constexpr Duration kTimeToNoticeAnAlarm = 30s;
 
 }  // namespace shardkeep::repair

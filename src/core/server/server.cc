@@ -1,6 +1,7 @@
 #include "core/server/server.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <list>
 
@@ -9,26 +10,25 @@
 #include "core/catalog/registrar.h"
 #include "core/catalog/tuning.h"
 #include "core/catalog/write_probe.h"
+#include "core/epoch/service.h"
 #include "core/gateway/gateway.h"
 #include "core/holder/garbage_collector.h"
 #include "core/holder/holder.h"
 #include "core/holder/manifest_cache.h"
 #include "core/holder/recovery_fence.h"
-#include "core/holder/restores.h"
 #include "core/placement/code.h"
 #include "core/repair/repair.h"
 #include "core/repair/steward/readiness.h"
 #include "core/repair/steward/safety.h"
 #include "core/server/absence.h"
-#include "core/server/forced_notes.h"
-#include "core/server/restore_check.h"
-#include "core/server/roster.h"
 #include "core/store/store.h"
 #include "wire/batch.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
 namespace {
+
+constexpr const char* kOfAnotherEra = "only one of the two nodes has met a restore of etcd";
 
 wire::Holder as_holder(const wire::Member& member) {
   wire::Holder holder;
@@ -51,7 +51,10 @@ wire::Member member_of(const NodeIdentity& identity, size_t capacity_bytes) {
 }
 
 CatalogStamp stamp_of(const wire::CatalogAnchor& anchor) {
-  return {ClusterId{anchor.cluster()}, anchor.revision(), anchor.went_back()};
+  return {.cluster = ClusterId{anchor.cluster()},
+          .revision = anchor.revision(),
+          .went_back = anchor.went_back() || anchor.unchecked(),
+          .epoch = anchor.epoch()};
 }
 
 // After a reboot the arena is empty, and only the record tells the node's cluster from any other.
@@ -100,7 +103,7 @@ Status check_input(const ServerSettings& settings, const NodeIdentity& identity,
 struct Server::Roles {
   // The catalog is open, and `self` carries the incarnation.
   Roles(Runtime& runtime, Transport& transport, Catalog& catalog, Storage& store,
-        IdentityStore& disk, const wire::Member& self, uint32_t repair_batch_records)
+        const wire::Member& self, uint32_t repair_batch_records)
       : client(runtime, transport, {self.address()}),
         membership(client.peers, catalog),
         manifests(runtime, transport, catalog, membership),
@@ -117,15 +120,10 @@ struct Server::Roles {
         cache(runtime, store, manifests, membership),
         recovery_fence(runtime, store, cache),
         absence(runtime.clock, store, cache, manifests, membership),
-        roster(disk, store, membership),
-        forced_notes(client.peers, disk, membership),
-        restore_check(runtime, transport, store, manifests, membership, roster),
+        epoch_service(client.peers, catalog, manifests, membership, store),
         collector(client.peers, NodeId{self.node()}, store, cache, manifests, membership),
         repair(client, catalog, membership, manifests, cache, store, repair_batch_records),
         readiness(runtime, transport, membership) {
-    gateway.on_forced(std::bind_front(&ForcedNotes::spread, &forced_notes));
-    gateway.on_erasing(std::bind_front(&ForcedNotes::spread_by_name, &forced_notes));
-    if (store.anchor().restores() > 0) gateway.note_restore();
     membership.join(self);
   }
 
@@ -138,9 +136,7 @@ struct Server::Roles {
   ManifestCache cache;
   RecoveryFence recovery_fence;
   Absence absence;
-  Roster roster;
-  ForcedNotes forced_notes;
-  RestoreCheck restore_check;
+  epoch::Service epoch_service;
   GarbageCollector collector;
   repair::Repair repair;
   repair::Readiness readiness;
@@ -165,18 +161,9 @@ Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transpo
                                              std::unique_ptr<Storage> store, Witness& witness) {
   if (Status valid = check_input(settings, identity, disk); !valid) return valid.error();
   const IdentityRecord& known = disk.record();
-  const IdentityRecord record{identity.node,    identity.name,
-                              identity.rack,    identity.cluster,
-                              known.cluster_id, settings.trust_catalog ? 0 : known.etcd_id};
+  const IdentityRecord record{identity.node,    identity.name,    identity.rack,
+                              identity.cluster, known.cluster_id, known.etcd_id};
   if (Status saved = disk.save(record); !saved) return saved.error();
-  if (settings.trust_catalog) {
-    wire::CatalogAnchor anchor;
-    // Even slots that are younger than an alarm are checked, since it hides any further restore.
-    anchor.set_restores(restores_known(*store) + 1);
-    anchor.set_unchecked(true);
-    // A vote that forgot the restore could make a session silently shorter, so it must not count.
-    if (!store->set_anchor(anchor)) witness.renew(runtime.random.id<Incarnation>());
-  }
   return std::unique_ptr<Server>(new Server(runtime, transport, std::move(etcd), settings, identity,
                                             disk, std::move(store), witness));
 }
@@ -185,15 +172,17 @@ Server::Server(Runtime runtime, Transport& transport, std::vector<Kv*> etcd,
                const ServerSettings& settings, const NodeIdentity& identity, IdentityStore& disk,
                std::unique_ptr<Storage> store, Witness& witness)
     : runtime_(runtime),
-      transport_(transport),
       repair_batch_records_(settings.repair_batch_records),
       expected_settings_(settings.founding),
       disk_(disk),
       witness_(witness),
       self_(member_of(identity, store->memory_use().capacity_bytes())),
       store_(std::move(store)),
-      catalog_(runtime, std::move(etcd), identity.cluster,
-               settings.trust_catalog ? CatalogStamp() : known_stamp(*store_, disk.record())) {
+      catalog_(runtime, std::move(etcd), identity.cluster, known_stamp(*store_, disk.record())),
+      transport_(transport, catalog_) {
+  catalog_.on_later_epoch([this] {
+    if (serving()) step_ = runtime_.clock.after(0s, [this] { enter_later_epoch(); });
+  });
   self_.set_incarnation(raw(witness.incarnation()));
   step_ = catalog_.open(cluster_of(disk.record(), identity), [this] { serve(); });
 }
@@ -202,14 +191,36 @@ Server::~Server() = default;
 
 void Server::serve() {
   keep_saving_anchor();
-  roles_ = std::make_unique<Roles>(runtime_, transport_, catalog_, *store_, disk_, self_,
+  roles_ = std::make_unique<Roles>(runtime_, transport_, catalog_, *store_, self_,
                                    repair_batch_records_);
 }
 
+// No vote outlives a restore of etcd (R8). The roles start again too, since all that they have
+// learned is from the history that etcd has forgotten. The anchor takes the epoch only after the
+// incarnation has changed, so a crash in between repeats this.
+void Server::enter_later_epoch() {
+  look_ = nullptr;
+  roles_.reset();
+  witness_.renew(runtime_.random.id<Incarnation>());
+  self_.set_incarnation(raw(witness_.incarnation()));
+  catalog_.enter_later_epoch();
+  runtime_.counters.add("server.epochs_entered");
+  spdlog::info("entering the epoch that began after a restore of etcd");
+  serve();
+}
+
+// Any reply shows the epoch. The pause bounds what a node of another era can cost etcd.
+void Server::look_at_etcd() {
+  if (look_) return;
+  look_ = catalog_.get({}, Consistency::kAnyCopy, [this](const auto&) {
+    look_ = runtime_.clock.after(kEpochPollPause, [this] { look_ = nullptr; });
+  });
+}
+
 void Server::keep_saving_anchor() {
+  if (!catalog_.alarm().empty()) look_at_etcd();
   record_cluster();
   save_anchor();
-  if (serving()) roles_->roster.save();
   if (serving()) roles_->absence.tick();
   step_ = runtime_.clock.after(kAnchorPeriod, [this] { keep_saving_anchor(); });
 }
@@ -218,8 +229,7 @@ void Server::record_cluster() {
   IdentityRecord record = disk_.record();
   if (record.cluster_id == ClusterId{}) record.cluster_id = catalog_.stamp().cluster;
   record.etcd_id = catalog_.stamp().etcd;
-  Status saved = disk_.save(record);
-  if (saved) saved = disk_.state_of_notes();
+  const Status saved = disk_.save(record);
   disk_alarm_ = saved ? "" : "this node cannot record its cluster: " + saved.error().message;
 }
 
@@ -231,18 +241,15 @@ void Server::save_anchor() {
   anchor.set_cluster(raw(stamp.cluster));
   anchor.set_revision(stamp.revision);
   anchor.set_went_back(stamp.went_back);
+  anchor.clear_unchecked();
+  anchor.set_epoch(stamp.epoch);
   store_->set_anchor(anchor);
-}
-
-// This must precede any vote, because a steward that has not noticed the restore may ask at any
-// moment.
-void Server::note_a_new_alarm() {
-  if (catalog_.stamp().went_back) save_anchor();
 }
 
 Pending Server::stop(std::function<void()> done) {
   const bool served = serving();
   step_.reset();
+  look_.reset();
   roles_.reset();
   if (!served) return runtime_.clock.after(0s, std::move(done));
   save_anchor();
@@ -299,8 +306,9 @@ wire::NodeReport Server::report() const {
     }
     if (std::string alarm = roles_->repair.alarm(); !alarm.empty())
       report.add_alarms(std::move(alarm));
-    if (std::string alarm = roles_->restore_check.alarm(); !alarm.empty())
-      report.add_alarms(std::move(alarm));
+    if (roles_->cache.does_any_await_recovery()) {
+      report.add_alarms("etcd was restored, and sessions wait for `shardkeep accept-restore`");
+    }
     report.set_etcd_out_of_reach(roles_->write_probe.is_out_of_reach());
     report.set_etcd_is_silent(catalog_.is_silent());
     report.set_etcd_refuses_writes(!roles_->write_probe.alarm().empty());
@@ -322,11 +330,25 @@ Bytes Server::receive_buffer_for(const wire::Request& request, size_t size) {
   return serving() ? roles_->holder.receive_buffer_for(request, size) : Bytes{};
 }
 
+// A node that has noticed a restore counts as switched off, except for those who need to see why.
+bool Server::is_off_for(const wire::Request& request) const {
+  if (epoch::is_from_another_era(request, catalog_.stamp())) return true;
+  if (!catalog_.stamp().went_back) return false;
+  if (request.has_ping()) return request.to_node() != 0 && request.from_era() == 0;
+  return !request.has_gossip() && !request.has_node_status() && !request.has_list_members() &&
+         !request.has_ok_to_stop() && !request.has_accept_restore();
+}
+
 void Server::handle(const wire::Request& request, Bytes payload, Responder respond) {
   // Membership refuses such a poll itself, and learns from it that its address is contested.
   if (is_for_another(request) && !(request.has_gossip() && serving())) {
     runtime_.counters.add("server.requests_for_another");
     return respond(not_the_addressee(), {});
+  }
+  if (is_off_for(request)) {
+    if (serving() && request.from_era() != 0) look_at_etcd();
+    const std::string& alarm = catalog_.alarm();
+    return respond(reply_of(wire::Reply::UNREACHABLE, alarm.empty() ? kOfAnotherEra : alarm), {});
   }
   if (request.has_batch()) return serve_batch(*this, runtime_.buffers, request, payload, respond);
   if (request.has_node_status() && !request.node_status().has_stopping()) {
@@ -336,7 +358,6 @@ void Server::handle(const wire::Request& request, Bytes payload, Responder respo
   }
   if (!serving())
     return respond(reply_of(wire::Reply::UNAVAILABLE, "the node is starting or stopping"), {});
-  note_a_new_alarm();
   if (request.to_cluster() == 0 && (request.has_ping() || Gateway::serves(request))) {
     respond = adding_label(std::move(respond));
   }
@@ -363,27 +384,17 @@ void Server::list_when_idle(const wire::Request& request, Responder respond) {
   });
 }
 
-// Adds what the node's folder has to its part of a survey.
-Responder Server::adding_notes(Responder respond) {
-  roles_->roster.recall();
-  return [this, respond = std::move(respond)](wire::Reply reply, Bytes payload) {
-    roles_->forced_notes.add_to(*reply.mutable_safety());
-    reply.mutable_safety()->set_awaits_survey(store_->anchor().unchecked());
-    reply.mutable_safety()->set_names(roles_->membership.member_list().names_digest());
-    respond(reply, std::move(payload));
-  };
-}
-
 void Server::route(const wire::Request& request, const Bytes& payload, Responder respond) {
   const bool is_stewards_listing = request.list().stamp() != 0;
   if (is_stewards_listing) return list_when_idle(request, std::move(respond));
-  if (request.node_status().after_restore()) respond = adding_notes(std::move(respond));
   if (roles_->repair.handle(request, respond)) return;
   if (auto answer = roles_->holder.answer(request, payload)) {
     roles_->repair.observe(request, *answer);
     roles_->absence.disclose(request, answer->reply);
     return respond(answer->reply, std::move(answer->payload));
   }
+  if (epoch::Service::serves(request))
+    return roles_->epoch_service.handle(request, std::move(respond));
   if (request.has_gossip()) return roles_->membership.handle(request.gossip(), std::move(respond));
   if (request.has_ok_to_stop())
     return roles_->readiness.handle(request.ok_to_stop(), std::move(respond));
@@ -397,8 +408,6 @@ void Server::route(const wire::Request& request, const Bytes& payload, Responder
     reply.set_largest_free_bytes(store_->largest_free_bytes());
   } else if (request.has_find_slots()) {
     *reply.mutable_remains() = latest_slots_of(request.find_slots().session(), *store_);
-  } else if (request.has_note_forced()) {
-    roles_->forced_notes.take(request.note_forced());
   } else if (request.has_manifest_changed()) {
     const auto& hint = request.manifest_changed();
     if (!roles_->cache.hear(hint)) roles_->collector.suspect(hint.session());

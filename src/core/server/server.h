@@ -8,6 +8,7 @@
 
 #include "base/runtime.h"
 #include "core/catalog/catalog.h"
+#include "core/epoch/era.h"
 #include "core/server/identity.h"
 #include "shardkeep/result.h"
 #include "wire/transport.h"
@@ -26,9 +27,6 @@ struct ServerSettings {
   uint32_t repair_batch_records = 16'384;
   // What the node is told that its cluster was founded with. It raises an alarm if that is wrong.
   wire::ClusterSettings founding;
-  // Ends an alarm about the catalog: takes etcd as it is now, and frees what it does not name.
-  // NodeConfig::trust_catalog says why it is off, and when to turn it on.
-  bool trust_catalog = false;
 };
 
 class Server : public Service {
@@ -94,15 +92,15 @@ class Server : public Service {
   void keep_saving_anchor();
   void record_cluster();
   void save_anchor();
-  void note_a_new_alarm();
+  void enter_later_epoch();
+  void look_at_etcd();
+  bool is_off_for(const wire::Request& request) const;
   const wire::Safety* held_up_by() const;
   Responder adding_label(Responder respond);
-  Responder adding_notes(Responder respond);
   void route(const wire::Request& request, const Bytes& payload, Responder respond);
   void list_when_idle(const wire::Request& request, Responder respond);
 
   Runtime runtime_;
-  Transport& transport_;
   const uint32_t repair_batch_records_;
   const wire::ClusterSettings expected_settings_;
   IdentityStore& disk_;
@@ -112,8 +110,10 @@ class Server : public Service {
   wire::Member self_;
   std::unique_ptr<Storage> store_;
   Catalog catalog_;
+  epoch::EraTransport transport_;
   std::unique_ptr<Roles> roles_;  // Null unless it is serving.
   Pending step_;
+  Pending look_;  // At etcd, for a later epoch.
 };
 
 }  // namespace shardkeep

@@ -174,7 +174,6 @@ class Recover : public MultiStepCall<Recovery> {
         *roll.mutable_final_mark() = remembered.mark;
       }
       if (roll.extent() != lost) return make_sure_it_is_lost(*std::move(now));
-      roll.set_forgotten_count(remembered.forgotten_count);
       may_return_&& may_vote_elsewhere(*now) ? await_every_copy(*now, roll)
                                              : close_successors(*now, roll);
     };

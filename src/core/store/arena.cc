@@ -6,6 +6,8 @@
 
 #include "shardkeep/types.h"
 
+#include "base/check.h"
+
 namespace shardkeep {
 namespace {
 
@@ -150,6 +152,7 @@ void Arena::remove_fragment(Place fragment, Pending until_reused) {
   if (pin == fragments_->pins.end()) {
     fragments_->give_back(fragment);
   } else {
+    check(pin->second.state != Fragments::Pin::kRemoved, "a lent fragment is removed once");
     pin->second.state = Fragments::Pin::kRemoved;
     pin->second.until_reused = std::move(until_reused);
   }

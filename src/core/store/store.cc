@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "coding/checksum.h"
 #include "wire/extent.h"
 
@@ -111,13 +112,15 @@ bool Store::adopt(HoldingKey key, const wire::StoredHolding& state) {
 
 void Store::erase(HoldingKey key) {
   Holding& holding = holdings_.at(key);
+  const auto session = sessions_.find(holding.state.session());
+  check(session != sessions_.end() && session->second.contains(key),
+        "a holding is listed under its session");
   // Remove the holding's entry first. After a crash, recovery removes records that have no holding.
   arena_.remove_entry(holding.entry);
   for (auto& [id, record] : holding.records) {
     release_fragment(holding, record);
     arena_.remove_entry(record.header_entry);
   }
-  const auto session = sessions_.find(holding.state.session());
   session->second.erase(key);
   if (session->second.empty()) sessions_.erase(session);
   holdings_.erase(key);
@@ -304,12 +307,17 @@ bool Store::replace_entry(wire::StoredEntry entry, Place& place, uint64_t& versi
 
 void Store::release_record(Holding& holding, HeldRecord& record) {
   release_fragment(holding, record);
+  check(!record.header_entry.empty() && holding.record_bytes >= record.header_entry.size(),
+        "a header is freed once, and by its own holding");
   holding.record_bytes -= record.header_entry.size();
   arena_.remove_entry(std::exchange(record.header_entry, {}));
 }
 
 void Store::release_fragment(Holding& holding, HeldRecord& record) {
   if (!record.has_fragment()) return;
+  check(fragment_count_ > 0 && holding.record_bytes >= record.fragment.size(),
+        "a fragment is freed once, and by its own holding");
+  check(!record.header_entry.empty(), "a header outlives its fragment");
   holding.record_bytes -= record.fragment.size();
   arena_.remove_entry(std::exchange(record.fragment_entry, {}));
   const Place place = std::exchange(record.fragment, {});

@@ -64,12 +64,14 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kListMembers:
     case Request::kOkToStop:
     case Request::kSteer:
+    case Request::kAcceptRestore:
+    case Request::kRetrace:
       return {Role::kAdministrator};
 
     case Request::kAgree:
     case Request::kManifestChanged:
     case Request::kNoteDrops:
-    case Request::kNoteForced:
+    case Request::kTestify:
     case Request::kGossip:
     case Request::kAdopt:
     case Request::kRestore:

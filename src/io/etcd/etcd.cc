@@ -42,8 +42,8 @@ void fill(Request::Range& range, const KvRange& read, bool serializable) {
 KvPage page_from(etcd::TxnResponse::Range& range) {
   KvPage page{.count = static_cast<uint64_t>(range.count())};
   for (auto& entry : *range.mutable_entries()) {
-    page.entries.push_back({std::move(*entry.mutable_key()), std::move(*entry.mutable_value()),
-                            entry.mod_revision(), entry.create_revision()});
+    page.entries.push_back(
+        {std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.mod_revision()});
   }
   return page;
 }

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from rig import Site, fill, outcomes, until
 
-# Until the operator trusts a restored etcd, nodes "change no manifest and free nothing"
+# Until the operator accepts a restore, nodes "change no manifest and free nothing"
 # (incidents.md). But a node keeps etcd's own id only in its process, and the revision only in its
 # arena. So a rebooted node notices no restore, and the stewards of the other nodes use it as their
 # gateway in spite of their own alarms.
@@ -31,7 +31,7 @@ def restore_snapshot(site, name):
     ]
     subprocess.run(
         [
-            "etcdctl",
+            shutil.which("etcdutl") or "etcdctl",
             "snapshot",
             "restore",
             site.dir / name,
@@ -52,11 +52,14 @@ def fill_and_repair_once(site, count):
     return names
 
 
-def trust_the_catalog(site, nodes):
-    site.stop(*nodes)
-    for i in nodes:
-        site.launch(i, "--trust-catalog")
-    time.sleep(15)
+def accept_the_restore(site, off=()):
+    """Nodes that are off must be forgotten, which the first run of the command asks for."""
+    if off:
+        with pytest.raises(AssertionError, match="`shardkeep forget` them"):
+            site.run("accept-restore", "--timeout=10")
+    for i in off:
+        site.run("forget", f"node-{i}")
+    site.run("accept-restore")
 
 
 @pytest.mark.parametrize("case", ["one_rack_comes_back", "control_where_both_stay_off"])
@@ -75,9 +78,9 @@ def test_sessions_that_have_not_moved_since_the_snapshot_open_after_the_restore(
             site.launch(i)
         time.sleep(110)  # Step 1. By now repair has stopped waiting for the racks.
         restore_snapshot(site, "snapshot")
-        until(lambda: "--trust-catalog" in site.status())
+        until(lambda: "accept-restore" in site.status())
         time.sleep(30)  # Step 3.
-        trust_the_catalog(site, [*back, *range(2, 16)])
+        accept_the_restore(site, off=[i for i in (0, 1) if i not in back])
         assert outcomes(site, names) == {"ok": 200}
 
 
@@ -107,7 +110,7 @@ def test_the_operator_can_switch_to_a_newer_snapshot_of_etcd(case):
         site.kill("etcd")
         time.sleep(60)
         restore_snapshot(site, "newer")
-        trust_the_catalog(site, site.racks)
+        accept_the_restore(site, off=hit if "control" in case else ())
         assert outcomes(site, [*names, "later"]) == {"ok": 21}
 
 
@@ -132,6 +135,6 @@ def test_sessions_that_have_not_moved_open_after_a_restore_in_a_well_filled_clus
         save_snapshot(site, "snapshot")
         site.kill("etcd")
         restore_snapshot(site, "snapshot")
-        until(lambda: "--trust-catalog" in site.status())
-        trust_the_catalog(site, site.racks)
+        until(lambda: "accept-restore" in site.status())
+        accept_the_restore(site)
         assert outcomes(site, names[:100]) == {"ok": 100}

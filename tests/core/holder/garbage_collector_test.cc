@@ -162,7 +162,7 @@ TEST_F(GarbageCollectorTest, FreesADroppedExtentARetiredSlotAndTheLoserOfAPositi
 }
 
 // No node of the open extent is a member here, so none takes the note.
-TEST_F(GarbageCollectorTest, KeepsAStubOfADroppedExtentUntilTheSessionRolls) {
+TEST_F(GarbageCollectorTest, KeepsAStubOfADroppedExtentWhileNoSlotTakesItsNote) {
   constexpr uint64_t kDropped = 499;  // The last of 200 gaps, which are more than a stub can note.
   hold(kDropped, kDropped - 100);
   const uint64_t bytes_of_the_slot = rig_.used_bytes();
@@ -174,14 +174,14 @@ TEST_F(GarbageCollectorTest, KeepsAStubOfADroppedExtentUntilTheSessionRolls) {
   ASSERT_TRUE(holds(kDropped));
   EXPECT_EQ(rig_.used_bytes(), bytes_of_the_slot);
   EXPECT_EQ(world_.count("collector.proofs"), 1);
-  wire::Manifest restored = manifest_of("s", {496, 497, 498, kDropped, 500});
-  EXPECT_TRUE(repeat_drops(store_, restored));
-  EXPECT_EQ(restored.extents_size(), 3);
-  wire::Manifest older = manifest_of("s", {497, 498});
-  EXPECT_FALSE(repeat_drops(store_, older));
+  const HoldingKey key = *store_.holding_from({ExtentId{kDropped}});
+  const RangeSet noted = drops_noted_in(key, store_.find(key)->state.vote(), ExtentId{500});
+  EXPECT_TRUE(noted.contains(399) && noted.contains(397));
+  EXPECT_FALSE(noted.contains(398) || noted.contains(396));
+  EXPECT_TRUE(drops_noted_in(key, store_.find(key)->state.vote(), ExtentId{498}).empty());
 
   change([](wire::Manifest& manifest) { manifest = manifest_of("s", {500, 501}); });
-  EXPECT_TRUE(soon_frees(kDropped));
+  EXPECT_FALSE(soon_frees(kDropped));
 }
 
 TEST_F(GarbageCollectorTest, FreesTheSlotsOfAnEarlierSessionOfTheSameName) {

@@ -244,7 +244,7 @@ TEST_F(ServerTest, WithoutAQuorumItStopsStartsAndKeepsItsVote) {
   }
 }
 
-TEST_F(ServerTest, RemembersThatEtcdWentBackUntilToldToTrustIt) {
+TEST_F(ServerTest, RemembersThatEtcdWentBackUntilThatIsAccepted) {
   const Revision backup = etcd_.commit({}).revision;
   create_session();
   world_.run_for(10s);
@@ -254,19 +254,23 @@ TEST_F(ServerTest, RemembersThatEtcdWentBackUntilToldToTrustIt) {
   crash();
   start();
   world_.run_for(1min);
-  EXPECT_TRUE(serves_the_fragment());
+  EXPECT_EQ(first().server->report().memory().fragments(), 1);
   EXPECT_THAT(first().server->report().alarms(),
               testing::Contains(testing::HasSubstr("went back")));
 
-  crash();
-  settings_.trust_catalog = true;
-  start();
+  Request request;
+  request.mutable_accept_restore();
+  EXPECT_EQ(ask(request).status(), Reply::INVALID) << "it names no cluster";
+  request.set_to_cluster(raw(first().disk.record().cluster_id));
+  const uint64_t before = incarnation();
+  EXPECT_TRUE(ask(request).accepted().has_begun_it());
   world_.run_for(1min);
-  EXPECT_FALSE(serves_the_fragment());
+  EXPECT_NE(incarnation(), before);
+  EXPECT_EQ(first().server->report().memory().fragments(), 0);
   EXPECT_THAT(first().server->report().alarms(), testing::IsEmpty());
 }
 
-TEST_F(ServerTest, SaysOfAClosedMarkThatEtcdWentBackFromTheMomentThatItKnows) {
+TEST_F(ServerTest, DoesNotVoteFromTheMomentThatItKnowsThatEtcdWentBack) {
   const Revision backup = etcd_.commit({}).revision;
   create_session();
   Request request;
@@ -281,7 +285,7 @@ TEST_F(ServerTest, SaysOfAClosedMarkThatEtcdWentBackFromTheMomentThatItKnows) {
   ask(request);
   ASSERT_TRUE(world_.run_until([&] { return !first().server->report().alarms().empty(); }));
   *request.mutable_peek()->mutable_slot() = slot_;
-  EXPECT_TRUE(ask(request).vote().closed_before_restore());
+  EXPECT_EQ(ask(request).status(), Reply::UNREACHABLE);
 }
 
 TEST_F(ServerTest, FreesNothingWhenEtcdLosesAChangeThatTheNodeOnlyHeardOf) {
@@ -357,10 +361,12 @@ TEST_F(ServerTest, ARebootedNodeFoundsNoClusterInTheWrongEtcd) {
               testing::Contains(testing::HasSubstr("the right etcd")));
 
   found();
-  for (const bool trust : {true, false}) {
-    reboot();
-    settings_.trust_catalog = trust;
-    start();
+  Request request;
+  request.mutable_accept_restore();
+  request.set_to_cluster(raw(first().disk.record().cluster_id));
+  ASSERT_TRUE(ask(request).accepted().has_begun_it());
+  for (const bool reboots : {false, true}) {
+    if (reboots) reboot(), start();
     world_.run_for(1min);
     EXPECT_TRUE(first().server->ready());
   }

@@ -69,15 +69,6 @@ TYPED_TEST(KvContract, EachTransactionThatChangesSomethingIsOneRevision) {
   EXPECT_EQ(this->read({"b"}).entries.at(0).revision, 2);
 }
 
-TYPED_TEST(KvContract, AKeyKeepsTheRevisionOfItsCreationUntilItIsDeleted) {
-  const Revision first = this->put("a");
-  this->put("a");
-  EXPECT_EQ(this->read({"a"}).entries.at(0).created_at, first);
-  this->run({.writes = {{"a", std::nullopt}}});
-  const Revision again = this->put("a");
-  EXPECT_EQ(this->read({"a"}).entries.at(0).created_at, again);
-}
-
 TYPED_TEST(KvContract, AFailedConditionWritesNothingAndStillReads) {
   const Revision at = this->put("a", "old");
   const KvReply reply = this->run({.conditions = {{"b", Is::kAt, 0}, {"a", Is::kAt, at - 1}},

@@ -166,7 +166,6 @@ void OrphanSweeper::examine_next() {
     std::optional<int>& smallest = covering_->smallest_majority;
     smallest = std::min(smallest.value_or(kMaxSlots), majority_of(open));
     if (has_a_majority(manifest(), ctx_.membership)) {
-      if (ctx_.membership.settings().was_restored()) return ask_whether_freed();
       suspects_.erase(manifest().name());
       continue;
     }
@@ -178,34 +177,6 @@ void OrphanSweeper::examine_next() {
     return take_as_suspect();
   }
   then(&OrphanSweeper::read_manifests, kOrphanSweepBatchPause);
-}
-
-// A restored manifest may name nodes that are up with their memory, and have long freed the
-// session.
-void OrphanSweeper::ask_whether_freed() {
-  const std::optional<NodeId> steward = steward_of(manifest(), ctx_.membership);
-  const wire::Extent& open = open_extent(manifest());
-  wire::Request request;
-  for (int slot = 0; slot < open.slots_size(); ++slot) {
-    if (NodeId{open.slots(slot).holder().node()} == steward)
-      *request.mutable_peek()->mutable_slot() = slot_ref(open, slot);
-  }
-  step_ = ask(ctx_, steward.value_or(NodeId{}), request, kOrphanSweepTimeout,
-              [this](const wire::Reply& reply) {
-                if (reply.status() == wire::Reply::NO_SLOT) return confirm_freed();
-                suspects_.erase(manifest().name());
-                examine_next();
-              });
-}
-
-// The session may also have moved on, or have been deleted, since this copy was made.
-void OrphanSweeper::confirm_freed() {
-  step_ =
-      ctx_.manifests.get(manifest().name(), Consistency::kLinearizable, [this](const auto& now) {
-        if (now && now->changed_at == read_.changed_at) return take_as_suspect();
-        if (now) suspects_.erase(manifest().name());
-        examine_next();
-      });
 }
 
 void OrphanSweeper::take_as_suspect() {

@@ -56,8 +56,6 @@ class OrphanSweeper {
   void give_up_sweep();
   void end_sweep();
   void examine_next();
-  void ask_whether_freed();
-  void confirm_freed();
   void take_as_suspect();
   void find_steward();
   void on_steward(bool found);

@@ -102,8 +102,6 @@ struct RepairPlan {
   bool unsure = false;       // The member list and a holder's answer, or its silence, disagree.
   // The loss of a crowded zone would lose a block.
   bool is_crowded = false;
-  SlotMask
-      withheld;  // Slots of the open extent that the member list takes for voters, and are none.
   std::optional<Time> grace_ends;
   std::string blocked_reason;  // In words, for an operator.
 };

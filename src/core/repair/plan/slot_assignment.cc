@@ -201,10 +201,8 @@ class SlotAssigner : Planning {
   }
 
   bool rolls_for(int slot, const NodeInventory& holder) {
-    const bool has_vote = holder.is_listed() && raw(holder.incarnation) ==
-                                                    state.extent.slots(slot).holder().incarnation();
-    plan.withheld[slot] = has_vote && holder.withholds_its_vote;
-    const bool votes = has_vote && !holder.withholds_its_vote;
+    const bool votes = holder.is_listed() &&
+                       raw(holder.incarnation) == state.extent.slots(slot).holder().incarnation();
     const bool must = !votes || ctx.health.is_drained(holder.node);
     // Nodes may disagree about who is flapping, and a roll can change the steward. If an empty
     // extent were left for that reason, two stewards could undo each other's rolls without end.

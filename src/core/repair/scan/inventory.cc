@@ -100,7 +100,6 @@ class TakeInventory : public Operation {
         return close(asked, NodeInventory::Answer::kEmpty);
       if (reply.status() != wire::Reply::OK) return close(asked, NodeInventory::Answer::kSilent);
       asked->contents.incarnation = Incarnation{reply.listing().incarnation()};
-      asked->contents.withholds_its_vote = reply.listing().withheld();
       if (from == asked->extent.from) asked->contents.integrity = reply.listing().integrity();
       asked->extent.add(asked->contents, *reply.mutable_listing(), *inventory_.headers);
       const uint32_t next = reply.listing().next();

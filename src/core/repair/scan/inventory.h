@@ -46,8 +46,7 @@ struct NodeInventory {
   bool is_incoming = false;
   Answer answer = Answer::kSilent;
   Incarnation incarnation{};
-  bool withholds_its_vote = false;  // As in wire::Listing.
-  uint64_t integrity = 0;           // Of its first page.
+  uint64_t integrity = 0;  // Of its first page.
 
   bool is_listed() const { return answer == Answer::kListed; }
   bool is_silent() const { return answer == Answer::kSilent; }

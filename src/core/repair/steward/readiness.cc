@@ -69,7 +69,6 @@ void Readiness::handle(const wire::OkToStop& request, Responder respond) {
     return respond(reply_of(wire::Reply::UNAVAILABLE, "this node is busy; ask another"), {});
   }
   if (question == questions_.end()) question = questions_.insert(question, {name, {}});
-  question->after_restore |= request.after_restore();
   question->askers.push_back(std::move(respond));
   if (!survey_) survey_next();
 }
@@ -86,10 +85,7 @@ void Readiness::survey_next() {
     for (const Responder& respond : askers) respond(reply, {});
     survey_ = runtime_.clock.after(kReadinessPause, [this] { survey_next(); });
   };
-  std::optional<uint64_t> names;
-  if (question.after_restore) names = membership_.member_list().names_digest();
-  survey_ = survey_safety(runtime_, transport_, membership_.list(question.after_restore),
-                          question.name, on_sum, names);
+  survey_ = survey_safety(runtime_, transport_, membership_.list(), question.name, on_sum);
 }
 
 }  // namespace shardkeep::repair

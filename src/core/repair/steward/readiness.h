@@ -28,7 +28,6 @@ class Readiness {
   struct Question {
     std::string name;
     std::vector<Responder> askers;
-    bool after_restore = false;
   };
 
   void ask();

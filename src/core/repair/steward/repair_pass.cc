@@ -251,7 +251,6 @@ void RepairPass::note_plan() {
       schedule_.on_nothing_to_do(began_);
       repair_state_.gentle_roll_at.reset();
     }
-    repair_state_.withheld_votes = static_cast<int>(plan_.withheld.count());
     // A scan leaves out an open extent that is known to be empty, but its votes still matter.
     const SlotZones open(*ctx_.health.topology(), open_extent(scan_->view().manifest()));
     repair_state_.is_crowded = plan_.is_crowded || open.is_crowded();

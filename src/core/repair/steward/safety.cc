@@ -65,44 +65,27 @@ wire::Safety from_older_version(const wire::NodeReport& report, uint64_t view) {
   return safety;
 }
 
-using Counts = std::map<uint64_t, uint32_t>;  // Of recoveries, by the sessions' keys.
-using CountEntries = google::protobuf::RepeatedPtrField<wire::Safety::Recovered>;
-
-void keep_highest(const CountEntries& entries, Counts& highest) {
-  for (const auto& entry : entries)
-    highest[entry.session()] = std::max(highest[entry.session()], entry.recoveries());
-}
-
-void add_entries(const Counts& counts, CountEntries& entries) {
-  for (const auto& [session, recoveries] : counts) {
-    wire::Safety::Recovered& entry = *entries.Add();
-    entry.set_session(session);
-    entry.set_recoveries(recoveries);
-  }
-}
-
 // Members answer at different times, and a session may move from one that has not been asked yet to
 // one that has. So a yes takes two passes in which every member has the same epoch. Whoever
 // objected at the moment between them has then either objected again, or found the session whole.
 class Survey : public Operation {
  public:
   Survey(Runtime runtime, Transport& transport, const wire::Members& members,
-         const std::string& name, std::function<void(wire::Safety)> done,
-         std::optional<uint64_t> names)
-      : runtime_(runtime), transport_(transport), done_(std::move(done)), names_(names) {
-    request_.mutable_node_status()->set_after_restore(names.has_value());
+         const std::string& name, std::function<void(wire::Safety)> done)
+      : runtime_(runtime), transport_(transport), done_(std::move(done)) {
     request_.mutable_node_status()->set_stopping(name);
     request_.set_to_cluster(members.cluster());
+    std::set<std::string> racks_down;
     for (const auto& entry : members.entries()) {
       if (!entry.up()) {
-        racks_down_.insert(entry.member().rack());
+        racks_down.insert(entry.member().rack());
         continue;
       }
       members_.push_back(entry.member());
       view_ ^= digest_of(entry.member());
     }
     // A majority has more racks than the tolerance, so with fewer down one of its nodes is asked.
-    if (racks_down_.size() > tolerance_of(members.settings())) unseen_racks_ = racks_down_.size();
+    if (racks_down.size() > tolerance_of(members.settings())) unseen_racks_ = racks_down.size();
     begin_pass();
   }
 
@@ -161,32 +144,8 @@ class Survey : public Operation {
     timer_ = runtime_.clock.after(kSurveyRoundPause, [this] { ask_next_batch(); });
   }
 
-  // A member that states no view has not looked.
-  void sum_up_recoveries(wire::Safety& sum) const {
-    std::set<std::string> unheard = racks_down_;
-    Counts recovered;
-    Counts erased;
-    for (size_t i = 0; i < members_.size(); ++i) {
-      if (answers_[i] && answers_[i]->awaits_survey()) sum.set_awaits_survey(true);
-      if (!answers_[i] || answers_[i]->view() == 0) {
-        unheard.insert(members_[i].rack());
-        continue;
-      }
-      // It may remember members that this survey does not miss.
-      if (answers_[i]->has_names() && answers_[i]->names() != names_)
-        unheard.insert(members_[i].rack());
-      keep_highest(answers_[i]->recovered(), recovered);
-      keep_highest(answers_[i]->erased(), erased);
-    }
-    sum.set_unheard_racks(unheard.size());
-    if (names_) sum.set_names(*names_);
-    add_entries(recovered, *sum.mutable_recovered());
-    add_entries(erased, *sum.mutable_erased());
-  }
-
   wire::Safety sum_up() const {
     wire::Safety sum;
-    sum_up_recoveries(sum);
     sum.set_view(view_);
     sum.set_unseen_racks(unseen_racks_);
     for (size_t i = 0; i < members_.size(); ++i) {
@@ -248,9 +207,7 @@ class Survey : public Operation {
   Runtime runtime_;
   Transport& transport_;
   std::function<void(wire::Safety)> done_;
-  const std::optional<uint64_t> names_;
   wire::Request request_;
-  std::set<std::string> racks_down_;   // Those with a member that is down.
   std::vector<wire::Member> members_;  // Those that are up. The others' sessions have new stewards.
   uint64_t view_ = 0;
   uint32_t unseen_racks_ = 0;  // As in wire::Safety.
@@ -268,9 +225,8 @@ class Survey : public Operation {
 }  // namespace
 
 Pending survey_safety(Runtime runtime, Transport& transport, const wire::Members& members,
-                      const std::string& name, std::function<void(wire::Safety)> done,
-                      std::optional<uint64_t> names) {
-  return std::make_unique<Survey>(runtime, transport, members, name, std::move(done), names);
+                      const std::string& name, std::function<void(wire::Safety)> done) {
+  return std::make_unique<Survey>(runtime, transport, members, name, std::move(done));
 }
 
 bool is_certain(const wire::Safety& safety) {
@@ -342,8 +298,7 @@ uint64_t view_of(const Membership& membership) {
 void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
                    const SessionRepairState* state, wire::Safety& safety) {
   const wire::Extent& open = open_extent(manifest);
-  const bool has_seen_it = state && state->end_sought_in == ExtentId{open.id()};
-  const int votes = votes_of(open, ctx.membership) - (has_seen_it ? state->withheld_votes : 0);
+  const int votes = votes_of(open, ctx.membership);
   if (!state || state->changes_scanned < state->changes)
     return add_unchecked(manifest.name(), safety);
   if (state->end != LogEndState::kKnown && state->end_sought_in != ExtentId{open.id()})

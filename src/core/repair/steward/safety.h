@@ -29,12 +29,10 @@ inline constexpr const char* kOtherKeys =
     "copy the latest file to all nodes";
 
 // Asks every member about the sessions of which it is the steward. `name` is that of a node or a
-// rack. An empty one asks whether any node may stop. After a restore of etcd, `names` is the
-// digest of the member list from which `members` was taken, and the nodes add their notes (R8).
+// rack. An empty one asks whether any node may stop.
 [[nodiscard]] Pending survey_safety(Runtime runtime, Transport& transport,
                                     const wire::Members& members, const std::string& name,
-                                    std::function<void(wire::Safety)> done,
-                                    std::optional<uint64_t> names = {});
+                                    std::function<void(wire::Safety)> done);
 
 bool is_safe(const wire::Safety& safety);
 // Whether all sessions are accounted for, so that the margin holds.

@@ -67,7 +67,6 @@ struct SessionRepairState {
 
   LogEndState end = LogEndState::kKnown;
   ExtentId end_sought_in{};  // An end that was unknown there may be known in a later extent.
-  int withheld_votes = 0;    // In that extent, on nodes with the alarm of a restore.
   BlockCounts blocks;
   uint32_t untraced_blocks = 0;  // These count as lost too, because their records are unknown.
   // For reports. A scan that cannot find the end of the log counts nothing, and does not lower it.

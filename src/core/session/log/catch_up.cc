@@ -89,9 +89,6 @@ class FillGaps : public Operation {
           const bool proves_nothing = refreshed->freshness == Freshness::kMaybeStale;
           if (last_lookup && (proves_nothing || has_new_holders || awaits_live_holder(view))) {
             waited_ = kSilenceBeforeLost / 2;
-          } else if (last_lookup && awaits_a_stub(view)) {
-            // An owner that went on with the gap could roll, and the drop would never be repeated.
-            end(withheld_error());
           } else if (last_lookup) {
             context_.runtime.counters.add("table.gaps_left");
             end(GapsFilled{.complete = is_complete()});
@@ -125,15 +122,7 @@ class FillGaps : public Operation {
 
   bool awaits_live_holder(const wire::SessionView& view) const {
     return std::ranges::any_of(lister_.awaited(began_), [&](const Source& source) {
-      return !lister_.withholds_a_stub(source) &&
-             may_still_answer(context_.peers, view, source, began_);
-    });
-  }
-
-  bool awaits_a_stub(const wire::SessionView& view) const {
-    return std::ranges::any_of(lister_.awaited(began_), [&](const Source& source) {
-      return lister_.withholds_a_stub(source) &&
-             may_still_answer(context_.peers, view, source, began_);
+      return may_still_answer(context_.peers, view, source, began_);
     });
   }
 

@@ -10,7 +10,7 @@ namespace shardkeep {
 // reports whether it got there. It gives up when all holders have answered or have been silent for
 // long enough (R11), or at once if a newer manifest may explain a gap, and then returns that view.
 // A listing that stalls takes on all extents, so that the waits for silent slots do not follow one
-// another. It fails as lost for now if only withheld stubs are left to wait for (R8).
+// another.
 struct GapsFilled {
   bool complete = false;
   std::optional<wire::SessionView> newer_view;

@@ -89,15 +89,6 @@ bool HeaderLister::has_heard_all(Time since) {
   return true;
 }
 
-bool HeaderLister::withholds_a_stub(const Source& source) const {
-  return std::ranges::any_of(log_.manifest().extents(), [&](const wire::Extent& extent) {
-    const auto state = extents_.find(ExtentId{extent.id()});
-    if (state == extents_.end() || log_.unseen(state->first).empty()) return false;
-    const auto holder = state->second.holders.find(source);
-    return holder != state->second.holders.end() && holder->second.withholds_a_stub;
-  });
-}
-
 // A header stays unseen if the link that would place it is lost. Every new outline offers it again,
 // and that is no reason to go on waiting.
 void HeaderLister::Holder::note_if_exhausted(const RangeSet& unseen) {
@@ -141,7 +132,6 @@ void HeaderLister::ask_for_outline(ExtentId extent, const Source& source, uint32
     // A node without the slot has answered too: its listing is empty.
     holder.has_failed = reply.status() != wire::Reply::OK && reply.status() != wire::Reply::NO_SLOT;
     holder.note_if_unanswered(reply);
-    holder.withholds_a_stub = holder.has_failed && reply.listing().withheld();
     if (holder.has_failed) return;
     wire::Listing& listing = *reply.mutable_listing();
     if (listing.next() > from) ask_for_outline(extent, source, listing.next(), priority);

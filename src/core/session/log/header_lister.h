@@ -41,8 +41,6 @@ class HeaderLister {
   std::vector<Source> awaited(Time since);
   // Whether none is awaited, and none has answered with an error.
   bool has_heard_all(Time since);
-  // Whether that holder has a stub, which it does not list until its survey has ended (R8).
-  bool withholds_a_stub(const Source& source) const;
   bool has_asked_about(ExtentId extent) const { return extents_.contains(extent); }
 
   // Calls `on_listing` after each listing that the log has learned, until the Pending is destroyed.
@@ -60,7 +58,6 @@ class HeaderLister {
     RangeSet offered;  // Its outline, less the numbers that it has been asked for since.
     std::list<Pending> pages;
     bool has_failed = false;  // Its last outline, or a page since.
-    bool withholds_a_stub = false;
   };
   struct ExtentState {
     std::map<Source, Holder> holders;

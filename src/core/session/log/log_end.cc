@@ -24,11 +24,10 @@ Error silent_end() {
               "their memory (see `shardkeep status`)"};
 }
 
-Error doubted_end() {
-  return {.code = ErrorCode::kLostForNow,
-          .message =
-              "the session may have moved on after the snapshot from which etcd was restored, and "
-              "only its silent nodes can tell: start them, or `shardkeep forget` them"};
+Error unrecovered_end() {
+  return {ErrorCode::kLostForNow,
+          "etcd was restored, and the session comes back once `shardkeep accept-restore` has "
+          "recovered it"};
 }
 
 Error lost_end() {
@@ -104,10 +103,7 @@ class FindLogEnd : public Operation {
 
   void on_peeked(const Tally& tally) {
     poll_ = nullptr;
-    forgotten_count_ = std::max(forgotten_count_, tally.forgotten_count);
     if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
-    if (may_go_on_unseen(tally))
-      return go_on_if_placed_since(tally, [this](const Tally& sure) { on_peeked(sure); });
     if (is<Touch>() && raw(tally.promised) > tally.highest.ballot()) {
       return outlast(tally.promised);
     }
@@ -141,8 +137,6 @@ class FindLogEnd : public Operation {
     poll_ = nullptr;
     if (tally.outcome == Outcome::kRefused) return on_refused(tally);
     if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
-    if (may_go_on_unseen(tally))
-      return go_on_if_placed_since(tally, [=, this](const Tally& t) { on_promised(ballot, t); });
     wire::Mark mark = tally.highest;
     if (is_deposed_by(mark)) {
       return end(fenced_error());
@@ -213,48 +207,10 @@ class FindLogEnd : public Operation {
     poll_during_the_round();
   }
 
-  // A successor is used only after a majority hold the closed mark, so every majority includes a
-  // slot that reports it.
-  static bool may_go_on_unseen(const Tally& tally) {
-    return tally.closed_before_restore && tally.highest.closed();
-  }
-
-  // A node with the alarm cannot tell whether etcd has been restored once more. But it has not, if
-  // it still has the id under which the extent was placed. An operator may have given it the same
-  // id again, so the successor must be reserved too.
-  void go_on_if_placed_since(Tally tally, TallyHandler go_on) {
-    step_ = nullptr;
-    tally.closed_before_restore = false;
-    reload([this, tally, go_on = std::move(go_on)](const wire::SessionView& latest) {
-      const wire::Mark& mark = tally.highest;
-      const bool is_same_etcd = latest.etcd() != 0 && latest.etcd() == slots_->extent().placed_in();
-      const bool is_reserved =
-          std::ranges::count(latest.manifest().successors(), mark.successor().extent().id(),
-                             &wire::Extent::id) > 0;
-      is_same_etcd && (is_reserved || !mark.has_successor())
-          ? go_on(tally)
-          : give_up_at(mark, may_outvote(tally.doubting));
-    });
-  }
-
   void give_up_unless_sealed(const wire::Mark& mark) {
     step_ = nullptr;
-    reload([this, mark](const auto&) { give_up_at(mark); });
-  }
-
-  void give_up_at(const wire::Mark& mark, bool may_return = false) {
-    is<Salvage>() ? end_salvage_at(mark) : end(may_return ? doubted_end() : forgotten_end());
-  }
-
-  // Whether slots that are silent could yet show, with the others, that the mark was never chosen.
-  // Forgotten and replaced nodes have no address, and count as gone.
-  bool may_outvote(SlotMask doubting) const {
-    int others = 0;
-    for (int slot = 0; slot < slots_->size(); ++slot) {
-      const NodeId node{slots_->extent().slots(slot).holder().node()};
-      others += !doubting[slot] && !slots_->is_gone(slot) && !address_of(view_, node).empty();
-    }
-    return doubting.any() && others >= majority_of(slots_->extent());
+    reload(
+        [this, mark](const auto&) { is<Salvage>() ? end_salvage_at(mark) : end(forgotten_end()); });
   }
 
   // The first refusal usually just reveals the current ballot. A second one means a competing
@@ -282,8 +238,11 @@ class FindLogEnd : public Operation {
     last_failed_ = now();
     after_backoff([this] { begin(); });
     if (reload_ && !is_polling_) return;
-    reload([this, tally, was_long = is_long_unanswered()](const auto&) {
+    reload([this, tally, was_long = is_long_unanswered()](const wire::SessionView& latest) {
       if (is<Salvage>()) return settle_for(tally.remembered);
+      if (is_for_an_application() && awaits_recovery(latest.manifest())) {
+        return was_long ? end(unrecovered_end()) : void();
+      }
       if (slots_->has_lost_its_majority()) {
         if (!may_be_sealed_late()) return end(lost_end());
         if (was_long) end(unsealed_end());
@@ -291,7 +250,6 @@ class FindLogEnd : public Operation {
       }
       if (!was_long || !is_long_unanswered()) return;
       if (most_have_failed()) return end_as_silent();
-      if (most_have_failed(tally.withheld)) end(withheld_error());
     });
   }
 
@@ -336,16 +294,17 @@ class FindLogEnd : public Operation {
   // A roll may have been chosen before the votes were lost, and its seal may be on its way.
   // Stewards and deletions do not wait for that, because nothing of theirs rests on the end staying
   // lost.
-  bool may_be_sealed_late() const {
-    const bool waits =
-        is<Touch, Claim, Retake>() || (is<Observe>() && !as<Observe>()->for_recovery);
-    return waits && has_successors_ && context_.trusts_marks;
+  bool may_be_sealed_late() const { return is_for_an_application() && has_successors_; }
+
+  bool is_for_an_application() const {
+    return context_.trusts_marks &&
+           (is<Touch, Claim, Retake>() || (is<Observe>() && !as<Observe>()->for_recovery));
   }
 
-  bool most_have_failed(SlotMask withheld = {}) {
+  bool most_have_failed() {
     int present = 0;
     for (const Source& source : sources_of(view_, slots_->extent())) {
-      present += !slots_->is_gone(source.slot) && !withheld[source.slot] &&
+      present += !slots_->is_gone(source.slot) &&
                  may_still_answer(context_.peers, view_, source, last_answered_);
     }
     return present < majority_of(slots_->extent());
@@ -466,7 +425,6 @@ class FindLogEnd : public Operation {
     step_ = nullptr;
     reload_ = nullptr;
     poll_ = nullptr;
-    if (result) result->forgotten_count = forgotten_count_;
     // The outcome is open, because whoever finds the mark on a returning slot finishes the
     // deletion.
     if (has_sent_deletion_ && result.is_loss()) result = deletion_in_doubt();
@@ -483,7 +441,6 @@ class FindLogEnd : public Operation {
   std::unique_ptr<Slots> successor_;  // The one that a remembered mark names.
   bool has_sent_deletion_ = false;
   bool has_successors_ = false;  // Reserved ones, as of the last reload.
-  uint32_t forgotten_count_ = 0;
   int refusals_ = 0;
   Time last_answered_{};            // By a majority.
   Time last_failed_ = Time::min();  // A round has ended without one.
@@ -504,13 +461,6 @@ Pending find_log_end(Context& context, wire::SessionView view, Action action,
 
 bool deposes(const wire::Mark& seen, HandleId handle, Ballot ballot) {
   return seen.ballot() > raw(ballot) && seen.owner() != raw(handle);
-}
-
-Error withheld_error() {
-  return {.code = ErrorCode::kLostForNow,
-          .message =
-              "etcd was restored, and the session's nodes do not vote until enough racks have "
-              "answered; if this lasts, start the nodes that are down, or `shardkeep forget` them"};
 }
 
 Error recovered_error() {

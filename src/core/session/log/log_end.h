@@ -74,6 +74,5 @@ bool deposes(const wire::Mark& seen, HandleId handle, Ballot ballot);
 
 Error fenced_error();
 Error recovered_error();
-Error withheld_error();  // Lost, until the surveys after a restore of etcd have ended (R8).
 
 }  // namespace shardkeep

@@ -13,8 +13,7 @@ namespace shardkeep {
 
 struct LogEnd {
   wire::SessionView view;
-  wire::Mark mark;               // Of the view's open extent. A majority have accepted it.
-  uint32_t forgotten_count = 0;  // For a salvage: the highest that any slot has stated (R8).
+  wire::Mark mark;  // Of the view's open extent. A majority have accepted it.
 };
 
 // The records of one extent whose headers are missing.

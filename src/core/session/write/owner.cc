@@ -125,7 +125,7 @@ void Owner::on_refused(const wire::Mark& seen) {
 void Owner::watch_rival(Time since) {
   const auto round = [this](TallyHandler done) { return peek_round(*slots_, std::move(done)); };
   step_ = context_.recheck.run(log_.view(), round, [this, since](const Tally& tally) {
-    if (tally.outcome != Tally::Outcome::kMajority || tally.closed_before_restore) return retake();
+    if (tally.outcome != Tally::Outcome::kMajority) return retake();
     const wire::Mark& mark = tally.highest;
     if (mark.closed() && tally.holding_highest >= majority_of(slots_->extent())) {
       return mark.has_successor() ? follow(rolled(log_.view(), mark)) : retake();

@@ -298,13 +298,8 @@ bool Writer::is_stuck() {
   const Duration silence = std::max(kSilenceBeforeStuck, 2 * context_.peers.silence_timeout());
   const bool is_empty = oldest->write.change.data.empty();
   // Even a full node takes a truncation, so that a full cluster can be emptied.
-  SlotMask unfit =
+  const SlotMask unfit =
       is_truncation(oldest->plan.header) ? slots.failed(silence) : slots.unfit(silence);
-  // A node that withholds its vote takes no record, but it votes in a new extent (R8). That helps
-  // only if the others can close this one.
-  const SlotMask withheld = slots.withheld_as_of(oldest->sent + silence);
-  const int voters = slots.size() - static_cast<int>((slots.failed(silence) | withheld).count());
-  if (voters >= majority_of(slots.extent())) unfit |= withheld;
   const int fit = slots.size() - static_cast<int>(unfit.count());
   const Spread spread = spread_of(oldest->plan, slots.extent().code());
   return fit < (is_empty ? spread.least : spread.needed_on(slots));

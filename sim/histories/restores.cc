@@ -1,0 +1,146 @@
+// A restore of etcd in a history, and the operator who sees it through.
+#include "core/store/storage.h"
+#include "sim/etcd/exchange.h"
+#include "sim/histories/history.h"
+
+namespace shardkeep::sim::histories {
+namespace {
+
+// Whether the log still has that extent and all that came after it.
+bool goes_on_from(const wire::Manifest& latest, const wire::Extent& extent) {
+  const auto from = std::ranges::find(latest.extents(), extent.id(), &wire::Extent::id);
+  const auto count = static_cast<uint64_t>(latest.extents().end() - from);
+  return count == open_extent(latest).position() - extent.position() + 1;
+}
+
+}  // namespace
+
+void History::restore_etcd() {
+  say("FAULT etcd is lost");
+  check_that_nothing_is_destroyed();
+  const Revision revision = std::exchange(backup_, 0);
+  working_ = injecting_ = false;
+  ++era_;
+  std::vector<Node*> down;
+  for (Node& node : cluster_.nodes()) {
+    if (!node.is_up() && chance(random_, 0.7)) down.push_back(&node);
+  }
+  for (Session& session : sessions_) session.client->restart();
+  cluster_.client("restorer").restart();
+  restoring_ = true;
+  while (!active_.empty()) active_.extract(active_.begin()).mapped().first();
+  if (chance(random_, 0.5)) {
+    for (Node& node : cluster_.nodes()) node.crash();
+  }
+  GatePtr no_etcd = cluster_.network().hold(
+      [](const Packet& packet) { return dynamic_cast<const EtcdExchange*>(&packet) != nullptr; });
+  cluster_.world().run_for(1min);
+  while (!active_.empty()) active_.extract(active_.begin()).mapped().first();
+  no_etcd->break_off();
+  no_etcd.reset();
+  cluster_.etcd().restore_backup(revision);
+  cluster_.etcd().renew_id();
+  say("FAULT etcd is restored");
+  restoring_ = false;
+  last_change_ = restored_at_ = now();
+  for (Node& node : cluster_.nodes()) {
+    ++health_[&node.host()].faults;
+    calm_once_it_has_entered(node, cluster_.epoch());
+    if (node.is_up() || health_[&node.host()].is_dead) continue;
+    take_down(node, kCrash,
+              std::ranges::count(down, &node) ? spread(random_, 1s, longest_fault_)
+                                              : spread(random_, 1ms, 1s));
+  }
+  working_ = injecting_ = true;
+  for (Session& session : sessions_) find_in_the_snapshot(session);
+  cluster_.world().scheduler().post(spread(random_, 1s, 30s),
+                                    [this, era = era_, old = cluster_.epoch(), at = backup_at_] {
+                                      accept_restore(era, old, at);
+                                    });
+}
+
+void History::calm_once_it_has_entered(Node& node, uint64_t epoch_of_the_snapshot) {
+  if (cluster_.epoch() == epoch_of_the_snapshot || !node.is_up() || !node.server().ready() ||
+      node.server().store().anchor().epoch() != cluster_.epoch()) {
+    return cluster_.world().scheduler().post(
+        1s, [=, this, &node] { calm_once_it_has_entered(node, epoch_of_the_snapshot); });
+  }
+  --health_[&node.host()].faults;
+  last_change_ = health_[&node.host()].since = now();
+}
+
+void History::find_in_the_snapshot(Session& session) {
+  const auto before = std::exchange(session.manifest, cluster_.manifest(session.name));
+  const bool is_same = before && session.manifest && before->id() == session.manifest->id();
+  const bool has_not_rolled =
+      is_same && open_extent(*before).id() == open_extent(*session.manifest).id();
+  const bool is_undisturbed = std::max(last_destruction_, session.reshaped_at) < backup_at_;
+  session.must_be_whole =
+      is_same && !session.end_excused && !session.recovered && !forgets_the_living_ &&
+      (has_not_rolled || (is_undisturbed && goes_on_from(*before, open_extent(*session.manifest))));
+  if (!is_same) {
+    reset(session);
+    session.may_be_deleted = session.manifest.has_value();
+  }
+  if (session.manifest) say("{} is now {}", session.name, describe(*session.manifest));
+  session.is_restored = session.manifest.has_value();
+  session.used_at = {};
+  session.end_called_lost_for_good = false;
+  for (Block& block : session.blocks) block.called_lost_for_good = false;
+  excuse(session);
+  session.calls_left = std::max(session.calls_left, 30);
+  work(session);
+}
+
+void History::accept_restore(int era, uint64_t epoch_of_the_snapshot, Duration taken_at) {
+  if (era != era_) return;
+  epoch::AcceptOptions options{.cluster = cluster_.id(),
+                               .patience = 10s,
+                               .without_newer_nodes = last_destruction_ >= taken_at};
+  for (Node& node : cluster_.nodes()) options.seeds.push_back(node.host().address);
+  cluster_.client("restorer").accept_restore(options, [=, this](const auto& accepted) {
+    say("accept-restore: {}, {} left", outcome(accepted), accepted ? accepted->left.size() : 0);
+    if (accepted && accepted->left.empty() && accepted->epoch != epoch_of_the_snapshot) {
+      for (const Session& session : sessions_) {
+        if (session.is_restored) fail("wrong", "{} is left out of the procedure", session.name);
+      }
+      return;
+    }
+    for (Node& node : cluster_.nodes()) {
+      if (accepted && accepted->silent_members.contains(node.name()) &&
+          health_[&node.host()].is_dead) {
+        steer([&](auto& to) { to.set_forget(node.name()); });
+      }
+    }
+    cluster_.world().scheduler().post(
+        5s, [=, this] { accept_restore(era, epoch_of_the_snapshot, taken_at); });
+  });
+}
+
+// A recovery that had everything to find must bring back the session's last state.
+void History::on_restored_manifest(Session& session, const wire::Manifest& manifest) {
+  say("{} is now {}", session.name, describe(manifest));
+  const bool was_retraced =
+      epoch_of(*std::exchange(session.manifest, manifest)) == cluster_.epoch();
+  if (epoch_of(manifest) != cluster_.epoch()) fail("wrong", "{} changes unretraced", session.name);
+  if (manifest.recoveries_were_exact()) fail("wrong", "{} claims to be exact", session.name);
+  consider_a_backup();
+  if (awaits_recovery(manifest)) return;
+  if (session.must_be_whole && last_destruction_ < restored_at_) {
+    if (!was_retraced) fail("lost", "{} is given up, although it is all there", session.name);
+  } else {
+    reset(session), session.recovered = true;
+  }
+  session.is_restored = false;
+  last_change_ = session.reshaped_at = session.rescued_at = now();
+  excuse(session);
+}
+
+void History::consider_a_backup() {
+  if (!restores_ || !chance(random_, 0.1)) return;
+  say("BACKUP");
+  backup_ = cluster_.etcd().keys().revision();
+  backup_at_ = now();
+}
+
+}  // namespace shardkeep::sim::histories

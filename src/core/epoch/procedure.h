@@ -1,0 +1,40 @@
+// `shardkeep accept-restore` without its IO. It has the seeds begin a new epoch, and then retraces
+// and recovers every session (R8). It may be interrupted and run again at any point, and leaves
+// alone what an earlier run has recovered.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/session/context/context.h"
+
+namespace shardkeep::epoch {
+
+struct AcceptOptions {
+  std::vector<Address> seeds;
+  ClusterId cluster{};
+  // For each step, and for how long sessions that are left are tried again while none gets further.
+  Duration patience = 30s;
+  bool even_if_unnoticed = false;    // Begins an epoch even if no seed has noticed a restore.
+  bool without_newer_nodes = false;  // See wire::Retrace.
+};
+
+struct Acceptance {
+  uint64_t epoch = 0;
+  bool has_begun_it = false;
+  uint64_t recovered = 0;
+  std::set<std::string> cut_short;  // Recovered sessions whose end could not be confirmed.
+  std::set<std::string> lost;       // Nothing is left of these.
+  std::map<std::string, std::string> unreadable;  // With why. Their manifests are damaged, say.
+
+  // What keeps the procedure from its end: the sessions that are left, each with why, and the nodes
+  // for which they wait.
+  std::map<std::string, std::string> left;
+  std::set<std::string> silent_members;
+  bool awaits_newer_nodes = false;
+};
+
+[[nodiscard]] Pending accept_restore(Context& context, AcceptOptions options,
+                                     Callback<Acceptance> done);
+
+}  // namespace shardkeep::epoch

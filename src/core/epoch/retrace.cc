@@ -1,0 +1,163 @@
+#include "core/epoch/retrace.h"
+
+#include <map>
+
+#include "core/catalog/epoch_record.h"
+#include "core/epoch/findings.h"
+#include "core/epoch/tuning.h"
+#include "core/paxos/mark.h"
+#include "core/paxos/roll.h"
+#include "wire/extent.h"
+
+namespace shardkeep::epoch {
+namespace {
+
+using wire::Retraced;
+
+Retraced in_state(Retraced::State state) {
+  Retraced retraced;
+  retraced.set_state(state);
+  return retraced;
+}
+
+class Retracing : public Operation {
+ public:
+  Retracing(Peers& peers, Manifests& manifests, const Membership& membership, wire::Retrace request,
+            Callback<Retraced> done)
+      : peers_(peers),
+        manifests_(manifests),
+        membership_(membership),
+        request_(std::move(request)),
+        done_(std::move(done)) {
+    step_ = manifests_.get_of_any_epoch(request_.session(), [this](Result<ManifestRead> read) {
+      if (!read) return end(read.error());
+      if (!read->manifest || epoch_of(*read->manifest) == membership_.epoch()) {
+        return end_as_found(*read);
+      }
+      read_ = *std::move(read);
+      ask_about(*read_.manifest);
+    });
+  }
+
+ private:
+  void ask_about(const wire::Manifest& manifest) {
+    asked_.emplace(manifest);
+    Departures& departures = manifests_.departures();
+    if (!departures.is_behind(nodes_of(manifest), read_.changed_at)) return ask_its_nodes(manifest);
+    step_ = departures.catch_up([this, manifest] { ask_its_nodes(manifest); });
+  }
+
+  // All that it names, since those of a dropped extent may have the only notes of that.
+  void ask_its_nodes(const wire::Manifest& manifest) {
+    wire::Request request;
+    request.mutable_testify()->set_session(manifest.name());
+    request.mutable_testify()->set_session_id(manifest.id());
+    request.mutable_testify()->set_extent(open_extent(manifest).id());
+    for (const NodeId node : nodes_of(manifest)) {
+      if (manifests_.departures().has_left(node, read_.changed_at)) continue;
+      unheard_.insert(node);
+      const KnownMember* known = membership_.find(node);
+      if (!known || !known->up) continue;
+      calls_[node] = peers_.at(known->member()).call(request, [=, this](const wire::Reply& reply) {
+        on_reply(node, reply);
+      });
+    }
+    step_ = peers_.runtime().clock.after(calls_.empty() ? 0s : kTestimonyTimeout,
+                                         [this] { on_asked(); });
+  }
+
+  void on_reply(NodeId node, const wire::Reply& reply) {
+    if (reply.has_testimony()) {
+      asked_->add(reply.testimony());
+      unheard_.erase(node);
+    }
+    const auto call = calls_.extract(node);
+    if (calls_.empty()) on_asked();
+  }
+
+  void on_asked() {
+    calls_.clear();
+    if (!unheard_.empty() || lacks_newer_nodes()) return put_off();
+    // The roll was chosen only if the successor's records come straight after its mark.
+    if (found_ && !continues(asked_->mark(), found_->mark())) {
+      const bool is_unused = length_of(asked_->mark()) == 0 && !asked_->mark().closed();
+      return carry_over(/*is_the_end=*/is_unused && asked_->is_certain());
+    }
+    found_ = std::move(asked_);
+    if (const auto rolled = found_->rolled()) return ask_about(*rolled);
+    carry_over(/*is_the_end=*/!found_->mark().closed());
+  }
+
+  // A node that joined after the snapshot is no member until it has started, so nobody can forget
+  // it. It may have the only trace of the session's later records.
+  bool lacks_newer_nodes() const {
+    if (!found_ || asked_->is_certain() || request_.without_newer_nodes()) return false;
+    std::set<NodeId> unknown;
+    for (const wire::Slot& slot : found_->mark().successor().extent().slots()) {
+      unknown.insert(NodeId{slot.holder().node()});
+    }
+    for (const auto& [name, known] : membership_.member_list().by_name()) unknown.erase(known.id());
+    return !unknown.empty();
+  }
+
+  void put_off() {
+    Retraced retraced = in_state(Retraced::AWAITS_NODES);
+    for (const auto& [name, known] : membership_.member_list().by_name()) {
+      if (unheard_.contains(known.id())) retraced.add_silent_members(name);
+    }
+    retraced.set_awaits_newer_nodes(lacks_newer_nodes());
+    end(retraced);
+  }
+
+  // The count of recoveries rises at once, which fences the handles and the drops of earlier
+  // epochs. A session of which nothing is left stays lost: it may have been deleted since the
+  // snapshot.
+  void carry_over(bool is_the_end) {
+    const uint64_t epoch = membership_.epoch();
+    const bool is_anything_left = found_->has_records() || found_->is_certain();
+    wire::Manifest manifest = found_->manifest();
+    manifest.set_retraced_in(epoch);
+    manifest.set_recoveries(std::max(manifest.recoveries() + 1, least_recoveries_in(epoch)));
+    manifest.clear_recoveries_were_exact();
+    manifest.mutable_extents()->rbegin()->set_epoch(is_anything_left ? 0 : epoch);
+    Retraced retraced =
+        in_state(is_anything_left ? Retraced::AWAITS_RECOVERY : Retraced::NOTHING_LEFT);
+    retraced.set_is_cut_short(!is_the_end || !found_->is_certain());
+    step_ = manifests_.carry_over(read_, std::move(manifest), [=, this](const auto& outcome) {
+      if (!outcome) return end(outcome.error());
+      outcome->applied ? end(retraced) : end_as_found(outcome->now);
+    });
+  }
+
+  void end_as_found(const ManifestRead& read) {
+    if (!read.manifest) return end(Error{ErrorCode::kNotFound, "there is no session of that name"});
+    end(in_state(awaits_recovery(*read.manifest) ? Retraced::AWAITS_RECOVERY : Retraced::USABLE));
+  }
+
+  void end(Result<Retraced> result) {
+    step_ = nullptr;
+    finish(done_, std::move(result));
+  }
+
+  Peers& peers_;
+  Manifests& manifests_;
+  const Membership& membership_;
+  const wire::Retrace request_;
+  Callback<Retraced> done_;
+  ManifestRead read_;
+  std::optional<Findings> found_;  // Of the last extent that is known to be in the log.
+  std::optional<Findings> asked_;  // Of the one after that.
+  std::set<NodeId> unheard_;
+  std::map<NodeId, Pending> calls_;
+  Pending step_;
+};
+
+}  // namespace
+
+Pending retrace(Peers& peers, Manifests& manifests, const Membership& membership,
+                wire::Retrace request, Callback<Retraced> done) {
+  return std::make_unique<Retracing>(peers, manifests, membership, std::move(request),
+                                     std::move(done));
+}
+
+}  // namespace shardkeep::epoch

@@ -1,0 +1,62 @@
+// The steps of docs/operating/incidents.md for a restore of etcd.
+#pragma once
+
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+
+// Under a new token. Nodes and clients are left as they are.
+inline void roll_etcd_back(Scenario& s, Revision backup) {
+  s.etcd().restore_backup(backup);
+  s.etcd().renew_id();
+}
+
+inline void start_all_that_are_down(Scenario& s) {
+  for (Node& node : s.nodes()) {
+    if (!node.is_up()) node.start();
+  }
+}
+
+// `shardkeep accept-restore`, in a new process that has every node as a seed.
+inline Future<epoch::Acceptance> accept_restore(Scenario& s, epoch::AcceptOptions options = {}) {
+  if (options.cluster == ClusterId{}) options.cluster = s.id();
+  if (options.seeds.empty()) {
+    for (Node& node : s.nodes()) options.seeds.push_back(node.host().address);
+  }
+  const Future<epoch::Acceptance> future(s.world());
+  Client& client = s.client("restorer");
+  client.restart();
+  client.accept_restore(std::move(options), future.callback());
+  return future;
+}
+
+// The whole procedure, after everything has been down. Nodes that were down start with the others.
+inline epoch::Acceptance restore_etcd(Scenario& s, Revision backup) {
+  for (Client& client : s.clients()) client.restart();
+  for (Node& node : s.nodes()) node.crash();
+  s.wait(1min);
+  roll_etcd_back(s, backup);
+  start_all_that_are_down(s);
+  s.wait(5s);
+  const epoch::Acceptance acceptance = *accept_restore(s);
+  EXPECT_THAT(acceptance.left, testing::IsEmpty());
+  return acceptance;
+}
+
+// What a new handle reads, provided that it says that writes may be missing.
+inline std::vector<std::string> recovered_blocks(Scenario& s, const std::string& client = "after") {
+  const Future<ScriptedSession> resumed = s.resume(client);
+  if (!resumed.ok()) return {"a resume ends " + resumed.outcome()};
+  const wire::Manifest& manifest = (*resumed).handle().log().manifest();
+  if (manifest.recoveries() == 0 || manifest.recoveries_were_exact())
+    return {"it claims to be whole"};
+  return (*resumed).blocks();
+}
+
+// Neither served, nor told that it is lost or gone, on which it might discard the session.
+template <typename T>
+bool is_put_off(const Future<T>& call) {
+  return call.wait().is(ErrorCode::kUnavailable) || call.wait().is(ErrorCode::kLostForNow);
+}
+
+}  // namespace shardkeep::sim
