@@ -43,6 +43,7 @@ finished experiments that have been removed since.
 - [etcd-client](etcd-client.md): telling a frozen member from a busy one, and keeping to the pace of a slow etcd.
 - [fleet](fleet.md): turns by the size of the damage, so that 4,000 nodes do not bury etcd.
 - [full-etcd](full-etcd.md): noticing an etcd that refuses writes, and keeping tenants from filling it.
+- [epochs](epochs.md): no vote outlives a restore of etcd, and every session is then recovered.
 - [collection](collection.md): freeing whole holdings, and only on proof.
 
 ## Repair
@@ -124,7 +125,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L28](bug-L28-session-without-a-steward.md): `ok-to-stop` said yes for a session that had no steward.
 - [L29](bug-L29-small-holes.md): free memory in small holes took no usual block, and left repair without its reserve.
 - [L30](bug-L30-unequal-zones.md): the loss of one of eight unequal zones lost every session.
-- [L31](bug-L31-late-nodes-after-a-restore.md): a restore undoes a recovery until the newer nodes have started. **Open, at least in part.**
+- [L31](bug-L31-late-nodes-after-a-restore.md): a restore undoes a recovery until the newer nodes have started.
 - [L35](bug-L35-window-without-an-owner.md): a window that a truncation has left bulk stayed so while the session had no owner.
 - [L36](bug-L36-demoted-in-the-window.md): a block that was demoted inside the window stayed bulk after it had left and come back.
 - [L37](bug-L37-demoted-outside-the-window.md): a late promotion passed over blocks that were demoted outside the window.
