@@ -14,4 +14,4 @@ had, which covers every other wait on a quiet connection, including those to etc
 `TlsTest.AHandshakeThatIsNeverAnsweredIsGivenUpAndTheNextCallDialsAfresh`.
 
 **The cost,** by reasoning: a timer for each new connection, and at most one more packet in 20 s on a quiet one. A rebooted node can still
-be out of a caller's reach for up to 20 s, as after a partition. No other attempt was made.
+be out of a caller's reach for up to 20 s, as after a partition. [T303](bug-T303-margin-behind-a-handshake.md) later cut that to about a second.

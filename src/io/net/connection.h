@@ -54,6 +54,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Time arrival() const;
   // Marks the packets that are sent from now on. The stream must be attached.
   void set_dscp(uint8_t mark) { stream_->set_dscp(mark); }
+  void probe_often(bool on) { stream_->probe_often(on); }
   // The turns of a background connection are idle tasks, so they give way to all other events.
   void set_background(bool is_background) { is_background_ = is_background; }
   void fail(const std::string& why);

@@ -88,6 +88,8 @@ inline constexpr size_t kMaxConnectionsOfNode = 512;
 // A dial, a handshake of TLS, or a connection whose bytes are not acknowledged, fails after this
 // long. Until then the kernel keeps trying, which costs far less than a new connection.
 inline constexpr Duration kConnectionTimeout = 20s;
+// A caller whose handshake of TLS has taken this long sends a keepalive every second.
+inline constexpr Duration kSlowHandshake = 1s;
 // The next of a name's addresses is tried after this long, as in RFC 8305.
 inline constexpr Duration kNextAddressDelay = 250ms;
 // A dial to a peer that refuses waits for this share of the time since it began to, up to a limit.

@@ -128,11 +128,16 @@ class RpcClient::ClientConnection final : public Connection {
                  turn == client_.reconnects_.end() ? 0 : turn->second);
   }
 
-  // Calls send nothing while they wait for the handshake. So if the peer has rebooted, nothing
-  // would draw the reset that ends this connection, and all later calls would queue behind it.
+  // Calls send nothing while they wait for the handshake. So if the peer has rebooted, only a
+  // keepalive draws the reset that ends this connection, and all later calls queue behind it.
   void limit_handshake() {
-    dial_ = runtime().clock.after(kConnectionTimeout, [this] {
-      if (!is_established()) fail("it did not finish the handshake of TLS");
+    dial_ = runtime().clock.after(kSlowHandshake, [this] {
+      if (is_established() || closed()) return;
+      probe_often(true);
+      dial_ = runtime().clock.after(kConnectionTimeout - kSlowHandshake, [this] {
+        if (closed()) return;
+        is_established() ? probe_often(false) : fail("it did not finish the handshake of TLS");
+      });
     });
   }
 

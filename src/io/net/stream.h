@@ -44,6 +44,8 @@ class ByteStream {
   }
   // Sets the DSCP mark of the packets that are sent from now on.
   virtual void set_dscp(uint8_t /*mark*/) {}
+  // While this is on, a quiet stream finds out within a second that its peer has rebooted.
+  virtual void probe_often(bool /*on*/) {}
 
   virtual bool peer_is_node() const { return false; }
   virtual std::string describe(int error) const { return std::generic_category().message(error); }

@@ -29,6 +29,13 @@ void mark_packets(int socket, uint8_t dscp) {
   setsockopt(socket, SOL_SOCKET, SO_PRIORITY, &usual_priority, sizeof usual_priority);
 }
 
+void time_keepalives(int socket, bool often) {
+  const int first_s = often ? 1 : 20;
+  const int later_s = often ? 1 : 5;
+  setsockopt(socket, IPPROTO_TCP, TCP_KEEPINTVL, &later_s, sizeof later_s);
+  setsockopt(socket, IPPROTO_TCP, TCP_KEEPIDLE, &first_s, sizeof first_s);
+}
+
 // Sets all socket options, and ignores failures. They are set before the handshake, and an accepted
 // socket inherits them from the listening one.
 void tune(int socket, SocketOptions options) {
@@ -57,8 +64,7 @@ void tune(int socket, SocketOptions options) {
   // Keepalives detect a peer that lost power after it had acknowledged everything. A server would
   // otherwise keep a half-sent fragment and its replies for ever, and a caller would wait for ever.
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, 20);
-  set(IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  time_keepalives(socket, /*often=*/false);
 
   if (role == SocketRole::kServing) {
     set(SOL_SOCKET, SO_REUSEADDR, 1);
@@ -129,6 +135,7 @@ class TcpStream final : public ByteStream {
   }
 
   void set_dscp(uint8_t mark) override { mark_packets(socket_.native_handle(), mark); }
+  void probe_often(bool on) override { time_keepalives(socket_.native_handle(), on); }
 
   void when_readable(std::function<void()> ready) override {
     socket_.async_wait(Socket::wait_read, [ready = std::move(ready)](auto) { ready(); });

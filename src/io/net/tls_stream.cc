@@ -121,6 +121,7 @@ class TlsStream final : public ByteStream {
     return inner_->last_arrival();
   }
   void set_dscp(uint8_t mark) override { inner_->set_dscp(mark); }
+  void probe_often(bool on) override { inner_->probe_often(on); }
 
   bool peer_is_node() const override { return keys_ && keys_->peer_is_authenticated; }
 

@@ -1,7 +1,6 @@
 """A machine that loses power in the middle of a TLS handshake."""
 
 import collections
-import contextlib
 import json
 import os
 import signal
@@ -43,9 +42,15 @@ class Machines(Rig):
             self.arena(i).unlink()
         self.start(*nodes)
 
+    def report(self):
+        return json.loads(sh(PROGRAM, "status", "--json", "--seeds", self.seeds))
+
     def is_whole(self):
-        report = json.loads(sh(PROGRAM, "status", "--json", "--seeds", self.seeds))
-        return report["nodes_up"] == 14 and report["repair"]["idle"] and report["ok_to_stop_any"]
+        return is_whole(self.report())
+
+
+def is_whole(report):
+    return report["nodes_up"] == 14 and report["repair"]["idle"] and report["ok_to_stop_any"]
 
 
 def outcomes(sessions):
@@ -72,17 +77,20 @@ def three_machines_hang_and_are_rebooted(tls):
             for i in range(12):
                 other.create(f"s{i}", critical_first=0, critical_last=0).append(b"bulk" * 1000)
         sessions = [client.resume(f"s{i}") for i in range(12)]
-        deadline = time.time() + 45  # The documents allow 20 s.
-        with contextlib.suppress(TimeoutError):
-            until(lambda: outcomes(sessions) == {"ok": 12}, 45)
         assert (seen := outcomes(sessions)) == {"ok": 12}, f"{seen}:\n{site.status()}"
-        # The stewards' own handshakes may be given up later than the client's.
-        assert site.is_whole() or until(site.is_whole, deadline - time.time())
+
+        def has_counted_every_block():
+            """A steward that still waits on its own handshake takes a fragment for missing."""
+            report = site.report()
+            assert report["repair"]["degraded_blocks"] == 0, report["repair"]
+            return is_whole(report) and report["repair"]["blocks_by_margin"].get("2") == 12
+
+        until(has_counted_every_block, 45)
 
 
 @pytest.mark.parametrize("case", ["tls", "control_without_tls"])
 @pytest.mark.takes(90)
 def test_a_node_that_lost_power_during_a_handshake_is_reached_again(case):
-    """A caller whose ClientHello was acknowledged waits for the answer for ever. It has no timeout
-    and no keepalive, and sends nothing that would draw a reset. All later calls queue behind it."""
+    """A caller whose ClientHello was acknowledged sends nothing more that would draw a reset,
+    unless it has keepalives. All later calls queue behind it."""
     three_machines_hang_and_are_rebooted(tls=case == "tls")
