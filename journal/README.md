@@ -49,6 +49,7 @@ finished experiments that have been removed since.
 ## Repair
 
 - [repair](repair.md): stewards that look afresh, and nodes that pull.
+- [freeing](freeing.md): one rule before every free, and a clearance before a node leaves a slot.
 - [orphans](orphans.md): reporting and expiring sessions that have no holder left.
 - [eviction](eviction.md): nodes that lack memory choose, stewards delete, and writers wait.
 - [long-sessions](long-sessions.md): millions of blocks, without holding up a node.
@@ -162,7 +163,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L132](bug-L132-window-on-full-nodes.md): a truncation on full nodes left the window bulk.
 - [L196](bug-L196-room-only-in-a-zone-at-its-limit.md): repair stayed stuck on full nodes if the only room was in a zone at its limit.
 - [L197](bug-L197-silent-spare-given-up.md): a move gave up a spare fragment for unverified ones.
-- [L215](bug-L215-parked-as-it-returns.md): a node that was parked just as it returned was not recalled. **Open, at least in part.**
+- [L215](bug-L215-parked-as-it-returns.md): a node that was parked just as it returned was not recalled.
 - [L205](bug-L205-patience-used-up-ahead.md): a process that asked etcd ahead believed old slots unchecked.
 - [L206](bug-L206-patience-used-up-in-a-pause.md): a process that was paused after a cancelled check believed old slots unchecked.
 - [L190](bug-L190-hidden-update.md): a LangGraph update was hidden by writes that its task id already had.
@@ -348,6 +349,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [T103](bug-T103-withheld-vote.md): `status` and `ok-to-stop` counted a vote that was withheld.
 - [T104](bug-T104-stale-note-of-a-loss.md): `status` went on counting a lost block of a deleted session.
 - [T200](bug-T200-readable-as-a-loss-is-found.md): `status` called everything readable at the moment that a loss was found.
+- [T303](bug-T303-margin-behind-a-handshake.md): `status` showed too small a margin after reboots.
 
 ### The project's own tests
 

@@ -14,7 +14,8 @@ For the same reason it would not be recalled for a lost block while both other n
 With that change the drain ended in both of two runs.
 
 **Why it is safe.** Parked nodes are released by the same rule as in a slot that is not moving (R13). Ending the move for a recall gives up protection against the loss of
-a zone for a block that is lost now, and is what repair did before L196. No test covers that second part.
+a zone for a block that is lost now, and is what repair did before L196.
+`RepairTest.AMoveThatIsHeldOpenForAZone*` covers that second part, and a planted bug removes it.
 
 **Test.** `test_the_drain_of_a_node_that_was_parked_beside_an_open_move_ends` runs on real processes, and fails without the fix. In its control the
 dead holders are forgotten, which ends the moves, and then the drain.

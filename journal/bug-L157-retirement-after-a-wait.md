@@ -11,8 +11,8 @@ has lost its memory since, the swap ends no such move. The next pass decides ane
 
 **Why it is safe.** It makes a subset of the changes that it made before, under the same condition in etcd, so the models still cover it.
 
-**What remains.** A node can still fail while the swap is on its way to etcd. No protocol can exclude that. Giving up a slot or a parked node rests on all the
-other slots, and those are not asked again.
+**What remained.** Giving up a slot or a parked node rested on all the other slots, and those were not asked again. [One rule for
+freeing](freeing.md) has since replaced this fix, and closed that.
 
 **An option that lost.** The member list had the dead node only as suspected. A node behind a broken link may be suspected all the time, so that would have held up drains.
 

@@ -37,10 +37,10 @@ to a block that lacks fragments. The slot either gets its own fragment of that, 
 - **Only damage, a restart or silence puts a change off.** A node that stays silent is not listed by the next scan, and so is not asked again.
 - **Every listing of a steward now carries `integrity`.** Earlier builds ignore it. Their nodes give none without `verify`, and are not checked.
 
-## What remains
+## What remained
 
-A fragment can go bad after its verification, or after its block was rebuilt earlier in the pass. Something is always checked last.
-A slot whose list of parked nodes is full still drops a silent node unverified, if readable blocks are waiting for the slot.
+A fragment could go bad after its block was rebuilt earlier in the pass, and a slot whose list of parked nodes was full dropped a silent node
+unverified. [One rule for freeing](freeing.md) has since replaced this fix, and closed both.
 
 ## The cost
 

@@ -27,11 +27,14 @@ left where it is, and is never dropped. `spec/parking.pml` already allows a reca
 **Cost.** A session with lost blocks and a node that is up but silent holds up stops for about 80 s. That recurs with each routine pass, and with
 a new steward or news of the node.
 
-**What remains.** If the node answers only after that minute, and the member list has no news of it, only the routine pass finds it.
-Until then its blocks count as lost, as those of a node that is down do, and an allowed reboot can destroy them. `ReturningNode.ThatListsOnlyAfter*` is expected to fail.
-Waiting without a limit would let one such node hold up every stop for good. `ok-to-stop` could have the node asked once more before it says yes, which has not been tried.
+**The second fix.** That limit of a minute left the bug open: a node that answered later was found only by the routine pass, and an allowed
+reboot destroyed its blocks meanwhile. The limit was there so that one such node could not hold up every stop for good. But readers get the
+block from that node all the while, so the yes was simply wrong. The wait now has no limit. After a minute the refusal says to restart the node,
+and a node that is down ends the wait. Asking the node once more during the survey was not built: if it stays silent, the same question is left.
+
+The same mistake had three more forms, which [safe-to-stop](safe-to-stop.md#evidence-in-place-of-inference) lists.
 
 **Tests.** `test_a_node_that_is_parked_as_it_returns_is_recalled` runs on real processes. It holds the pass for 1.5 s by freezing
 a holder that has no fragment. In its control the node starts after the pass. `ReturningNode.*` has the same story and control in the
-simulator, and the missed listings. Its other cases show that stops are allowed again if the node crashes again or never lists its slot, or if
-two such nodes take turns in one slot. No test bans a parked node for being full.
+simulator, and the missed listings. Its other cases show that stops are refused while one or two such nodes never list their slot, and
+allowed again once they are down. No test bans a parked node for being full.

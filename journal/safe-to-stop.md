@@ -57,3 +57,31 @@ that gave a yes for a block that corruption had left without margin.
 - A session whose nodes are all down has no steward to speak for it. It counts as lost, and forbids no stop.
 - A fragment that is found corrupt, or that a write did not place, counts only if repair is stuck or paused. Among 60,000
   sessions, some fragment is always on its way.
+
+## Evidence in place of inference
+
+The survey said yes on four inferences. Each has a test in `evidence_test.cc` or `parked_nodes_test.cc`, except where noted.
+
+| It inferred | What went wrong | Now |
+|---|---|---|
+| A node that answers can serve (L303) | Behind a port with too small an MTU, gossip and listings pass and no fragment does. After an allowed stop, 7 to 9 of 10 sessions were unavailable (measured) | Before a yes, each member exchanges 16 KiB with four others |
+| A node that has ignored repair for a minute has nothing ([L215](bug-L215-parked-as-it-returns.md)) | An allowed reboot destroyed blocks that readers were getting from it | No limit |
+| A block whose holders are down is lost anyway | With three holders down, the third allowed reboot left seven fragments in all | A stop is refused once the block needs every one that is left |
+| A session without a majority needs no repair | A salvage can read its sealed extents, and reboots could outrun their repair (reasoned, no test) | That repair holds up a stop while it gets on |
+
+| Where the large messages go | Why not (reasoned) |
+|---|---|
+| In the survey's own requests and answers | An operator's machine with an MTU of 1,500 makes all packets small |
+| From each steward to each holder of its sessions | Up to 200 exchanges for each node and each `status`. Remembering the results would leave a window |
+| On the connection that gossip uses | A message that cannot get through blocks it, and asking would take the node down |
+| **To four fixed partners in other racks, on repair's connection, and half must answer** | Chosen. It finds a bad port or uplink, and blames only that node. One bad link between two nodes goes unnoticed, and so may a cut between two large parts of the network |
+
+The links were first tried in an empty cluster too. That proves nothing of any block, and it shifted the random numbers of every simulated test from its start.
+Several tests then failed on other luck, and two of them showed faults: one in the test, and one that [freeing](freeing.md) describes. Another
+left a block of a full cluster short of a fragment, because the only racks with room already had their own fragments of it.
+
+The padding was first a field of the message. A trace of the simulator then had 64 KB in each such line, so it became a payload.
+
+Refusing every stop while any lost block may return was not built. Three racks without power lose bulk blocks by design, and all maintenance would
+wait until somebody forgets them. For a like reason `/readyz` ignores the last hope: a tool that starts the three one after another would wait for ever at the second.
+So a rolling reboot that goes only by `/readyz` can still end that hope.

@@ -43,8 +43,8 @@ inline list_slots(set) {
   od
 }
 
-/* AS_BUILT is where src/core/repair differs. A trim's second listing leaves no stamp, and a move away
-   from a silent holder may count higher slots. In return, slots that are moving are neither trimmed
+/* AS_BUILT is where src/core/repair differs. A trim's second listing leaves no stamp, and the end of
+   a move may count higher slots. In return, slots that are moving are neither trimmed
    nor counted by a trim, and a swap compares all of the extent's slots. */
 #define unmoving (!incoming[0] | (!incoming[1] << 1) | (!incoming[2] << 2))
 

@@ -1,6 +1,5 @@
 // A node returns with the fragment that a lost block needs, and its steward misses it (L215).
 #include "core/repair/steward/safety.h"
-#include "tests/bugs/known_bug.h"
 #include "tests/core/repair/rig.h"
 
 namespace shardkeep::sim {
@@ -45,11 +44,22 @@ class ReturningNode : public RepairTest, public testing::WithParamInterface<int>
     ASSERT_TRUE(cluster().world().run_until([&] { return first_slot().parked_size() == 1; }, 5s));
   }
 
-  bool may_stop() {
+  wire::Reply ask_to_stop() {
     wire::Request request;
     request.mutable_ok_to_stop()->set_name(old[3]->name());
-    const wire::Reply reply = ask(*old[4], request);
+    return ask(*old[4], request);
+  }
+
+  bool may_stop() {
+    const wire::Reply reply = ask_to_stop();
     return reply.has_safety() && repair::is_safe(reply.safety());
+  }
+
+  // Readers get the block from that node all the while, so a reboot would destroy it.
+  void expect_stops_to_be_refused_with_advice() {
+    for (int i = 0; i < 200; ++i, run_for(7s)) ASSERT_FALSE(may_stop());
+    EXPECT_THAT(repair::why_not_safe(ask_to_stop().safety(), /*with_names=*/true),
+                testing::HasSubstr("restart that node"));
   }
 
   void expect_an_allowed_reboot_to_lose_nothing() {
@@ -99,9 +109,7 @@ TEST_P(ReturningNode, ThatWasNeverParkedAndMissesAListingIsAskedAgainToo) {
   expect_an_allowed_reboot_to_lose_nothing();
 }
 
-// It passes if a routine pass happens to come first.
 TEST_P(ReturningNode, ThatListsOnlyAfterMinutesIsAskedAgainToo) {
-  KNOWN_BUG_MAY_PASS("L215", "resume_and_read.*Actual: false");
   GatePtr deaf = hold_listings_of(*old[0]);
   old[0]->start();
   for (int i = 0; i < 1500; ++i, run_for(100ms)) deaf->break_off();
@@ -116,15 +124,16 @@ TEST_P(ReturningNode, ThatCrashesAgainHoldsUpNoStopForGood) {
   expect_stops_to_be_allowed_again();
 }
 
-TEST_P(ReturningNode, ThatStaysUpAndNeverListsHoldsUpNoStopForGood) {
+TEST_P(ReturningNode, ThatStaysUpAndNeverListsHoldsUpStopsUntilItIsStopped) {
   const GatePtr deaf = hold_listings_of(*old[0]);
   return_during_the_pass_that_parks_it();
-  EXPECT_FALSE(may_stop());
+  expect_stops_to_be_refused_with_advice();
+  old[0]->crash();
   expect_stops_to_be_allowed_again();
 }
 
 // Each is parked to make way for the other.
-TEST_P(ReturningNode, NorDoTwoSuchNodesOfOneSlot) {
+TEST_P(ReturningNode, SoDoTwoSuchNodesOfOneSlot) {
   drain_first_holder();
   run_for(1min);
   Node& second = first_holder();
@@ -134,6 +143,9 @@ TEST_P(ReturningNode, NorDoTwoSuchNodesOfOneSlot) {
   old[0]->start();
   second.start();
   run_for(5s);
+  expect_stops_to_be_refused_with_advice();
+  old[0]->crash();
+  second.crash();
   expect_stops_to_be_allowed_again();
   EXPECT_TRUE(names("s", second));
 }

@@ -99,7 +99,7 @@ class DeadSpare : public RepairTest {
 
 TEST_F(DeadSpare, IsGivenUpAfterOneVerification) { EXPECT_EQ(lose({12}), 1); }
 
-TEST_F(DeadSpare, NeedsNoVerificationIfRepairReadsEveryBlock) { EXPECT_EQ(lose({3, 12}), 0); }
+TEST_F(DeadSpare, NeedsNoMoreThanThatBesideAUsualSlot) { EXPECT_EQ(lose({3, 12}), 1); }
 
 TEST_F(DeadSpare, ControlAUsualSlotNeedsNone) { EXPECT_EQ(lose({3}), 0); }
 

@@ -61,7 +61,7 @@ plant(AForgottenDropIsNotRepeated DoesNotBringBackADroppedExtentAsAGap core/epoc
 plant(AWitnessMatchesAnyArena campaign core/store/witness.cc
   [[ && (found == digest_ || found == next_digest_)]] [[]])
 plant(ACrashCostsTheVotes campaign core/store/witness.cc [[if (!unbroken) renew(fresh);]] [[renew(fresh);]])
-plant(ANodeIsReadyBeforeItsRepair campaign core/repair/steward/readiness.cc [[if (is_safe(*held_up_by_))]] [[]])
+plant(ANodeIsReadyBeforeItsRepair campaign core/repair/steward/readiness.cc [[if (is_whole(*held_up_by_))]] [[]])
 plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile core/repair/steward/safety.cc
   [[if (const char* why = why_short(ctx, *state, votes == open.slots_size()))]] [[if (const char* why = nullptr)]])
 plant(SafetyOverlooksRepairThatIsStuck NoHolderMayStopWhileAShortWriteCannotBeCompleted core/repair/steward/safety.cc
@@ -289,17 +289,28 @@ plant(ATrimIgnoresTheStamp ALateTrimIsRefusedOnceAnotherInventoryHasCountedOnThe
 plant(AProofOutlivesAnAdoption AProofThatWasReadBeforeTheSwapDoesNotFreeARebuiltFragment
   core/holder/garbage_collector.cc [[cache_.learn(session, proof);]]
   [[for (const HoldingSnapshot& c : snapshots) if (store_.find(c.key) && is_garbage(c, proof)) store_.erase(c.key);]])
-plant(TheLastHopeOfABlockIsRetired AHolderWhoseReturnWouldBringABlockBackIsNotRetired core/repair/plan/slot_assignment.cc
-  [[!holder.is_silent() || !state.needs_silent_nodes()]] [[true]])
+plant(TheLastHopeOfABlockIsRetired AHolderWhoseReturnWouldBringABlockBackIsNotRetired core/repair/scan/extent_state.cc
+  [[unheard.holders[slot] = holder.is_silent();]] [[]])
 plant(ASilentNodeThatMakesWayIsDropped AParkedNodeThatReturnsBringsTheLostBlockBack
   core/repair/rebuild/manifest_changes.cc [[if (change.parks)]] [[if (false)]])
-plant(NoSlotKeepsASilentNodeBesideALoss histories core/repair/plan/slot_assignment.cc
-  [[return needs_place(slot, holder) && park(slot, incoming);]] [[return end_move(slot, Kind::kCancel);]])
-plant(ASilentReplacementIsDropped NoSilentNodeIsDroppedWhenTheReplacementsCrashToo core/repair/plan/slot_assignment.cc
-  [[return needs_place(slot, holder) && park(slot, incoming);]]
-  [[return holder.is_silent() && is_short_of_slots() && end_move(slot, Kind::kCancel);]])
-plant(AHolderIsRetiredThoughATaskFailed ADrainedHolderIsNotRetiredWhileOneOfItsCopiesFails
-  core/repair/steward/repair_pass.cc [[!results_.is_complete()]] [[false]])
+plant(NoSlotKeepsASilentNodeBesideALoss histories core/repair/scan/extent_state.cc
+  [[unheard.holders[slot] = holder.is_silent();]] [[]])
+plant(ASilentNodeCountsAsEmpty ASlotWithAFullListOfParkedNodesDropsNoFurtherSilentOne core/repair/scan/freeing.cc
+  [[count(possible) >= need.least]] [[false]])
+plant(AClearanceIgnoresTheRule OrItsCopyHasBecomeCorrupt core/repair/rebuild/clearance.cc
+  [[proof.refused |= needed;]] [[]])
+plant(AClearanceDoesNotVerify OrBecomeCorruptAfterThePassHasRebuiltTheBlock core/repair/rebuild/clearance.cc
+  [[.verify = true]] [[.verify = false]])
+plant(ASlowClearanceIsNotVerifiedAgain OrBecomeCorruptMeanwhile core/repair/rebuild/clearance.cc
+  [[age > kVerifyAgainAfter]] [[false]])
+plant(AClearanceAsksNoWitness OrItHasFallenSilentSinceItVerifiedAgain core/repair/rebuild/clearance.cc
+  [[waiting_.push_back(witness);]] [[;]])
+plant(AClearanceNeverExpires ASwapThatHasWaitedDoesNotRetireAHolderForOneThatHasDiedSince
+  core/repair/rebuild/manifest_changes.cc [[ctx.now() > expires]] [[false]])
+plant(AMoveForAZoneKeepsAParkedNodeOut AMoveThatIsHeldOpenForAZoneEndsIfALostBlockNeedsAParkedNode
+  core/repair/plan/slot_assignment.cc [[state.needs_silent_nodes() && returned_to(slot)]] [[false]])
+plant(SpreadingOverFewZonesNeedsNoRoom NorWhileThereAreFewerThanEightZones core/repair/plan/repair_plan.cc
+  [[ || !state.zones.is_promised()]] [[]])
 plant(APassRunsAllItsTasks AWriteIsLookedAtWithinSecondsWhileALongRepairRuns
   core/repair/rebuild/repair_tasks.cc [[ctx_.now() > last_start_]] [[false]])
 plant(ASlowReservationIsNotChecked AStewardChecksASuccessorWhoseReservationTookLong
@@ -382,6 +393,10 @@ plant(ANodeThatIsMerelyDownIsNoReasonToWait campaign core/repair/steward/safety.
   [[return state.waiting ? kInGrace : kUnderRepair;]] [[return state.waiting ? nullptr : kUnderRepair;]])
 plant(ARepairWithoutRoomIsNoReasonToWait campaign core/repair/steward/safety.cc
   [[if (is_stuck) return state.blocked_reason.c_str();]] [[if (is_stuck) return nullptr;]])
+plant(ASurveyTriesOnlySmallMessages LargePacketsWithinARackProveNothingOfItsUplink core/repair/steward/safety.cc
+  [[set_tries_links(sum.has_margin())]] [[set_tries_links(false)]])
+plant(AStopMayTakeALastHope IsNotDestroyedByRebootsThatWereAllowed core/repair/steward/safety.cc
+  [[state->is_on_last_hope]] [[false]])
 plant(AGraceCountsAsARepair NothingMayStopBetweenTheEndOfAGraceAndTheEndOfTheRepair
   core/repair/steward/repair_pass.cc [[ && !is_held_up]] [[]])
 plant(ASilentNodeIsEmpty campaign io/monitor/repair_totals.cc [[drain->second.silent_nodes +=]] [[]])

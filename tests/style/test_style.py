@@ -36,13 +36,13 @@ PARTS = {
     },
     "core/repair/detect": {
         *("bulk_notes", "damage_reporter", "handicap", "loss_notes", "orphan_sweeper", "scrubber"),
-        "total_loss",
+        *("total_loss", "link_check"),
     },
     "core/repair/scan": {"block_table", "log_summary", "extent_state", "slot_zones"},
     "core/repair/plan": {"guests", "repair_plan", "slot_assignment", "task_list"},
     "core/repair/rebuild": {
         *("rebuilder", "repair_tasks", "manifest_changes", "trim", "balance", "zones", "helpers"),
-        "verify_again",
+        "clearance",
     },
     "core/repair/steward": {"steward", "safety", "readiness"},
     "core/repair/eviction": {"evictor"},

@@ -20,8 +20,10 @@ Repair::Repair(Context& client, Catalog& catalog, Membership& membership, Manife
                ManifestCache& cache, Storage& store, uint32_t batch_records)
     : runtime_(client.runtime),
       health_(runtime_, catalog, membership, [this](const auto& nodes) { on_health(nodes); }),
+      departures_(runtime_.clock, catalog, membership),
       backlog_(runtime_.clock, membership, cache, health_),
-      ctx_{runtime_, client, membership, manifests, cache, store, health_, backlog_, batch_records},
+      ctx_{runtime_, client,  membership,  manifests, cache,
+           store,    health_, departures_, backlog_,  batch_records},
       damage_reporter_(ctx_),
       loss_notes_(ctx_),
       bulk_notes_(ctx_),
@@ -32,11 +34,18 @@ Repair::Repair(Context& client, Catalog& catalog, Membership& membership, Manife
       help_(ctx_),
       scrubber_(runtime_, store),
       handicap_(ctx_, catalog),
+      link_check_(ctx_),
       admin_(membership) {
   client.trusts_marks = false;
 }
 
 void Repair::on_health(const std::set<NodeId>& nodes) {
+  // A machine that reboots closes no connection, so the first call on each would fail.
+  for (const NodeId node : nodes) {
+    const KnownMember* known = ctx_.membership.find(node);
+    if (known && known->emptied_at >= members_changed_at_)
+      ctx_.client.peers.reconnect(known->member().address());
+  }
   members_changed_at_ = ctx_.now();
   backlog_.on_health(nodes);
   steward_.on_health(nodes);
@@ -60,6 +69,18 @@ void Repair::notify_its_rack(const KnownMember& returned) {
   for (const Rack::Node& node : topology->racks()[*topology->index_of(rack)].nodes) {
     ctx_.peer(node.id).tell(request);
   }
+}
+
+void Repair::answer_survey(const wire::NodeStatus& question, Responder respond) {
+  const auto answer = [this, stopping = question.stopping(),
+                       respond = std::move(respond)](bool links_work) {
+    wire::Reply reply;
+    *reply.mutable_safety() = judge(stopping);
+    if (!links_work)
+      reply.mutable_safety()->add_nodes_with_bad_links(ctx_.membership.self().name());
+    respond(reply, {});
+  };
+  question.tries_links() ? link_check_.run(answer) : answer(true);
 }
 
 // Without a view, the answer counts for nothing.
@@ -145,9 +166,9 @@ bool Repair::handle(const wire::Request& request, Responder& respond) {
     health_.hear(request.penalty());
     respond({}, {});
   } else if (request.node_status().has_stopping()) {
-    wire::Reply reply;
-    *reply.mutable_safety() = judge(request.node_status().stopping());
-    respond(reply, {});
+    answer_survey(request.node_status(), std::move(respond));
+  } else if (request.has_echo()) {
+    respond({}, link_check_.echo());
   } else if (request.has_alert()) {
     respond(steward_.alert(request.alert()), {});
   } else if (request.has_protect()) {

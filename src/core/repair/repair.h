@@ -5,6 +5,7 @@
 #include "core/repair/detect/bulk_notes.h"
 #include "core/repair/detect/damage_reporter.h"
 #include "core/repair/detect/handicap.h"
+#include "core/repair/detect/link_check.h"
 #include "core/repair/detect/loss_notes.h"
 #include "core/repair/detect/orphan_sweeper.h"
 #include "core/repair/detect/scrubber.h"
@@ -43,12 +44,14 @@ class Repair {
 
  private:
   void on_health(const std::set<NodeId>& nodes);
+  void answer_survey(const wire::NodeStatus& question, Responder respond);
   wire::Safety judge(const std::string& stopping);
   void add_sessions_in_doubt(wire::Safety& safety);
   void notify_its_rack(const KnownMember& returned);
 
   Runtime runtime_;
   Health health_;
+  Departures departures_;
   CatalogBacklog backlog_;
   RepairContext ctx_;
   DamageReporter damage_reporter_;
@@ -61,6 +64,7 @@ class Repair {
   HelpService help_;
   Scrubber scrubber_;
   Handicap handicap_;
+  LinkCheck link_check_;
   AdminService admin_;
   Time members_changed_at_ = Time::max();
 };

@@ -46,8 +46,7 @@ inline constexpr uint64_t kPenaltyReporters = 16;
 inline constexpr Duration kBannedFor = 20s;
 // A node that is up, and has been silent where a block needs it, is asked again after this long.
 inline constexpr Duration kAskAgainAfter = 20s;
-// Its sessions wait for it while it has not been silent for longer than this, so that one which
-// never answers does not hold up every stop. A silence after a long pause counts as a new one.
+// After this long it is reported, and holds up no drain. A silence after a long pause is a new one.
 inline constexpr Duration kWaitForSilentMember = 1min;
 inline constexpr Duration kForgetSilenceAfter = 5min;
 
@@ -115,8 +114,12 @@ inline constexpr uint32_t kBlocksCutAtOnce = 65'536;
 inline constexpr Duration kTrimTimeout = 2s;
 inline constexpr Duration kRetryTrimAfter = 10s;
 // A trim that has taken longer than this verifies again before it frees anything. Most take a few
-// round trips. Likewise, a pass then has a slot's node verify again before the other one goes.
+// round trips. So does a clearance.
 inline constexpr Duration kVerifyAgainAfter = 250ms;
+// A clearance that has taken longer than this ends with a round that shows its nodes to be alive.
+inline constexpr Duration kConfirmAfter = 20ms;
+// A swap that has waited this long for its turn at etcd, or for a read, needs a new clearance.
+inline constexpr Duration kClearanceLasts = 1s;
 // How long to wait for nodes to report their free memory. Silent ones are left out.
 inline constexpr Duration kFreeMemoryTimeout = 500ms;
 // How long the proof of a total loss waits for an extent's holders to say that they hold nothing.
@@ -304,6 +307,13 @@ inline constexpr int kSurveyRounds = 5;
 inline constexpr Duration kSurveyRoundPause = 100ms;
 // A yes takes two passes that agree. If no two of so many do, the answer is no.
 inline constexpr int kSurveyPasses = 4;
+// Before a yes, each member exchanges messages of this size with members in this many other
+// racks. It fills a jumbo frame, and costs the member 128 KiB of traffic.
+inline constexpr size_t kEchoBytes = 16 * kKiB;
+inline constexpr size_t kEchoPartners = 4;
+// That has to end before the survey gives up on the member. The survey asks once more if it fails.
+inline constexpr Duration kEchoTimeout = 1500ms;
+inline constexpr size_t kMaxAskersOfALinkCheck = 1024;
 // A secure node's wall clock is wrong if it is this far from the median. That is far more than an
 // answer takes, and little beside the life of a token.
 inline constexpr Duration kMaxClockSkew = 1min;

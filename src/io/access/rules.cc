@@ -80,6 +80,7 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kEvict:
     case Request::kMakeRoom:
     case Request::kHelp:
+    case Request::kEcho:
     case Request::kFindSlots:
     case Request::kPenalty:
       break;

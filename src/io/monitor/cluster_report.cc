@@ -154,6 +154,9 @@ void sum_up(ClusterReport& cluster) {
   for (const std::string& name : cluster.safety.nodes_with_other_keys()) {
     cluster.alarms.push_back(fmt::format("{}: {}", name, repair::kOtherKeys));
   }
+  for (const std::string& name : cluster.safety.nodes_with_bad_links()) {
+    cluster.alarms.push_back(fmt::format("{}: {}", name, repair::kBadLinks));
+  }
   // A node that etcd refuses has said so in its own alarm.
   const auto is_refused = [](const ClusterReport::Node& node) {
     return node.report.etcd_refuses_writes() && !node.report.etcd_out_of_reach();

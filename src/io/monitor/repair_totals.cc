@@ -35,6 +35,9 @@ std::string why_not_known(const wire::Safety& safety) {
   if (!safety.nodes_with_other_keys().empty()) {
     return printable(safety.nodes_with_other_keys(0)) + " has other token keys";
   }
+  if (!safety.nodes_with_bad_links().empty()) {
+    return printable(safety.nodes_with_bad_links(0)) + " cannot exchange large messages";
+  }
   if (safety.unseen_racks() == 0) return "the nodes are still checking their sessions";
   return fmt::format("nodes in {} are down", counted(safety.unseen_racks(), "rack", "racks"));
 }

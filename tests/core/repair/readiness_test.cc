@@ -300,8 +300,10 @@ TEST_F(Readiness, NothingMayStopWhileAStewardHasNotHeardOfAReboot) {
   Node& deaf = steward("s");
   std::vector<Node*> others = holders("s");
   std::erase(others, &deaf);
-  const GatePtr news = cluster().network().hold(
-      to(deaf.host()) & (requests(wire::Request::kGossip) | replies(wire::Request::kGossip)));
+  const Match from_etcd = [](const Packet& packet) { return packet.request == nullptr; };
+  const GatePtr news =
+      cluster().network().hold(to(deaf.host()) & (requests(wire::Request::kGossip) |
+                                                  replies(wire::Request::kGossip) | from_etcd));
   others[0]->crash();
   others[0]->wipe();
   others[0]->start();

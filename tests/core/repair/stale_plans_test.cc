@@ -169,8 +169,8 @@ TEST_F(LongMove, EndsThoughItsNodeIsSlowAndTheOwnerKeepsOverwriting) {
   EXPECT_EQ(count("repair.failed_changes"), 0);
 }
 
-// The new holder has all that the old one has, but no room for a fragment that both lack. The swap
-// that would retire the old one fails, so the pass goes on, and then looks for a node with room.
+// The new holder has all that the old one has, but no room for a fragment that both lack. It falls
+// silent while the pass waits for that task, after which the pass would look for a node with room.
 TEST_F(RepairTest, AMoveOffAFullNodeDoesNotRetireAHolderForOneThatHasDied) {
   start({.racks = 15, .arena_bytes = kMiB, .small_nodes = 1});
   Node& small = cluster().nodes()[0];
@@ -190,13 +190,9 @@ TEST_F(RepairTest, AMoveOffAFullNodeDoesNotRetireAHolderForOneThatHasDied) {
   steer([&](wire::Steer& s) { s.set_drain(old.name()); });
   ASSERT_TRUE(within(10s, [&] { return answers->held().size() == 2; }));
   cluster().add_node("new");
-  GatePtr swaps = cluster().network().hold(etcd_writes() & from(steward("s").host()));
   answers->drop();
   steer([](wire::Steer& s) { s.set_eager(true); });  // The steward begins another pass.
   ASSERT_TRUE(within(20s, [&] { return !answers->held().empty(); }));
-  ASSERT_EQ(count("repair.failed_changes"), 1);
-  swaps->drop();
-  swaps.reset();
   GatePtr silence = cluster().network().hold(to(small.host()));
   answers.reset();
   run_for(2s);

@@ -96,5 +96,23 @@ TEST_F(CrowdedZones, NothingMovesToZonesThatHaveNoRoomUntilTheyHaveSome) {
   EXPECT_EQ(most_slots_in_a_zone("large"), 2);
 }
 
+// No extent counts as crowded then, so a target needs room for all that a holder has.
+TEST_F(CrowdedZones, NorWhileThereAreFewerThanEightZones) {
+  ScriptedSession large = fill("large", 0, 0);
+  ASSERT_TRUE(large.append(text_of("x", 512 * kKiB)).ok());  // In fragments of 64 KiB.
+  const std::string placed = manifest("large").SerializeAsString();
+  Node& added = cluster().add_node("new", "new-zone");
+  const auto resize = [&](size_t bytes) {
+    added.crash();
+    added.set_memory(Memory(bytes));
+    added.start();
+  };
+  resize(64 * kKiB);
+  run_for(1h);
+  EXPECT_EQ(manifest("large").SerializeAsString(), placed);
+  resize(cluster().shape().arena_bytes);
+  EXPECT_TRUE(within(30min, [&] { return names("large", added); }));
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "core/catalog/departures.h"
 #include "core/holder/manifest_cache.h"
 #include "core/repair/context/catalog_backlog.h"
 #include "core/repair/context/health.h"
@@ -30,6 +31,7 @@ struct RepairContext {
   ManifestCache& cache;
   Storage& store;
   Health& health;
+  Departures& departures;
   const CatalogBacklog& backlog;
   uint32_t batch_records;  // See ServerSettings.
   // Something has failed that needs etcd. detect/handicap.h finds out whose fault that is.

@@ -1,5 +1,6 @@
 #include "core/repair/plan/gc_plan.h"
 
+#include "base/check.h"
 #include "core/paxos/mark.h"
 
 namespace shardkeep::repair {
@@ -15,10 +16,13 @@ void release(RepairContext& ctx, const ExtentState& state, const NodeInventory& 
   wire::Request request;
   wire::Release& release = *request.mutable_release();
   release.set_recoveries(recoveries);
+  const Copies all{.going = SlotMask().set()};
   for (const ListedRecord& record : garbage.abandoned) {
+    check(still_needed(state.header_need(record), all).none(), "no reader needs a freed header");
     if (contents.has_header(record)) *release.add_abandoned() = record_ref(record.id);
   }
   for (const ListedRecord& record : garbage.superseded) {
+    check(still_needed(state.fragment_need(record), all).none(), "no reader needs a freed version");
     if (contents.has_fragment(record)) *release.add_superseded() = record_ref(record.id);
   }
   if (release.abandoned().empty() && release.superseded().empty()) return;

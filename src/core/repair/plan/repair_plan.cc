@@ -103,13 +103,14 @@ class RestorePlanner : Planning {
     if (left == to_rebuild) plan_spread(record, index);  // Only guests are left.
   }
 
-  // A slot that is moving counts only if the node that is to keep it has the fragment. Another
-  // steward may be about to end the move, and take the block for bulk.
+  // A slot that is moving counts only if each node that may keep it has the fragment. Another
+  // steward may be about to end the move or call it off, and take the block for bulk.
   bool is_protected(const LiveRecord& record) const {
     SlotMask lasting = record.holders.fragment;
     for (int slot = 0; slot < state.width(); ++slot) {
-      if (state.moving[slot] && !state.extent.slots(slot).reversed())
-        lasting[slot] = record.incoming.fragment[slot];
+      if (!state.moving[slot] || state.extent.slots(slot).reversed()) continue;
+      lasting[slot] = record.incoming.fragment[slot] &&
+                      (lasting[slot] || !state.contents.slots[slot].holder.is_listed());
     }
     return state.racks_of(lasting) >= critical_spread(state.extent.code()).least;
   }
@@ -254,6 +255,7 @@ Pending plan_batch(RepairContext& ctx, const ScanResult& scan, RepairPlan& plan,
     if (step.begin == 0) {
       task_list.assignments.push_back(assign_slots(planning));
       note_forgery(planning);
+      plan.is_on_last_hope |= planning.state.is_on_last_hope;
     }
     plan_gc(planning, step);
     RestorePlanner(planning).run(step);

@@ -3,7 +3,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -12,15 +11,6 @@
 #include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
-
-// A node's answer for one slot of an extent, which can be verified later (verify_again.h).
-struct ListedSlot {
-  int slot = 0;
-  NodeId node{};
-  uint64_t integrity = 0;
-  auto operator<=>(const ListedSlot&) const = default;
-};
-using ListedSlots = std::map<ExtentId, std::set<ListedSlot>>;
 
 // A change to one slot of a sealed extent (R13).
 struct SlotChange {
@@ -42,13 +32,12 @@ struct SlotChange {
   Incarnation incarnation{};       // With kRetire: the incarnation that has the copy.
   bool parks = false;              // With kRetire and kCancel: the node that leaves is parked.
   std::optional<int> parked;       // With kRecall and kUnpark: which of them.
-  NodeId counts_on{};  // A node that has answered, and for whose sake the slot's other one goes.
-  Time as_of = Time::max();  // Its answer is no older than this.
-  uint64_t integrity = 0;    // What that answer began with. A node of an earlier build gives none.
-  // The node that goes may have fragments that nothing replaces, so the other slots must suffice.
-  bool counts_on_others = false;
 
-  bool is_late(Time now) const { return counts_on != NodeId{} && as_of < now - kVerifyAgainAfter; }
+  // Such a change is only a proposal until it has a clearance (rebuild/clearance.h).
+  bool takes_out_a_node() const {
+    return kind == Kind::kVacate || kind == Kind::kUnpark ||
+           (!parks && (kind == Kind::kRetire || kind == Kind::kCancel));
+  }
 };
 
 // The fragments of one session that a holder has, and those that it is to rebuild. A guest's are
@@ -91,9 +80,8 @@ struct RepairPlan {
   bool has_work = false;  // Either of those, `last_changes`, or tasks in some batch.
   // The moves that will be complete once every task has succeeded.
   std::vector<SlotChange> changes_after_tasks;
-  // Those that need no task, but count on other slots. No task waits until these are verified.
+  // Those that take out a node and that no repair is waiting for, so no task waits for their proof.
   std::vector<SlotChange> last_changes;
-  ListedSlots listed;  // Of the extents in which some change counts on other slots.
 
   Loads loads;
   Shortages shortages;
@@ -102,6 +90,7 @@ struct RepairPlan {
   bool unsure = false;       // The member list and a holder's answer, or its silence, disagree.
   // The loss of a crowded zone would lose a block.
   bool is_crowded = false;
+  bool is_on_last_hope = false;  // As in ExtentState.
   std::optional<Time> grace_ends;
   std::string blocked_reason;  // In words, for an operator.
 };

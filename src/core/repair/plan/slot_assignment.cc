@@ -20,8 +20,11 @@ constexpr const char* kNoZones =
     "moving it would put more into one zone than it can lose: add racks to the smaller zones, "
     "bring nodes back, or stop and `shardkeep forget` the nodes of zones that are to go";
 constexpr const char* kTooManyParked =
-    "a slot cannot keep more silent nodes that might bring back a lost block: start them, "
+    "a slot cannot keep more silent nodes that may have what a block lacks: start them, "
     "`shardkeep forget` those that are gone, or overwrite or truncate the lost blocks";
+constexpr const char* kUnheard =
+    "a node that may have a lost block's fragment is up, but does not answer repair: mend the "
+    "network or restart that node";
 
 std::vector<NodeId> candidates_for(RepairContext& ctx, const FitnessOf& fitness_of,
                                    const wire::Manifest& manifest, const wire::Extent& extent,
@@ -71,23 +74,7 @@ class SlotAssigner : Planning {
   // Whether a silent node of this slot might have something that the others cannot do without, or
   // that a block still lacks. Such a node is never removed from the manifest (R13).
   bool may_need_silent_node(int slot) const {
-    return state.needs_silent_nodes() || state.could_add[slot];
-  }
-
-  // Whether a node that leaves the slot may take a fragment along, of a block that only seems to
-  // have its n. A block that lacks some needs no such care, because its rebuild reads and checks it
-  // (R13).
-  bool counts_on_others(int slot, bool is_silent) {
-    if (!state.has_surplus[slot] && !(is_silent && state.lacks_a_whole_block[slot])) return false;
-    const auto note = [this](const NodeInventory& answer) {
-      if (answer.is_listed())
-        plan.listed[state.id].insert({answer.slot, answer.node, answer.integrity});
-    };
-    for (const auto& [holder, incoming] : state.contents.slots) {
-      note(holder);
-      if (incoming) note(*incoming);
-    }
-    return true;
+    return state.needs_silent_nodes() || state.needs_its_silent_nodes[slot];
   }
 
   template <typename Predicate>
@@ -106,14 +93,15 @@ class SlotAssigner : Planning {
     });
   }
 
-  // Lost blocks hold up no stop, and bring no further pass. But a block is not known to be lost
-  // while a node that may have its fragment is up and has not been listed, and no news of that node
-  // is to come. The only node of a slot is waited for in `assign_settled`.
+  // Lost blocks hold up no stop, and bring no further pass. But a block may well be readable while
+  // a node that may have its fragment is up and has not been listed, however long that lasts, and
+  // no news of that node is to come. The only node of a slot is waited for in `assign_settled`.
   void wait_for_unheard_members(int slot) {
     if (!state.is_whole_inventory() || !state.needs_silent_nodes()) return;
     const auto wait_for = [this](NodeId node) {
-      const std::optional<Time> again = ctx.health.ask_again_at(node);
-      if (again && !ctx.health.has_long_been_silent(node)) wait_until(*again);
+      if (!ctx.membership.is_up(node)) return;
+      wait_until(ctx.health.ask_again_at(node).value_or(ctx.now() + kAskAgainAfter));
+      if (ctx.health.has_long_been_silent(node)) plan.blocked_reason = kUnheard;
     };
     for (const wire::Holder& parked : state.extent.slots(slot).parked())
       wait_for(NodeId{parked.node()});
@@ -130,10 +118,7 @@ class SlotAssigner : Planning {
 
   bool recalls_or_unparks(int slot) {
     if (state.extent.slots(slot).parked().empty() || !state.is_whole_inventory()) return false;
-    if (!may_need_silent_node(slot))
-      return change({.kind = Kind::kUnpark,
-                     .slot = slot,
-                     .counts_on_others = counts_on_others(slot, /*is_silent=*/true)});
+    if (!may_need_silent_node(slot)) return change_last({.kind = Kind::kUnpark, .slot = slot});
     const std::optional<int> returned = returned_to(slot);
     return returned && change({.kind = Kind::kRecall, .slot = slot, .parked = returned});
   }
@@ -148,11 +133,7 @@ class SlotAssigner : Planning {
       assignment_.awaited.set(slot);
     } else if (gives_up(slot, holder)) {
       assignment_.given_up.set(slot);
-      if (!state.indispensable[slot]) {
-        change({.kind = Kind::kVacate,
-                .slot = slot,
-                .counts_on_others = counts_on_others(slot, /*is_silent=*/false)});
-      }
+      if (!state.indispensable[slot]) change_last({.kind = Kind::kVacate, .slot = slot});
     } else if (holder.is_listed() || (!holder.is_silent() && !state.is_open)) {
       assignment_.targets[slot] = &holder;
       note_shortage(holder, std::nullopt);
@@ -305,14 +286,10 @@ class SlotAssigner : Planning {
       if (is_kept && !holder.is_silent()) return;
       if (!is_kept && (!holder.is_silent() || !state.needs_silent_nodes())) {
         if (has_all) return void(end_move(slot, Kind::kRetire));
-        plan.changes_after_tasks.push_back(
-            {.kind = Kind::kRetire,
-             .extent = state.id,
-             .slot = slot,
-             .incarnation = incoming.incarnation,
-             .counts_on = incoming.node,
-             .integrity = incoming.integrity,
-             .counts_on_others = counts_on_others(slot, holder.is_silent())});
+        plan.changes_after_tasks.push_back({.kind = Kind::kRetire,
+                                            .extent = state.id,
+                                            .slot = slot,
+                                            .incarnation = incoming.incarnation});
       } else if (state.needs_silent_nodes() && needs_place(slot, incoming)) {
         park(slot, holder);
       } else if (has_all && !state.extent.slots(slot).reversed()) {
@@ -327,16 +304,14 @@ class SlotAssigner : Planning {
   bool keeps_for_a_zone(int slot, const NodeInventory& holder,
                         const NodeInventory& incoming) const {
     if (state.needs_silent_nodes() && returned_to(slot)) return false;
-    return state.held_back[slot] && is_member(holder.node) && !ctx.health.is_drained(holder.node) &&
-           !ctx.health.is_drained(incoming.node);
+    return state.held_back[slot] && !ctx.health.is_forgotten(holder.node) &&
+           !ctx.health.is_drained(holder.node) && !ctx.health.is_drained(incoming.node);
   }
 
   // For an incoming holder that is silent, or has no room for the slot.
   bool cancels(int slot, const NodeInventory& holder, const NodeInventory& incoming) {
     if (!incoming.is_silent() || !may_need_silent_node(slot)) return end_move(slot, Kind::kCancel);
-    if (state.needs_silent_nodes()) return needs_place(slot, holder) && park(slot, incoming);
-    // Every block can be rebuilt without it, so a full list must not hold up their repair.
-    return may_park(slot) ? park(slot, incoming) : end_move(slot, Kind::kCancel);
+    return (!state.needs_silent_nodes() || needs_place(slot, holder)) && park(slot, incoming);
   }
 
   // Whether the slot needs the place of its silent node, beside this other one, for a third.
@@ -354,7 +329,7 @@ class SlotAssigner : Planning {
     if (!state.is_whole_inventory()) return false;
     std::optional<int> recalled;
     if (!may_park(slot) && !(recalled = returned_to(slot))) {
-      const auto gone = find_parked(slot, [this](NodeId node) { return !is_member(node); });
+      const auto gone = find_parked(slot, [&](NodeId n) { return ctx.health.is_forgotten(n); });
       if (gone) return change({.kind = Kind::kUnpark, .slot = slot, .parked = gone});
       plan.blocked_reason = kTooManyParked;
       return false;
@@ -364,8 +339,6 @@ class SlotAssigner : Planning {
     if (!end_move(slot, silent.is_incoming ? Kind::kCancel : Kind::kRetire, true)) return false;
     return !recalled || change({.kind = Kind::kRecall, .slot = slot, .parked = recalled});
   }
-
-  bool is_member(NodeId node) const { return ctx.membership.find(node) != nullptr; }
 
   // Whether readable blocks need more slots than answer.
   bool is_short_of_slots() const {
@@ -379,30 +352,26 @@ class SlotAssigner : Planning {
 
   bool has_caught_up(int slot, const NodeInventory& holder) const {
     if (state.incoming_lack.header[slot]) return false;
-    return !(holder.is_silent() ? state.incoming_could_add : state.incoming_lack.fragment)[slot];
+    return !(holder.is_silent() ? state.needs_its_silent_nodes
+                                : state.incoming_lack.fragment)[slot];
   }
 
   bool end_move(int slot, Kind kind, bool parks = false) {
-    const auto& [holder, incoming] = state.contents.slots[slot];
-    const NodeInventory& kept = kind == Kind::kCancel ? holder : *incoming;
-    const bool drops_one = !parks && kind != Kind::kReverse;
-    const NodeInventory& leaving = kind == Kind::kCancel ? *incoming : holder;
+    if (!state.is_whole_inventory()) return false;
+    const std::optional<NodeInventory>& incoming = state.contents.slots[slot].incoming;
+    const SlotChange ending{
+        .kind = kind, .slot = slot, .incarnation = incoming->incarnation, .parks = parks};
     // A repair that could use the slot must not wait for a node that takes nothing to be removed.
-    const bool can_wait = drops_one && !(state.could_add[slot] && !incoming->is_listed());
-    return state.is_whole_inventory() &&
-           change({.kind = kind,
-                   .slot = slot,
-                   .incarnation = incoming->incarnation,
-                   .parks = parks,
-                   .counts_on = drops_one && kept.is_listed() ? kept.node : NodeId{},
-                   .integrity = kept.integrity,
-                   .counts_on_others = can_wait && counts_on_others(slot, leaving.is_silent())});
+    const bool is_awaited = state.could_add[slot] && !incoming->is_listed();
+    return ending.takes_out_a_node() && !is_awaited ? change_last(ending) : change(ending);
   }
 
-  bool change(SlotChange change) {
+  bool change(const SlotChange& change) { return add(change, plan.changes); }
+  bool change_last(const SlotChange& change) { return add(change, plan.last_changes); }
+
+  bool add(SlotChange change, std::vector<SlotChange>& changes) {
     change.extent = state.id;
-    if (scan.may_swap)
-      (change.counts_on_others ? plan.last_changes : plan.changes).push_back(change);
+    if (scan.may_swap) changes.push_back(change);
     return scan.may_swap;
   }
 

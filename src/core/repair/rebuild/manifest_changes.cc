@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "core/paxos/mark.h"
 #include "core/paxos/roll.h"
 #include "core/repair/context/questions.h"
@@ -41,44 +42,14 @@ void unpark(wire::Slot& slot, const SlotChange& change) {
 class ChangeSlots : public Operation {
  public:
   ChangeSlots(RepairContext& ctx, wire::Manifest manifest, std::vector<SlotChange> changes,
-              std::optional<wire::Roll> unsealed, Callback<Ok> done)
+              Clearance clearance, std::optional<wire::Roll> unsealed, Callback<Ok> done)
       : ctx_(ctx),
+        clearance_(std::move(clearance)),
         unsealed_(std::move(unsealed)),
         before_(std::move(manifest)),
         after_(before_),
         changes_(std::move(changes)),
         done_(std::move(done)) {
-    confirm();
-  }
-
- private:
-  // A pass may have waited for other nodes or for its tasks. A node that has failed meanwhile must
-  // not take the place of one that has the only other copy (R13).
-  void confirm() {
-    std::set<NodeId> nodes;
-    for (const SlotChange& change : changes_) {
-      if (change.is_late(ctx_.now())) nodes.insert(change.counts_on);
-    }
-    if (nodes.empty()) return apply();
-    Questions pings;
-    for (const NodeId node : nodes) pings.emplace_back(node, wire::Request()).second.mutable_ping();
-    step_ = ask_all(ctx_, pings, flow::kSilenceBeforeLost, [this](const Replies& replies) {
-      // The other answers have aged while one was awaited, so all are left to the next pass.
-      if (std::ranges::any_of(replies, [](auto& r) { return r.status() != wire::Reply::OK; }) ||
-          std::ranges::any_of(changes_, [this](auto& c) { return counts_on_an_emptied_node(c); })) {
-        ctx_.runtime.counters.add("repair.moves_not_ended");
-        std::erase_if(changes_, [](auto& change) { return change.counts_on != NodeId{}; });
-      }
-      apply();
-    });
-  }
-
-  bool counts_on_an_emptied_node(const SlotChange& change) const {
-    const KnownMember* known = ctx_.membership.find(change.counts_on);
-    return known && known->emptied_at > change.as_of;
-  }
-
-  void apply() {
     for (const SlotChange& change : changes_) {
       if (change.kind == Kind::kNoteForgery) {
         extent_in(after_, raw(change.extent))->set_forged(true);
@@ -101,6 +72,7 @@ class ChangeSlots : public Operation {
         });
   }
 
+ private:
   wire::Slot& slot_of(const SlotChange& change) {
     return *extent_in(after_, raw(change.extent))->mutable_slots(change.slot);
   }
@@ -129,7 +101,7 @@ class ChangeSlots : public Operation {
         end_move(slot, {.kind = Kind::kCancel});
       }
     }
-    step_ = swap_slots(ctx_, before_, after_, unsealed_, std::move(done_));
+    step_ = swap_slots(ctx_, before_, after_, unsealed_, std::move(done_), clearance_);
   }
 
   // A node that is full for new data still qualifies, because it may have its reserve for repair
@@ -153,6 +125,7 @@ class ChangeSlots : public Operation {
   }
 
   RepairContext& ctx_;
+  const Clearance clearance_;
   const std::optional<wire::Roll> unsealed_;
   const wire::Manifest before_;
   wire::Manifest after_;
@@ -167,6 +140,7 @@ class Roll : public Operation {
   Roll(RepairContext& ctx, wire::SessionView view, const std::vector<NodeId>& avoid,
        std::vector<SlotChange> changes, Callback<Ok> done)
       : ctx_(ctx), view_(std::move(view)), changes_(std::move(changes)), done_(std::move(done)) {
+    std::erase_if(changes_, [](const SlotChange& change) { return change.takes_out_a_node(); });
     const BannedNodes banned{.avoid = avoid, .even_if_full = true};
     step_ = find_successor(ctx.client, view_, banned, [this](Result<SuccessorSearch> found) {
       if (!found) return finish(done_, found.error());
@@ -191,10 +165,8 @@ class Roll : public Operation {
       return !extent || !have_same_slots(*extent, *find_extent(view_.manifest(), change.extent));
     });
     if (next.manifest().recoveries() != view_.manifest().recoveries()) changes_.clear();
-    // An owner may be waiting for the seal, so there is no time to verify the copies again (R13).
-    std::erase_if(changes_, [this](const SlotChange& c) { return c.is_late(ctx_.now()); });
-    step_ = std::make_unique<ChangeSlots>(ctx_, next.manifest(), changes_, next.unsealed(),
-                                          std::move(done_));
+    step_ = std::make_unique<ChangeSlots>(ctx_, next.manifest(), changes_, Clearance(),
+                                          next.unsealed(), std::move(done_));
   }
 
   void end(const wire::SessionView& view) {
@@ -240,13 +212,15 @@ class DeleteIfIdle : public Operation {
 }  // namespace
 
 Pending change_slots(RepairContext& ctx, wire::Manifest manifest, std::vector<SlotChange> changes,
-                     Callback<Ok> done) {
-  return std::make_unique<ChangeSlots>(ctx, std::move(manifest), std::move(changes), std::nullopt,
-                                       std::move(done));
+                     Clearance clearance, Callback<Ok> done) {
+  return std::make_unique<ChangeSlots>(ctx, std::move(manifest), std::move(changes),
+                                       std::move(clearance), std::nullopt, std::move(done));
 }
 
 Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire::Manifest& after,
-                   const std::optional<wire::Roll>& unsealed, Callback<Ok> done) {
+                   const std::optional<wire::Roll>& unsealed, Callback<Ok> done,
+                   const Clearance& clearance) {
+  check(clearance.covers(before, after), "no node leaves a slot without a clearance");
   // A copy of the manifest in which a move has not ended yet still leads to all the data. So if
   // moves only end, only the nodes of those slots are told.
   std::set<NodeId> concerned;
@@ -261,7 +235,8 @@ Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire:
       concerned.insert({NodeId{old.holder().node()}, NodeId{old.incoming().node()}});
     }
   }
-  const auto edit = [before, after, unsealed, tells_all](wire::Manifest& latest) {
+  const auto edit = [=, &ctx, expires = clearance.expires](wire::Manifest& latest) {
+    if (ctx.now() > expires) return EditAction::kLeave;
     // A copy leaves out superseded fragments, which a recovery may have made live again (R8).
     if (latest.recoveries() != before.recoveries()) return EditAction::kLeave;
     bool has_changed = unsealed && seal_reserved(latest, *unsealed);

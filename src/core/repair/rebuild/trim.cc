@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "core/paxos/rounds.h"
 #include "core/repair/context/questions.h"
 #include "core/repair/tuning.h"
@@ -83,6 +84,8 @@ class Trim : public Operation {
       const auto record = contents_of(inventory, surplus.extent).find(surplus.record);
       const SlotMask held = record ? record->holders.fragment : SlotMask();
       spare &= surplus_of(held, surplus.wanted, surplus.staying);
+      const Copies copies{.staying = held & surplus.staying & ~spare, .going = spare};
+      check(still_needed({surplus.wanted}, copies).none(), "a trim leaves a block whole");
     }
     return spare;
   }
@@ -111,11 +114,13 @@ class Trim : public Operation {
       const NodeId holder = contents_of(verified_.front(), extent).slots[slot].holder.node;
       questions.emplace_back(holder, std::move(request));
     }
-    step_ = ask_all(ctx_, questions, kTrimTimeout, [this, end](const Replies& replies) {
-      const auto answered = std::ranges::count(replies, wire::Reply::OK, &wire::Reply::status);
-      if (answered < std::ssize(replies)) return give_up();
-      end < surpluses_.size() ? release(end) : finish(done_, Ok{});
-    });
+    step_ = ask_all(
+        ctx_, questions, kTrimTimeout, [this, end, sent = ctx_.now()](const Replies& replies) {
+          const auto answered = std::ranges::count(replies, wire::Reply::OK, &wire::Reply::status);
+          if (answered < std::ssize(replies)) return give_up();
+          if (end == surpluses_.size()) return finish(done_, Ok{});
+          ctx_.now() - sent <= kVerifyAgainAfter ? release(end) : give_up();
+        });
   }
 
   static const ExtentInventory& contents_of(const Inventory& inventory, ExtentId extent) {

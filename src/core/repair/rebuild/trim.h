@@ -6,11 +6,11 @@
 //     never free each other's n.
 //  3. Those are shown to be the holders still, not retired ones that have yet to notice.
 //  4. Under a moving window, a mark that is chosen after the stamp shows that no truncation has
-//  made
-//     the blocks critical again. A later truncation waits for a new stamp (spec/window.pml).
+//     made the blocks critical again. A later truncation waits for a new stamp (spec/window.pml).
 //
 // These steps may wait long for a slot or for etcd, and fragments may be lost meanwhile. A trim
-// that has waited therefore verifies once more, and frees only what was spare both times.
+// that has waited therefore verifies once more, and frees only what was spare both times. A long
+// one that waits between its releases leaves the rest to a later pass.
 #pragma once
 
 #include "core/repair/plan/task_list.h"

@@ -19,9 +19,18 @@ ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
       guests(guests_of(extent)) {
   for (int slot = 0; slot < width(); ++slot) {
     const auto& [holder, incoming] = contents.slots[slot];
-    silent[slot] = holder.is_silent() || (incoming && incoming->is_silent()) ||
-                   !extent.slots(slot).parked().empty();
-    silent_holders[slot] = holder.is_silent();
+    unheard.holders[slot] = holder.is_silent();
+    unheard.incoming[slot] = incoming && incoming->is_silent();
+    unheard.parked[slot] = !extent.slots(slot).parked().empty();
+    silent = unheard.slots();
+    const auto may_return = [&](const wire::Holder* named) {
+      const NodeId node{named->node()};
+      const bool is_heard = (node == holder.node && !holder.is_silent()) ||
+                            (incoming && node == incoming->node && !incoming->is_silent());
+      return !is_heard && !health.is_forgotten(node);
+    };
+    returning[slot] = silent[slot] && std::ranges::any_of(named_in(extent.slots(slot)), may_return);
+    drained[slot] = !incoming && health.is_drained(holder.node);
     moving[slot] = incoming.has_value();
     vacant[slot] = is_vacant(extent.slots(slot));
     has_empty_holder |= !vacant[slot] && !holder.is_silent() && !holder.is_listed();
@@ -38,17 +47,18 @@ ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
 }
 
 void ExtentState::add(const ListedRecord& record) {
+  for (int slot = 0; slot < width() && drained.any(); ++slot) {
+    if (drained[slot]) indispensable |= needed_of(record, {.holders = SlotMask().set(slot)});
+  }
   if (is_undecided(record.id)) {
     holders_lack.header |= record.headers() & ~record.holders.header;
     holders_lack.fragment |= record.fragments() & ~record.holders.fragment;
     incoming_lack.header |= record.headers() & ~record.incoming.header;
     incoming_lack.fragment |= record.fragments() & ~record.incoming.fragment;
-    if (silent.any()) indispensable |= record.headers();
   }
   if (!includes(record.id)) return;
   ++logged;
   margin = std::min(margin, margin_of(record.headers(), 1));
-  if (racks_of(record.headers()) <= headers_wanted()) indispensable |= record.headers();
   if (racks_of(record.headers()) < headers_wanted() && was_spread(record))
     could_add |= ~record.headers() & ~guests;
   has_a_forged_record |= is_forged(record);
@@ -56,9 +66,12 @@ void ExtentState::add(const ListedRecord& record) {
   incoming_lack.header |= owed_header(record) & ~record.incoming.header;
 
   const std::optional<LiveRecord> live = if_live(record);
+  if (silent.any() && (!live || live->margin >= 0)) {
+    needs_its_silent_nodes |=
+        needed_of(record, {unheard.holders & moving, unheard.incoming, unheard.parked});
+  }
   if (!live) return;
   margin = std::min(margin, live->margin);
-  if (live->racks <= std::min(live->wanted, racks() - 1)) indispensable |= live->held;
   indispensable |= zones.just_enough(live->held);
   // A release leaves the header (R9). So it does not explain a record that only silent nodes and
   // new holders lack.
@@ -66,22 +79,66 @@ void ExtentState::add(const ListedRecord& record) {
   may_have_met_a_release |=
       live->missing() > 0 && (has_bare_header || has_empty_holder || live->margin < 0);
   const SlotMask needed = live->held & ~surplus_of(live->held, live->wanted, staying);
-  has_surplus |= live->held & ~needed;
-  holders_lack.fragment |= needed & ~record.holders.fragment;
+  // Both nodes may be full, so a move can be called off if the block is whole without it.
+  const bool may_call_off =
+      moving.any() && !zones.is_crowded() && needed_of(record, {.incoming = moving}).none();
+  if (!may_call_off) holders_lack.fragment |= needed & ~record.holders.fragment;
   incoming_lack.fragment |= needed & ~record.incoming.fragment;
-  if (live->margin < 0) {
-    silent_may_have_a_lost_block |= static_cast<int>((live->held | silent).count()) >= k();
-    return;
-  }
+  if (live->margin < 0) return add_lost(*live);
   const SlotMask arrived = record.incoming.fragment | (record.holders.fragment & ~moving);
-  held_back |= zones.held_back_by(arrived) & (record.holders.fragment | silent_holders);
+  held_back |= zones.held_back_by(arrived) & (record.holders.fragment | unheard.holders);
   most_wanted = std::max(most_wanted, live->wanted);
-  if (live->missing() <= 0) {
-    lacks_a_whole_block |= ~live->held;
-    return;
+  if (live->missing() > 0) could_add |= ~live->held & ~guests;
+}
+
+// A spare slot seldom has a fragment, so it may give hope, but is not counted on.
+void ExtentState::add_lost(const LiveRecord& record) {
+  const auto with = [&](SlotMask slots) { return static_cast<int>((record.held | slots).count()); };
+  const SlotMask usual_slots = ~(SlotMask().set() << record.wanted);
+  silent_may_have_a_lost_block |= with(silent) >= k();
+  is_on_last_hope |=
+      record.held.any() && with(returning) >= k() && with(returning & usual_slots) <= k();
+}
+
+// Without silent nodes a gap is there for good, and its undecided records can never be read.
+Need ExtentState::header_need(const ListedRecord& record) const {
+  if (includes(record.id))
+    return {.wanted = headers_wanted(), .least = was_spread(record) ? 1 : kMaxSlots + 1};
+  if (contents.runs.excludes_for_good(mark, record.id)) return {};
+  return is_open || (is_undecided(record.id) && silent.any()) ? kEveryCopy : Need{};
+}
+
+Need ExtentState::fragment_need(const ListedRecord& record) const {
+  if (!includes(record.id)) return header_need(record);
+  const std::optional<LiveRecord> live = if_live(record);
+  return live ? Need{.wanted = live->wanted, .least = live->margin < 0 ? k() : 0} : Need{};
+}
+
+Copies ExtentState::copies_of(SlotMask on_holders, SlotMask on_incoming,
+                              const Leaving& leaving) const {
+  return {.staying = (on_holders & ~leaving.holders) | (on_incoming & ~leaving.incoming),
+          .going = (on_holders & leaving.holders) | (on_incoming & leaving.incoming),
+          .going_unseen = (unheard.holders & leaving.holders) |
+                          (unheard.incoming & leaving.incoming) | leaving.parked,
+          .unseen = silent,
+          .guests = guests};
+}
+
+// A block needs no more fragments than the extent will have racks.
+SlotMask ExtentState::needed_of(const ListedRecord& record, const Leaving& leaving) const {
+  Need fragments = fragment_need(record);
+  if (includes(record.id)) {
+    fragments.wanted =
+        std::min(fragments.wanted, racks() - racks_of(vacant | (leaving.holders & ~moving)));
   }
-  incoming_could_add |= ~record.incoming.fragment & ~guests;
-  could_add |= ~live->held & ~guests;
+  return still_needed(header_need(record),
+                      copies_of(record.holders.header, record.incoming.header, leaving)) |
+         still_needed(fragments,
+                      copies_of(record.holders.fragment, record.incoming.fragment, leaving));
+}
+
+SlotMask ExtentState::needed_for_gaps(const Leaving& leaving) const {
+  return still_needed(has_gap() ? kEveryCopy : Need{}, copies_of({}, {}, leaving));
 }
 
 int ExtentState::margin_of(SlotMask slots, int needed) const {
@@ -109,9 +166,7 @@ SlotMask ExtentState::owed_header(const ListedRecord& record) const {
   return is_forged(record) || is_undecided(record.id) ? record.headers() : SlotMask().set();
 }
 
-bool ExtentState::needs_silent_nodes() const {
-  return contents.from + logged < length_of(mark) || silent_may_have_a_lost_block;
-}
+bool ExtentState::needs_silent_nodes() const { return has_gap() || silent_may_have_a_lost_block; }
 
 std::optional<LiveRecord> ExtentState::if_live(const ListedRecord& record) const {
   if (!blocks.is_live(id, *record.header)) return std::nullopt;

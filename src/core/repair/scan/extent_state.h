@@ -4,6 +4,7 @@
 
 #include "core/paxos/mark.h"
 #include "core/repair/scan/block_table.h"
+#include "core/repair/scan/freeing.h"
 #include "core/repair/scan/inventory.h"
 #include "core/repair/scan/slot_zones.h"
 
@@ -17,6 +18,16 @@ struct LiveRecord : ListedRecord {
   int racks = 0;  // How many of those slots are no guests.
 
   int missing() const { return wanted - racks; }
+};
+
+// The nodes that are to be taken out of an extent's slots. A holder without an incoming one leaves
+// its slot vacant.
+struct Leaving {
+  SlotMask holders;
+  SlotMask incoming;
+  SlotMask parked;
+
+  SlotMask slots() const { return holders | incoming | parked; }
 };
 
 struct ExtentState {
@@ -42,6 +53,10 @@ struct ExtentState {
   SlotMask silent;   // A node of the slot did not answer, or is parked and was not asked.
   SlotMask staying;  // The holder has answered, and is not leaving or beyond its zone's limit.
   SlotMask vacant;
+  SlotMask moving;
+  SlotMask drained;    // Of those that are not moving.
+  SlotMask returning;  // Silent, and one of those nodes is still a member.
+  Leaving unheard;     // The nodes that make a slot silent.
   // Silent, or on a node that has lost its memory or its votes since it was named, or that has only
   // just taken the slot over.
   SlotMask disturbed;
@@ -53,22 +68,18 @@ struct ExtentState {
   // extent dropped while the holders were being listed.
   bool may_have_met_a_release = false;
   bool silent_may_have_a_lost_block = false;
+  // Some lost block can come back only if they all return, and it loses no further fragment.
+  bool is_on_last_hope = false;
   bool has_a_forged_record = false;
   int most_wanted = 0;  // The highest n of a block that can be read.
   // The slots in which a node lacks a header of the log, or lacks a needed fragment that the slot's
   // other node has.
   ListedRecord::Slots holders_lack;
   ListedRecord::Slots incoming_lack;
-  // The incoming holder lacks its fragment of a readable block that has fewer than n.
-  SlotMask incoming_could_add;
-  SlotMask could_add;  // The same for all the slot's nodes that answer, and for headers too.
-  // The slot's nodes that answer lack a block which seems to have its n, so nothing will read it.
-  SlotMask lacks_a_whole_block;
-  SlotMask has_surplus;  // A move does not copy such fragments, and nothing replaces them.
-  // Without any one of these slots, some record would lack a fragment or a copy of its header.
-  SlotMask indispensable;
-  SlotMask moving;
-  SlotMask silent_holders;
+  // The slot's nodes that answer lack a header, or a readable block, that has too few copies.
+  SlotMask could_add;
+  SlotMask needs_its_silent_nodes;  // For the sake of such a record.
+  SlotMask indispensable;           // Drained, and some record needs what it has.
   // Moving, and some block may outlast a crowded zone only with the old holder's fragment.
   SlotMask held_back;
 
@@ -100,6 +111,18 @@ struct ExtentState {
   bool needs_silent_nodes() const;
   // Empty unless the record, which is in the log, is the latest for its block.
   std::optional<LiveRecord> if_live(const ListedRecord& record) const;
+
+  // The inputs of `still_needed` for the record, and its answer for both header and fragments.
+  Need header_need(const ListedRecord& record) const;
+  Need fragment_need(const ListedRecord& record) const;
+  SlotMask needed_of(const ListedRecord& record, const Leaving& leaving) const;
+  // The same for the records of the log that nobody has listed, once all others have been added.
+  SlotMask needed_for_gaps(const Leaving& leaving) const;
+
+ private:
+  bool has_gap() const { return contents.from + logged < length_of(mark); }
+  Copies copies_of(SlotMask on_holders, SlotMask on_incoming, const Leaving& leaving) const;
+  void add_lost(const LiveRecord& record);
 };
 
 bool is_leaving(const Health& health, NodeId node);

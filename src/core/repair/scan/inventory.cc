@@ -62,8 +62,12 @@ class TakeInventory : public Operation {
         list(add(extent, holder), extent.from);
       }
       if (!incoming || passed_over_.contains(incoming->node)) continue;
-      // Have the node adopt the slot first. Until then it may free as garbage what it lists.
       const RequestAt asked = add(extent, *incoming);
+      if (!listing_.adopt) {
+        list(asked, extent.from);
+        continue;
+      }
+      // Have the node adopt the slot first. Until then it may free as garbage what it lists.
       call(asked, adopt_request(manifest, extent.extent, holder.slot),
            [=, this](const wire::Reply& reply) {
              if (reply.status() == wire::Reply::OK) return list(asked, asked->extent.from);

@@ -102,10 +102,12 @@ struct Inventory {
 // The first record to ask about, in each extent that is to be asked about at all.
 using InventoryScope = std::map<ExtentId, uint32_t>;
 
-// What the slots do besides listing. Both are for trims (trim.h).
+// What the slots do besides listing. It is for trims and clearances (rebuild/).
 struct ListingOptions {
   uint64_t stamp = 0;   // They remember it, unless it is 0.
   bool verify = false;  // They report a fragment only if it matches its checksum.
+  bool adopt =
+      true;  // Incoming nodes first adopt their slots, unless this pass has had them do so.
 };
 
 // Nodes in `silent` are not asked, and

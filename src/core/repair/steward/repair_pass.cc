@@ -10,7 +10,6 @@
 #include "core/repair/rebuild/helpers.h"
 #include "core/repair/rebuild/manifest_changes.h"
 #include "core/repair/rebuild/trim.h"
-#include "core/repair/rebuild/verify_again.h"
 #include "core/repair/rebuild/zones.h"
 #include "core/repair/tuning.h"
 
@@ -29,6 +28,8 @@ constexpr const char* kRollsInVain =
     "each new extent has to be left again at once: check the network between the nodes";
 constexpr const char* kNoProgress =
     "nodes keep failing to rebuild its fragments: check the network between them";
+
+Error no_answer_from_etcd() { return {ErrorCode::kUnavailable, "etcd does not answer"}; }
 
 // As far as this node can tell without asking, which it can only if it has a slot.
 bool is_untouched_and_sound(const RepairContext& ctx, const wire::Extent& open) {
@@ -128,9 +129,6 @@ bool RepairPass::may_roll() const { return repair_state_.rolls_in_a_row < kMaxRo
 // A batch's tasks point into the batch, so they run now or are left to the next pass. They are left
 // if the manifest has to change first, because one swap serves all batches.
 void RepairPass::on_planned() {
-  for (auto* changes : {&plan_.changes, &plan_.changes_after_tasks, &plan_.last_changes}) {
-    for (SlotChange& change : *changes) change.as_of = began_;
-  }
   if (ctx_.settings().paused()) {
     std::erase_if(plan_.changes, [](auto& c) { return c.kind == SlotChange::Kind::kBegin; });
     task_list_.restores.clear();
@@ -247,6 +245,8 @@ void RepairPass::note_plan() {
     const bool is_held_up =
         plan_.grace_ends || (!plan_.blocked_reason.empty() && table.counts().degraded > 0);
     if (!repair_state_.busy && !is_held_up) repair_state_.changes_repaired = changes_;
+    if (plan_.unsure) repair_state_.changes_repaired = 0;
+    repair_state_.is_on_last_hope = plan_.is_on_last_hope;
     if (!repair_state_.busy) {
       schedule_.on_nothing_to_do(began_);
       repair_state_.gentle_roll_at.reset();
@@ -339,25 +339,36 @@ void RepairPass::act() {
     return end();
   }
   repair_state_.rolls_in_a_row = plan_.roll ? repair_state_.rolls_in_a_row + 1 : 0;
-  const auto on_changed = [this](const Status& status) { this->on_changed(status); };
   if (plan_.roll) {
     return change_manifest(
         roll(ctx_, scan_->view(), {}, plan_.changes, [this](const Status& status) {
           if (status) note_new_extent();
-          this->on_changed(status);
+          on_changed(status);
         }));
   }
   if (plan_.changes.empty()) return send_tasks();
-  verify_if_needed(plan_.changes, [this, on_changed] {
-    change_manifest(change_slots(ctx_, scan_->view().manifest(), plan_.changes, on_changed));
-  });
+  swap(plan_.changes, [this](const Status& status) { on_changed(status); });
 }
 
-// This comes before the deadline for etcd is set, because a large slot may take longer than that.
-void RepairPass::verify_if_needed(std::vector<SlotChange>& changes, std::function<void()> then) {
-  const auto needs_it = [this](auto& c) { return c.is_late(ctx_.now()) || c.counts_on_others; };
-  if (std::ranges::none_of(changes, needs_it)) return then();
-  step_ = verify_again(ctx_, changes, plan_.listed, std::move(then));
+// The deadline for etcd begins after the clearance, because a large slot may take longer than that.
+// A swap that waits for its turn gets a new clearance, but only once, or a busy etcd would keep
+// every move from ending.
+void RepairPass::swap(std::vector<SlotChange>& changes, std::function<void(const Status&)> then) {
+  const auto send = [this, &changes, then = std::move(then)](Clearance clearance) {
+    runs_tasks_ = false;
+    if (changes.empty()) return retry_after_backoff();
+    if (!clearance.nodes.empty() && !schedule_.has_setback())
+      clearance.expires = ctx_.now() + kClearanceLasts;
+    const auto on_sent = [this, then, expires = clearance.expires](const Status& status) {
+      if (ctx_.now() > expires) schedule_.on_setback();
+      then(status);
+    };
+    step_ = change_slots(ctx_, scan_->view().manifest(), changes, std::move(clearance), on_sent);
+    set_deadline([then] { then(no_answer_from_etcd()); });
+  };
+  if (std::ranges::none_of(changes, &SlotChange::takes_out_a_node)) return send({});
+  step_ =
+      get_clearance(ctx_, scan_->view(), scan_->summary().blocks, changes, scan_->silent(), send);
 }
 
 // If that fails, the pass goes on with the sealed extents.
@@ -405,7 +416,7 @@ void RepairPass::note_new_extent() {
 
 void RepairPass::change_manifest(Pending change) {
   step_ = std::move(change);
-  set_deadline([this] { on_changed(Error{ErrorCode::kUnavailable, "etcd does not answer"}); });
+  set_deadline([this] { on_changed(no_answer_from_etcd()); });
 }
 
 void RepairPass::set_deadline(std::function<void()> on_timeout) {
@@ -430,14 +441,10 @@ void RepairPass::on_changed(const Status& status) {
 void RepairPass::send_tasks() {
   if (had_tasks_) return run_batch([this] { end_after_tasks(); });
   if (plan_.last_changes.empty()) return end_at_rest();
-  // Like tasks, the verification holds up no other session, and gives way to news of a failure.
+  // Like tasks, the clearance holds up no other session, and gives way to news of a failure.
   runs_tasks_ = true;
   on_tasks_();
-  verify_if_needed(plan_.last_changes, [this] {
-    runs_tasks_ = false;
-    change_manifest(change_slots(ctx_, scan_->view().manifest(), plan_.last_changes,
-                                 [this](const Status& status) { on_changed(status); }));
-  });
+  swap(plan_.last_changes, [this](const Status& status) { on_changed(status); });
 }
 
 void RepairPass::end_after_tasks() {
@@ -450,18 +457,14 @@ void RepairPass::end_after_tasks() {
         plan_.last_changes.empty())
       return find_free_memory();
   }
-  // A rebuild leaves out the slots that are awaited, so a move may then still be incomplete.
+  // A rebuild leaves out the slots that are awaited, so a clearance would then be sought in vain.
   if (!results_.is_complete() || without_catalog_ || plan_.unsure || plan_.grace_ends ||
       !plan_.blocked_reason.empty()) {
     plan_.changes_after_tasks.clear();
   }
   std::ranges::move(plan_.changes_after_tasks, std::back_inserter(plan_.last_changes));
   if (plan_.last_changes.empty()) return retry_after_backoff();
-  verify_if_needed(plan_.last_changes, [this] {
-    set_deadline([this] { retry_after_backoff(); });
-    step_ = change_slots(ctx_, scan_->view().manifest(), plan_.last_changes,
-                         [this](const Status&) { retry_after_backoff(); });
-  });
+  swap(plan_.last_changes, [this](const Status&) { retry_after_backoff(); });
 }
 
 void RepairPass::find_free_memory() {

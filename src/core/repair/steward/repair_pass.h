@@ -33,7 +33,7 @@ class RepairPass : public Operation {
   bool may_be_blind() const;
   std::optional<Time> expiry() const;
   void act();
-  void verify_if_needed(std::vector<SlotChange>& changes, std::function<void()> then);
+  void swap(std::vector<SlotChange>& changes, std::function<void(const Status&)> then);
   bool rolls_through_helper();
   bool roll_gives_way();
   bool has_margin() const;

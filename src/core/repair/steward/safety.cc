@@ -24,6 +24,9 @@ constexpr const char* kOrphaned =
 constexpr const char* kDamagedManifest =
     "its manifest is damaged in etcd, so nothing repairs it: put the key's last good value back, "
     "or give the session up with `shardkeep rm --force`";
+constexpr const char* kLastHope =
+    "a lost block can come back only if it loses no further fragment: start the nodes that are "
+    "down, `shardkeep forget` them, or `shardkeep drain` what is to stop";
 constexpr const char* kUnderRepair = "it is being repaired: wait";
 
 uint64_t digest_of(const wire::Member& member) { return mix(member.node(), member.incarnation()); }
@@ -54,20 +57,24 @@ const char* why_short(const RepairContext& ctx, const SessionRepairState& state,
   return state.waiting ? kInGrace : kUnderRepair;
 }
 
-// An older node answers with its whole report, which does not tell sessions apart.
-wire::Safety from_older_version(const wire::NodeReport& report, uint64_t view) {
-  const wire::RepairReport& repair = report.repair();
-  wire::Safety safety;
-  if (report.ready()) safety.set_view(view);
-  safety.set_short_sessions(std::max({repair.busy_sessions(), repair.waiting_sessions(),
-                                      std::min<uint64_t>(repair.degraded_blocks(), 1)}));
-  for (const auto& entry : repair.margins()) lower_margin(static_cast<int>(entry.margin()), safety);
-  return safety;
+// A session without a majority has a reason to be stuck for good. But a salvage can read its sealed
+// extents, so a repair of those that is getting on holds up a stop as any other does.
+const char* why_remains_are_short(const SessionRepairState& state) {
+  if (state.waiting) return kInGrace;
+  return state.busy && !state.schedule.has_setback() ? kUnderRepair : nullptr;
+}
+
+void add_short(const std::string& session, const char* why, wire::Safety& safety) {
+  if (!why) return;
+  safety.set_short_sessions(safety.short_sessions() + 1);
+  name_session(session, why, safety);
 }
 
 // Members answer at different times, and a session may move from one that has not been asked yet to
 // one that has. So a yes takes two passes in which every member has the same epoch. Whoever
 // objected at the moment between them has then either objected again, or found the session whole.
+// The members try their links in the second pass, so that a cluster is spared that while it is
+// under repair, or has no session at stake.
 class Survey : public Operation {
  public:
   Survey(Runtime runtime, Transport& transport, const wire::Members& members,
@@ -117,7 +124,6 @@ class Survey : public Operation {
     if (const int64_t unix_s = reply.safety().unix_s(); unix_s > 0) {
       clock_offsets_[i] = unix_s - runtime_.clock.now().time_since_epoch() / 1s;
     }
-    if (reply.has_report()) answers_[i] = from_older_version(reply.report(), view_);
     const auto call = calls_.extract(i);
     if (calls_.empty() && to_ask_.empty()) end_round();
   }
@@ -127,19 +133,21 @@ class Survey : public Operation {
   void end_round() {
     calls_.clear();
     wire::Safety sum = sum_up();
-    if (is_safe(sum) && std::exchange(last_epoch_, sum.epoch()) != sum.epoch()) {
+    if (is_whole(sum) && std::exchange(last_epoch_, sum.epoch()) != sum.epoch()) {
+      request_.mutable_node_status()->set_tries_links(sum.has_margin());
       if (--passes_left_ > 0) return begin_pass();
       sum.set_unchecked_sessions(1);
       rounds_left_ = 1;
     }
-    const bool may_clear = !is_safe(sum) && sum.short_sessions() == 0 && sum.unseen_racks() == 0 &&
+    if (!sum.nodes_with_bad_links().empty()) rounds_left_ = std::min(rounds_left_, 2);
+    const bool may_clear = !is_whole(sum) && sum.short_sessions() == 0 && sum.unseen_racks() == 0 &&
                            std::ranges::all_of(answers_, [](auto& a) { return a.has_value(); });
     if (!may_clear || --rounds_left_ == 0) {
       timer_ = nullptr;
       return finish(done_, std::move(sum));
     }
     for (size_t i = 0; i < members_.size(); ++i) {
-      if (answers_[i]->view() != view_ || !is_safe(*answers_[i])) to_ask_.push_back(i);
+      if (answers_[i]->view() != view_ || !is_whole(*answers_[i])) to_ask_.push_back(i);
     }
     timer_ = runtime_.clock.after(kSurveyRoundPause, [this] { ask_next_batch(); });
   }
@@ -159,6 +167,11 @@ class Survey : public Operation {
       sum.set_short_sessions(sum.short_sessions() + part.short_sessions());
       sum.set_unchecked_sessions(sum.unchecked_sessions() + part.unchecked_sessions());
       sum.set_unreachable_sessions(sum.unreachable_sessions() + part.unreachable_sessions());
+      sum.set_sessions_on_last_hope(sum.sessions_on_last_hope() + part.sessions_on_last_hope());
+      if (!part.nodes_with_bad_links().empty() && !is_stopping(i) &&
+          sum.nodes_with_bad_links_size() < kMaxNamedInRefusal) {
+        sum.add_nodes_with_bad_links(members_[i].name());
+      }
       sum.set_epoch(mix(sum.epoch(), part.epoch()));
       if (part.has_margin()) lower_margin(static_cast<int>(part.margin()), sum);
       for (const auto& session : part.sessions()) name_session(session.name(), session.why(), sum);
@@ -232,11 +245,16 @@ Pending survey_safety(Runtime runtime, Transport& transport, const wire::Members
 bool is_certain(const wire::Safety& safety) {
   return safety.silent_nodes().empty() && safety.lagging_nodes().empty() &&
          safety.unchecked_sessions() == 0 && safety.unseen_racks() == 0 &&
-         safety.nodes_with_wrong_clocks().empty() && safety.nodes_with_other_keys().empty();
+         safety.nodes_with_wrong_clocks().empty() && safety.nodes_with_other_keys().empty() &&
+         safety.nodes_with_bad_links().empty();
+}
+
+bool is_whole(const wire::Safety& safety) {
+  return is_certain(safety) && safety.short_sessions() == 0;
 }
 
 bool is_safe(const wire::Safety& safety) {
-  return is_certain(safety) && safety.short_sessions() == 0;
+  return is_whole(safety) && safety.sessions_on_last_hope() == 0;
 }
 
 std::string why_not_safe(const wire::Safety& safety, bool with_names) {
@@ -258,13 +276,14 @@ std::string why_not_safe(const wire::Safety& safety, bool with_names) {
   }
   add_nodes(safety.nodes_with_wrong_clocks(), kWrongClock);
   add_nodes(safety.nodes_with_other_keys(), kOtherKeys);
+  add_nodes(safety.nodes_with_bad_links(), kBadLinks);
   // Several members may have yet to check the same session, so only its name can count it.
-  if (safety.short_sessions() + safety.unchecked_sessions() > 0) {
+  const uint64_t known = safety.short_sessions() + safety.sessions_on_last_hope();
+  if (known + safety.unchecked_sessions() > 0) {
     const uint64_t named = safety.sessions_size();
     const bool has_more = safety.unchecked_sessions() > 0 && named == kMaxNamedInRefusal;
     lines.push_back(fmt::format("sessions that are not known to be whole: {}{}",
-                                std::max({safety.short_sessions(), named, uint64_t{1}}),
-                                has_more ? " or more" : ""));
+                                std::max({known, named, uint64_t{1}}), has_more ? " or more" : ""));
   }
   std::map<std::string, std::vector<std::string>> names_by_reason;
   for (const auto& session : safety.sessions())
@@ -303,15 +322,18 @@ void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
     return add_unchecked(manifest.name(), safety);
   if (state->end != LogEndState::kKnown && state->end_sought_in != ExtentId{open.id()})
     return add_unchecked(manifest.name(), safety);
-  if (state->end == LogEndState::kLost) return;
-  if (state->end == LogEndState::kUnreachable) {
+  if (state->end == LogEndState::kUnreachable)
     safety.set_unreachable_sessions(safety.unreachable_sessions() + 1);
-    if (!may_regain_a_majority(open, ctx.membership)) return;
+  if (state->end == LogEndState::kLost ||
+      (state->end == LogEndState::kUnreachable && !may_regain_a_majority(open, ctx.membership))) {
+    return add_short(manifest.name(), why_remains_are_short(*state), safety);
   }
 
   if (const char* why = why_short(ctx, *state, votes == open.slots_size())) {
-    safety.set_short_sessions(safety.short_sessions() + 1);
-    name_session(manifest.name(), why, safety);
+    add_short(manifest.name(), why, safety);
+  } else if (state->is_on_last_hope) {
+    safety.set_sessions_on_last_hope(safety.sessions_on_last_hope() + 1);
+    name_session(manifest.name(), kLastHope, safety);
   }
   if (state->end == LogEndState::kUnreachable) return;
   lower_margin(votes - majority_of(open), safety);
@@ -331,13 +353,11 @@ void lower_margin(int margin, wire::Safety& safety) {
 
 void add_orphan(const std::string& session, wire::Safety& safety) {
   safety.set_unreachable_sessions(safety.unreachable_sessions() + 1);
-  safety.set_short_sessions(safety.short_sessions() + 1);
-  name_session(session, kOrphaned, safety);
+  add_short(session, kOrphaned, safety);
 }
 
 void add_damaged(const std::string& session, wire::Safety& safety) {
-  safety.set_short_sessions(safety.short_sessions() + 1);
-  name_session(session, kDamagedManifest, safety);
+  add_short(session, kDamagedManifest, safety);
 }
 
 void add_unchecked(const std::string& session, wire::Safety& safety) {

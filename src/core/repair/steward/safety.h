@@ -6,9 +6,12 @@
 // has all its fragments. The stop then costs each session one rack of its full tolerance.
 //
 // What is unknown is not safe. So every member that is listed as up must answer, and all must
-// agree on who is up, and in which incarnation. If so many racks have nodes down that a session
-// may have no steward, the orphan sweeper must answer for those sessions. Lost blocks do not count,
-// because no wait mends them.
+// agree on who is up, and in which incarnation. Each that is to keep running must show that it can
+// send and receive a fragment. If so many racks have nodes down that a session may have no steward,
+// the orphan sweeper must answer for those sessions.
+//
+// A block counts as lost only if every node that is up and may have it has been listed. It then
+// holds up no stop, unless the stop could keep the nodes that are down from bringing it back.
 #pragma once
 
 #include <functional>
@@ -24,6 +27,9 @@ namespace shardkeep::repair {
 
 inline constexpr const char* kWrongClock =
     "the clock is more than a minute from most nodes', so valid tokens may be refused: set it";
+inline constexpr const char* kBadLinks =
+    "large messages to and from other racks do not get through, so fragments may not either: "
+    "check the MTU and the load of the links";
 inline constexpr const char* kOtherKeys =
     "token.keys differs from most nodes', so valid tokens may be refused or revoked ones accepted: "
     "copy the latest file to all nodes";
@@ -35,6 +41,9 @@ inline constexpr const char* kOtherKeys =
                                     std::function<void(wire::Safety)> done);
 
 bool is_safe(const wire::Safety& safety);
+// The same, but for lost blocks. A node that has started waits for no more than this, because the
+// nodes that those blocks need may be started only once it is ready.
+bool is_whole(const wire::Safety& safety);
 // Whether all sessions are accounted for, so that the margin holds.
 bool is_certain(const wire::Safety& safety);
 // Why it is not safe and what to do about it, in one line for each reason. Without `with_names`,

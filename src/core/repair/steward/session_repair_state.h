@@ -74,7 +74,8 @@ struct SessionRepairState {
   uint64_t bytes_left = 0;
   bool busy = true;
   bool waiting = false;
-  bool is_crowded = false;  // As in the plan, or its open extent is.
+  bool is_crowded = false;       // As in the plan, or its open extent is.
+  bool is_on_last_hope = false;  // As in the plan.
   std::string blocked_reason;
 
   bool knows(ExtentId extent, const wire::Mark& other) const;

@@ -29,6 +29,7 @@ class SessionScan : public Operation {
   const wire::Mark& mark() const { return mark_; }
   uint64_t stamp() const { return stamp_; }
   const LogSummary& summary() const { return summary_; }
+  const std::set<NodeId>& silent() const { return silent_; }
   // The holders that the member list has as up, and that do not answer this node.
   std::set<NodeId> missed_live_holders() const;
   ScanResult scan() { return {view_.manifest(), mark_, states_, summary_.blocks}; }
