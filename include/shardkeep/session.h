@@ -35,7 +35,9 @@ namespace shardkeep {
 // blocks is fixed when the stream is created or, on a read-only handle, at the first `next`. Once
 // the stream is destroyed, it no longer touches any buffer.
 //
-// A stream behaves as one long read: each block is at least as new as it was at the first `next`.
+// All its blocks are of one version of the session, that of the first `next`, whatever is written
+// meanwhile. Nodes hold that version for as long as they can spare the memory, and for five minutes
+// after each `next`. If a block has changed and they have not, the stream ends with kUnavailable.
 // If the handle is fenced meanwhile, the stream ends with kFenced within about a second.
 class BlockStream {
  public:
@@ -132,7 +134,7 @@ class Session {
                         BatchCallback<BlockInfo> done);
 
   // The reverse of `extend`: reads the blocks into `into`, one straight after another, as fast as a
-  // stream does. A read-only handle catches up first. Returns the number of bytes. It ends at the
+  // stream does, and like a stream from one version of the session, the latest. Returns the number of bytes. It ends at the
   // first block that fails, and the buffer then holds the blocks before that one and no other data.
   Result<size_t> restore(std::span<std::byte> into, RestoreOptions options = {});
   Call restore_async(std::span<std::byte> into, RestoreOptions options, Callback<size_t> done);

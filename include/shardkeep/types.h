@@ -65,7 +65,7 @@ struct OpenOptions {
   // was not measured (journal/recovery.md).
   bool salvage = false;
   // Counts the opening as a use, which keeps the session from expiry and eviction as a resume does.
-  // A salvage never counts.
+  // With `salvage`, it counts unless the end of the log is lost.
   // It is off so that looking at a session, as `ls` does, keeps nothing alive. Turn it on in a
   // reader that depends on the session. The gain was not measured (journal/eviction.md).
   bool touch = false;
@@ -186,7 +186,7 @@ struct StreamOptions {
   bool skip_lost = false;
   // Returns the buffer for a block. It must have at least `size` bytes, and stay valid until the
   // block has been yielded or the stream is destroyed. The function runs on the client's thread,
-  // ahead of `next`, and runs again if the block is overwritten meanwhile. If it is empty, the
+  // ahead of `next`, and may run again for the same block. If it is empty, the
   // library allocates the memory. When the stream fails, which includes a `next` that times out or
   // is cancelled, it zeroes the buffers of the blocks that it has not yielded. The function may
   // give up by destroying the stream.

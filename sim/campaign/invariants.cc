@@ -279,6 +279,25 @@ void Oracle::check_stream_error(const Call& call, const Error& error) {
   check_error(call, error, error.code == ErrorCode::kNotFound ? UINT32_MAX : 0);
 }
 
+void Oracle::check_one_version(const Call& call, const Streaming& streaming) {
+  if (streaming.blocks.size() < 2) return;
+  std::map<std::pair<uint32_t, CallNumber>, bool> known;
+  const bool existed = model_.could_see(call.number, [&](const State& state) {
+    return std::ranges::all_of(streaming.blocks, [&](const auto& entry) {
+      const auto& [index, block] = entry;
+      if (index >= state.blocks.size()) return false;
+      const BlockState& expected = state.blocks[index];
+      const auto [is_same, is_new] = known.try_emplace({index, expected.bytes});
+      if (is_new) {
+        is_same->second = std::ranges::equal(
+            block.data, contents_of(contents_seed_, expected.bytes, expected.size));
+      }
+      return is_same->second;
+    });
+  });
+  require(existed, call, "the session never had these blocks at the same time");
+}
+
 // Blocks may drop out of a stream by being truncated meanwhile, and in no other way.
 void Oracle::check_stream_end(const Call& call, const Streaming& streaming) {
   if (streaming.which == Blocks::kBulk) return;

@@ -238,9 +238,11 @@ void Oracle::pull(const CallPtr& call, const std::shared_ptr<Streaming>& streami
               "its blocks came out of order");
       streaming->indexes.push_back(index);
       (*next)->lost ? check_lost_block(*call, index) : check_block(*call, index, **next);
+      if (!(*next)->lost) streaming->blocks[index] = **next;
       return pull(call, streaming);
     }
     call->note_answer(next);
+    check_one_version(*call, *streaming);
     next ? check_stream_end(*call, *streaming) : check_stream_error(*call, next.error());
     call->tracked->handle.lock()->close_stream(streaming->id);
     call->end(next, streaming->then);

@@ -111,6 +111,7 @@ class Oracle {
   void check_lost_block(const Call& call, uint32_t index);
   void check_fenced(const Call& call);
   void check_stream_error(const Call& call, const Error& error);
+  void check_one_version(const Call& call, const Streaming& streaming);
   void check_stream_end(const Call& call, const Streaming& streaming);
   void require(bool holds, const Call& call, std::string_view otherwise);
 

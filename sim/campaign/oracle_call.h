@@ -48,7 +48,8 @@ struct Oracle::Streaming {
   Then then;
   // An owner's stream is fixed by the writes that were acknowledged when it was made.
   CallNumber latest_write_owed = 0;
-  std::vector<uint32_t> indexes;  // Handed out so far.
+  std::vector<uint32_t> indexes;     // Handed out so far.
+  std::map<uint32_t, Block> blocks;  // Those of them that were not lost.
 };
 
 }  // namespace shardkeep::sim

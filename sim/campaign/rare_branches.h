@@ -28,6 +28,7 @@ inline constexpr std::array kRareBranches{
     "gateway.agreement_failed",
     "holder.corrupt_puts",
     "holder.fragments_assembled",
+    "holder.fragments_held",
     "holder.full",
     "holder.trims_refused",
     "holder.wrong_incarnation",

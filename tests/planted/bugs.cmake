@@ -34,6 +34,13 @@ plant(AWriteWhoseMarkWasSentFailsForSure campaign core/session/write/writer.cc
 plant(ARefusalIsNotConfirmed ADeposedOwnerIsToldThatItIsFencedAndNothingFromItsOldTable
   core/session/write/writer.cc [[if (!write.timeout || write.is_confirmed) return false;]] [[return false;]])
 
+# R10
+plant(AStreamMixesVersions campaign core/session/read/reader.cc [[return end && *end &&]] [[return false && *end &&]])
+plant(ADroppedExtentIsNotHeld OutlastsTheDropOfItsExtents core/holder/held_fragments.cc
+  [[return session && session->holds_any(]] [[return false && session->holds_any(]])
+plant(ASlowReadHoldsNothing LetASlowReaderReadABlockThatIsOverwrittenAllTheTime core/session/read/reader.cc
+  [[if (is_overtaken_by(*version))]] [[if (false)]])
+
 # Pipelines
 plant(OnlyAFailedAppendFailsItsPipeline campaign core/session/write/writer.cc
   [[return fail_queued(0, last_failure_);]]

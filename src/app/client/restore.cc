@@ -7,9 +7,10 @@
 namespace shardkeep {
 namespace {
 
+// The layout has no true size for a block whose header was missing then.
 Error changed() {
   return {ErrorCode::kUnavailable,
-          "a block was truncated or changed its size while it was being restored: try again"};
+          "a block's nodes came back while it was being restored: try again"};
 }
 
 }  // namespace
@@ -19,16 +20,12 @@ void Restore::start(Handle& handle, Clock& clock, Duration timeout, Callback<siz
   timeout_ = timeout;
   done_ = std::move(done);
   step_.first = handle.next_call();
-  const auto on_current = [this, self = shared_from_this(), &clock,
-                           deadline = clock.now() + timeout](const Status& current) {
-    const Status laid_out = current ? lay_out() : current;
-    if (!laid_out) return end(laid_out.error());
+  handle.await_listing(timeout, [this, self = shared_from_this(), &clock,
+                                 deadline = clock.now() + timeout](const Status& listed) {
+    if (!listed) return end(listed.error());
     open_stream();
     next(std::max(deadline - clock.now(), Duration{}));
-  };
-  // The layout decides which blocks are read, so it must have all that has been acknowledged.
-  handle.is_read_only() ? handle.refresh(timeout, on_current)
-                        : handle.await_listing(timeout, on_current);
+  });
   step_.end = handle.next_call();
 }
 
@@ -49,7 +46,8 @@ Status Restore::lay_out() {
   for (uint32_t index = options_.first; index < end; ++index) {
     offsets_.push_back(offsets_.back() + table.shown_info(index).size);
   }
-  if (offsets_.back() <= into_.size()) return Ok{};
+  is_laid_out_ = offsets_.back() <= into_.size();
+  if (is_laid_out_) return Ok{};
   return Error{ErrorCode::kInvalid,
                fmt::format("the blocks have {} bytes, and the buffer has room for only {}",
                            offsets_.back(), into_.size())};
@@ -61,9 +59,10 @@ void Restore::open_stream() {
     touched_bytes_ = std::max(touched_bytes_, offsets_[number + 1]);
     return into_.subspan(offsets_[number], offsets_[number + 1] - offsets_[number]);
   };
-  const auto end = static_cast<uint32_t>(options_.first + offsets_.size() - 1);
-  stream_ =
-      handle_->open_stream(Blocks::kAll, {.place = place, .first = options_.first, .end = end});
+  stream_ = handle_->open_stream(
+      Blocks::kAll,
+      {.place = place, .first = options_.first, .end = options_.end.value_or(kMaxBlocks)},
+      [this] { return lay_out(); });
 }
 
 void Restore::next(Duration timeout) {
@@ -71,11 +70,9 @@ void Restore::next(Duration timeout) {
   step_.first = handle_->next_call();
   handle_->next(stream_, timeout, [this, self = shared_from_this()](auto block) {
     if (block) return on_block(*block);
-    // A stream says so if the handle is closed, or if a block has outgrown its place.
-    const bool has_grown = block.is(ErrorCode::kInvalid) && !handle_->is_closed();
-    const bool is_cut = block.is(ErrorCode::kNotFound) &&
-                        handle_->log().table().size() < options_.first + offsets_.size() - 1;
-    end(has_grown || is_cut ? changed() : block.error());
+    const bool has_outgrown_its_place =
+        block.is(ErrorCode::kInvalid) && is_laid_out_ && !handle_->is_closed();
+    end(has_outgrown_its_place ? changed() : block.error());
   });
   step_.end = handle_->next_call();
 }

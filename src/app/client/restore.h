@@ -1,4 +1,5 @@
-// Reads consecutive blocks into one buffer, by a stream that places each block after the last.
+// Reads consecutive blocks of one version of the session into one buffer, by a stream that places
+// each block after the last.
 #pragma once
 
 #include <memory>
@@ -36,6 +37,7 @@ class Restore : public std::enable_shared_from_this<Restore> {
   size_t touched_bytes_ = 0;
   StreamId stream_{};
   CallRange step_;
+  bool is_laid_out_ = false;
   bool is_cancelled_ = false;
 };
 

@@ -38,13 +38,15 @@ bool is_forgotten(ExtentId extent, const wire::StoredHolding& state,
 }  // namespace
 
 GarbageCollector::GarbageCollector(Peers& peers, NodeId self, Storage& store, ManifestCache& cache,
-                                   Manifests& manifests, const Membership& membership)
+                                   Manifests& manifests, const Membership& membership,
+                                   const HeldFragments& held)
     : runtime_(peers.runtime()),
       self_(self),
       store_(store),
       cache_(cache),
       manifests_(manifests),
       membership_(membership),
+      held_(held),
       drop_notes_(peers, store, cache, membership),
       subscription_(cache.on_change([this](const std::string& session) {
         if (!seems_to_have_garbage(session) && votes_to_shrink(session).empty()) return;
@@ -338,7 +340,8 @@ bool GarbageCollector::is_garbage(const HoldingSnapshot& snapshot, const Manifes
   // The extent was dropped, or another took its position. While the position is free, the extent
   // may still be published, however late, and without its slots the end of the log would be
   // unknown.
-  return state.position() <= open_extent(*read.manifest).position();
+  return state.position() <= open_extent(*read.manifest).position() &&
+         !(snapshot.used && held_.needs(*store_.find(snapshot.key)));
 }
 
 }  // namespace shardkeep

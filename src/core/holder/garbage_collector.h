@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/holder/drop_notes.h"
+#include "core/holder/held_fragments.h"
 #include "core/holder/manifest_cache.h"
 
 namespace shardkeep {
@@ -16,7 +17,7 @@ namespace shardkeep {
 class GarbageCollector {
  public:
   GarbageCollector(Peers& peers, NodeId self, Storage& store, ManifestCache& cache,
-                   Manifests& manifests, const Membership& membership);
+                   Manifests& manifests, const Membership& membership, const HeldFragments& held);
 
   // Asks for a proof about the session soon, whatever the cache says.
   void suspect(const std::string& session);
@@ -64,6 +65,7 @@ class GarbageCollector {
   ManifestCache& cache_;
   Manifests& manifests_;
   const Membership& membership_;
+  const HeldFragments& held_;
   DropNotes drop_notes_;
   std::set<std::string> suspects_;      // All were held when they were added.
   std::set<std::string> candidates_;    // These seemed to have garbage, or are due for a check.

@@ -70,8 +70,12 @@ Holder::Holder(Runtime runtime, Storage& store, wire::Holder self)
 
 Bytes Holder::receive_buffer_for(const wire::Request& request, size_t size) {
   if (!request.has_put() || !store_.find(key_of(request.put().slot()))) return {};
+  held_.make_room_for(std::max<size_t>(size, request.put().fragment_bytes()));
   if (request.put().fragment_bytes() > 0) return runtime_.buffers.take(size);
   Bytes receive_buffer = store_.receive_buffer(size, Purpose::kNewData);
+  if (receive_buffer.size() < size && held_.let_go_of_all()) {
+    receive_buffer = store_.receive_buffer(size, Purpose::kNewData);
+  }
   if (receive_buffer.size() < size) runtime_.counters.add("holder.full");
   return receive_buffer;
 }
@@ -94,6 +98,9 @@ std::optional<Answer> Holder::answer(const wire::Request& request, const Bytes& 
       return list(request.list());
     case wire::Request::kRelease:
       return release(request.release());
+    case wire::Request::kHold:
+      held_.note(request.hold());
+      return plain(Reply::OK);
     case wire::Request::kAdopt:
       return adopt(request.adopt());
     case wire::Request::kNoteDrops:
@@ -245,7 +252,9 @@ Answer Holder::get(const wire::Get& request, wire::Priority priority) {
   const RecordId id{request.number(), Ballot{request.ballot()}};
   if (!store_.find(key)) return plain(Reply::NO_SLOT);
   if (request.verify() && !store_.verify(key, id)) return plain(Reply::NO_FRAGMENT);
-  const auto fragment = store_.fragment(key, id);
+  auto fragment = store_.fragment(key, id);
+  // Repair must not count on what is only held.
+  if (!fragment && !is_background(priority)) fragment = held_.find(key, id);
   if (!fragment) return plain(Reply::NO_FRAGMENT);
   Answer answer = piece_of(*fragment, request);
   runtime_.counters.add("holder.served_bytes", answer.payload.size());
@@ -288,7 +297,10 @@ Answer Holder::release(const wire::Release& request) {
   const HoldingKey key = key_of(request.slot());
   if (!store_.find(key)) return plain(Reply::NO_SLOT);
   if (request.recoveries() < vote_of(request.slot()).recoveries()) return plain(Reply::CONFLICT);
-  for (const auto& record : request.superseded()) store_.drop_fragment(key, id_of(record));
+  for (const auto& record : request.superseded()) {
+    held_.keep_if_held(key, id_of(record));
+    store_.drop_fragment(key, id_of(record));
+  }
   std::set<RecordId> abandoned;
   for (const auto& record : request.abandoned()) abandoned.insert(id_of(record));
   store_.erase_records(key, abandoned);
@@ -346,6 +358,7 @@ Answer Holder::with_vote(Reply::Status status, const wire::SlotRef& slot) const 
 }
 
 Answer Holder::full() {
+  held_.let_go_of_all();
   runtime_.counters.add("holder.full");
   return plain(Reply::FULL);
 }

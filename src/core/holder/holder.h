@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/runtime.h"
+#include "core/holder/held_fragments.h"
 #include "core/holder/partial_fragments.h"
 #include "core/store/storage.h"
 #include "wire/message.pb.h"
@@ -29,6 +30,8 @@ class Holder {
 
   // Nothing if the request is not one for a holder.
   std::optional<Answer> answer(const wire::Request& request, const Bytes& payload);
+
+  const HeldFragments& held() const { return held_; }
 
  private:
   Answer agree(const wire::Agree& request);
@@ -56,6 +59,7 @@ class Holder {
   Storage& store_;
   wire::Holder self_;
   PartialFragments partials_;
+  HeldFragments held_{runtime_, store_};
   const Time started_ = runtime_.clock.now();
   Time served_read_at_ = Time::min();
   Time served_critical_at_ = Time::min();

@@ -80,6 +80,20 @@ inline constexpr Duration kCreationGrace = 10min;
 // cluster do not poll etcd constantly.
 inline constexpr int64_t kMinMembersForPacing = 20;
 
+// Readers' holds (held_fragments.cc).
+
+// A node holds fragments freely while this part of its arena is free. After that they may take this
+// part of what is free, which is too little to make it evict or refuse much sooner.
+inline constexpr uint64_t kHoldsSpareOneIn = 4;
+// A fragment counts as at least this much, which bounds the number of tiny ones on the heap.
+inline constexpr size_t kLeastHeldCharge = kKiB;
+// The readers of one session whose holds count. Each release is compared with all of them.
+inline constexpr size_t kMaxHoldsOfSession = 256;
+// How long a hold lasts unless it is repeated, which a reader does every kHoldRenewalPeriod.
+inline constexpr Duration kHoldLifetime = 10s;
+// How often holds are checked for having run out or shrunk.
+inline constexpr Duration kHoldSweepPeriod = 250ms;
+
 // The most that the pieces of unfinished fragments may take on the heap. It is enough for two
 // hundred writers of 2 MiB blocks at once, and for two fragments of the largest size.
 inline constexpr size_t kMaxPartialBytes = 48 * kMiB;

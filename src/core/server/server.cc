@@ -121,7 +121,8 @@ struct Server::Roles {
         recovery_fence(runtime, store, cache),
         absence(runtime.clock, store, cache, manifests, membership),
         epoch_service(client.peers, catalog, manifests, membership, store),
-        collector(client.peers, NodeId{self.node()}, store, cache, manifests, membership),
+        collector(client.peers, NodeId{self.node()}, store, cache, manifests, membership,
+                  holder.held()),
         repair(client, catalog, membership, manifests, cache, store, repair_batch_records),
         readiness(runtime, transport, membership) {
     membership.join(self);

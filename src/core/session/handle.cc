@@ -128,6 +128,9 @@ void Handle::run(Duration timeout, Callback<T> done, Start start) {
 void Handle::change(Change change, Duration timeout, Callback<uint32_t> done) {
   if (closed_) return outbox_.post(std::move(done), closed_error());
   if (!writer_) return outbox_.post(std::move(done), read_only_error());
+  if (change.kind == Change::Kind::kOverwrite || change.kind == Change::Kind::kTruncate) {
+    for (const auto& [id, stream] : streams_) stream->expect_changes();
+  }
   change.call = next_id_++;
   writer_->submit(std::move(change), timeout, std::move(done));
 }
@@ -219,12 +222,14 @@ void Handle::seek_missing_headers() {
   if (!closed_) reader_.seek_missing_headers();
 }
 
-StreamId Handle::open_stream(Blocks which, StreamOptions options) {
+StreamId Handle::open_stream(Blocks which, StreamOptions options,
+                             std::function<Status()> on_version) {
   const StreamId id{next_id_++};
   if (!closed_) {
     using Table = Stream::TableState;
     const Table table = !writer_ ? Table::kStale : is_listed() ? Table::kCurrent : Table::kListing;
-    streams_[id] = std::make_unique<Stream>(context_, reader_, which, std::move(options), table);
+    streams_[id] = std::make_unique<Stream>(context_, reader_, which, std::move(options), table,
+                                            std::move(on_version));
   }
   return id;
 }

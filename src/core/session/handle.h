@@ -42,7 +42,9 @@ class Handle {
   void set_ttl(std::chrono::milliseconds ttl, Duration timeout, Callback<Ok> done);
   SessionOptions options() const;
 
-  StreamId open_stream(Blocks which, StreamOptions options);
+  // Stream describes `on_version`. An owner that gives it must have been listed.
+  StreamId open_stream(Blocks which, StreamOptions options,
+                       std::function<Status()> on_version = nullptr);
   void next(StreamId stream, Duration timeout, Callback<std::optional<Block>> done);
   std::vector<Block> ready_blocks(StreamId stream);  // As in Stream.
   void skip_to(StreamId stream, uint32_t index);

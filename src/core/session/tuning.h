@@ -114,6 +114,15 @@ inline constexpr size_t kSecondListingStepFactor = 8;
 // records.
 inline constexpr size_t kCachedRecordsPerExtent = 64;
 
+// Holds (hold.cc, snapshot.cc).
+
+// A node heeds a hold for kHoldLifetime, so several repetitions in a row may be lost.
+inline constexpr Duration kHoldRenewalPeriod = 2s;
+// A stream that nobody has asked for a block for this long lets its hold go, until the next call.
+inline constexpr Duration kLongestIdleHold = 5min;
+// A stream's first round is repeated if it has shown nodes without the hold, but not for ever.
+inline constexpr int kMaxRoundsForAHold = 3;
+
 // Writing (owner.cc, writer.cc, release.cc).
 
 // The pause before asking again to have a roll recorded in etcd, which may be electing a leader.

@@ -114,8 +114,9 @@ class GarbageCollectorTest : public testing::Test {
   CatalogAccess writer_{etcd_, world_.spawn("writer")};
   CatalogAccess node_{etcd_, rig_.process};
   ManifestCache cache_{rig_.process.runtime(), store_, node_.manifests, node_.membership};
-  GarbageCollector collector_{node_.peers, NodeId{kSelf},   store_,
-                              cache_,      node_.manifests, node_.membership};
+  HeldFragments held_{rig_.process.runtime(), store_};
+  GarbageCollector collector_{node_.peers,     NodeId{kSelf},    store_, cache_,
+                              node_.manifests, node_.membership, held_};
 };
 
 TEST_F(GarbageCollectorTest, KeepsWhatTheManifestNamesAndWritesNothingToEtcd) {

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "core/session/read/hold.h"
 #include "core/stripe/gather.h"
 
 namespace shardkeep {
@@ -40,7 +41,8 @@ class Reader::Read : public Fetch, Backlog::Call {
   void on_turn() override { begin(); }
 
   void begin() {
-    if (const Version* version = log_.certain_version(request_.index)) fetch(*version);
+    const Version* version = log_.certain_version(request_.index);
+    if (version && !is_too_new()) fetch(*version);
     if (request_.confirmed) {
       step_ = reader_.context_.runtime.clock.after({}, [this] { on_confirmed(); });
     } else {
@@ -70,9 +72,36 @@ class Reader::Read : public Fetch, Backlog::Call {
     }
     const Version* version = log_.certain_version(request_.index);
     if (!version) return resolve_gaps();
+    if (is_too_new()) return end(changed_error(request_.index));
+    if (is_overtaken_by(*version)) return hold_and_confirm(version->place);
     confirmed_ = true;
     if (!is_under_way(*version) && !is_going_well(*version)) fetch(*version);
     if (fetched_) on_fetched();
+  }
+
+  bool is_too_new() const {
+    const std::optional<LogPlace>* end = request_.written_before;
+    return end && *end && log_.table().origin(request_.index) >= **end;
+  }
+
+  // Whether the version that it was fetching has been freed too soon, as the next may be too.
+  bool is_overtaken_by(const Version& version) const {
+    return version_ && version_->place != version.place &&
+           (is_short_ || (fetched_ && fetched_->is_loss()));
+  }
+
+  void hold_and_confirm(LogPlace from) {
+    gather_ = nullptr;
+    reload_ = nullptr;
+    version_.reset();
+    hold_.emplace(reader_.context_, log_, from);
+    confirm([this] {
+      hold_->add_new_nodes();
+      const Version* version = log_.certain_version(request_.index);
+      if (version)
+        hold_->narrow(version->place, {version->place.position, version->place.number + 1});
+      on_confirmed();
+    });
   }
 
   std::vector<Source> sources_for(const Version& version) const {
@@ -101,29 +130,20 @@ class Reader::Read : public Fetch, Backlog::Call {
     const wire::Extent* extent = find_extent(log_.manifest(), version.extent);
     if (!extent) {
       fetched_ = Error{ErrorCode::kLost, "its extent is gone"};
-    } else if (const Status placed = place_block(); !placed) {
+    } else if (const Status placed = place(); !placed) {
       fetched_ = placed;
     } else {
       start_gather(*extent, version);
     }
   }
 
-  Status place_block() {
+  Status place() {
     wipe();  // The next version may be shorter, or be placed elsewhere.
-    block_ = {.info = log_.table().info(request_.index)};
-    if (!request_.place) {
-      Bytes bytes = reader_.context_.runtime.buffers.take(block_.info.size);
-      block_.data = bytes.span;
-      block_.owner = std::move(bytes.owner);
-      return Ok{};
-    }
-    const ByteSpan memory = request_.place(block_.info);
-    if (memory.size() < block_.info.size) {
-      return Error{ErrorCode::kInvalid,
-                   fmt::format("block {} has {} bytes, and the buffer has room for only {}",
-                               request_.index, block_.info.size, memory.size())};
-    }
-    block_.data = memory.first(block_.info.size);
+    block_ = {};
+    Result<Block> placed =
+        place_block(reader_.context_, request_, log_.table().info(request_.index));
+    if (!placed) return placed.error();
+    block_ = *std::move(placed);
     return Ok{};
   }
 
@@ -241,6 +261,7 @@ class Reader::Read : public Fetch, Backlog::Call {
     gather_ = nullptr;
     reload_ = nullptr;
     step_ = nullptr;
+    hold_.reset();
     if (!result) wipe();
     finish(done_, std::move(result));
   }
@@ -265,6 +286,7 @@ class Reader::Read : public Fetch, Backlog::Call {
   std::optional<Status> fetched_;
   std::vector<Source> failed_holders_;  // As of the gather's end.
   Time fetching_since_;
+  std::optional<Hold> hold_;
   std::unique_ptr<Fetch> gather_;
   Pending reload_;
   Pending step_;
@@ -290,6 +312,25 @@ Pending Reader::reload_holders(Callback<Freshness> done) {
                                            log_.update_holders(refreshed->view);
                                            done(refreshed->freshness);
                                          });
+}
+
+Result<Block> place_block(Context& context, const ReadRequest& request, const BlockInfo& info) {
+  if (!request.place) {
+    Bytes bytes = context.runtime.buffers.take(info.size);
+    return Block{.info = info, .data = bytes.span, .owner = std::move(bytes.owner)};
+  }
+  const ByteSpan memory = request.place(info);
+  if (memory.size() >= info.size) return Block{.info = info, .data = memory.first(info.size)};
+  return Error{ErrorCode::kInvalid,
+               fmt::format("block {} has {} bytes, and the buffer has room for only {}", info.index,
+                           info.size, memory.size())};
+}
+
+Error changed_error(uint32_t index) {
+  return {ErrorCode::kUnavailable,
+          fmt::format("block {} was changed while the session was being read, and too few nodes "
+                      "have kept its earlier version, perhaps for lack of memory: read it again",
+                      index)};
 }
 
 Error no_such_block(uint32_t index, uint32_t blocks) {

@@ -19,6 +19,9 @@ struct ReadRequest {
   // If set, the read waits in its flow's backlog, and is refused shortly before this time is up.
   // An overloaded reader that began every block just before its deadline would finish none.
   std::optional<Duration> timeout;
+  // If this has a value by the time of the confirmation, bytes that were written at that place or
+  // later are refused with `changed_error`. It must outlive the read.
+  const std::optional<LogPlace>* written_before = nullptr;
 };
 
 class Reader {
@@ -48,6 +51,10 @@ class Reader {
   Coalescer<GapsFilled> gaps_;
 };
 
+// The memory for a block, as the request asks for it.
+Result<Block> place_block(Context& context, const ReadRequest& request, const BlockInfo& info);
+
+Error changed_error(uint32_t index);
 Error no_such_block(uint32_t index, uint32_t blocks);
 
 }  // namespace shardkeep

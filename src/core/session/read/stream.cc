@@ -7,15 +7,17 @@
 namespace shardkeep {
 
 Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions options,
-               TableState table)
+               TableState table, OnVersion on_version)
     : context_(context),
       reader_(reader),
       which_(which),
       options_(std::move(options)),
       is_owners_(table != TableState::kStale),
-      table_(table),
+      table_(on_version ? TableState::kStale : table),
+      on_version_(std::move(on_version)),
+      snapshot_(context, reader),
       chosen_below_(options_.first) {
-  if (table != TableState::kStale) choose();
+  if (table_ != TableState::kStale) choose();
 }
 
 Stream::~Stream() { stop_reads(); }
@@ -49,27 +51,20 @@ void Stream::on_headers() {
 
 void Stream::on_listing_ended(const Status& outcome) {
   if (!outcome) return fail(outcome.error());
+  // No write has come between, so this is the same version, now without the listing's gaps.
+  if (table_ == TableState::kListing && snapshot_.log_end() && !error_) snapshot_.take();
   table_ = TableState::kCurrent;
   on_headers();
 }
 
 Pending Stream::next(Duration hurry_after, Callback<std::optional<Block>> done) {
   waiter_ = std::move(done);
+  snapshot_.keep_alive();
   const Time now = context_.runtime.clock.now();
   if (!error_ && (!confirm_ || (confirmed_ && now - confirmed_at_ > kStreamConfirmPeriod))) {
     const bool is_first = !confirm_;
-    confirmed_ = false;
-    confirm_ = reader_.confirm([this](const Status& status) {
-      if (!status) return fail(status.error());
-      confirmed_ = true;
-      confirmed_at_ = context_.runtime.clock.now();
-      if (table_ == TableState::kStale) {
-        table_ = TableState::kCurrent;
-        choose();
-      }
-      read_ahead();
-      deliver_soon();
-    });
+    if (is_first && !is_owners_) snapshot_.hold_ahead();
+    confirm();
     read_ahead();
     if (is_first && reads_.empty() && table_ == TableState::kListing &&
         which_ == Blocks::kCritical) {
@@ -87,14 +82,38 @@ Pending Stream::next(Duration hurry_after, Callback<std::optional<Block>> done) 
   });
 }
 
+void Stream::confirm() {
+  confirmed_ = false;
+  confirm_ = reader_.confirm([this](const Status& status) {
+    if (!status) return fail(status.error());
+    if (!error_) on_confirmed();
+  });
+}
+
+void Stream::on_confirmed() {
+  if (!snapshot_.log_end()) {
+    const bool has_new_nodes = !is_owners_ && snapshot_.hold_ahead();
+    if (has_new_nodes && ++rounds_for_hold_ < kMaxRoundsForAHold) return confirm();
+    snapshot_.take();
+    if (const Status ready = on_version_ ? on_version_() : Ok{}; !ready) return fail(ready.error());
+  }
+  confirmed_ = true;
+  confirmed_at_ = context_.runtime.clock.now();
+  if (table_ == TableState::kStale) {
+    table_ = TableState::kCurrent;
+    choose();
+  }
+  read_ahead();
+  deliver_soon();
+}
+
 void Stream::read_ahead() {
-  const Table& table = reader_.log().table();
   for (; !error_ && !chosen_.empty(); chosen_.pop_front()) {
     if (!out_of_turn_.empty() && out_of_turn_.front().index == chosen_.front()) {
       reads_.splice(reads_.end(), out_of_turn_, out_of_turn_.begin());
       continue;
     }
-    const BlockInfo info = table.info(chosen_.front());
+    const BlockInfo info = snapshot_.info(chosen_.front());
     const bool full = reads_.size() >= context_.limits.read_ahead_blocks ||
                       read_bytes_ + info.size > options_.read_ahead_bytes;
     if (full && !reads_.empty()) return;
@@ -120,15 +139,29 @@ void Stream::read_out_of_turn() {
 void Stream::start_read(std::list<Read>& reads, const BlockInfo& info) {
   read_bytes_ += info.size;
   Read& read = reads.emplace_back(Read{info.index, info.size});
-  const wire::Priority priority = info.critical ? wire::RESUME_CRITICAL : wire::RESUME_BULK;
-  ReadRequest request{.index = info.index, .priority = priority, .confirmed = confirmed_};
+  // The log's own version comes first, because it may be a copy whose original has gone.
+  read.work = reader_.read(request_for(read, info.critical), [this, &read](Result<Block> block) {
+    const auto keep = [this, &read](Result<Block> outcome) {
+      read.result = std::move(outcome);
+      deliver_soon();
+    };
+    if (block || block.is(ErrorCode::kFenced) || !snapshot_.has_superseded(read.index)) {
+      return keep(std::move(block));
+    }
+    const bool is_critical = snapshot_.info(read.index).critical;
+    read.work = snapshot_.read_superseded(request_for(read, is_critical), keep);
+  });
+}
+
+ReadRequest Stream::request_for(Read& read, bool is_critical) {
+  ReadRequest request{.index = read.index,
+                      .priority = is_critical ? wire::RESUME_CRITICAL : wire::RESUME_BULK,
+                      .confirmed = confirmed_,
+                      .written_before = &snapshot_.log_end()};
   if (options_.place) {
     request.place = [this, &read](const BlockInfo& block) { return place(read, block); };
   }
-  read.work = reader_.read(std::move(request), [this, &read](Result<Block> block) {
-    read.result = std::move(block);
-    deliver_soon();
-  });
+  return request;
 }
 
 ByteSpan Stream::place(Read& read, const BlockInfo& info) {
@@ -154,6 +187,7 @@ void Stream::stop_reads() {
 
 void Stream::abandon(Error error) {
   error_ = std::move(error);
+  snapshot_.end();
   stop_reads();
 }
 
@@ -200,7 +234,10 @@ void Stream::deliver() {
   if (error_) return finish(waiter_, *error_);
   if (!confirmed_) return;
   if (reads_.empty() && table_ == TableState::kListing) return;
-  if (reads_.empty()) return finish(waiter_, std::optional<Block>());
+  if (reads_.empty()) {
+    snapshot_.end();
+    return finish(waiter_, std::optional<Block>());
+  }
   std::optional<Result<Block>>& result = reads_.front().result;
   if (!result) return;
 
@@ -208,7 +245,7 @@ void Stream::deliver() {
   const bool skipped =
       options_.skip_lost && result->is_loss() && !result->error().lost_blocks.empty();
   if (!*result && !skipped) return fail(result->error());
-  Block block = skipped ? Block{.info = reader_.log().table().info(reads_.front().index),
+  Block block = skipped ? Block{.info = snapshot_.info(reads_.front().index),
                                 .lost = true,
                                 .lost_for_now = result->is(ErrorCode::kLostForNow)}
                         : **std::move(result);

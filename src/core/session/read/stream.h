@@ -1,11 +1,12 @@
-// Reads many blocks in order, with read-ahead. A resume spends most of its time here.
+// Reads many blocks of one version of the session (R10), in order and with read-ahead. A resume
+// spends most of its time here.
 #pragma once
 
 #include <deque>
 #include <list>
 #include <vector>
 
-#include "core/session/read/reader.h"
+#include "core/session/read/snapshot.h"
 
 namespace shardkeep {
 
@@ -17,12 +18,19 @@ class Stream {
     kListing,  // An owner's that still lacks headers, and takes no writes meanwhile: as they come.
     kStale,    // A read-only handle's: after the first confirmation.
   };
-  Stream(Context& context, Reader& reader, Blocks which, StreamOptions options, TableState table);
+  // Runs when the table is that of the stream's version, before anything is read. An error ends the
+  // stream. With it, an owner's stream too chooses its blocks only then, and must be kCurrent.
+  using OnVersion = std::function<Status()>;
+  Stream(Context& context, Reader& reader, Blocks which, StreamOptions options, TableState table,
+         OnVersion on_version);
   ~Stream();
 
   // With TableState::kListing, these report the listing's progress.
   void on_headers();
   void on_listing_ended(const Status& outcome);
+
+  // Its owner is about to overwrite or to truncate.
+  void expect_changes() { snapshot_.hold_if_taken(); }
 
   // Only one call may be in progress at a time. After `hurry_after`, its block goes ahead of what
   // the process's other streams are reading in advance. Cancelling it fails a stream that reads
@@ -52,10 +60,13 @@ class Stream {
     ByteSpan memory;  // The caller's, once the block has been placed.
   };
 
+  void confirm();
+  void on_confirmed();
   void choose();
   void read_ahead();
   void read_out_of_turn();
   void start_read(std::list<Read>& reads, const BlockInfo& info);
+  ReadRequest request_for(Read& read, bool is_critical);
   ByteSpan place(Read& read, const BlockInfo& info);
   void stop_reads();
   void drop_first();
@@ -68,6 +79,9 @@ class Stream {
   const StreamOptions options_;
   const bool is_owners_;
   TableState table_;
+  OnVersion on_version_;
+  Snapshot snapshot_;
+  int rounds_for_hold_ = 0;
   uint32_t chosen_below_ = 0;
   std::deque<uint32_t> chosen_;  // Those that have not had their turn.
   bool confirmed_ = false;

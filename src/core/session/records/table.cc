@@ -4,6 +4,13 @@
 
 namespace shardkeep {
 
+wire::RecordPlace LogPlace::on_wire() const {
+  wire::RecordPlace place;
+  place.set_position(position);
+  place.set_number(number);
+  return place;
+}
+
 Version Version::of(LogPlace place, ExtentId extent, const wire::RecordHeader& header,
                     SlotMask held) {
   const wire::RecordHeader::Block& block = header.block();
@@ -54,13 +61,24 @@ std::optional<Version> Table::learn(const wire::Extent& extent, const wire::Reco
   const Version* current = version(index);
   if (current && current->place == place) versions_[index].held |= held;
   if (current && current->place >= place) return std::nullopt;
-  return replace(index, Version::of(place, ExtentId{extent.id()}, header, held),
-                 header.block().name());
+  auto superseded = replace(index, Version::of(place, ExtentId{extent.id()}, header, held),
+                            header.block().name());
+  if (const wire::RecordPlace& origin = header.block().origin(); header.block().has_origin()) {
+    origins_[index] = {origin.position(), origin.number()};
+  }
+  return superseded;
 }
 
 std::optional<Version> Table::replace(uint32_t index, const Version& version,
                                       const std::string& name) {
   keep_shown(index);
+  for (const auto& entry : watchers_) {
+    const auto watcher = entry.lock();
+    if (!watcher || !this->version(index)) continue;
+    const bool is_cut = version.extent == ExtentId{};
+    (*watcher)(*this->version(index), is_cut ? std::nullopt : std::optional(version.place));
+  }
+  origins_.erase(index);
   if (const auto named = name_by_index_.extract(index)) names_.erase({named.mapped(), index});
   if (!name.empty()) {
     name_by_index_[index] = name;
@@ -73,6 +91,16 @@ std::optional<Version> Table::replace(uint32_t index, const Version& version,
 const Version* Table::version(uint32_t index) const {
   const Version* found = versions_.find(index);
   return found && found->extent != ExtentId{} ? found : nullptr;
+}
+
+LogPlace Table::origin(uint32_t index) const {
+  const auto copied = origins_.find(index);
+  return copied == origins_.end() ? version(index)->place : copied->second;
+}
+
+void Table::watch(std::weak_ptr<Watcher> watcher) const {
+  std::erase_if(watchers_, [](const auto& entry) { return entry.expired(); });
+  watchers_.push_back(std::move(watcher));
 }
 
 std::optional<LogPlace> Table::demotion(uint32_t index) const {

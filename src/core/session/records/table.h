@@ -5,7 +5,9 @@
 // records may be learned in any order and any number of times.
 #pragma once
 
+#include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -20,6 +22,8 @@ namespace shardkeep {
 
 // Where a record stands in the session's log.
 struct LogPlace {
+  wire::RecordPlace on_wire() const;
+
   uint64_t position = 0;  // Of its extent.
   uint32_t number = 0;
   auto operator<=>(const LogPlace&) const = default;
@@ -56,6 +60,13 @@ class Table {
 
   // The latest record known for the block; null if there is none.
   const Version* version(uint32_t index) const;
+  // Where the caller wrote that version's bytes. The owner's own copies of the block keep it, and
+  // no other bytes have it, unless the session is recovered. The block must have a version.
+  LogPlace origin(uint32_t index) const;
+  // While it lives, it is called just before a known version is replaced by the record at that
+  // place, or is cut off.
+  using Watcher = std::function<void(const Version& old, std::optional<LogPlace> by)>;
+  void watch(std::weak_ptr<Watcher> watcher) const;
   // Calls `see` with each known version, by index. This does not iterate up to size(), because a
   // forged mark may claim millions of blocks.
   template <typename See>
@@ -101,7 +112,9 @@ class Table {
   std::map<uint32_t, LogPlace> last_demotions_;
   std::map<uint32_t, std::string> name_by_index_;
   std::set<std::pair<std::string, uint32_t>> names_;
+  std::map<uint32_t, LogPlace> origins_;  // Of the versions that are copies.
   std::optional<Shown> shown_;
+  mutable std::vector<std::weak_ptr<Watcher>> watchers_;
 };
 
 }  // namespace shardkeep

@@ -150,6 +150,9 @@ Plan WritePlanner::plan_block(const Change& change, uint32_t index, bool pins) c
   block.set_index(index);
   block.set_size(change.data.size());
   block.set_tier(pins ? Header::PINNED : critical ? Header::WINDOW : Header::BULK);
+  if (change.kind == Kind::kMove) {
+    *block.mutable_origin() = log_.table().origin(index).on_wire();
+  }
   block.set_name(replaces && change.name.empty() && is_certain(index) ? name_of(index)
                                                                       : change.name);
   // A resumer may adopt this record before it is acknowledged, in place of a critical block (R2).

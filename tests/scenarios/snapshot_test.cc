@@ -1,0 +1,201 @@
+// A stream gives one version of its session (R10), whose fragments the nodes hold for it (R13).
+#include "core/store/storage.h"
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+using Texts = std::vector<std::string>;
+
+// It reads one block ahead.
+class TextStream {
+ public:
+  TextStream(Scenario& s, const ScriptedSession& session)
+      : s_(s),
+        handle_(session.handle()),
+        id_(handle_.open_stream(Blocks::kAll, {.read_ahead_bytes = 1})) {}
+
+  std::string next() {
+    const Future<std::optional<Block>> next(s_.world());
+    handle_.next(id_, kScriptTimeout, next.callback());
+    if (!next.ok()) return "<" + next.outcome() + ">";
+    const std::optional<Block> block = *next;
+    if (!block) return "<end>";
+    return block->info.name +
+           std::string(reinterpret_cast<const char*>(block->data.data()), block->data.size());
+  }
+  Texts rest() {
+    Texts texts{next()};
+    while (!texts.back().starts_with('<')) texts.push_back(next());
+    return texts;
+  }
+  void close() { handle_.close_stream(id_); }
+
+ private:
+  Scenario& s_;
+  Handle& handle_;
+  const StreamId id_;
+};
+
+const Texts kRest{"1", "2", "3", "4", "5", "<end>"};
+
+ScriptedSession with_six_blocks(Scenario& s) {
+  ScriptedSession owner = s.create("owner");
+  for (int i = 0; i < 6; ++i) EXPECT_TRUE(owner.append(std::to_string(i)).ok());
+  return owner;
+}
+
+void overwrite_all(ScriptedSession& owner, const std::string& text = "new") {
+  for (uint32_t index = 0; index < 6; ++index) ASSERT_TRUE(owner.write(index, text).ok());
+}
+
+uint64_t bytes_in_use(Scenario& s) {
+  uint64_t bytes = 0;
+  for (Node& node : s.nodes()) bytes += node.server().store().memory_use().fragment_bytes();
+  return bytes;
+}
+
+class OneVersion : public testing::TestWithParam<bool> {
+ protected:
+  ScriptedSession reader_of(Scenario& s, const ScriptedSession& owner) {
+    return GetParam() ? owner : *s.open("reader");
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, OneVersion, testing::Bool(),
+                         [](auto& info) { return info.param ? "Owner" : "Reader"; });
+
+TEST_P(OneVersion, OutlastsOverwritesOfEveryBlock) {
+  for (const Duration pause : {Duration(100ms), Duration(1min)}) {
+    Scenario s;
+    ScriptedSession owner = with_six_blocks(s);
+    TextStream stream(s, reader_of(s, owner));
+    ASSERT_EQ(stream.next(), "0");
+    overwrite_all(owner);
+    ASSERT_TRUE(owner.write(4, "longer", {.name = "renamed"}).ok());
+    s.wait(pause);
+    EXPECT_EQ(stream.rest(), kRest);
+  }
+}
+
+TEST_P(OneVersion, OutlastsATruncationAndNewBlocksInItsPlace) {
+  Scenario s;
+  ScriptedSession owner = with_six_blocks(s);
+  TextStream stream(s, reader_of(s, owner));
+  ASSERT_EQ(stream.next(), "0");
+  ASSERT_TRUE(owner.truncate(1).ok());
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(owner.append("new").ok());
+  s.wait(5s);
+  EXPECT_EQ(stream.rest(), kRest);
+}
+
+TEST_P(OneVersion, OutlastsTheDropOfItsExtents) {
+  Scenario s(with_extents_of(2));
+  ScriptedSession owner = with_six_blocks(s);
+  TextStream stream(s, reader_of(s, owner));
+  ASSERT_EQ(stream.next(), "0");
+  const uint64_t position = s.position();
+  while (s.manifest(kName)->extents(0).position() <= position) overwrite_all(owner);
+  s.wait(30s);
+  EXPECT_EQ(stream.rest(), kRest);
+}
+
+TEST_P(OneVersion, IsRefusedAndNotCalledLostIfNoNodeHasHeldIt) {
+  Scenario s;
+  ScriptedSession owner = with_six_blocks(s);
+  const GatePtr no_holds = s.hold(requests(Request::kHold));
+  TextStream stream(s, reader_of(s, owner));
+  ASSERT_EQ(stream.next(), "0");
+  s.wait(100ms);
+  overwrite_all(owner);
+  s.wait(100ms);
+  EXPECT_THAT(stream.rest(), ElementsAre("1", "<unavailable>"));
+}
+
+TEST_P(OneVersion, NeedsNoHoldForBlocksThatCompactionMoves) {
+  Scenario s({.limits = {.extent_records = 64, .sparse_extents = 0}});
+  ScriptedSession owner = with_six_blocks(s);
+  const GatePtr no_holds = s.hold(requests(Request::kHold));
+  TextStream stream(s, reader_of(s, owner));
+  ASSERT_EQ(stream.next(), "0");
+  const auto place_of_last = [&] { return owner.handle().log().table().version(5)->place; };
+  const LogPlace written = place_of_last();
+  for (int i = 0; i < 2000 && place_of_last() == written; ++i) {
+    ASSERT_TRUE(owner.write(0, "new").ok());
+  }
+  ASSERT_NE(place_of_last(), written);
+  s.wait(30s);
+  EXPECT_EQ(stream.rest(), kRest);
+}
+
+TEST(Holds, ReachNodesToWhichTheSessionHasMovedSinceTheReaderLastLooked) {
+  Scenario s({.racks = 40, .limits = {.extent_records = 8}});
+  ScriptedSession owner = with_six_blocks(s);
+  const ScriptedSession reader = *s.open("reader");
+  const std::vector<Node*> first = s.holders();
+  for (int slot = 0; slot < 3; ++slot) first[slot]->power_off();
+  while (s.position() < 3) overwrite_all(owner, "old");
+  overwrite_all(owner, "old");
+  TextStream stream(s, reader);
+  ASSERT_EQ(stream.next(), "old");
+  overwrite_all(owner);
+  s.wait(100ms);
+  EXPECT_THAT(stream.rest(), ElementsAre("old", "old", "old", "old", "old", "<end>"));
+}
+
+TEST(Holds, KeepOnlyOneVersionAndEndWithTheirReader) {
+  const std::string block(4096, 'x');
+  for (const std::string_view end : {"reads to the end", "closes", "dies", "forgets it"}) {
+    Scenario s;
+    ScriptedSession owner = with_six_blocks(s);
+    overwrite_all(owner, block);
+    s.wait(10s);
+    const uint64_t one_version = bytes_in_use(s);
+    const ScriptedSession reader = *s.open("reader");
+    TextStream stream(s, reader);
+    ASSERT_EQ(stream.next(), block);
+    for (int i = 0; i < 5; ++i) overwrite_all(owner, block);
+    s.wait(10s);
+    EXPECT_EQ(bytes_in_use(s), 2 * one_version);
+    if (end == "reads to the end") stream.rest();
+    if (end == "closes") stream.close();
+    if (end == "dies") reader.client().crash();
+    s.wait(end == "dies" ? 11s : end == "forgets it" ? 5min : 1s);
+    EXPECT_EQ(bytes_in_use(s), one_version) << end;
+  }
+}
+
+TEST(Holds, GiveWayToWrites) {
+  const auto blocks_that_fit_again = [](bool has_reader) {
+    Scenario s({.racks = 14});
+    ScriptedSession owner = s.create("owner");
+    const std::string block(16 * kKiB, 'x');
+    for (int i = 0; i < 50; ++i) EXPECT_TRUE(owner.append(block).ok());
+    TextStream stream(s, *s.open("reader"));
+    EXPECT_TRUE(!has_reader || stream.next() == block);
+    EXPECT_TRUE(owner.truncate(0).ok());
+    s.wait(1s);
+    int blocks = 0;
+    while (owner.append(block).ok()) ++blocks;
+    return blocks;
+  };
+  EXPECT_GE(blocks_that_fit_again(true), blocks_that_fit_again(false));
+}
+
+// H302. Every answer takes longer than a version lasts.
+TEST(Holds, LetASlowReaderReadABlockThatIsOverwrittenAllTheTime) {
+  Scenario s;
+  ScriptedSession owner = with_six_blocks(s);
+  ScriptedSession reader = *s.open("reader");
+  reader.host().extra_delay = 100ms;
+  const auto read = reader.read(0);
+  for (int i = 0; !read.is_ready(); ++i) {
+    ASSERT_TRUE(owner.write(0, "version " + std::to_string(i)).ok());
+    s.wait(2ms);
+  }
+  ASSERT_EQ(read.outcome(), "ok");
+  EXPECT_THAT(*read, testing::StartsWith("version"));
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
