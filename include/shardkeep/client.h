@@ -26,6 +26,7 @@ struct ClientOptions {
   // For a secure cluster: an access token from `shardkeep token`, and the path of the cluster's
   // ca.pem. If these are empty, the client uses the environment variables SHARDKEEP_TOKEN and
   // SHARDKEEP_TLS. The token names a tenant, and each tenant has its own namespace of sessions.
+  // With `tls` "off", the client ignores both variables, and reaches a cluster without TLS.
   std::string token = {};
   std::string tls = {};
   // The DSCP marks on the client's packets: "off", or changes to the defaults such as

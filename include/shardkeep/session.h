@@ -134,8 +134,9 @@ class Session {
                         BatchCallback<BlockInfo> done);
 
   // The reverse of `extend`: reads the blocks into `into`, one straight after another, as fast as a
-  // stream does, and like a stream from one version of the session, the latest. Returns the number of bytes. It ends at the
-  // first block that fails, and the buffer then holds the blocks before that one and no other data.
+  // stream does, and like a stream from one version of the session, the latest. Returns the number
+  // of bytes. It ends at the first block that fails, and the buffer then holds the blocks before
+  // that one and no other data.
   Result<size_t> restore(std::span<std::byte> into, RestoreOptions options = {});
   Call restore_async(std::span<std::byte> into, RestoreOptions options, Callback<size_t> done);
 

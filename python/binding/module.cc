@@ -152,12 +152,13 @@ void set_python_error(const std::exception_ptr& thrown, void*) {
 }
 
 BoundClient connect(const std::string& seeds, int64_t timeout_ms, const std::string& token,
-                    const std::string& tls, const std::string& dscp) {
+                    const std::string& tls, const std::string& dscp, const std::string& cluster) {
   return BoundClient(must(Client::connect({.seeds = seeds,
                                            .timeout = milliseconds(timeout_ms),
                                            .token = token,
                                            .tls = tls,
-                                           .dscp = dscp})));
+                                           .dscp = dscp,
+                                           .cluster = cluster})));
 }
 
 Call create(BoundClient& client, const std::string& name, uint32_t critical_first,
@@ -349,6 +350,7 @@ void bind_client(nb::module_& module) {
       .def("open", open)
       .def("sessions", sessions)
       .def("remove", remove)
+      .def("is_inherited", &BoundClient::is_inherited)
       .def("counters", [](BoundClient& client) { return client->counters(); })
       .def("close", [](BoundClient& client) {
         if (!client.is_inherited()) client->close();

@@ -26,7 +26,7 @@ class ProcessBound {
   T& operator*() const {
     if (is_inherited()) {
       throw Error{ErrorCode::kInvalid,
-                  "this belongs to the process before the fork: call shardkeep.connect again here"};
+                  "this belongs to the process before the fork: resume or open the session here"};
     }
     return *value_;
   }

@@ -1,12 +1,13 @@
 """Validates callers' arguments, and converts them to the form that the binding takes."""
 
 import math
+import mmap
 import numbers
 import operator
 import re
 from collections.abc import Iterable, Sequence
 from datetime import timedelta
-from typing import Any, TypeAlias
+from typing import Any, TypeAlias, TypeVar
 
 from ._errors import Invalid
 from ._native import Pipeline, tensor_bytes
@@ -14,6 +15,8 @@ from ._native import Pipeline, tensor_bytes
 # Whatever has the buffer protocol or DLPack. Python 3.11 has no type for that.
 Buffer: TypeAlias = Any
 Seconds: TypeAlias = float | timedelta
+
+T = TypeVar("T")
 
 _LONGEST_S = 100 * 365 * 86400
 
@@ -36,10 +39,23 @@ def block_name(value: str | None) -> str:
     return "" if value is None else text(value, "name")
 
 
+def several(values: Iterable[T], what: str) -> Iterable[T]:
+    """Refuses one value that would be taken for a list of its letters or bytes."""
+    if isinstance(values, str | bytes | bytearray | memoryview | mmap.mmap):
+        raise _wrong_type(what, "a list", values)
+    return values
+
+
+def several_buffers(values: Iterable[Buffer]) -> Iterable[Buffer]:
+    """The rows of a matrix are buffers, and so by accident are the numbers of a vector."""
+    kind = getattr(getattr(values, "dtype", None), "kind", "number")
+    if getattr(values, "ndim", 0) == 1 and kind not in ("O", "S", "V"):
+        raise _wrong_type("buffers", "a list, or have a row for each block", values)
+    return several(values, "buffers")
+
+
 def block_names(values: Iterable[str | None]) -> list[str]:
-    if isinstance(values, str):
-        raise _wrong_type("names", "a list with one name for each buffer", values)
-    return [block_name(value) for value in values]
+    return [block_name(value) for value in several(values, "names")]
 
 
 def flag(value: bool, what: str) -> bool:

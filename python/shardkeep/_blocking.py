@@ -52,6 +52,7 @@ def connect(
     tls: str | PathLike[str] | None = None,
     timeout: Seconds = 30,
     dscp: str | None = None,
+    cluster: str | None = None,
 ) -> Client:
     """Makes a client. Nodes are dialled when a call needs them.
 
@@ -60,11 +61,13 @@ def connect(
     Without them: the variable SHARDKEEP_SEEDS, or else the cluster of a plain `shardkeep up`.
     `timeout`, in seconds, is for each call that is not given its own.
     A secure cluster takes `token`, from `shardkeep token`, and `tls`, the path of its ca.pem.
-    Without them: the variables SHARDKEEP_TOKEN and SHARDKEEP_TLS.
+    Without them: the variables SHARDKEEP_TOKEN and SHARDKEEP_TLS, unless `tls` is "off".
     `dscp` changes the marks on packets, as "off" or "critical=26,bulk=10". Without it: the
     variable SHARDKEEP_DSCP.
+    `cluster` is the cluster's name, so that seeds in any other are ignored. Without it: the
+    variable SHARDKEEP_CLUSTER.
     """
-    return Client(connect_native(seeds, token, tls, timeout, dscp), _block, timeout)
+    return Client(*connect_native(seeds, token, tls, timeout, dscp, cluster), _block, timeout)
 
 
 class Client(ClientBase):

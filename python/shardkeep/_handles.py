@@ -11,6 +11,7 @@ import os
 import time
 import weakref
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any, Generic, NamedTuple, TypeVar
 
 from . import _arguments as check
@@ -61,7 +62,9 @@ def connect_native(
     tls: Any,
     timeout: Seconds,
     dscp: str | None,
-) -> _native.Client:
+    cluster: str | None,
+) -> tuple[_native.Client, Callable[[], _native.Client]]:
+    """A client, and the way to make its like in a forked child."""
     if token is not None and not (isinstance(token, str) and token.isascii()):
         raise Invalid("token is a string from `shardkeep token`")
     if tls is not None and not isinstance(tls, str | os.PathLike):
@@ -69,15 +72,32 @@ def connect_native(
     if dscp is not None and not (isinstance(dscp, str) and dscp.isascii()):
         raise Invalid('dscp is "off", or a string such as "critical=26,bulk=10"')
     timeout_ms = check.milliseconds(timeout, "timeout")
-    return _native.connect(
-        check.seeds(seeds), timeout_ms, token or "", os.fspath(tls or ""), dscp or ""
-    )
+    seeds, tls = check.seeds(seeds), os.fspath(tls or "")
+    cluster = "" if cluster is None else check.text(cluster, "cluster")
+    client = _native.connect(seeds, timeout_ms, token or "", tls, dscp or "", cluster)
+
+    # The child may have another environment, and another working directory.
+    def inherited(given: str | None, variable: str) -> str:
+        return given or os.environ.get(f"SHARDKEEP_{variable}", "")
+
+    if tls != "off":
+        tls, token = inherited(tls, "TLS"), inherited(token, "TOKEN")
+        tls = os.path.abspath(tls) if tls else "off"
+    settings = token or "", tls, inherited(dscp, "DSCP"), inherited(cluster, "CLUSTER")
+    return client, partial(_native.connect, inherited(seeds, "SEEDS"), timeout_ms, *settings)
 
 
 class ClientBase:
-    def __init__(self, native: _native.Client, wait: Wait, timeout: Seconds):
+    def __init__(
+        self,
+        native: _native.Client,
+        connect_again: Callable[[], _native.Client],
+        wait: Wait,
+        timeout: Seconds,
+    ):
         self._wait = wait
         self._timeout = timeout
+        self._connect_again = connect_again
         self._open: _native.Client | None = native
         self._sessions: weakref.WeakSet[SessionBase[Any]] = weakref.WeakSet()
 
@@ -97,6 +117,8 @@ class ClientBase:
     def _native(self) -> _native.Client:
         if (native := self._open) is None:
             raise Invalid("the client is closed")
+        if native.is_inherited():  # A forked child lacks its thread.
+            native = self._open = self._connect_again()
         return native
 
     async def _opened(self, start: Callable[[], Call[Session]]) -> Any:

@@ -11,6 +11,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, Self
 
+from . import _arguments as check
 from ._blocking import Client, connect
 from ._errors import Invalid, NoDescriptor, Unavailable, needing_descriptors
 
@@ -56,12 +57,15 @@ class LocalCluster:
         self.close()
 
     def connect(self, **options: Any) -> Client:
-        """A client of this cluster. The options are those of `shardkeep.connect`."""
-        return connect(self.seeds, **options)
+        """A client of this cluster. The options are those of `shardkeep.connect`.
+
+        It ignores the variables that describe another cluster, such as SHARDKEEP_TLS.
+        """
+        return connect(self.seeds, **{"tls": "off", "cluster": "shardkeep", **options})
 
     def kill_racks(self, racks: Iterable[str]) -> None:
         """Kills the nodes of these racks at once, for good."""
-        doomed = set(racks)
+        doomed = set(check.several(racks, "racks"))
         if unknown := doomed - set(self.racks):
             raise Invalid(f"{sorted(unknown)} are not among the running racks, {self.racks}")
         if doomed:

@@ -45,12 +45,10 @@ def _new_notifier() -> Notifier:
 def _run(start: Callable[[], Call[T]], kept: bool, on_block: OnBlock | None) -> Call[T]:
     call, notifier = None, _new_notifier()
     try:
-        poll = select.poll()
-        poll.register(notifier, select.POLLIN)
         call = start()
         call.notify(notifier, 0)
         while not _catch_up(call, on_block):
-            poll.poll(_CHECK_SIGNALS_MS)
+            _wait_until_readable(notifier.fileno())
             if on_block:
                 notifier.take()
         return call
@@ -59,6 +57,16 @@ def _run(start: Callable[[], Call[T]], kept: bool, on_block: OnBlock | None) -> 
             call.cancel()
         del notifier
         raise
+
+
+def _wait_until_readable(descriptor: int) -> None:
+    """Python's own `select` fails from descriptor 1024 on. eventlet's does not, and hides `poll`."""
+    if hasattr(select, "poll"):
+        poll = select.poll()
+        poll.register(descriptor, select.POLLIN)
+        poll.poll(_CHECK_SIGNALS_MS)
+    else:
+        select.select([descriptor], [], [], _CHECK_SIGNALS_MS / 1000)
 
 
 def _catch_up(call: Call[T], on_block: OnBlock | None) -> bool:

@@ -36,9 +36,10 @@ def connect(
     tls: str | PathLike[str] | None = None,
     timeout: Seconds = 30,
     dscp: str | None = None,
+    cluster: str | None = None,
 ) -> Client:
     """Makes a client. `shardkeep.connect` describes the arguments."""
-    return Client(connect_native(seeds, token, tls, timeout, dscp), Waiter(), timeout)
+    return Client(*connect_native(seeds, token, tls, timeout, dscp, cluster), Waiter(), timeout)
 
 
 class Client(ClientBase):
@@ -250,7 +251,7 @@ class Session(SessionBase[Blocks]):
         """
 
         def start(pipeline: _native.Pipeline) -> _native.Call[list[int | Error]]:
-            views = [check.readable(buffer) for buffer in buffers]
+            views = [check.readable(buffer) for buffer in check.several_buffers(buffers)]
             labels = [""] * len(views) if names is None else check.block_names(names)
             options = check.write_options(critical, None, timeout, pipeline)
             return self._native.append_batch(views, labels, options)
@@ -374,8 +375,8 @@ class Session(SessionBase[Blocks]):
         """
         results = await self._wait(
             lambda: self._native.read_batch(
-                [check.count(index, "an index") for index in indexes],
-                [check.writable(buffer) for buffer in buffers],
+                [check.count(index, "an index") for index in check.several(indexes, "indexes")],
+                [check.writable(buffer) for buffer in check.several_buffers(buffers)],
                 check.timeout(timeout),
             )
         )

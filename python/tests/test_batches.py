@@ -1,4 +1,5 @@
 import asyncio
+import mmap
 
 import numpy
 import pytest
@@ -72,3 +73,17 @@ def test_a_failed_batch_takes_the_rest_of_its_gather_with_it(cluster, name):
             assert buffer == b"4"
 
     asyncio.run(main())
+
+
+def test_one_value_is_never_taken_for_a_list_of_its_parts(session, cluster):
+    session.append_batch([b"a", b"b"])
+    for one in ("ab", "", b"", bytearray(2), mmap.mmap(-1, 2), numpy.zeros(3)):
+        with pytest.raises(TypeError, match="buffers must be a list"):
+            session.append_batch(one)
+    with pytest.raises(TypeError, match="indexes must be a list"):
+        session.read_batch(b"\0\1", [bytearray(1), bytearray(1)])
+    with pytest.raises(TypeError, match="racks must be a list"):
+        cluster.kill_racks(cluster.racks[0])
+    assert len(session) == 2
+    assert session.append_batch(numpy.array([b"cd", b"ef"])) == [2, 3]
+    assert len(session.read_batch(numpy.arange(2), numpy.zeros((2, 1)))) == 2

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import sys
 import threading
 import time
@@ -180,7 +181,7 @@ def test_connecting_without_descriptors_is_unavailable_and_leaks_none(script, cl
     assert script(source, cluster.seeds).split() == ["True", "0", "True", "1"]
 
 
-def test_a_forked_child_must_connect_again_and_leaves_its_parent_alone(script):
+def test_a_forked_child_has_the_client_but_no_handle_and_leaves_its_parent_alone(script):
     assert script("""
         import os, sys, shardkeep
         cluster = shardkeep.LocalCluster(racks=14, memory="8MiB")
@@ -189,16 +190,80 @@ def test_a_forked_child_must_connect_again_and_leaves_its_parent_alone(script):
         view = session.view(session.append(b"parent"))
         blocks = session.blocks()
         if os.fork() == 0:
-            for call in (client.sessions, lambda: session.append(b"x"), lambda: next(blocks)):
+            for call in (lambda: session.append(b"x"), lambda: next(blocks)):
                 try:
                     call()
                 except shardkeep.Invalid as error:
                     print("fork" in str(error))
+            print(client.sessions())
             client.close()
             print(bytes(view), cluster.connect().open("s").read(0))
             sys.exit()
         print(os.wait()[1], session.append(b"more"))
-    """).splitlines() == ["True", "True", "True", "b'parent' b'parent'", "0 1"]
+    """).splitlines() == ["True", "True", "['s']", "b'parent' b'parent'", "0 1"]
+
+
+def test_a_client_that_is_made_at_import_serves_forked_workers(script, cluster, name):
+    """As under Celery, or Gunicorn with --preload."""
+    source = """
+        import asyncio, multiprocessing, os, sys, shardkeep
+        os.environ["SHARDKEEP_SEEDS"], name = sys.argv[1:]
+        blocking, asynchronous = shardkeep.connect(), shardkeep.aio.connect()
+        os.environ.update(SHARDKEEP_SEEDS="127.0.0.1:1", SHARDKEEP_TLS="other.pem")
+
+        def work(number):
+            blocking.create(f"{name}{number}").append(b"%d" % number)
+            return asyncio.run(read(number))
+
+        async def read(number):
+            return await (await asynchronous.open(f"{name}{number}")).read(0)
+
+        with multiprocessing.get_context("fork").Pool(2) as pool:
+            print(pool.map(work, range(4)), len(blocking.sessions(name)))
+    """
+    assert script(source, cluster.seeds, name) == "[b'0', b'1', b'2', b'3'] 4\n"
+
+
+@pytest.mark.parametrize("library", ["eventlet", "gevent"])
+def test_green_threads_make_blocking_calls_side_by_side(script, cluster, name, library):
+    pytest.importorskip(library)
+    source = """
+        import importlib, sys, warnings
+        warnings.simplefilter("ignore")
+        green = importlib.import_module(sys.argv[3])
+        if sys.argv[3] == "eventlet":
+            green.monkey_patch()
+        else:
+            importlib.import_module("gevent.monkey").patch_all()
+        import os, resource, shardkeep
+        resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096))
+        descriptors = [os.dup(1) for _ in range(1100)]
+        client, steps = shardkeep.connect(sys.argv[1]), []
+
+        def work(number):
+            steps.append("began")
+            session = client.create(f"{sys.argv[2]}{number}")
+            session.append(b"%d" % number)
+            session.restore(buffer := bytearray(1), on_block=lambda *_: None)
+            steps.append("ended")
+            return int(buffer)
+
+        threads = [green.spawn(work, number) for number in range(4)]
+        print([t.wait() if sys.argv[3] == "eventlet" else t.get() for t in threads], steps[1])
+    """
+    assert script(source, cluster.seeds, name, library) == "[0, 1, 2, 3] began\n"
+
+
+def test_a_local_cluster_ignores_the_variables_of_a_secure_one(monkeypatch, tmp_path):
+    program = Path(shardkeep.__file__).parent / "bin" / "shardkeep"
+    subprocess.run([program, "certs", tmp_path], check=True)
+    token = subprocess.check_output([program, "token", tmp_path, "--admin"], text=True)
+    for variable, value in {"TLS": tmp_path, "TOKEN": token, "CLUSTER": "real"}.items():
+        monkeypatch.setenv(f"SHARDKEEP_{variable}", str(value))
+    with shardkeep.LocalCluster(racks=9, memory="16MiB") as cluster:
+        assert cluster.connect().create("s").append(b"x") == 0
+        with pytest.raises(shardkeep.Invalid, match="in the clear"):
+            cluster.connect(token=token)
 
 
 def test_the_interpreter_exits_cleanly_under_busy_daemon_threads(script, cluster, name):

@@ -12,7 +12,7 @@ bool is_blank(ByteView memory) {
   return std::ranges::all_of(memory, [](std::byte byte) { return byte == std::byte{0}; });
 }
 
-TEST_F(CallersMemory, ARestoreFailsIfABlockNoLongerFitsItsPlace) {
+TEST_F(CallersMemory, ARestoreGivesItsOwnVersionOfABlockThatNoLongerFitsItsPlace) {
   constexpr uint32_t kLast = 2999;  // Beyond what a stream reads ahead.
   Session owner = start();
   Session reader = must(cluster->connect().open("s"));
@@ -29,8 +29,8 @@ TEST_F(CallersMemory, ARestoreFailsIfABlockNoLongerFitsItsPlace) {
       must(change());
       std::this_thread::sleep_for(1100ms);  // Then the stream checks its view again.
     };
-    EXPECT_THAT(reader.restore(memory, {.on_block = on_block}), FailsWith(ErrorCode::kUnavailable));
-    EXPECT_TRUE(is_blank(ByteView(memory).last(2)));
+    EXPECT_EQ(must(reader.restore(memory, {.on_block = on_block})), data.size());
+    EXPECT_EQ(memory, data);
     memory.resize(data.size() + 1);
     EXPECT_EQ(must(reader.restore(memory)),
               2 * kLast + (owner.size() > kLast ? must(owner.info(kLast)).size : 0));

@@ -140,6 +140,27 @@ TEST(SetTtl, ItOutlivesTheLossOfEveryMark) {
   }
 }
 
+TEST(SetTtl, ANegativeOneIsNotTakenForNone) {
+  Scenario s;
+  EXPECT_EQ(ScriptedSession::create(s.client("a"), kName, {.ttl = -1s}).outcome(), "invalid");
+  EXPECT_FALSE(exists(s));
+}
+
+// L305.
+TEST(Touch, CountsTogetherWithASalvage) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a", {.ttl = 3s}).append("x").ok());
+  const auto open = [&] {
+    return ScriptedSession::open(s.client("reader"), kName, {.salvage = true, .touch = true});
+  };
+  for (int i = 0; i < 20; ++i, s.wait(1s)) ASSERT_TRUE(open().ok());
+  const std::vector<Node*> holders = s.holders();
+  for (int slot = 0; slot < 8; ++slot) restart_without_witness(*holders[slot]);
+  s.wait(1s);
+  ASSERT_FALSE(s.open("other").ok());
+  EXPECT_THAT((*open()).blocks(), ElementsAre("x"));
+}
+
 TEST(SetTtl, ItWorksWithThreeRacksDown) {
   Scenario s({.racks = 14});
   ScriptedSession a = s.create("a", {.ttl = 20s});

@@ -30,17 +30,29 @@ Stream borrow(FILE* stream) {
   return {stream, [](FILE*) { return 0; }};
 }
 
-// It looks before it takes over, so that a put which cannot be done as asked fences nobody.
-Result<Session> resume_for(Client& client, const std::string& name, const PutOptions& options) {
-  if (options.evictable) {
-    const auto found = client.open(name);
-    if (!found) return found;
-    if (!found->options().evictable) {
-      return Error{ErrorCode::kInvalid,
-                   "--evictable: the session exists and is not evictable, which cannot be changed"};
-    }
+// `file_bytes` is 0 if it is not known.
+Status check_room(uint32_t blocks, uint64_t file_bytes, const PutOptions& options) {
+  if (blocks + (file_bytes + options.block_bytes - 1) / options.block_bytes <= kMaxBlocks)
+    return Ok{};
+  return Error{
+      ErrorCode::kInvalid,
+      fmt::format("a session has at most {} blocks: give a larger --block-size", kMaxBlocks)};
+}
+
+// It only looks, so that a put which cannot be done as asked fences nobody and creates nothing.
+Status check_put(Client& client, const std::string& name, uint64_t file_bytes,
+                 const PutOptions& options) {
+  if (const Status fits = check_room(0, file_bytes, options); !fits) return fits;
+  const auto found = client.open(name);
+  if (!found) return found.is(ErrorCode::kNotFound) ? Status(Ok{}) : found.error();
+  if (options.evictable && !found->options().evictable) {
+    return Error{ErrorCode::kInvalid,
+                 "--evictable: the session exists and is not evictable, which cannot be changed"};
   }
-  return client.resume(name);
+  if (!options.name.empty() && found->find(options.name)) {
+    return Error{ErrorCode::kExists, fmt::format("another block is named '{}'", options.name)};
+  }
+  return check_room(found->size(), file_bytes, options);
 }
 
 // The resume comes first, because it works while etcd has no majority. A create that is in doubt
@@ -48,12 +60,12 @@ Result<Session> resume_for(Client& client, const std::string& name, const PutOpt
 // not take effect, or a session that was deleted between the two calls.
 Result<Session> resume_or_create(Client& client, const std::string& name,
                                  const PutOptions& options) {
-  if (auto found = resume_for(client, name, options); !found.is(ErrorCode::kNotFound)) return found;
+  if (auto found = client.resume(name); !found.is(ErrorCode::kNotFound)) return found;
   for (int round = 0; round < 2; ++round) {
     auto created =
         client.create(name, {.ttl = options.ttl.value_or(0ms), .evictable = options.evictable});
     if (!created.is(ErrorCode::kExists) && !created.is(ErrorCode::kInDoubt)) return created;
-    auto resumed = resume_for(client, name, options);
+    auto resumed = client.resume(name);
     if (!resumed.is(ErrorCode::kNotFound)) return resumed;
   }
   return Error{ErrorCode::kUnavailable,
@@ -74,6 +86,9 @@ Result<uint64_t> upload(FILE* input, uint64_t total_bytes, Session& session,
     progress.add(bytes);
   }
   if (ferror(input) != 0) return file_error("read", options.file);
+  if (!write.name.empty()) {  // The file is empty, and its name needs a block.
+    if (const auto stored = session.append({}, write); !stored) return stored.error();
+  }
   return progress.done_bytes();
 }
 
@@ -232,6 +247,9 @@ void run_put(const ClientOptions& cluster, const std::string& name, const PutOpt
   if (S_ISDIR(about.st_mode)) throw FatalError(ErrorCode::kInvalid, options.file + " is a folder");
 
   auto client = or_throw(Client::connect(cluster));
+  ungetc(getc(input.get()), input.get());
+  if (ferror(input.get()) != 0) throw FatalError(file_error("read", options.file));
+  or_throw(check_put(client, name, about.st_size, options));
   auto session = or_throw(resume_or_create(client, name, options));
 
   if (options.ttl && session.options().ttl != *options.ttl) {

@@ -85,8 +85,10 @@ std::filesystem::path default_cluster_dir() {
 }
 
 Result<Credentials> find_credentials(const ClientOptions& options) {
-  std::string token = given_or_inherited(options.token, "SHARDKEEP_TOKEN");
-  const std::string authority = given_or_inherited(options.tls, "SHARDKEEP_TLS");
+  // An inherited token belongs to the secure cluster that the environment describes.
+  const bool is_off = options.tls == "off";
+  std::string token = is_off ? options.token : given_or_inherited(options.token, "SHARDKEEP_TOKEN");
+  const std::string authority = is_off ? "" : given_or_inherited(options.tls, "SHARDKEEP_TLS");
   if (token.starts_with(kByteOrderMark)) token.erase(0, kByteOrderMark.size());
   boost::trim(token);
   if (!token.empty() && !claims_in(token)) {

@@ -20,6 +20,10 @@ Error read_only_error() {
 
 }  // namespace
 
+Error negative_ttl_error() {
+  return {ErrorCode::kInvalid, "the time to live must not be negative"};
+}
+
 Handle::Handle(Context& context)
     : context_(context),
       outbox_(context.runtime.clock),
@@ -176,10 +180,7 @@ void Handle::refresh(Duration timeout, Callback<Ok> done) {
 
 void Handle::set_ttl(std::chrono::milliseconds ttl, Duration timeout, Callback<Ok> done) {
   if (!writer_) return outbox_.post(std::move(done), read_only_error());
-  if (ttl < 0ms) {
-    return outbox_.post(std::move(done),
-                        Error{ErrorCode::kInvalid, "the time to live must not be negative"});
-  }
+  if (ttl < 0ms) return outbox_.post(std::move(done), negative_ttl_error());
   const auto is_proposed = std::make_shared<bool>(false);
   const auto conclude = [is_proposed, done = std::move(done)](const Status& outcome) {
     if (outcome || !*is_proposed) return done(outcome);

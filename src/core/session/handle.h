@@ -108,4 +108,6 @@ class Handle {
   bool closed_ = false;
 };
 
+Error negative_ttl_error();
+
 }  // namespace shardkeep

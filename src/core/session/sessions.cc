@@ -29,10 +29,14 @@ class Create : public MultiStepCall<std::unique_ptr<Handle>> {
     manifest_.set_name(name);
     manifest_.set_critical_first(options.critical_first);
     manifest_.set_critical_last(options.critical_last);
-    manifest_.set_ttl_ms(std::max<int64_t>(0, options.ttl.count()));
+    manifest_.set_ttl_ms(options.ttl.count());
     manifest_.set_created_s(std::max<int64_t>(0, context.runtime.clock.wall_time() / 1s));
     manifest_.set_evictable(options.evictable);
-    if (accepts_name(name)) prepare();
+    if (options.ttl < 0ms) {
+      step_ = context.runtime.clock.after({}, [this] { end(negative_ttl_error()); });
+    } else if (accepts_name(name)) {
+      prepare();
+    }
   }
 
  private:
@@ -91,11 +95,12 @@ class Create : public MultiStepCall<std::unique_ptr<Handle>> {
 class Open : public MultiStepCall<std::unique_ptr<Handle>> {
  public:
   Open(Context& context, const std::string& name, log_end::Action action, Headers headers,
-       Duration timeout, HandleCallback done)
+       Duration timeout, HandleCallback done, bool touches_first = false)
       : MultiStepCall(context, timeout, std::move(done)),
         name_(name),
         action_(action),
-        headers_(headers) {
+        headers_(headers),
+        touches_first_(touches_first) {
     if (accepts_name(name)) look_up(Freshness::kMaybeStale);
   }
   ~Open() override { step_ = nullptr; }  // It may be using the handle.
@@ -107,19 +112,33 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
           if (!view) return end(view.error());
           on_timeout_.message =
               "too few of the session's nodes answered in time: see `shardkeep status`";
-          handle_ = std::make_unique<Handle>(context_);
-          step_ = handle_->start(*view, action_, headers_, [this](const Status& status) {
-            if (status) return end(std::move(handle_));
-            // The manifest was that of a deleted session, and there may be a new one of that name.
-            if (status.is(ErrorCode::kNotFound)) return look_up(Freshness::kLinearizable);
-            end(status.error());
-          });
+          touches_first_ ? touch(*view) : start(*view);
         });
+  }
+
+  // For a salvage. An end that is lost can take no touch, and is what the salvage is for.
+  void touch(const wire::SessionView& view) {
+    step_ = find_log_end(context_, view, log_end::Touch{}, [this, view](Result<LogEnd> touched) {
+      touched || touched.is_loss() ? start(touched ? touched->view : view) : fail(touched.error());
+    });
+  }
+
+  void start(const wire::SessionView& view) {
+    handle_ = std::make_unique<Handle>(context_);
+    step_ = handle_->start(view, action_, headers_, [this](const Status& status) {
+      status ? end(std::move(handle_)) : fail(status.error());
+    });
+  }
+
+  // If the manifest was that of a deleted session, there may be a new one of that name.
+  void fail(const Error& error) {
+    error.code == ErrorCode::kNotFound ? look_up(Freshness::kLinearizable) : end(error);
   }
 
   const std::string name_;
   const log_end::Action action_;
   const Headers headers_;
+  const bool touches_first_;
   std::unique_ptr<Handle> handle_;
 };
 
@@ -322,7 +341,8 @@ Pending open_session(Context& context, const std::string& name, const OpenOption
   log_end::Action action = log_end::Observe{};
   if (options.touch) action = log_end::Touch{};
   if (options.salvage) action = log_end::Salvage{};
-  return std::make_unique<Open>(context, name, action, Headers::kAll, timeout, std::move(done));
+  return std::make_unique<Open>(context, name, action, Headers::kAll, timeout, std::move(done),
+                                options.touch && options.salvage);
 }
 
 Pending delete_session(Context& context, const std::string& name, bool force, Duration timeout,

@@ -211,3 +211,27 @@ def test_a_put_refuses_to_call_a_session_evictable_that_is_not(site):
         put = run("put", session, "-", "--evictable", "--seeds", site.seeds, input=b"data")
         assert put.returncode == code
     assert owner.append(b"x") == 0
+
+
+@pytest.mark.parametrize(
+    "case, code", [("taken name", 4), ("unreadable input", 2), ("too many blocks", 2)]
+)
+def test_nor_does_a_put_that_could_only_fail(site, tmp_path, case, code):
+    owner = (client := site.connect()).create("live")
+    owner.append(b"x", name="taken")
+    (file := tmp_path / "file").write_bytes(bytes(5 << 20))
+    flags = {
+        "taken name": [file, "--name=taken"],
+        "unreadable input": ["-"],
+        "too many blocks": [file, "--block-size=1"],
+    }[case]
+    with file.open("ab") as only_writable:
+        for session in ("live",) if case == "taken name" else ("live", "new"):
+            put = run("put", session, *flags, "--seeds", site.seeds, stdin=only_writable)
+            assert put.returncode == code, put.stderr
+    assert (owner.append(b"x"), client.sessions()) == (1, ["live"])
+
+
+def test_a_put_of_an_empty_file_keeps_its_name(site):
+    run("put", "s", "-", "--name=empty", "--seeds", site.seeds, input=b"", check=True)
+    assert site.connect().open("s").list() == [(0, 0, False, "empty")]
