@@ -39,7 +39,7 @@ plant(AStreamMixesVersions campaign core/session/read/reader.cc [[return end && 
 plant(ADroppedExtentIsNotHeld OutlastsTheDropOfItsExtents core/holder/held_fragments.cc
   [[return session && session->holds_any(]] [[return false && session->holds_any(]])
 plant(ASlowReadHoldsNothing LetASlowReaderReadABlockThatIsOverwrittenAllTheTime core/session/read/reader.cc
-  [[if (is_overtaken_by(*version))]] [[if (false)]])
+  [[std::exchange(was_overtaken_, true)]] [[was_overtaken_]])
 
 # Pipelines
 plant(OnlyAFailedAppendFailsItsPipeline campaign core/session/write/writer.cc

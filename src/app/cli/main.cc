@@ -302,7 +302,9 @@ void add_options(CLI::App& app, Invocation& in) {
   options.add_option("SESSION", in.session)->required();
   add_ttl(options, in, "Take the session from its owner, and give it this time to live");
   options.add_flag("--json", in.status.json, "As one line of JSON");
-  options.callback([&in] { run_options(in.client, in.session, in.put.ttl, in.status.json); });
+  options.callback([&in] {
+    run_options(in.put.ttl ? named(in.client) : in.client, in.session, in.put.ttl, in.status.json);
+  });
 }
 
 void add_recover(CLI::App& app, Invocation& in) {

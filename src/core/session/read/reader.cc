@@ -73,7 +73,7 @@ class Reader::Read : public Fetch, Backlog::Call {
     const Version* version = log_.certain_version(request_.index);
     if (!version) return resolve_gaps();
     if (is_too_new()) return end(changed_error(request_.index));
-    if (is_overtaken_by(*version)) return hold_and_confirm(version->place);
+    if (is_overtaken_by(*version) && is_time_for_a_hold()) return hold_and_confirm(version->place);
     confirmed_ = true;
     if (!is_under_way(*version) && !is_going_well(*version)) fetch(*version);
     if (fetched_) on_fetched();
@@ -88,6 +88,14 @@ class Reader::Read : public Fetch, Backlog::Call {
   bool is_overtaken_by(const Version& version) const {
     return version_ && version_->place != version.place &&
            (is_short_ || (fetched_ && fetched_->is_loss()));
+  }
+
+  // A read that was merely held up is overtaken once, and a hold costs three messages to each node.
+  bool is_time_for_a_hold() {
+    Context& context = reader_.context_;
+    const auto messages = static_cast<int>(3 * sources_.size());
+    return std::exchange(was_overtaken_, true) &&
+           context.peers.may_react(messages, context.runtime.clock.now() - began_);
   }
 
   void hold_and_confirm(LogPlace from) {
@@ -278,7 +286,9 @@ class Reader::Read : public Fetch, Backlog::Call {
   // of the queue.
   Time waiting_since_;
   Callback<Block> done_;
+  const Time began_ = waiting_since_;
   bool confirmed_ = false;
+  bool was_overtaken_ = false;
   bool is_short_ = false;  // The gather has lacked holders.
   std::optional<Version> version_;
   std::vector<Source> sources_;
