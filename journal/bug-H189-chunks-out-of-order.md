@@ -15,4 +15,4 @@ other stores hold too, in the order of the tokens. An engine may never offer a c
 found the bug is unchanged.
 
 **The cost.** A model with no layer of full attention leaves gaps, so its stores hold their rows for a second longer by default.
-A chunk that comes later still is stored as before, which can cost memory and recomputation.
+A chunk that comes later still is stored as before, which can cost memory and recomputation. [W303](bug-W303-gaps-in-a-branch.md) has replaced this fix.

@@ -134,10 +134,12 @@ class Stretch:
         sound = self._sound(branch)
         foreign = [place for place, key in enumerate(sound) if key and key.prefix not in self.ends]
         kept, is_new = len(sound), position < first.end
-        if is_new and (foreign or position < reach):
+        # That option is fixed, so new chunks get theirs in a branch of their own.
+        is_alike = not sound or branch.options.evictable == self._shared.evictable
+        if is_new and (foreign or position < reach or not is_alike):
             # Only a prompt may replace chunks, and only those of an answer. Chat templates drop a
             # model's reasoning from later prompts, and each turn would otherwise begin a branch.
-            replaces = position == reach and first.end <= self._prompt_tokens
+            replaces = is_alike and position == reach and first.end <= self._prompt_tokens
             if not (replaces and all(branch.is_answer[place] for place in foreign)):
                 await self._create(route.after(position), deadline)
                 if any(branch.is_answer):  # A prompt may have taken its place meanwhile.
@@ -153,7 +155,7 @@ class Stretch:
             if (turn := route.after(route.reach(start))) and turn not in self.branches:
                 await self._look_for(turn, deadline)
         else:
-            far_end = None if foreign else (reach, start)
+            far_end = (reach, start) if is_alike and not foreign else None
             batch = [c for c in missing if route.nearest(c.end) in ((c.end, start), far_end)]
             self._lost.difference_update(chunk.key for chunk in batch)
             await branch.append(batch, self._prompt_tokens, deadline)
