@@ -14,6 +14,8 @@ finished experiments that have been removed since.
 - [placement](placement.md): a session keeps to one set of racks, so that losses fall together.
 - [lost-verdicts](lost-verdicts.md): when a silent holder may be given up for dead.
 - [class](class.md): a block's class is a function of its pin and its position, and only the steward changes parity (L132, H301).
+- [one-version](one-version.md): a stream keeps what the log replaces, and nodes hold its fragments.
+- [set-ttl](set-ttl.md): the time to live is in the mark, and the manifest has a copy.
 - [failed-calls](failed-calls.md): which failures are definite, in pipelines and in races to create.
 
 ## Moving bytes
@@ -321,6 +323,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H182](bug-H182-move-without-etcd.md): a member that moves while etcd has no majority can count as replaced.
 - [H188](bug-H188-one-id-for-two-extents.md): a manifest with one id for two extents crashed its reader.
 - [H189](bug-H189-chunks-out-of-order.md): chunks that vLLM offered out of order were stored twice, and hid a branch.
+- [W303](bug-W303-gaps-in-a-branch.md): so did chunks that came later still, until a branch grew only at its far end.
 - [H195](bug-H195-bare-oserror.md): without a free descriptor, a Python call raised a bare `OSError`.
 - [H186](bug-H186-one-live-seed.md): a new client misses the only live seed of a long list.
 - [H307, H308, H309, T301](bug-H307-others-etcd-and-tls.md): other people's etcd, authorities, hosts and editors.
