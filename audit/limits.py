@@ -71,7 +71,7 @@ async def beyond(cluster: Cluster) -> None:
     cluster.start(half)
     await asyncio.gather(*(handle.read(i, lost, into=True) for i in range(BLOCKS)))
     await client.acquire("resume", "wiped", lost)
-    await client.delete("wiped", ok("lost"), force=True)
+    await client.delete("wiped", ok("lost"))
 
 
 async def full(cluster: Cluster) -> None:

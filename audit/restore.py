@@ -96,7 +96,7 @@ async def open_whole_unless_listed(
         for op in ("open", "resume"):
             await client.acquire(op, name, ["restore", ["lost"]])
     if name in listed:
-        await client.delete(name, ok("restore"), force=True)
+        await client.delete(name, ok("restore"))
         return
     for op in ("open", "resume"):
         if handle := await client.acquire(op, name, ok("restore")):

@@ -1,4 +1,4 @@
-/* R8's recovery of a session whose open extent has lost its majority, without force. The manifest's
+/* R8's recovery of a session whose open extent has lost its majority (gone.pml). The manifest's
    open extent is 0. The old owner and a steward may reserve the successors 1 and 2 and roll into
    either, while etcd has not recorded the roll. The manifest has room for no more. A recovery may
    open a new extent, which it does not reserve. That is extent 3, or 4 for a second recovery.
@@ -19,8 +19,7 @@ byte rank[W];       /* The order of marks: by ballot, length, and whether they a
 #define has_majority (lost[0] + lost[1] + lost[2] <= W / 2)
 
 /* The successors. */
-byte shut;  /* Those that a recovery has closed, or in which a resumer has taken over. */
-byte taken; /* Those in which a resumer has taken over, which stay shut to the old owner. */
+byte shut;  /* Those whose votes a recovery has ended, or in which a resumer has taken over. */
 byte written;   /* The one that has records, if any has. */
 byte entrance;  /* The length of extent 0 that its marks state. */
 
@@ -72,17 +71,7 @@ proctype Owner() {
               assert(sealed_length >= acknowledged); extent = open; break }
   od;
   do
-  :: atomic {  /* It finds its extent abandoned, has the roll sealed, and opens the extent again. */
-       (shut & ~taken & bit_of(extent)) ->
-       if :: open == 0 -> open = chosen; sealed_length = chosen_length; assert(has_no_hole) :: else fi;
-       if
-#ifdef BUG_REOPENS_WITHOUT_THE_SEAL
-       :: true -> shut = shut & ~bit_of(extent)
-#endif
-       :: open == extent -> shut = shut & ~bit_of(extent)
-       :: else
-       fi
-     }
+  :: atomic { open == 0 -> open = chosen; sealed_length = chosen_length; assert(has_no_hole) }  /* A late seal. */
   :: atomic {  /* It writes there. */
        !(shut & bit_of(extent)) -> assert(!resumed);
        assert(open != extent || sealed_length >= acknowledged);
@@ -153,7 +142,7 @@ proctype Recovery(byte fresh) {
     names_old_owner = false
 #endif
   };
-  atomic { shut = shut | bit_of(open); taken = taken | bit_of(open); resumed = true }  /* Somebody resumes it (R5). */
+  atomic { shut = shut | bit_of(open); resumed = true }  /* Somebody resumes it (R5). */
 }
 
 active proctype Faults() {

@@ -115,6 +115,7 @@ PARKING = Search("silent nodes make way in a slot", "parking.pml", {})
 WITNESS = Search("a node is killed at any store, and is rolled back", "witness.pml", {"STARTS": 4})
 EXPIRY = Search("a session with no holder expires", "expiry.pml", {})
 SET_TTL = Search("owners change the time to live", "expiry.pml", {"SET_TTL": 1})
+GONE = Search("forgotten nodes start again beside a recovery", "gone.pml", {})
 RECOVERY = Search("a session whose end is lost is recovered", "recovery.pml", {})
 TWO_ATTEMPTS = Search("a roll took two attempts", "recovery.pml", {"TWO_ATTEMPTS": 1})
 DROPS = Search("extents are dropped around a gap and a recovery", "dropping.pml", {})
@@ -125,6 +126,7 @@ PUBLISH = Search("an extent is published while its nodes reboot", "publishing.pm
 QUICK = [
     EXPIRY,
     SET_TTL,
+    GONE,
     RECOVERY,
     TWO_ATTEMPTS,
     DROPS,
@@ -175,11 +177,17 @@ PLANTED = [
     SET_TTL.planted("BUG_THE_TTL_STAYS_IN_THE_MARK", "a time to live is lost with the mark"),
     SET_TTL.planted("BUG_ANY_COPY_OF_THE_TTL_WINS", "a late copy changes the time to live"),
     SET_TTL.planted("BUG_THE_STEWARD_IGNORES_THE_MARKS_TTL", "an expiry trusts a stale manifest"),
+    GONE.planted("BUG_SILENCE_IS_GONE", "a recovery takes silent slots for gone"),
+    GONE.planted("BUG_TESTIMONY_ENDS_NO_VOTE", "a slot votes after it has testified"),
+    GONE.planted("BUG_A_FORGOTTEN_NODE_KEEPS_ITS_VOTES", "a forgotten node keeps its votes"),
+    GONE.planted("BUG_VOTES_BEFORE_IT_KNOWS", "a forgotten node votes until it registers"),
+    GONE.planted("BUG_ONE_MEMBER_VOUCHES", "one member's word admits a forgotten node"),
+    GONE.planted("BUG_A_HAIL_BINDS_NOBODY", "members vouch for a node until it is forgotten"),
+    GONE.planted("BUG_FORGETS_WITHOUT_COMPARING", "a node is forgotten after it has registered"),
     RECOVERY.planted("BUG_RECOVERS_WITH_A_MAJORITY_LEFT", "a recovery does not wait for the loss"),
     RECOVERY.planted("BUG_LEAVES_OTHER_SUCCESSORS_OPEN", "a recovery closes no other successor"),
     RECOVERY.planted("BUG_SUCCESSORS_READ_BEFORE_THE_LOSS", "a recovery misses a late successor"),
     RECOVERY.planted("BUG_TAKES_THE_LAST_SUCCESSOR_FOR_NEW", "a recovery reuses a successor"),
-    RECOVERY.planted("BUG_REOPENS_WITHOUT_THE_SEAL", "an extent that was passed over opens again"),
     RECOVERY.planted("BUG_RECOVERY_KEEPS_THE_OWNER", "a recovery names the old owner"),
     TWO_ATTEMPTS.planted("BUG_FOLLOWS_ANY_REMEMBERED_MARK", "a recovery ignores the entrance"),
     TWO_ATTEMPTS.planted("BUG_FOLLOWS_INTO_AN_EMPTY_SUCCESSOR", "a recovery follows without proof"),

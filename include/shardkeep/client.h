@@ -68,7 +68,8 @@ class Client {
 
   // Makes a session whose end is lost writable again, in the state that `salvage` shows.
   // Acknowledged writes may be missing from it, and all of its handles are fenced. Any other
-  // session is left alone.
+  // session is left alone. While any of its nodes is only silent, this fails with kLostForNow and
+  // names the nodes to start or to forget.
   Result<Recovery> recover(const std::string& name, RecoverOptions options = {});
   Call recover_async(const std::string& name, RecoverOptions options, Callback<Recovery> done);
 
@@ -77,7 +78,8 @@ class Client {
   Call sessions_async(const std::string& prefix, Timeout timeout,
                       Callback<std::vector<std::string>> done);
 
-  // Fences the owner and deletes the session.
+  // Fences the owner and deletes the session, even if its end is lost. While silent nodes could be
+  // serving it, this fails with kLostForNow and names the nodes to start or to forget.
   Status remove(const std::string& name, RemoveOptions options = {});
   Call remove_async(const std::string& name, RemoveOptions options, Callback<Ok> done);
 

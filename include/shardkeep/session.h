@@ -163,6 +163,8 @@ class Session {
   // By its creator's clock. It is empty if that client was too old to say.
   std::optional<std::chrono::sys_seconds> created_at() const;
   SessionOptions options() const;
+  // Empty unless the session was recovered before this handle was opened.
+  std::optional<Recovered> recovered() const;
   uint32_t size() const;
   // These three fail with a loss if the answer depends on a block whose header is lost too. `list`
   // then names all such blocks, and `info` still describes the others.

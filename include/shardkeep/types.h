@@ -73,28 +73,27 @@ struct OpenOptions {
 };
 
 struct RemoveOptions {
-  // Deletes the session even if its end is lost. The owner is fenced unless more than half of the
-  // session's nodes are silent. So stop it first in that case: if they return, it can go on until
-  // they have heard of the deletion.
-  // It is off because the owner may then not be fenced. Turn it on to free the name of a session
-  // whose nodes are gone for good. The gain was not measured (journal/bug-L11-forced-deletion.md).
-  bool force = false;
   Timeout timeout;
 };
 
 struct RecoverOptions {
-  // Goes ahead even if the session's nodes are only silent. They cannot be told to refuse its
-  // owner, so stop the owner first: if they return, whatever it writes before they have heard of
-  // the recovery is lost.
-  // That is why it is off. Turn it on if you cannot wait for those nodes. The gain was not measured
-  // (journal/recovery.md).
-  bool force = false;
   Timeout timeout;
 };
 
+// What `Client::recover` has done.
 struct Recovery {
   bool was_lost = false;  // Otherwise nothing was changed, and nothing is missing.
   uint32_t blocks = 0;
+  bool writes_may_be_missing = false;  // As in Recovered.
+};
+
+// What a handle says of a session that has been recovered.
+struct Recovered {
+  uint32_t number = 0;  // It rises with each recovery, by one or more.
+  uint32_t blocks = 0;  // The length that the last one has found, and kept.
+  // False only if enough nodes had kept their memory, at each recovery, to prove that the session
+  // has every acknowledged write. Blocks may be lost even so, and then say so when they are read.
+  bool writes_may_be_missing = true;
 };
 
 // A series of one handle's writes that has no hole: see Session::pipeline. It is a plain value, so

@@ -80,11 +80,6 @@ class Etcd::Connection final : public Kv {
     return client_.after(costs.etcd_consensus, [done = std::move(done)] { done(Ok{}); });
   }
 
-  // Every node of the fleet is given all members, so none is left to name.
-  Pending list_members(Callback<std::vector<uint64_t>> done) override {
-    return client_.after(0s, [done = std::move(done)] { done(std::vector<uint64_t>()); });
-  }
-
  private:
   Etcd& etcd_;
   Process& client_;

@@ -193,10 +193,10 @@ Call sessions(BoundClient& client, const std::string& prefix, TimeoutMs timeout)
                                              call.ending<std::vector<std::string>>(to_names)));
 }
 
-Call remove(BoundClient& client, const std::string& name, bool force, TimeoutMs timeout) {
+Call remove(BoundClient& client, const std::string& name, TimeoutMs timeout) {
   Call call;
-  return call.started(client->remove_async(name, {.force = force, .timeout = timeout_of(timeout)},
-                                           call.ending<Ok>(to_none)));
+  return call.started(
+      client->remove_async(name, {.timeout = timeout_of(timeout)}, call.ending<Ok>(to_none)));
 }
 
 Call append(BoundSession& session, nb::handle data, const WriteTuple& options) {
@@ -389,6 +389,12 @@ void bind_session(nb::module_& module) {
            [](BoundSession& session) {
              const auto time = session->created_at();
              return time ? std::optional(time->time_since_epoch().count()) : std::nullopt;
+           })
+      .def("recovered",
+           [](BoundSession& session) -> std::optional<std::tuple<uint32_t, uint32_t, bool>> {
+             const auto last = session->recovered();
+             if (!last) return std::nullopt;
+             return std::tuple(last->number, last->blocks, last->writes_may_be_missing);
            })
       .def("size", [](BoundSession& session) { return session->size(); })
       .def("info", [](BoundSession& s, uint32_t index) { return to_info(must(s->info(index))); })

@@ -21,7 +21,7 @@ from ._errors import (
     Unavailable,
     UnprotectedWindow,
 )
-from ._handles import BlockInfo, SessionOptions
+from ._handles import BlockInfo, Recovered, SessionOptions
 from ._local_cluster import LocalCluster
 from ._native import MAX_BLOCK_BYTES, USUAL_BLOCK_BYTES
 
@@ -43,6 +43,7 @@ __all__ = [
     "LostForNow",
     "NotFound",
     "Overloaded",
+    "Recovered",
     "Session",
     "SessionOptions",
     "Unavailable",

@@ -43,6 +43,14 @@ class SessionOptions(NamedTuple):
     evictable: bool
 
 
+class Recovered(NamedTuple):
+    """What a handle says of a session that has been recovered."""
+
+    number: int  # It rises with each recovery, by one or more.
+    blocks: int  # The length that the last one has found, and kept.
+    writes_may_be_missing: bool  # False only if every recovery has proved that none is.
+
+
 def checked(results: list[T], return_errors: bool) -> list[T]:
     """Raises a batch's first error, unless the caller will look for errors itself."""
     for result in () if return_errors else results:
@@ -156,6 +164,12 @@ class SessionBase(Generic[B]):
         """As of this handle's last call. Only `ttl` can change, by `set_ttl`."""
         first, last, ttl_ms, evictable = self._native.options()
         return SessionOptions(first, last, ttl_ms / 1000 or None, evictable)
+
+    @property
+    def recovered(self) -> Recovered | None:
+        """None unless the session was recovered before this handle was opened."""
+        last = self._native.recovered()
+        return None if last is None else Recovered(*last)
 
     def __len__(self) -> int:
         """The number of blocks, as of this handle's last write, read or refresh."""

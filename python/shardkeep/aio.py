@@ -121,14 +121,13 @@ class Client(ClientBase):
             lambda: self._native.sessions(check.text(prefix, "prefix"), check.timeout(timeout))
         )
 
-    async def delete(
-        self, name: str, *, force: bool = False, timeout: Seconds | None = None
-    ) -> None:
-        """Fences the owner and deletes the session. `force` is for one whose nodes are gone."""
+    async def delete(self, name: str, *, timeout: Seconds | None = None) -> None:
+        """Fences the owner and deletes the session, even if it is lost.
+
+        While silent nodes could be serving it, this raises LostForNow and names them.
+        """
         return await self._wait(
-            lambda: self._native.remove(
-                check.text(name, "name"), check.flag(force, "force"), check.timeout(timeout)
-            )
+            lambda: self._native.remove(check.text(name, "name"), check.timeout(timeout))
         )
 
     def _session_of(self, native: _native.Session) -> Session:

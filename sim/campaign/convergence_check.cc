@@ -189,7 +189,7 @@ void ConvergenceCheck::salvage(Session& session) {
   }
   const bool recovers = opened && !is_short_of_memory();
   if (recovers) recover(session, handle->log().table().size());
-  remove(session, !recovers);
+  remove(session);
 }
 
 // The oracle's model ends here, so these calls bypass it.
@@ -199,8 +199,13 @@ void ConvergenceCheck::recover(Session& session, uint32_t salvaged_blocks) {
   }
   Client& client = cluster_.client("auditor");
   const std::string& name = session.oracle.name();
-  Future<Recovery> recovery(cluster_.world());
-  client.recover(name, {.force = true}, kScriptTimeout, recovery.callback());
+  const auto try_to_recover = [&] {
+    const Future<Recovery> outcome(cluster_.world());
+    client.recover(name, {}, kScriptTimeout, outcome.callback());
+    return outcome;
+  };
+  Future<Recovery> recovery = try_to_recover();
+  if (recovery.wait().is(ErrorCode::kLostForNow) && forget_the_dead()) recovery = try_to_recover();
   if (!recovery.ok()) return ctx_.verdict.violation("a recovery ends " + recovery.outcome());
   if ((*recovery).was_lost) cluster_.world().counters().add("audit.recoveries");
 
@@ -227,11 +232,25 @@ void ConvergenceCheck::recover(Session& session, uint32_t salvaged_blocks) {
   owner.handle().close();
 }
 
-void ConvergenceCheck::remove(Session& session, bool force) {
+// As an operator does when a recovery or a deletion names them. Returns whether there were any.
+bool ConvergenceCheck::forget_the_dead() {
+  std::vector<Node*> dead;
+  for (Node& node : cluster_.nodes()) {
+    const std::optional<wire::Member> member = cluster_.member(node.name());
+    if (!node.is_up() && member && !member->forgotten()) dead.push_back(&node);
+  }
+  if (dead.empty()) return false;
+  cluster_.world().counters().add("audit.forgets");
+  if (forget(cluster_, dead)) return true;
+  ctx_.verdict.violation("nodes that are off cannot be forgotten");
+  return false;
+}
+
+void ConvergenceCheck::remove(Session& session) {
   const Status removed = retry("a removal", [&](Oracle::Then then) {
-    session.oracle.remove(cluster_.client("auditor"), force, kCallTimeout, std::move(then));
+    session.oracle.remove(cluster_.client("auditor"), kCallTimeout, std::move(then));
   });
-  if (removed.is_loss() && !force) return remove(session, true);
+  if (removed.is(ErrorCode::kLostForNow) && forget_the_dead()) return remove(session);
   // The oracle objects if one of them still works.
   for (size_t left = session.handles.size(); left > 0; --left) {
     const TrackedHandlePtr& tracked = session.handles[left - 1];
@@ -259,7 +278,7 @@ void ConvergenceCheck::at_end(Mortals& mortals) {
     // A creation that was in doubt may still take effect.
     for (Session& session : workload_.sessions()) {
       if (!cluster_.manifest(session.oracle.name())) continue;
-      remove(session, /*force=*/cluster_.world().random().below(2) == 0);
+      remove(session);
     }
     return remains();
   });

@@ -36,7 +36,8 @@ class ConvergenceCheck {
   Result<TrackedHandlePtr> await_report(Session& session, bool as_owner, Error loss);
   void salvage(Session& session);
   void recover(Session& session, uint32_t salvaged_blocks);
-  void remove(Session& session, bool force);
+  bool forget_the_dead();
+  void remove(Session& session);
   std::string remains();
 
   // These retry after an inconclusive answer, a limited number of times.

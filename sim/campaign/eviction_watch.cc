@@ -38,9 +38,10 @@ void EvictionWatch::on_manifest(const wire::Manifest& manifest) {
 
 void EvictionWatch::on_request(const Packet& packet) {
   const wire::Request& request = *packet.request;
-  if (request.has_remove() && request.remove().closed_extent() == 0) {
-    const auto forced = sessions_.find(SessionId{request.remove().session_id()});
-    if (forced != sessions_.end()) forced->second.is_being_removed = true;
+  // Only a client's deletion ends votes. An eviction never does.
+  if (const auto ended = session_of_.find(ExtentId{request.end().slot().extent()});
+      ended != session_of_.end()) {
+    sessions_.at(ended->second).is_being_removed = true;
   }
   if (!request.accept().mark().deletion()) return;
   const auto found = session_of_.find(ExtentId{request.accept().slot().extent()});

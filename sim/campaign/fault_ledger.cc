@@ -44,8 +44,6 @@ void FaultLedger::observe(const Packet& packet) {
     short_of_room_at_ = cluster_.world().now();
   }
   if (packet.request == nullptr || !packet.request->has_accept()) return;
-  // It follows the end of its session, and so excuses nothing.
-  if (is_deletion_notice(packet.request->accept().mark())) return;
   const ExtentId extent{packet.request->accept().slot().extent()};
   if (packet.request->accept().mark().deletion()) sent_a_deletion_.insert(extent);
   if (const auto successor = unused_successors_.extract(extent)) {

@@ -144,7 +144,7 @@ void Mortals::remove_if_immortal(Session& session) {
   const bool is_kept = std::ranges::count(session.settings, 0s, &Setting::ttl) > 0;
   if (!is_kept && !(is_reported(cluster_, session.name) && may_have_remains(*manifest))) return;
   session.is_given_up = true;
-  client_.remove(session.name, {.force = true}, kCallTimeout, [](const Status&) {});
+  client_.remove(session.name, {}, kCallTimeout, [](const Status&) {});
 }
 
 bool Mortals::may_have_remains(const wire::Manifest& manifest) {

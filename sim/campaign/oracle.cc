@@ -141,10 +141,10 @@ void Oracle::adopt(Call& call, Result<HandlePtr> handle, bool owns, const ThenWi
   then(std::move(tracked));
 }
 
-void Oracle::remove(Client& client, bool force, Duration timeout, Then then) {
+void Oracle::remove(Client& client, Duration timeout, Then then) {
   const CallPtr call = begin(client, nullptr, model_.begin({.kind = Kind::kRemove}), "remove");
   rivals_[call->number] = UINT32_MAX;
-  client.remove(name_, {.force = force}, timeout, [=, this](const Status& status) {
+  client.remove(name_, {}, timeout, [=, this](const Status& status) {
     call->note_answer(status);
     // Of two concurrent removals, both may report success, and one may find its own deletion done.
     if (status) {

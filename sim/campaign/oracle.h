@@ -62,7 +62,7 @@ class Oracle {
               ThenWithHandle then);
   void resume(Client& client, Duration timeout, ThenWithHandle then);
   void open(Client& client, bool touch, Duration timeout, ThenWithHandle then);
-  void remove(Client& client, bool force, Duration timeout, Then then);
+  void remove(Client& client, Duration timeout, Then then);
 
   void write(const TrackedHandlePtr& tracked, Edit change, Duration timeout, Then then);
   // If `own_memory_bytes` is 0, this reads into the library's memory.

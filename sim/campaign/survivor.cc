@@ -23,7 +23,7 @@ constexpr int kExtentsOfWork = 24;
 // Long enough for every node to be back, and to have read the manifest.
 constexpr Duration kTimeToSettle = 10s;
 
-// A forced recovery needs racks for a new extent while most of the old one's are silent.
+// A recovery needs racks for a new extent while most of the old one's are forgotten.
 Shape draw_shape(Random& random) {
   const int tolerance = one_of(random, {1, 1, 2});
   const int k = between(random, 1, 3);
@@ -57,7 +57,7 @@ class Survivor {
     work(between(random_, 1, 6));
     for (int i = 0; i < kDisasters && !failed(); ++i) {
       (this->*one_of(random_, {&Survivor::cut_power, &Survivor::cut_power, &Survivor::roll_back,
-                               &Survivor::recover_by_force_and_restore_etcd}))();
+                               &Survivor::forget_recover_and_restore_etcd}))();
       if (!failed()) live_on();
     }
     for (const auto& [name, count] : world().counters().values()) {
@@ -164,27 +164,29 @@ class Survivor {
                                           fmt::join(found, " ")));
   }
 
-  bool recover(bool force) {
+  bool recover() {
     Future<Recovery> recovery(world());
-    cluster_.client("operator")
-        .recover(kName, {.force = force}, kScriptTimeout, recovery.callback());
-    return require(recovery.ok(), "a recovery ends " + recovery.outcome()) && (*recovery).was_lost;
+    cluster_.client("operator").recover(kName, {}, kScriptTimeout, recovery.callback());
+    if (!require(recovery.ok(), "a recovery ends " + recovery.outcome())) return false;
+    may_lack_writes_ = (*recovery).writes_may_be_missing;
+    return (*recovery).was_lost;
   }
 
-  // Whatever is left is the session's state from now on. Only a recovery may lose writes.
-  void take_stock(bool was_recovered) {
+  // Whatever is left is the session's state from now on. Only a recovery that says so may lose
+  // writes.
+  void take_stock() {
     world().run_for(kTimeToSettle);
     const Texts found = look();
     const auto fits = [&](const Texts& state) { return is_remnant_of(found, state); };
-    require(fits(blocks_) || (was_recovered && std::ranges::any_of(history_, fits)),
+    require(fits(blocks_) || (may_lack_writes_ && std::ranges::any_of(history_, fits)),
             fmt::format("[{}] is left of [{}]", fmt::join(found, " "), fmt::join(blocks_, " ")));
     history_.push_back(blocks_ = found);
   }
 
   bool recover_if_lost() {
     world().run_for(kTimeToSettle);
-    const bool was_recovered = recover(false);
-    take_stock(was_recovered);
+    const bool was_recovered = recover();
+    take_stock();
     return was_recovered;
   }
 
@@ -225,18 +227,18 @@ class Survivor {
     resume();
   }
 
-  void recover_by_force_and_restore_etcd() {
+  void forget_recover_and_restore_etcd() {
     close();
     world().run_for(kTimeToSettle);
     const Revision backup = cluster_.etcd().commit({}).revision;
     std::vector<Node*> silent = holders_of(cluster_, kName);
     silent.resize(silent.size() / 2 + 1);
-    world().trace().say("FAULT most of the open extent's nodes are paused");
-    for (Node* node : silent) node->process().pause();
-    world().run_for(kTimeToSettle);
-    const bool was_recovered = recover(true);
-    for (Node* node : silent) node->process().resume();
-    take_stock(was_recovered);
+    world().trace().say("FAULT most of the open extent's nodes crash, and are forgotten");
+    for (Node* node : silent) node->crash();
+    require(forget(cluster_, silent), "nodes that are off cannot be forgotten");
+    require(recover(), "a session whose nodes were forgotten is not lost");
+    for (Node* node : silent) node->start();
+    take_stock();
     resume();
     write(size());
     close();
@@ -252,15 +254,17 @@ class Survivor {
     cluster_.client("operator")
         .accept_restore({.cluster = cluster_.id(), .even_if_unnoticed = true}, accepted.callback());
     if (!require(accepted.ok() && (*accepted).left.empty(), "the restore is not finished")) return;
-    if (!(*accepted).lost.empty()) recover(false);
-    take_stock(/*was_recovered=*/true);
+    if (!(*accepted).lost.empty()) recover();
+    may_lack_writes_ = !cluster_.manifest(kName)->recoveries_were_exact();
+    take_stock();
     resume();
   }
 
   Random random_;
   Cluster cluster_;
   std::optional<ScriptedSession> owner_;
-  bool takes_turns_ = false;  // Every write has a handle of its own.
+  bool takes_turns_ = false;      // Every write has a handle of its own.
+  bool may_lack_writes_ = false;  // As the last recovery has said.
   Texts blocks_;
   std::vector<Texts> history_{{}};
   RunResult result_;

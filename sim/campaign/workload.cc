@@ -75,7 +75,7 @@ void Workload::act(Session& session, Action action) {
     const bool touch = chance(random_, 0.5);
     oracle.open(client, touch, draw_timeout(), keep(session));
   } else if (action == Action::kRemove && may_add_doubt) {
-    oracle.remove(client, false, draw_timeout(), nullptr);
+    oracle.remove(client, draw_timeout(), nullptr);
   } else if (action == Action::kTurn) {
     take_turn(session, client);
   } else {

@@ -45,16 +45,14 @@ void Client::open(const std::string& name, const OpenOptions& options, Duration 
       [&](auto end) { return open_session(*context_, name, options, timeout, end); });
 }
 
-void Client::remove(const std::string& name, const RemoveOptions& options, Duration timeout,
+void Client::remove(const std::string& name, const RemoveOptions& /*options*/, Duration timeout,
                     Callback<Ok> done) {
-  run(std::move(done),
-      [&](auto end) { return delete_session(*context_, name, options.force, timeout, end); });
+  run(std::move(done), [&](auto end) { return delete_session(*context_, name, timeout, end); });
 }
 
-void Client::recover(const std::string& name, const RecoverOptions& options, Duration timeout,
+void Client::recover(const std::string& name, const RecoverOptions& /*options*/, Duration timeout,
                      Callback<Recovery> done) {
-  run(std::move(done),
-      [&](auto end) { return recover_session(*context_, name, options.force, timeout, end); });
+  run(std::move(done), [&](auto end) { return recover_session(*context_, name, timeout, end); });
 }
 
 void Client::accept_restore(epoch::AcceptOptions options, Callback<epoch::Acceptance> done) {

@@ -29,9 +29,7 @@ Status Node::try_start(int64_t skew_ppm) {
   check(!is_up(), "a node that starts is down");
   world_.trace().say("{} starts as {}", name(), raw(id()));
   process_ = &world_.spawn(host_->name, skew_ppm);
-  etcd_members_.clear();
-  for (const int member : etcd_setting_) etcd_members_.push_back(etcd_.connect(*process_, member));
-  if (etcd_members_.empty()) etcd_members_ = etcd_.connect_to_all(*process_);
+  etcd_members_ = etcd_.connect_to_all(*process_);
   auto server = Server::open(process_->runtime(), process_->transport(), pointers_to(etcd_members_),
                              settings_, identity_, disk_, memory_, witness_);
   if (!server) {

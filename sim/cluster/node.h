@@ -61,8 +61,6 @@ class Node {
   // For its next run.
   ServerSettings& settings() { return settings_; }
   NodeIdentity& flags() { return identity_; }
-  // The members of etcd that its setting leads to. Empty means all.
-  std::vector<int>& etcd_setting() { return etcd_setting_; }
 
  private:
   World& world_;
@@ -76,7 +74,6 @@ class Node {
   Memory other_memory_;
   Witness other_witness_;
   Process* process_ = nullptr;
-  std::vector<int> etcd_setting_;
   std::vector<std::unique_ptr<Kv>> etcd_members_;
   std::unique_ptr<Server> server_;
   Pending stopping_;

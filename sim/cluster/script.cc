@@ -113,6 +113,31 @@ wire::Reply ask(Client& client, Node& node, const wire::Request& request) {
   return *reply;
 }
 
+bool forget(Cluster& cluster, const std::vector<Node*>& nodes) {
+  wire::Request request;
+  for (Node* node : nodes) {
+    if (cluster.member(node->name()).value_or(wire::Member()).forgotten()) continue;
+    wire::Steer& steer = *request.mutable_steer();
+    steer.has_forget() ? steer.add_forget_too(node->name()) : steer.set_forget(node->name());
+  }
+  World& world = cluster.world();
+  for (const Duration end = world.now() + 1min; request.has_steer(); world.run_for(1s)) {
+    std::vector<Node*> others;
+    for (Node& node : cluster.nodes()) {
+      if (node.is_answering() && std::ranges::count(nodes, &node) == 0) others.push_back(&node);
+    }
+    if (others.empty() || world.now() >= end) return false;
+    const Future<wire::Reply> reply(world);
+    others[world.random().below(others.size())]->server().handle(
+        request, {}, [done = reply.callback()](const auto& answer, const Bytes&) { done(answer); });
+    if (world.run_until([&] { return reply.is_ready(); }, 20s) &&
+        (*reply).status() == wire::Reply::OK) {
+      break;
+    }
+  }
+  return true;
+}
+
 void restart_without_witness(Node& node) {
   node.crash();
   node.lose_witness();

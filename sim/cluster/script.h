@@ -83,6 +83,10 @@ class ScriptedSession {
 // Speaks the protocol by hand, and runs the world until the reply has come.
 wire::Reply ask(Client& client, Node& node, const wire::Request& request);
 
+// As `shardkeep forget` does: waits until the others have the nodes as down, and forgets them.
+// Returns false if that is still refused after a minute.
+[[nodiscard]] bool forget(Cluster& cluster, const std::vector<Node*>& nodes);
+
 // Ways in which a node restarts at once as a new incarnation, which makes its sessions roll.
 void restart_without_witness(Node& node);
 void restart_empty(Node& node);

@@ -1,7 +1,6 @@
 #include "sim/etcd/etcd.h"
 
 #include <algorithm>
-#include <numeric>
 #include <set>
 
 #include "sim/etcd/exchange.h"
@@ -56,14 +55,6 @@ class Etcd::Connection final : public Kv {
       if (before > reply->revision)
         return done(Error{ErrorCode::kUnavailable, "a future revision"});
       done(Ok{});
-    });
-  }
-
-  Pending list_members(Callback<std::vector<uint64_t>> done) override {
-    std::vector<uint64_t> ids(etcd_.size());
-    std::iota(ids.begin(), ids.end(), 1);
-    return txn({.serializable = true}, [ids, done = std::move(done)](const Result<KvReply>& reply) {
-      reply ? done(ids) : done(reply.error());
     });
   }
 
@@ -162,7 +153,7 @@ void Etcd::serve(int member, const ExchangePtr& exchange) {
   if (!is_valid(txn)) return exchange->fail("etcd rejects this transaction");
   if (txn.serializable && txn.writes.empty()) {
     catch_up(member);
-    return answer(member, *exchange, keys_.read_at(txn, members_[member].copy));
+    return answer(*exchange, keys_.read_at(txn, members_[member].copy));
   }
   Duration delay = random_.around(behaviour_.commit_time);
   if (!txn.writes.empty()) {
@@ -184,7 +175,7 @@ void Etcd::commit_when_possible(int member, const ExchangePtr& exchange, Duratio
     }
     KvReply reply = commit(exchange->txn());
     if (members_[member].copy_holds == 0) members_[member].copy = reply.revision;
-    return answer(member, *exchange, std::move(reply));
+    return answer(*exchange, std::move(reply));
   }
   if (world_.now() - since > kRequestTimeout && process(member).is_running()) {
     exchange->fail("request timed out");
@@ -195,11 +186,10 @@ void Etcd::commit_when_possible(int member, const ExchangePtr& exchange, Duratio
                           [=, this] { commit_when_possible(member, exchange, since); });
 }
 
-void Etcd::answer(int member, EtcdExchange& exchange, KvReply reply) {
+void Etcd::answer(EtcdExchange& exchange, KvReply reply) {
   if (chance(random_, behaviour_.error_chance)) return exchange.fail("leader changed");
   reply.cluster_id = cluster_id_;
   reply.term = term_;
-  reply.member_id = 1 + member;
   exchange.answer(std::move(reply));
 }
 

@@ -83,7 +83,7 @@ class Etcd {
   void catch_up(int member);
   void serve(int member, const ExchangePtr& exchange);
   void commit_when_possible(int member, const ExchangePtr& exchange, Duration since);
-  void answer(int member, EtcdExchange& exchange, KvReply reply);
+  void answer(EtcdExchange& exchange, KvReply reply);
 
   World& world_;
   Random random_;

@@ -189,10 +189,7 @@ void History::disturb_nodes(int kind, const std::vector<Node*>& nodes, Duration 
         add_node(nodes[0]->rack(), nodes[0]->zone());
       break;
     case kForget:
-      for (Node& node : cluster_.nodes()) {
-        if (health_[&node.host()].is_dead || (forgets_the_living_ && !node.is_up()))
-          steer([&](auto& to) { to.set_forget(node.name()); });
-      }
+      forget_nodes(forgets_the_living_);
       break;
     case kExchange:
       exchange_addresses(nodes, length);
@@ -314,6 +311,13 @@ Node* History::a_calm_node() {
     if (is_calm(node.host(), now()) && node.is_answering()) nodes.push_back(&node);
   }
   return nodes.empty() ? nullptr : one_of(random_, nodes);
+}
+
+void History::forget_nodes(bool even_if_they_return) {
+  for (Node& node : cluster_.nodes()) {
+    if (health_[&node.host()].is_dead || (even_if_they_return && !node.is_up()))
+      steer([&](auto& to) { to.set_forget(node.name()); });
+  }
 }
 
 void History::steer(std::function<void(wire::Steer&)> fill) {

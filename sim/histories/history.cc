@@ -85,6 +85,9 @@ void History::begin() {
   cluster_.tap_manifests([this](const wire::Manifest& manifest) { on_manifest(manifest); });
   cluster_.etcd().tap([this](const KvTxn& txn) {
     for (const KvWrite& write : txn.writes) {
+      if (write.key.find("/members/") != std::string::npos) {
+        cluster_.world().scheduler().post(0s, [this] { excuse_forgotten_votes(); });
+      }
       for (Session& session : sessions_) {
         if (!write.value && write.key.ends_with("/sessions/" + session.name)) on_deleted(session);
       }

@@ -41,8 +41,8 @@ class History {
     std::vector<std::vector<Block>> states;  // That it has or may have had.
     std::vector<Block> blocks;
     size_t shortest = 0;  // Less than blocks.size() after a write in doubt.
-    bool may_be_deleted = false, was_forced = false, end_called_lost = false, recovered = false,
-         end_excused = false, end_called_lost_for_good = false;
+    bool may_be_deleted = false, end_called_lost = false, recovered = false, end_excused = false,
+         end_called_lost_for_good = false;
     bool is_restored = false;    // It has come from a snapshot, and is not recovered yet.
     bool must_be_whole = false;  // Its slots have every write for that recovery to find.
     Duration reshaped_at = -1h;  // By a recovery, or by a move of one of its slots.
@@ -96,6 +96,7 @@ class History {
 
   // Just after a destructive fault. Whatever can still be read must stay so.
   void excuse(Session& session);
+  void excuse_forgotten_votes();  // After a member's record has changed.
   void check_that_nothing_is_destroyed();
   void judge_error(Session& session, const char* call, const Error& error, Duration began,
                    std::optional<uint32_t> index);
@@ -156,6 +157,8 @@ class History {
   void add_node(const std::string& rack, const std::string& zone);
   void cut(const std::vector<Host*>& hosts, GatePtr gate, Duration length);
   void disturb(std::vector<Host*> hosts, Duration length, std::function<void()> cure);
+  // Only nodes that are off, as `forget` demands.
+  void forget_nodes(bool even_if_they_return);
   void undrain(const std::string& name);
 
   void heal_everything();
@@ -218,7 +221,7 @@ class History {
   bool overwrites_ = chance(random_, 0.6), empty_blocks_ = chance(random_, 0.2),
        recovers_ = chance(random_, 0.7);
   const bool deletes_ = chance(random_, 0.2), restores_ = chance(random_, 0.25);
-  const bool forces_ = chance(random_, 0.5), forgets_the_living_ = chance(random_, 0.3),
+  const bool gives_up_ = chance(random_, 0.5), forgets_the_living_ = chance(random_, 0.3),
              has_readers_ = chance(random_, 0.5);
   std::vector<int> faults_;
   std::deque<Session> sessions_;
@@ -227,6 +230,7 @@ class History {
   std::map<int, std::pair<std::function<void()>, Pending>> active_;
   Duration think_ = 50ms, last_change_{}, last_destruction_ = -1s, last_corruption_ = -1h;
   int faults_made_ = 0, texts_made_ = 0, deaths_ = 0, partial_cuts_ = 0, strikes_left_ = 20;
+  ptrdiff_t forgotten_ = 0;
   int era_ = 0;  // Rises when etcd is restored.
   bool restoring_ = false, working_ = true, injecting_ = true;
   Revision backup_ = 0;

@@ -20,6 +20,7 @@ Holdings::Holdings(Cluster& cluster, const wire::Manifest& manifest,
   std::map<uint64_t, int> voters;
   for (Node& node : cluster.nodes()) {
     if (!counts(node) || !check_label(node.memory())) continue;
+    const bool is_forgotten = cluster.member(node.name()).value_or(wire::Member()).forgotten();
     scan_entries(node.memory(), [&](auto, const wire::StoredEntry& entry) {
       if (!extents.contains(entry.extent())) return;
       const wire::Extent& extent = *extents[entry.extent()];
@@ -33,7 +34,8 @@ Holdings::Holdings(Cluster& cluster, const wire::Manifest& manifest,
         return found;
       };
       if (entry.has_holding()) {
-        voters[extent.id()] += slot.holder().incarnation() == raw(node.incarnation());
+        voters[extent.id()] += slot.holder().incarnation() == raw(node.incarnation()) &&
+                               !is_forgotten && !entry.holding().vote().testifies();
         const wire::Mark& mark = entry.holding().vote().mark();
         if (length_of(mark) > length_of(marks[extent.id()])) marks[extent.id()] = mark;
       } else if (entry.has_header()) {

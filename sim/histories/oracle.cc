@@ -51,6 +51,17 @@ void History::excuse(Session& session) {
     session.blocks[i].excused = margin_of(held, session, i) < 0;
 }
 
+void History::excuse_forgotten_votes() {
+  const auto is_forgotten = [&](const Node& node) {
+    return cluster_.member(node.name()).value_or(wire::Member()).forgotten();
+  };
+  const auto forgotten = std::ranges::count_if(cluster_.nodes(), is_forgotten);
+  if (std::exchange(forgotten_, forgotten) >= forgotten) return;
+  for (Session& session : sessions_) {
+    if (session.manifest) session.end_excused |= on_all_nodes(session).least_spare_votes < 0;
+  }
+}
+
 void History::check_that_nothing_is_destroyed() {
   for (Session& session : sessions_) {
     if (!session.manifest || session.end_excused) continue;

@@ -50,8 +50,7 @@ void History::create(Session& session) {
 void History::use_deposed(Session& session) {
   const auto done = [this, &session](const auto& result) {
     say("{} through a deposed handle: {}", session.name, outcome(result));
-    if (result && !session.was_forced)
-      fail("wrong", "a deposed owner of {} is served", session.name);
+    if (result) fail("wrong", "a deposed owner of {} is served", session.name);
     cluster_.world().scheduler().post(0s, [&session] {
       if (!session.deposed.expired()) session.client->close(session.deposed.lock());
     });
@@ -76,12 +75,12 @@ void History::remove(Session& session) {
 
 void History::recover(Session& session) {
   drop_handle(session);
-  session.was_forced |= forces_;
-  session.client->recover(session.name, {.force = forces_}, kScriptTimeout,
+  session.client->recover(session.name, {}, kScriptTimeout,
                           [this, &session, began = now()](auto result) {
                             say("{} recover: {}", session.name, outcome(result));
                             if (!result && is_a_hang(session, result.error(), began, true))
                               fail("verdict", "recover {}: {}", session.name, outcome(result));
+                            if (result.is(ErrorCode::kLostForNow) && gives_up_) forget_nodes(true);
                             work(session);
                           });
 }
@@ -216,8 +215,12 @@ void History::on_manifest(const wire::Manifest& manifest) {
     session.reshaped_at = now();
   }
   if (session.manifest && session.manifest->recoveries() != manifest.recoveries()) {
-    if (!session.end_excused && !session.was_forced && !session.recovered)
+    if (!session.end_excused && !session.recovered)
       fail("lost", "{} is recovered without need", session.name);
+    const size_t kept = manifest.recovered_blocks();
+    if (manifest.recoveries_were_exact() && !session.recovered && !session.is_restored &&
+        (kept < session.shortest || kept > session.blocks.size()))
+      fail("wrong", "an exact recovery of {} keeps {} blocks", session.name, kept);
     reset(session), session.recovered = true;
     session.manifest.reset();
   }

@@ -22,6 +22,11 @@ inline wire::Reply not_the_addressee() {
                   "another node has that address now, or the seeds have another cluster's id");
 }
 
+// Whether a node says that it has no vote in the slot, and never will again (R8).
+inline bool says_gone(const wire::Reply& reply) {
+  return reply.status() == wire::Reply::NO_SLOT || reply.status() == wire::Reply::WRONG_INCARNATION;
+}
+
 // Whether a request to a gateway may write to etcd, for which it has to wait its turn.
 inline bool changes_a_manifest(const wire::Request& request) {
   return request.has_prepare() || request.has_create() || request.has_seal() ||

@@ -122,7 +122,10 @@ TEST_F(DisplacedMembers, AreAwaitedIfTheOthersWereForgottenBefore) {
   exchange_addresses();
   start(early);
   EXPECT_EQ(members(), 14);
-  EXPECT_FALSE(may_stop());
+  // The early ones have lost their votes by being forgotten, so the session needs a recovery.
+  const Result<Recovery> refused = recover(s).wait();
+  ASSERT_TRUE(refused.is(ErrorCode::kLostForNow));
+  for (Node* node : late) EXPECT_THAT(refused.error().message, testing::HasSubstr(node->name()));
 }
 
 TEST_F(DisplacedMembers, AreNotAwaitedOnceTheyAreForgotten) {

@@ -160,8 +160,8 @@ TEST_F(ExchangedAddresses, DoNotEndTheOwnersHandle) {
   EXPECT_THAT(owner.blocks(), ElementsAre("a", "b", "c"));
 }
 
-// The error above advises it, and without `force` it is meant to act only if no majority can form.
-TEST_F(ExchangedAddresses, DoNotLetARecoveryWithoutForceDropAcknowledgedWrites) {
+// The error above advises it, and it is meant to act only if no majority can form.
+TEST_F(ExchangedAddresses, DoNotLetARecoveryDropAcknowledgedWrites) {
   restart_holders();
   const Future<Recovery> recovery(s.world());
   s.client("operator").recover(kName, {}, kScriptTimeout, recovery.callback());

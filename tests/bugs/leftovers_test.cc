@@ -65,7 +65,7 @@ TEST(ReplacedMember, IsNotForgottenIfItHasTakenItsAddressBackBeforeTheOtherMoves
 
 TEST(ReplacedMember, ControlInWhichEtcdTakesIt) { EXPECT_FALSE(knows_a_replaced_member(false)); }
 
-std::string forced_removal(bool is_damaged) {
+std::string removal(bool is_damaged) {
   Scenario s;
   EXPECT_TRUE(s.create("a").append("a0").ok());
   const KeySpace& keys = s.etcd().keys();
@@ -74,12 +74,12 @@ std::string forced_removal(bool is_damaged) {
       s.etcd().commit({.writes = {{entry.key, "\x0a\x01\xff"}}});
     }
   }
-  return ScriptedSession::remove(s.client("operator"), kName, {.force = true}).outcome();
+  return ScriptedSession::remove(s.client("operator"), kName).outcome();
 }
 
-TEST(ForcedRemoval, TakesASessionWhoseManifestIsDamaged) { EXPECT_EQ(forced_removal(true), "ok"); }
+TEST(Removal, TakesASessionWhoseManifestIsDamaged) { EXPECT_EQ(removal(true), "ok"); }
 
-TEST(ForcedRemoval, ControlWithASoundManifest) { EXPECT_EQ(forced_removal(false), "ok"); }
+TEST(Removal, ControlWithASoundManifest) { EXPECT_EQ(removal(false), "ok"); }
 
 }  // namespace
 }  // namespace shardkeep::sim

@@ -268,7 +268,7 @@ class FullCache : public testing::Test {
   }
 
   // The machines never return. The operator forgets them, and adds as many new ones.
-  bool has_room_after_replacing(int racks_of_14, bool removes_by_force = false) {
+  bool has_room_after_replacing(int racks_of_14, bool removes_them = false) {
     start(14, 256 * kKiB);
     for (int i = 0; i < racks_of_14; ++i) s->nodes()[i].power_off();
     for (int i = 0; i < racks_of_14; ++i) s->add_node("new-rack-" + std::to_string(i));
@@ -278,14 +278,14 @@ class FullCache : public testing::Test {
       request.mutable_steer()->set_forget(s->nodes()[i].name());
       EXPECT_EQ(ask(s->client("operator"), s->nodes()[13], request).status(), wire::Reply::OK);
     }
-    for (int i = 0; removes_by_force && i < capacity; ++i) {
+    for (int i = 0; removes_them && i < capacity; ++i) {
       const std::string name = "old" + std::to_string(i);
-      std::ignore = ScriptedSession::remove(open->client(), name, {.force = true}).wait();
+      std::ignore = ScriptedSession::remove(open->client(), name).wait();
     }
     s->wait(5min);
     const int stored = store_sessions("new", capacity);
     if (stored == capacity) return true;
-    if (removes_by_force || stored < capacity * 3 / 4) return false;
+    if (removes_them || stored < capacity * 3 / 4) return false;
     // Sessions that outrun the eviction get narrower codes, so fewer of them fill the cluster. It
     // may then refuse, but only once all old ones are gone, and only until a new one is idle.
     for (int i = 0; i < capacity; ++i) {
@@ -358,8 +358,8 @@ TEST_F(FullCache, DropsALateEvictionOfWhatForgottenMachinesHaveBroughtBack) {
   s->wait(1s);
   EXPECT_TRUE(s->manifest(name));
 }
-TEST_F(FullCache, ControlWithARemovalByForce) {
-  EXPECT_TRUE(has_room_after_replacing(7, /*removes_by_force=*/true));
+TEST_F(FullCache, ControlWithARemoval) {
+  EXPECT_TRUE(has_room_after_replacing(7, /*removes_them=*/true));
 }
 
 }  // namespace

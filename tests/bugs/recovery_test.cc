@@ -1,6 +1,4 @@
-// Forced recoveries, and restores of etcd.
-#include "core/paxos/roll.h"
-#include "core/session/log/log_end.h"
+// Recoveries, and restores of etcd.
 #include "core/store/storage.h"
 #include "tests/bugs/known_bug.h"
 #include "tests/bugs/procedures.h"
@@ -12,8 +10,7 @@ namespace {
 using Texts = std::vector<std::string>;
 
 // One event takes etcd and half of a session's nodes. The session has rolled twice since the
-// snapshot, and the salvage follows both rolls. `recover` expects at most one that etcd lacks, and
-// starts again without end (recover.cc, `choose_successor`).
+// snapshot, and the salvage follows both rolls. The recovery must end all the same.
 class RecoveryAfterARestore : public testing::Test {
  protected:
   std::string recover_after(uint64_t rolls) {
@@ -34,10 +31,8 @@ class RecoveryAfterARestore : public testing::Test {
 TEST_F(RecoveryAfterARestore, Ends) { EXPECT_EQ(recover_after(2), "last"); }
 TEST_F(RecoveryAfterARestore, ControlWithOneRoll) { EXPECT_EQ(recover_after(1), "last"); }
 
-// Only processes crash, in the middle of a roll. A forced recovery first closes the reserved
-// successor (recover.cc, `close_successors`), and then fails for lack of racks. When the nodes are
-// back, the roll is finished into that closed extent, which leads nowhere. The session is *lost*
-// for good, and blames a restore of etcd that never took place (log_end.cc, `on_chosen`).
+// Only processes crash, in the middle of a roll, and an operator tries to recover the session. It
+// must leave the reserved successor as it is, since the roll is finished when the nodes are back.
 class FailedRecovery : public testing::Test {
  protected:
   Texts after_an_outage(bool tries_to_recover) {
@@ -57,7 +52,7 @@ class FailedRecovery : public testing::Test {
     closing.reset();
     s.wait(1min);
     if (tries_to_recover) {
-      EXPECT_EQ(recover(s, {.force = true}).outcome(), "unavailable");
+      EXPECT_EQ(recover(s).outcome(), "lost_for_now");
     }
     for (Node& node : s.nodes()) {
       if (!node.is_up()) node.start();
@@ -75,39 +70,65 @@ TEST_F(FailedRecovery, LeavesTheSessionAsItWas) {
 }
 TEST_F(FailedRecovery, ControlWithoutIt) { EXPECT_THAT(after_an_outage(false), ElementsAre("a0")); }
 
-// The same without a steward to finish the roll, so that a resume is the first to follow the closed
-// mark, and comes to the abandoned successor before etcd has it as the open extent.
-TEST(AbandonedSuccessor, IsNotTakenForASignOfARestore) {
-  Scenario s;
+// A recovery has ended the votes of a successor, and fails. The roll into that one was chosen, and
+// etcd hears of it afterwards.
+TEST(EndedSuccessor, LosesNoWriteIfItIsSealedAfterAll) {
+  Scenario s({.nodes_per_rack = 2});
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("a0", kCritical).ok());
+  const std::vector<Node*> first = s.holders();
+  GatePtr late_seal = s.hold(requests(Request::kSeal));
+  ASSERT_TRUE(ask(s.client("by-hand"), *first[0], prepare_successor(s, first)).has_view());
+  ASSERT_TRUE(s.until_held(late_seal));
+  ASSERT_TRUE(a.append("a1", kCritical).ok());
+  power_cycle(first);
+  s.wait(5s);
+  GatePtr cut_short = s.hold(requests(Request::kPrepare) & from(s.client("operator").host()));
+  ASSERT_EQ(recover(s).outcome(), "in_doubt");
+  cut_short->drop();
+  cut_short.reset();
+  late_seal.reset();
+  ASSERT_TRUE(s.until_rolled_to(1));
+
+  // Nobody has taken over, so the owner is not told that (W242), and no restore is blamed.
+  EXPECT_EQ(a.append("a2").outcome(), "lost");
+  const Result<ScriptedSession> resumed = s.resume("b").wait();
+  ASSERT_TRUE(resumed.is(ErrorCode::kLost));
+  EXPECT_THAT(resumed.error().message, testing::Not(testing::HasSubstr("snapshot")));
+  const Recovery recovery = *recover(s);
+  EXPECT_FALSE(recovery.writes_may_be_missing);
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre(testing::StartsWith("<lost"), "a1"));
+}
+
+// The only mark that is remembered is from an attempt to roll under an earlier owner. A recovery
+// that fails must not make the present owner pass for deposed (W242).
+TEST(RefusedRecovery, FencesNoLaterOwner) {
+  Scenario s({.nodes_per_rack = 2});
   ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
   const std::vector<Node*> first = s.holders();
-  std::vector<Host*> nodes;
-  for (Node& node : s.nodes()) nodes.push_back(&node.host());
-  const GatePtr no_seal = s.hold(requests(Request::kSeal) & ~from(s.client("b").host()));
-  const GatePtr no_steward =
-      s.hold((requests(Request::kPromise) | requests(Request::kPeek)) & from(nodes));
-  const wire::SessionView view = ask(s.client("a"), *first[13], prepare_successor(s, {})).view();
-  const auto run = [&](const wire::SessionView& from, log_end::Action action) {
-    const Future<LogEnd> found(s.world());
-    const Pending finding = find_log_end(s.client("a").context(), from, action, found.callback());
-    return found.wait();
-  };
-  const Result<LogEnd> closed =
-      run(view, log_end::Roll{.successor = successor_in(view, 0), .leaves_seal = true});
-  ASSERT_TRUE(closed);
-  // As a recovery does before it gives up. It takes *lost* to mean that the extent is closed.
-  ASSERT_TRUE(run(rolled(view, closed->mark), log_end::Abandon{}).is(ErrorCode::kLost));
-  ASSERT_EQ(s.position(), 0);
-
-  const Result<ScriptedSession> resumed = s.resume("b").wait();
-  ASSERT_TRUE(resumed) << resumed.error().message;
-  ScriptedSession b = *resumed;
-  EXPECT_TRUE(b.append("b1").ok());
-  EXPECT_THAT(b.blocks(), ElementsAre("a0", "b1"));
+  std::vector<Memory> memories;
+  s.wait(1s);
+  for (Node* node : first) memories.push_back(node->copy_memory());
+  ScriptedSession b = *s.resume("b");
+  GatePtr late_seal = s.hold(requests(Request::kSeal));
+  ASSERT_TRUE(ask(s.client("by-hand"), *first[0], prepare_successor(s, first)).has_view());
+  ASSERT_TRUE(s.until_held(late_seal));
+  for (size_t slot = 0; slot < first.size(); ++slot) {
+    first[slot]->crash();
+    first[slot]->set_memory(memories[slot]);
+    first[slot]->start();
+  }
+  s.wait(5s);
+  GatePtr cut_short = s.hold(requests(Request::kPrepare) & from(s.client("operator").host()));
+  ASSERT_EQ(recover(s).outcome(), "in_doubt");
+  cut_short->drop();
+  late_seal.reset();
+  ASSERT_TRUE(s.until_rolled_to(1));
+  EXPECT_THAT(b.read(0).outcome(), testing::AnyOf("ok", "lost"));
 }
 
 // guarantees.md: after a restore, a session "is never silently shorter".
-TEST(Restore, DoesNotSilentlyUndoAForcedRecoveryAndTheWritesAfterIt) {
+TEST(Restore, DoesNotSilentlyUndoARecoveryAndTheWritesAfterIt) {
   Scenario s({.racks = 24});
   ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
   s.client("a").crash();
@@ -115,7 +136,8 @@ TEST(Restore, DoesNotSilentlyUndoAForcedRecoveryAndTheWritesAfterIt) {
   const std::vector<Node*> first = s.holders();
   for (int slot = 6; slot < 14; ++slot) first[slot]->crash();
   s.wait(1min);
-  ASSERT_TRUE(recover(s, {.force = true}).ok());
+  ASSERT_TRUE(forget_all_that_are_down(s));
+  ASSERT_TRUE(recover(s).ok());
   ASSERT_TRUE((*s.resume("b")).append("acknowledged", kCritical).ok());
   restore_etcd(s, backup);
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0"));
@@ -132,7 +154,8 @@ int slots_left_of_forgotten_extents(bool forgets_a_recovery) {
     const std::vector<Node*> first = s.holders();
     for (int slot = 6; slot < 14; ++slot) first[slot]->crash();
     s.wait(1min);
-    EXPECT_TRUE(recover(s, {.force = true}).ok());
+    EXPECT_TRUE(forget_all_that_are_down(s));
+    EXPECT_TRUE(recover(s).ok());
   }
   ScriptedSession b = *s.resume("b");
   while (s.position() < 8) EXPECT_TRUE(b.append("more").ok()), s.wait(1s);

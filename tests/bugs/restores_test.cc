@@ -31,7 +31,8 @@ class ForgottenRecovery : public testing::Test {
     if (snapshot_has_all_nodes) backup = s.etcd().keys().revision();
     for (Node* node : first) node->crash();
     s.wait(1min);
-    ASSERT_TRUE(recover(s, {.force = true}).ok());
+    ASSERT_TRUE(forget_all_that_are_down(s));
+    ASSERT_TRUE(recover(s).ok());
     ScriptedSession owner = *s.resume("b");
     ASSERT_TRUE(owner.truncate(0).ok() && owner.append("acknowledged", kCritical).ok());
     s.client("b").crash();
@@ -265,7 +266,8 @@ class ForgottenDeletion : public testing::Test {
     for (int slot = 6; slot < 14; ++slot) holders[slot]->crash();
     s.wait(1min);
     if (deletes) {
-      ASSERT_TRUE(ScriptedSession::remove(s.client("operator"), kName, {.force = true}).ok());
+      ASSERT_TRUE(forget_all_that_are_down(s));
+      ASSERT_TRUE(ScriptedSession::remove(s.client("operator"), kName).ok());
       ASSERT_TRUE(s.create("b").append("acknowledged", kCritical).ok());
     }
     restore_etcd(s, backup);
@@ -314,7 +316,8 @@ class ForgottenDeletionOfADamagedManifest : public testing::Test {
       if (entry.key.ends_with("/sessions/" + kName))
         s.etcd().commit({.writes = {{entry.key, "?"}}});
     }
-    EXPECT_TRUE(ScriptedSession::remove(s.client("operator"), kName, {.force = true}).ok());
+    EXPECT_TRUE(forget_all_that_are_down(s));
+    EXPECT_TRUE(ScriptedSession::remove(s.client("operator"), kName).ok());
     EXPECT_TRUE(s.create("b").append("acknowledged", kCritical).ok());
     return backup;
   }

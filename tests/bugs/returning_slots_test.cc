@@ -1,11 +1,12 @@
-// Most of a session's nodes are away while it is recovered or deleted by force, and then return to
-// an owner that knows nothing of it (R8, L131).
+// Most of a session's nodes are away while an operator tries to recover or delete it, and then
+// return to an owner that knows nothing of it (R8; L131, L140, L226, H141).
 #include "core/repair/scan/inventory.h"
-#include "tests/bugs/known_bug.h"
-#include "tests/scenarios/scenario.h"
+#include "tests/bugs/procedures.h"
 
 namespace shardkeep::sim {
 namespace {
+
+using testing::AnyOf;
 
 enum class Away : uint8_t { kTogether, kEachAlone, kWithEtcdInReach, kPaused, kCrashed };
 
@@ -18,16 +19,24 @@ class ReturningSlots : public testing::Test {
     holders.pop_back();
   }
 
-  void leave(Away away) {
+  std::vector<Host*> other_nodes() {
     std::vector<Host*> others;
     for (Node& node : s.nodes()) {
       if (std::ranges::count(holders, &node) == 0) others.push_back(&node.host());
     }
-    for (const char* name : {"old", "operator"}) others.push_back(&s.client(name).host());
+    return others;
+  }
+
+  void cut_off_from(const std::vector<Host*>& others) {
+    cuts.push_back(s.network().cut(hosts_of(holders), others));
+    cuts.push_back(s.network().cut(others, hosts_of(holders)));
+  }
+
+  void leave(Away away) {
     if (away == Away::kTogether) cuts.push_back(s.network().isolate(hosts_of(holders)));
     if (away == Away::kWithEtcdInReach) {
-      cuts.push_back(s.network().cut(hosts_of(holders), others));
-      cuts.push_back(s.network().cut(others, hosts_of(holders)));
+      cut_off_from(other_nodes());
+      cut_off_from({&owner.host(), &s.client("operator").host()});
     }
     for (Node* node : holders) {
       if (away == Away::kEachAlone) cuts.push_back(s.network().isolate({&node->host()}));
@@ -51,24 +60,9 @@ class ReturningSlots : public testing::Test {
       informed.push_back(&s.etcd().host(member));
     silences.push_back(s.network().cut(informed, hosts_of(holders)));
     silences.push_back(s.hold(requests(Request::kManifestChanged) & to(hosts_of(holders))));
-    const Match warnings = [](const Packet& packet) {
-      return packet.request != nullptr && packet.request->peek().warns_of_recovery();
-    };
-    silences.push_back(s.hold((requests(Request::kAccept) | warnings) &
-                              from(s.client("operator").host()) & to(hosts_of(holders))));
   }
 
-  Future<Recovery> recover_by_force() {
-    Future<Recovery> later(s.world());
-    s.client("operator").recover(kName, {.force = true}, 2min, later.callback());
-    return later;
-  }
-
-  Future<Ok> remove_by_force() {
-    Future<Ok> later(s.world());
-    s.client("operator").remove(kName, {.force = true}, 2min, later.callback());
-    return later;
-  }
+  Future<Ok> remove() { return ScriptedSession::remove(s.client("operator"), kName); }
 
   Duration time_of_an_append() {
     const Duration began = s.world().now();
@@ -85,62 +79,15 @@ class ReturningSlots : public testing::Test {
 
 class SlotsThatWereAway : public ReturningSlots, public testing::WithParamInterface<Away> {};
 
-TEST_P(SlotsThatWereAway, AcknowledgeNoWriteAfterAForcedRecovery) {
-  leave(GetParam());
-  keep_the_news_from_them();
-  ASSERT_EQ(recover_by_force().outcome(), "ok");
-  come_back(GetParam());
-  EXPECT_THAT(owner.append("too late").outcome(), testing::AnyOf("fenced", "in_doubt"));
-  EXPECT_EQ(owner.read(0).outcome(), "fenced");
-}
-
-TEST_P(SlotsThatWereAway, ConfirmNoReadAfterAForcedRecovery) {
+TEST_P(SlotsThatWereAway, AreNeitherRecoveredNorDeletedSoTheirOwnerLosesNothing) {
   ScriptedSession reader = *s.open("old");
   leave(GetParam());
-  keep_the_news_from_them();
-  ASSERT_EQ(recover_by_force().outcome(), "ok");
+  EXPECT_EQ(recover(s).outcome(), "lost_for_now");
+  EXPECT_EQ(remove().outcome(), "lost_for_now");
   come_back(GetParam());
-  const auto by_reader = reader.read(0);
-  EXPECT_EQ(owner.read(0).outcome(), "fenced");
-  EXPECT_EQ(by_reader.outcome(), "fenced");
-}
-
-// The first read follows the manifest into the new extent, and may have to check that one too.
-TEST_P(SlotsThatWereAway, AreNotBelievedOnACheckOfTheRecoveredExtent) {
-  ScriptedSession reader = *s.open("old");
-  leave(GetParam());
-  keep_the_news_from_them();
-  ASSERT_EQ(recover_by_force().outcome(), "ok");
-  come_back(GetParam());
-  for (int i = 0; i < 3; ++i) EXPECT_EQ(reader.read(0).outcome(), "fenced");
-  EXPECT_THAT(owner.append("too late").outcome(), testing::AnyOf("fenced", "in_doubt"));
-}
-
-TEST_P(SlotsThatWereAway, AcknowledgeNoWriteAfterAForcedDeletion) {
-  leave(GetParam());
-  keep_the_news_from_them();
-  ASSERT_EQ(remove_by_force().outcome(), "ok");
-  come_back(GetParam());
-  EXPECT_THAT(owner.append("too late").outcome(), testing::AnyOf("fenced", "in_doubt"));
-}
-
-// A steward sends an Adopt to each slot that it repairs, and one that was away too does so from a
-// manifest that is out of date.
-TEST_P(SlotsThatWereAway, StillSaySoOnceAStewardHasBegunToRepairThem) {
-  ScriptedSession reader = *s.open("old");
-  const wire::Manifest old = *s.manifest(kName);
-  leave(GetParam());
-  keep_the_news_from_them();
-  ASSERT_EQ(recover_by_force().outcome(), "ok");
-  come_back(GetParam());
-  s.wait(10ms);
-  for (int slot = 0; slot < std::ssize(holders); ++slot) {
-    const Request adopt = repair::adopt_request(old, open_extent(old), slot);
-    ASSERT_EQ(ask(s.client("steward"), *holders[slot], adopt).status(), wire::Reply::OK);
-  }
-  const auto by_reader = reader.read(0);
-  EXPECT_THAT(owner.append("too late").outcome(), testing::AnyOf("fenced", "in_doubt"));
-  EXPECT_EQ(by_reader.outcome(), "fenced");
+  EXPECT_EQ(owner.append("a1").outcome(), "ok");
+  EXPECT_THAT(reader.blocks(), ElementsAre("a0", "a1"));
+  EXPECT_THAT((*s.resume("next")).blocks(), ElementsAre("a0", "a1"));
 }
 
 TEST_P(SlotsThatWereAway, ServeTheirOwnerIfNothingHasHappened) {
@@ -172,88 +119,152 @@ INSTANTIATE_TEST_SUITE_P(, SlotsThatWereAway,
                          testing::Values(Away::kTogether, Away::kEachAlone, Away::kWithEtcdInReach,
                                          Away::kPaused, Away::kCrashed));
 
-// The owner reaches both sides, so it goes on writing and checking while the recovery runs.
-TEST_F(ReturningSlots, AreNotBelievedOnACheckFromJustBeforeTheRecovery) {
-  std::vector<Host*> others{&s.client("operator").host()};
-  for (Node& node : s.nodes()) {
-    if (std::ranges::count(holders, &node) == 0) others.push_back(&node.host());
+// What the forgotten nodes can hear when they start again.
+enum class Start : uint8_t { kAll, kNotEtcd, kOnlyEachOther, kAFewNodesThatMissedTheForget };
+
+class ForgottenSlots : public ReturningSlots, public testing::WithParamInterface<Start> {
+ protected:
+  void SetUp() override {
+    std::vector<Host*> behind = hosts_of(holders);
+    behind.push_back(&owner.host());
+    if (GetParam() == Start::kAFewNodesThatMissedTheForget) {
+      const std::vector<Host*> others = other_nodes();
+      Host* const last_holder = &s.holders().back()->host();
+      for (size_t i = 0; behind.size() < holders.size() + 4; ++i) {
+        if (others[i] != last_holder) behind.push_back(others[i]);
+      }
+    }
+    leave(Away::kCrashed);
+    if (GetParam() != Start::kAll) keep_the_news_from_them();
+    if (GetParam() >= Start::kOnlyEachOther) silences.push_back(s.network().isolate(behind));
+    ASSERT_TRUE(forget(s, holders));
   }
-  cuts.push_back(s.network().cut(hosts_of(holders), others));
-  cuts.push_back(s.network().cut(others, hosts_of(holders)));
-  keep_the_news_from_them();
-  s.wait(30s);
-  GatePtr late = s.hold(requests(Request::kPrepare) & from(s.client("operator").host()));
-  const Future<Recovery> recovery = recover_by_force();
-  ASSERT_TRUE(s.until_held(late));
-  ASSERT_TRUE(owner.read(0).ok());
-  late.reset();
-  ASSERT_EQ(recovery.outcome(), "ok");
-  EXPECT_EQ(owner.read(0).outcome(), "fenced");
+
+  // At once, and when the nodes have had time to ask around. The verdict is due once all is well.
+  void expect_old_handles_to_be_served_no_more() {
+    for (int attempt = 0; attempt < 2; ++attempt, s.wait(30s)) {
+      const auto by_reader = reader.read(0);
+      const auto by_owner = owner.read(0);
+      EXPECT_NE(owner.append("too late").outcome(), "ok");
+      EXPECT_NE(by_reader.outcome(), "ok");
+      EXPECT_NE(by_owner.outcome(), "ok");
+    }
+    silences.clear();
+    s.wait(30s);
+    EXPECT_EQ(owner.read(0).outcome(), "fenced");
+    EXPECT_THAT(reader.read(0).outcome(), AnyOf("fenced", "not_found"));
+  }
+
+  ScriptedSession reader = *s.open("old");
+};
+
+TEST_P(ForgottenSlots, ServeNoOldHandleAfterARecovery) {
+  ASSERT_EQ(recover(s).outcome(), "ok");
+  come_back(Away::kCrashed);
+  expect_old_handles_to_be_served_no_more();
 }
 
-// Gateways that have just been away answer pings, but may take long to reach etcd again.
-TEST_F(ReturningSlots, AreNotBelievedBecauseTheFirstGatewaysCannotReachEtcd) {
-  leave(Away::kPaused);
-  keep_the_news_from_them();
-  ASSERT_EQ(recover_by_force().outcome(), "ok");
-  come_back(Away::kPaused);
-  std::set<Host*> stuck;
-  const GatePtr lookups =
-      s.hold(requests(Request::kLookup) & from(owner.host()) & [&stuck](const Packet& packet) {
-        if (stuck.size() < 5) stuck.insert(packet.to);
-        return stuck.contains(packet.to);
-      });
-  EXPECT_EQ(owner.read(0).outcome(), "fenced");
+TEST_P(ForgottenSlots, ServeNoOldHandleAfterADeletion) {
+  ASSERT_EQ(remove().outcome(), "ok");
+  come_back(Away::kCrashed);
+  expect_old_handles_to_be_served_no_more();
 }
 
-// A slot of a deleted session votes until it is freed, and that needs a write to etcd.
-TEST_F(ReturningSlots, ThatHaveReadOfAForcedDeletionAreNotBelievedUntilTheyAreFreed) {
-  leave(Away::kPaused);
-  keep_the_news_from_them();
-  ASSERT_EQ(remove_by_force().outcome(), "ok");
+// They cannot register then, and cannot free the slots either.
+TEST_P(ForgottenSlots, NorWhileEtcdIsFull) {
+  ASSERT_EQ(remove().outcome(), "ok");
   s.etcd().fill();
-  come_back(Away::kPaused);
-  silences.front().reset();
-  s.wait(20s);
-  for (Node* node : holders) ASSERT_TRUE(node->server().store().sessions().contains(kName));
-  EXPECT_THAT(owner.append("too late").outcome(), testing::AnyOf("fenced", "in_doubt"));
+  come_back(Away::kCrashed);
+  expect_old_handles_to_be_served_no_more();
 }
 
-// The owner and its slots cannot tell the partition of the next test from this.
+TEST_P(ForgottenSlots, NorAfterASecondRestart) {
+  ASSERT_EQ(recover(s).outcome(), "ok");
+  come_back(Away::kCrashed);
+  s.wait(10s);
+  leave(Away::kCrashed);
+  come_back(Away::kCrashed);
+  expect_old_handles_to_be_served_no_more();
+}
+
+// A steward sends an Adopt to each slot that it repairs, perhaps from a manifest that is out of
+// date.
+TEST_P(ForgottenSlots, NorOnceAStewardHasBegunToRepairThem) {
+  const wire::Manifest old = *s.manifest(kName);
+  ASSERT_EQ(recover(s).outcome(), "ok");
+  come_back(Away::kCrashed);
+  s.wait(10ms);
+  for (int slot = 0; slot < std::ssize(holders); ++slot) {
+    const Request adopt = repair::adopt_request(old, open_extent(old), slot);
+    ASSERT_EQ(ask(owner.client(), *holders[slot], adopt).status(), wire::Reply::OK);
+  }
+  expect_old_handles_to_be_served_no_more();
+}
+
+INSTANTIATE_TEST_SUITE_P(, ForgottenSlots,
+                         testing::Values(Start::kAll, Start::kNotEtcd, Start::kOnlyEachOther,
+                                         Start::kAFewNodesThatMissedTheForget));
+
+// The owner and its slots cannot tell this from the partition of the next test.
 TEST_F(ReturningSlots, GoOnIfEtcdAndAllOtherNodesAreDead) {
   s.stop_etcd();
   for (Node& node : s.nodes()) {
     if (std::ranges::count(holders, &node) == 0) node.power_off();
   }
   s.wait(30s);
-  EXPECT_LT(time_of_an_append(), 7s);
   for (int i = 0; i < 50; ++i, s.wait(2s)) EXPECT_LT(time_of_an_append(), 100ms);
 }
 
-TEST_F(ReturningSlots, FenceAnOwnerThatIsCutOffWithThem) {
-  KNOWN_BUG("L131", "behind_the_partition");
+TEST_F(ReturningSlots, LoseNoWriteOfAnOwnerThatIsCutOffWithThem) {
   std::vector<Host*> behind = hosts_of(holders);
   behind.push_back(&owner.host());
   cuts.push_back(s.network().isolate(behind));
-  ASSERT_EQ(recover_by_force().outcome(), "ok");
-  const std::string behind_the_partition = owner.append("too late").outcome();
-  EXPECT_NE(behind_the_partition, "ok");
+  EXPECT_EQ(recover(s).outcome(), "lost_for_now");
+  ASSERT_EQ(owner.append("behind the partition").outcome(), "ok");
+  cuts.clear();
+  s.wait(30s);
+  EXPECT_THAT((*s.resume("next")).blocks(), ElementsAre("a0", "behind the partition"));
 }
 
-// However short the restart, the new process knows no members, and so misses none.
-TEST_F(ReturningSlots, ThatRestartedJustAsTheyWereCutOffFenceTheOwner) {
-  leave(Away::kEachAlone);
-  for (Node* node : holders) {
-    node->crash();
-    node->start();
+TEST_F(ReturningSlots, ThatMissedOnlyAFewRacksLoseNoWriteEither) {
+  holders = s.holders();
+  std::vector<Host*> behind;
+  int spared = 0;
+  for (Node& node : s.nodes()) {
+    if (std::ranges::count(holders, &node) > 0 || ++spared > 3) behind.push_back(&node.host());
   }
+  cuts.push_back(s.network().isolate(behind));
   keep_the_news_from_them();
-  ASSERT_EQ(recover_by_force().outcome(), "ok");
-  come_back(Away::kEachAlone);
-  EXPECT_THAT(owner.append("too late").outcome(), testing::AnyOf("fenced", "in_doubt"));
+  EXPECT_EQ(remove().outcome(), "lost_for_now");
+  cuts.clear();
+  ASSERT_EQ(owner.append("after the healing").outcome(), "ok");
+  silences.clear();
+  EXPECT_THAT((*s.resume("next")).blocks(), ElementsAre("a0", "after the healing"));
 }
 
-// A lower threshold for absences would stall this owner. It sees what that of L140's test does.
+// No other node hears them, but the owner goes on writing.
+TEST_F(ReturningSlots, CannotBeForgottenWhileTheyReachEtcd) {
+  cut_off_from(other_nodes());
+  cut_off_from({&s.client("operator").host()});
+  EXPECT_FALSE(forget(s, holders));
+  EXPECT_EQ(recover(s).outcome(), "lost_for_now");
+  ASSERT_TRUE(owner.append("a1").ok());
+  cuts.clear();
+  s.wait(30s);
+  EXPECT_THAT((*s.resume("next")).blocks(), ElementsAre("a0", "a1"));
+}
+
+// The operator's word was false. Nothing can help an owner that they serve before they hear of it.
+TEST_F(ReturningSlots, ThatWereForgottenWhileRunningGiveUpTheirVotesOnceTheyHearOfIt) {
+  leave(Away::kTogether);
+  ASSERT_TRUE(forget(s, holders));
+  ASSERT_EQ(recover(s).outcome(), "ok");
+  come_back(Away::kTogether);
+  s.wait(20s);
+  s.stop_etcd();
+  EXPECT_NE(owner.append("too late").outcome(), "ok");
+}
+
 TEST_F(ReturningSlots, DoNotDelayTheOwnerIfEtcdAndThreeOtherRacksAreDead) {
   holders = s.holders();
   s.stop_etcd();
@@ -266,7 +277,6 @@ TEST_F(ReturningSlots, DoNotDelayTheOwnerIfEtcdAndThreeOtherRacksAreDead) {
 }
 
 TEST_F(ReturningSlots, ThatRestartInTurnDoNotDelayABusyOwnerWhileEtcdIsDown) {
-  KNOWN_BUG("H141", "time_of_an_append");
   s.stop_etcd();
   for (Node* node : s.holders()) {
     node->crash();
@@ -276,55 +286,13 @@ TEST_F(ReturningSlots, ThatRestartInTurnDoNotDelayABusyOwnerWhileEtcdIsDown) {
 }
 
 TEST_F(ReturningSlots, ThatOnlyRestartedDoNotDelayTheOwnerWhileEtcdIsDown) {
-  KNOWN_BUG("H141", "after_the_restarts");
   s.stop_etcd();
   for (Node* node : s.holders()) {
     node->crash();
     node->start();
     s.wait(2s);
   }
-  const Duration after_the_restarts = time_of_an_append();
-  EXPECT_LT(after_the_restarts, 1s);
-}
-
-TEST_F(ReturningSlots, ThatMissedOnlyAFewRacksFenceTheOwnerToo) {
-  KNOWN_BUG("L140", "after_the_healing");
-  holders = s.holders();
-  std::vector<Host*> behind;
-  int spared = 0;
-  for (Node& node : s.nodes()) {
-    if (std::ranges::count(holders, &node) > 0 || ++spared > 3) behind.push_back(&node.host());
-  }
-  cuts.push_back(s.network().isolate(behind));
-  keep_the_news_from_them();
-  ASSERT_EQ(remove_by_force().outcome(), "ok");
-  cuts.clear();
-  const std::string after_the_healing = owner.append("too late").outcome();
-  EXPECT_NE(after_the_healing, "ok");
-}
-
-// The silent nodes are so small a part of the cluster that the others do not count as away.
-class ReturningSlotsOfALargeCluster : public ReturningSlots {
- protected:
-  ReturningSlotsOfALargeCluster() : ReturningSlots({.racks = 20, .nodes_per_rack = 3}) {}
-};
-
-TEST_F(ReturningSlotsOfALargeCluster, AreNotBelievedBesideOneThatMissedTheHint) {
-  Host& uninformed = s.holders().back()->host();
-  holders.resize(8);
-  leave(Away::kPaused);
-  keep_the_news_from_them();
-  GatePtr late = s.hold(requests(Request::kPrepare) & from(s.client("operator").host()));
-  const Future<Recovery> recovery = recover_by_force();
-  ASSERT_TRUE(s.until_held(late));
-  for (int member = 0; member < s.etcd().size(); ++member)
-    silences.push_back(s.network().cut({&s.etcd().host(member)}, {&uninformed}));
-  silences.push_back(s.hold(requests(Request::kManifestChanged) & to(uninformed)));
-  late.reset();
-  ASSERT_EQ(recovery.outcome(), "ok");
-  holders.pop_back();
-  come_back(Away::kPaused);
-  EXPECT_EQ(owner.read(0).outcome(), "fenced");
+  EXPECT_LT(time_of_an_append(), 1s);
 }
 
 }  // namespace

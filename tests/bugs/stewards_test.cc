@@ -336,7 +336,7 @@ TEST_F(Signals, ASessionWhoseNodesAreGoneForGoodCountsAsLost) {
     steer([&](wire::Steer& s) { s.set_forget(old[slot]->name()); });
   }
   run_for(30min);
-  ASSERT_EQ(resume_and_read("s"), Texts{"<lost_for_now>"});
+  ASSERT_EQ(resume_and_read("s"), Texts{"<lost>"});
   const ClusterReport seen = report();
   EXPECT_GT(RepairTotals(seen).lost_blocks, 0) << headline_of(seen);
 }

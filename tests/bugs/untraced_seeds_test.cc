@@ -20,7 +20,6 @@ TEST(DamagedBlock, IsNotCalledLostIfNodesThatAreUpHaveEnough) {
 }
 
 TEST(RefusedRecoveries, FenceNoLaterOwner) {
-  KNOWN_BUG_MAY_PASS("W242", "wrong: a read of s4 says the session was resumed elsewhere");
   EXPECT_EQ(histories::run_history(19008458, {}).violation, "");
 }
 

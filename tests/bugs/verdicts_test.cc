@@ -115,12 +115,12 @@ TEST_F(RackWithoutUplink, ControlInWhichTheOthersAreDead) {
 }
 
 // guarantees.md: "Once a resume or a deletion has returned, the old owner can neither write nor
-// read." Here all nodes answer, so nothing keeps the forced deletion from fencing.
-TEST(ForcedDeletion, FencesTheOwnerIfItsNodesAnswer) {
+// read." Here all nodes answer, so nothing keeps the deletion from fencing.
+TEST(DeletedSession, FencesTheOwnerIfItsNodesAnswer) {
   Scenario s;
   ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("old").ok());
-  ASSERT_TRUE(ScriptedSession::remove(s.client("b"), kName, {.force = true}).ok());
+  ASSERT_TRUE(ScriptedSession::remove(s.client("b"), kName).ok());
   ASSERT_TRUE(s.create("b").append("new").ok());
   s.stop_etcd();  // Only to keep the window open. It is about 20 s among 4,000 nodes.
   s.wait(1min);
@@ -128,12 +128,12 @@ TEST(ForcedDeletion, FencesTheOwnerIfItsNodesAnswer) {
   EXPECT_NE(a.append("acknowledged, and in no session").outcome(), "ok");
 }
 
-// A forced deletion closes nothing on the slots, and a resume takes any etcd member's manifest.
-TEST(ForcedDeletion, DoesNotLetALaterResumeWriteToTheDeletedSession) {
+// A resume takes any etcd member's manifest.
+TEST(DeletedSession, DoesNotLetALaterResumeWriteToTheDeletedSession) {
   Scenario s;
   ASSERT_TRUE(s.create("first").append("old").ok());
   std::vector<Pending> lagging_etcd_members = s.freeze_copies_of_the_manifest();
-  ASSERT_TRUE(ScriptedSession::remove(s.client("second"), kName, {.force = true}).ok());
+  ASSERT_TRUE(ScriptedSession::remove(s.client("second"), kName).ok());
   ScriptedSession second = s.create("second");
   ASSERT_TRUE(second.append("new").ok());
 

@@ -113,7 +113,7 @@ def test_a_rack_is_replaced_drained_switched_off_and_forgotten(shell):
     new += ["--cluster-id", cluster["id"]]
     shell.start("node", *new, "--listen", shell.free_address(), "--etcd", etcd["address"])
     shell.until(lambda: b"rack-00: empty" in shell.run("status"))
-    assert "counts as up" in shell.run("forget", "rack-00", code=2)
+    assert "is running" in shell.run("forget", "rack-00", code=2)
     assert "no node or rack" in shell.run("forget", "rack-99", code=3)
     for node in nodes[:2]:
         shell.stop(node, signal.SIGKILL)
@@ -169,7 +169,7 @@ def test_a_put_to_a_session_that_exists_needs_no_majority_of_etcd(shell):
     assert shell.run("get", "s") == DATA + b"more"
 
 
-def test_a_forced_deletion_does_not_wait_for_a_learner_of_etcd(shell):
+def test_a_deletion_without_a_majority_does_not_wait_for_a_learner_of_etcd(shell):
     cluster = up(shell, 3)
     (member,), address, peers = cluster["etcd"], shell.free_address(), shell.free_address()
     add = ("member", "add", "learner", "--learner", f"--peer-urls=http://{peers}")
@@ -185,14 +185,11 @@ def test_a_forced_deletion_does_not_wait_for_a_learner_of_etcd(shell):
         "--initial-cluster-state=existing",
     )
     shell.until(lambda: ", started, learner," in etcdctl(member, "member", "list").stdout)
-    # The reason why it may be left out: it does not even serve a transaction that only reads.
-    read = ["etcdctl", f"--endpoints={address}", "--command-timeout=2s", "txn"]
-    txn = b"\nget k --consistency=s\n\n\n"
-    shell.until(lambda: b"learner" in subprocess.run(read, input=txn, capture_output=True).stderr)
 
     for node in cluster["nodes"][1:]:
         shell.stop(node, signal.SIGKILL)
-    shell.run("rm", "s", "--force", "--timeout=50")
+    shell.run("forget", *(node["name"] for node in cluster["nodes"][1:]))
+    shell.run("rm", "s")
 
 
 def test_an_etcd_member_moves_to_a_new_address_that_a_node_takes_at_its_restart(shell):
@@ -314,8 +311,7 @@ def test_a_session_that_is_lost_for_good_is_salvaged_and_removed_and_the_alert_e
     shell.until(lambda: shell.status()["repair"]["lost_blocks"] > 0)
     assert "salvage" in shell.run("get", "s", code=5)
     assert "block 0 is lost" in shell.run("get", "s", "--salvage", code=5)
-    assert "force" in shell.run("rm", "s", code=5)
-    shell.run("rm", "s", "--force")
+    shell.run("rm", "s")
     shell.until(lambda: shell.status()["repair"]["lost_blocks"] == 0)
 
 
@@ -385,5 +381,5 @@ def test_after_a_power_cut_of_everything_status_shows_the_loss_and_sessions_expi
     shell.until_ready(nodes)
     shell.until(lambda: b"LOST    s: 1 blocks" in shell.run("status"))
     shell.until(lambda: shell.run("ls").split() == [b"s"])
-    shell.run("rm", "s", "--force")
+    shell.run("rm", "s")
     shell.until(lambda: shell.status()["repair"]["lost_blocks"] == 0)

@@ -75,7 +75,9 @@ def test_a_lost_session_leaves_the_old_copy_of_the_file_alone(shell):
     shell.run("get", "job", "copy", "--seeds", holders[0]["address"], "--timeout", 1, code=6)
     assert (shell.home / "copy").read_text() == "old"
     assert list(shell.home.glob("copy.*")) == []
-    shell.run("rm", "job", "--force")
+    assert "shardkeep forget" in shell.run("rm", "job", code=11)
+    shell.run("forget", *(node["name"] for node in holders[:7]))
+    shell.run("rm", "job")
 
 
 def test_a_long_transfer_shows_a_progress_bar_on_a_terminal(shell):

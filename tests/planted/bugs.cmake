@@ -102,9 +102,6 @@ plant(AResumerTakesAClosedExtentForOpen AResumerWithAStaleManifestFollowsTheOwne
   [[mark.clear_sequel(), apply_action(mark, tally);]])
 
 # R6
-plant(AForcedDeletionFencesNobody campaign core/session/sessions.cc
-  [[      if (force_) erase_if_stuck();]]
-  [[      if (force_) step_ = context_.catalog_client.erase(view_.manifest(), {}, [this](const auto& left) { conclude(left.error()); });]])
 plant(TheOwnerFollowsAMarkThatIsNotChosen campaign core/session/write/owner.cc
   [[if (seen.closed()) return find_final_mark();]]
   [[if (seen.has_successor()) return follow(rolled(log_.view(), seen));
@@ -146,11 +143,11 @@ plant(ARecoveryKeepsTheOwner EndsEveryHandleThatMayHaveSeenAMissingWrite core/se
   [[mark.set_owner(raw(context_.runtime.random.id<HandleId>()));]] [[]])
 plant(ARecoveryMissesALateSuccessor
   FencesAnOwnerThatWentOnInASuccessorWhichWasReservedAfterTheRecoveryBegan core/session/recover.cc
-  [[close_successors(*now, roll);]] [[publish(*now, roll);]])
+  [[          view_ = *std::move(now);]] [[]])
 plant(ARecoveryTakesAReservedSuccessorForANewOne
-  FencesAnOwnerInTheLastSuccessorThatAManifestHasRoomFor core/session/recover.cc
-  [[roll.set_extent(lost);]]
-  [[roll.set_extent(lost); for (auto& last : now->manifest().successors()) roll.set_successor(last.id());]])
+  FencesAnOwnerInTheLastSuccessorThatAManifestHasRoomFor core/paxos/testimony.cc
+  [[if (next != 0 && continues(all[next].highest, mark)) return {Kind::kFollow, next, true};]]
+  [[if (all.size() > 1) return {Kind::kFollow, all.size() - 1, true};]])
 plant(ARecoveryLeavesTheOwnerInTheSuccessor
   TheSuccessorIsKeptAndItsOwnerFencedIfNothingWasWrittenBetweenThem core/session/recover.cc
   [[was_recovered ? take_over]] [[false ? take_over]])
@@ -159,10 +156,8 @@ plant(ASalvageFollowsAnyRememberedMark NothingIsKeptThatFollowsAMissingOverwrite
 plant(AnEmptySuccessorIsTakenForProof
   AFirstWriteToTheSuccessorDuringTheRecoveryIsNotKeptAfterAMissingOne core/paxos/roll.cc
   [[length_of(in_successor) > 0 &&]] [[length_of(in_successor) == 0 ||]])
-plant(AnAbandonedSuccessorSetsTheLength ASealThatOvertakesTheRecoveryKeepsTheSessionsLength
-  core/session/log/log_end.cc [[if (length_of(mark) > 0) return;]] [[if (true) return;]])
 plant(AReaderOutlivesARecovery EndsEveryHandleThatMayHaveSeenAMissingWrite core/gateway/gateway.cc
-  [[  count_a_recovery(manifest, least_count);]] [[]])
+  [[  count_a_recovery(manifest, prepare.recovery());]] [[]])
 plant(ARecoveryIntoASuccessorIsNotCounted
   TheSuccessorIsKeptAndItsOwnerFencedIfNothingWasWrittenBetweenThem core/gateway/gateway.cc
   [[if (seal.recovers())]] [[if (false)]])
@@ -172,8 +167,18 @@ plant(ARetirementOutlivesARecovery AHolderIsNotRetiredForACopyThatWasMadeBeforeA
   core/repair/rebuild/manifest_changes.cc [[latest.recoveries() != before.recoveries()]] [[false]])
 plant(AReleaseOutlivesARecovery campaign
   core/holder/holder.cc [[request.recoveries() < vote_of(request.slot()).recoveries()]] [[false]])
-plant(ARecoveredExtentsSlotsGoOnVoting ByForceEndsOldHandlesEvenIfTheSilentNodesReturnWithTheirVotes
-  core/holder/recovery_fence.cc [[vote.set_ended(true);]] [[]])
+plant(ASlotVotesAfterItHasTestified CannotCompleteAMajorityAfterTheyHaveTestified
+  core/holder/holder.cc [[vote.set_ended(true);]] [[]])
+plant(ADeletionWithoutAMarkFencesNobody FencesAnOwnerInASuccessorThatEtcdHasOnlyReserved
+  core/session/delete.cc [[return end_votes();]] [[return erase();]])
+plant(ARecoveryDoesNotWaitForSilentSlots AreWaitedForByARecovery core/paxos/testimony.cc
+  [[if (open.silent.any()) return {Kind::kAwait, 0};]] [[]])
+plant(AForgottenNodeKeepsItsVotes JoinAgainButNeverVoteInTheirOldSlots core/catalog/membership.cc
+  [[if (renew_) own_]] [[if (false) own_]])
+plant(ANodeVotesBeforeItKnowsThatItWasNotForgotten AreNotVouchedForByMembersThatHaveOnlyHailedThem
+  core/server/admission.cc [[(membership_.has_registered() || is_vouched_for_) &&]] [[]])
+plant(ANodeThatOnlyEtcdHearsIsForgotten DoNotIncludeOneThatOnlyEtcdHears core/server/admission.cc
+  [[if (items && items->front().value)]] [[if (false)]])
 
 # R9
 plant(ALostBlockStopsCompaction campaign core/session/write/compactor.cc

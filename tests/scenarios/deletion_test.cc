@@ -1,4 +1,4 @@
-// Forced deletions of sessions whose owner is alive (R6).
+// Deletions of sessions whose owner is alive, when no mark can be chosen (R8).
 #include "core/store/storage.h"
 #include "tests/scenarios/scenario.h"
 
@@ -10,9 +10,7 @@ class Deletion : public testing::Test {
  protected:
   void SetUp() override { ASSERT_TRUE(owner.append("old").ok()); }
 
-  Future<Ok> remove_by_force() {
-    return ScriptedSession::remove(s.client("operator"), kName, {.force = true});
-  }
+  Future<Ok> remove() { return ScriptedSession::remove(s.client("operator"), kName); }
 
   void expect_fenced() {
     s.stop_etcd();
@@ -26,34 +24,41 @@ class Deletion : public testing::Test {
   GatePtr no_hints = s.hold(requests(Request::kManifestChanged));
 };
 
-TEST_F(Deletion, ByForceFencesTheOwnerIfHalfOfItsNodesWereSilentAndReturn) {
+TEST_F(Deletion, FencesTheOwnerIfHalfOfItsNodesWereSilentAndReturn) {
   for (int slot = 0; slot < 7; ++slot) holders[slot]->crash();
   ASSERT_EQ(ScriptedSession::remove(s.client("operator"), kName).outcome(), "lost_for_now");
-  ASSERT_TRUE(remove_by_force().ok());
+  ASSERT_TRUE(forget_all_that_are_down(s));
+  ASSERT_TRUE(remove().ok());
   s.stop_etcd();
   for (int slot = 0; slot < 7; ++slot) holders[slot]->start();
+  EXPECT_NE(owner.append("in no session").outcome(), "ok");
+  s.thaw_etcd();
   EXPECT_EQ(owner.append("in no session").outcome(), "fenced");
 }
 
-TEST_F(Deletion, ByForceWaitsWhileOnlyItsCallerCannotReachTheNodes) {
+TEST_F(Deletion, WaitsWhileOnlyItsCallerCannotReachTheNodes) {
   GatePtr apart = s.network().cut({&s.client("operator").host()}, hosts_of(holders));
-  EXPECT_EQ(remove_by_force().outcome(), "in_doubt");
+  EXPECT_EQ(remove().outcome(), "in_doubt");
   EXPECT_TRUE(s.manifest(kName));
   apart->drop();
   apart.reset();
   s.client("operator").restart();
   EXPECT_TRUE(owner.append("new").ok());
-  ASSERT_TRUE(remove_by_force().ok());
+  ASSERT_TRUE(remove().ok());
   expect_fenced();
 }
 
-TEST_F(Deletion, ByForceSucceedsIfAllOfItsNodesAreDead) {
+TEST_F(Deletion, SucceedsIfAllOfItsNodesAreDeadAndForgotten) {
   for (Node* node : holders) node->power_off();
-  EXPECT_TRUE(remove_by_force().ok());
+  const Status refused = remove().wait();
+  ASSERT_TRUE(refused.is(ErrorCode::kLostForNow));
+  for (Node* node : holders) EXPECT_THAT(refused.error().message, testing::HasSubstr(node->name()));
+  ASSERT_TRUE(forget(s, holders));
+  EXPECT_TRUE(remove().ok());
   EXPECT_FALSE(s.manifest(kName));
 }
 
-TEST_F(Deletion, ByForceFencesAnOwnerInASuccessorThatEtcdHasOnlyReserved) {
+TEST_F(Deletion, FencesAnOwnerInASuccessorThatEtcdHasOnlyReserved) {
   const GatePtr no_rolls = s.hold(closed_marks() & from(hosts_of(holders)));
   const GatePtr no_seal = s.hold(requests(Request::kSeal));
   ASSERT_TRUE(ask(s.client("operator"), *holders[13], prepare_successor(s, holders)).has_view());
@@ -61,19 +66,23 @@ TEST_F(Deletion, ByForceFencesAnOwnerInASuccessorThatEtcdHasOnlyReserved) {
   ASSERT_TRUE(owner.append("in the successor", kCritical).ok());
   for (Node* node : holders) node->power_off();
   ASSERT_EQ(s.position(), 0);
-  const Future<Ok> removed = remove_by_force();
-  ASSERT_TRUE(s.world().run_until([&] { return !s.manifest(kName); }));
-  s.wait(10ms);
-  s.stop_etcd();
-  ASSERT_TRUE(removed.ok());
+  ASSERT_TRUE(forget(s, holders));
+  ASSERT_TRUE(remove().ok());
+  expect_fenced();
+  s.thaw_etcd();
+  s.wait(30s);
   EXPECT_EQ(owner.append("in no session").outcome(), "fenced");
 }
 
-TEST_F(Deletion, ByForceThatCouldChooseNoMarkLetsNoResumeOpenTheOldSession) {
+TEST_F(Deletion, ThatCouldChooseNoMarkLetsNoResumeOpenTheOldSession) {
   const std::vector<Pending> lagging_members = s.freeze_copies_of_the_manifest();
-  const GatePtr no_promises =
-      s.hold(requests(Request::kPromise) & from(s.client("operator").host()));
-  ASSERT_TRUE(remove_by_force().ok());
+  Request forged;
+  forged.mutable_promise()->set_ballot(UINT64_MAX);
+  for (int slot = 0; slot < 7; ++slot) {
+    *forged.mutable_promise()->mutable_slot() = slot_ref(open_extent(*s.manifest(kName)), slot);
+    ASSERT_EQ(ask(s.client("forger"), *holders[slot], forged).status(), wire::Reply::OK);
+  }
+  ASSERT_TRUE(remove().ok());
   EXPECT_EQ(s.resume("next").outcome(), "not_found");
   EXPECT_EQ(s.open("reader").outcome(), "not_found");
   expect_fenced();
@@ -94,11 +103,10 @@ class DamagedDeletion : public Deletion, public testing::WithParamInterface<std:
   KvWrite good;
 };
 
-TEST_P(DamagedDeletion, NeedsForceAndFencesTheOwner) {
-  EXPECT_EQ(ScriptedSession::remove(s.client("operator"), kName).outcome(), "unavailable");
+TEST_P(DamagedDeletion, FencesTheOwner) {
   ASSERT_TRUE(owner.append("new").ok());
   holders[0]->power_off();
-  ASSERT_EQ(remove_by_force().outcome(), "ok");
+  ASSERT_EQ(remove().outcome(), "ok");
   expect_fenced();
 }
 
@@ -106,7 +114,7 @@ TEST_P(DamagedDeletion, FreesTheMemoryAndTheNameThoughTheNodesHaveForgottenTheMa
   for (Node& node : s.nodes()) node.crash();
   for (Node& node : s.nodes()) node.start();
   s.wait(10s);
-  ASSERT_EQ(remove_by_force().outcome(), "ok");
+  ASSERT_EQ(remove().outcome(), "ok");
   EXPECT_EQ(s.resume("next").outcome(), "not_found");
   s.wait(1min);
   for (Node& node : s.nodes()) {
@@ -118,7 +126,7 @@ TEST_P(DamagedDeletion, FreesTheMemoryAndTheNameThoughTheNodesHaveForgottenTheMa
 
 TEST_P(DamagedDeletion, ThatComesLateSparesAValueThatWasPutBack) {
   GatePtr late = s.hold(requests(Request::kRemove));
-  const Future<Ok> removed = remove_by_force();
+  const Future<Ok> removed = remove();
   ASSERT_TRUE(s.until_held(late));
   s.etcd().commit({.writes = {good}});
   late.reset();
@@ -129,9 +137,21 @@ TEST_P(DamagedDeletion, ThatComesLateSparesAValueThatWasPutBack) {
 
 TEST_P(DamagedDeletion, WaitsWhileTheHoldersAreUpButDoNotNameTheirSlots) {
   GatePtr silence = s.hold(requests(Request::kFindSlots) & to(hosts_of(holders)));
-  EXPECT_EQ(remove_by_force().outcome(), "unavailable");
+  EXPECT_EQ(remove().outcome(), "lost_for_now");
+  EXPECT_TRUE(owner.append("new").ok());
   silence.reset();
-  EXPECT_EQ(remove_by_force().outcome(), "ok");
+  EXPECT_EQ(remove().outcome(), "ok");
+}
+
+TEST_P(DamagedDeletion, NamesSilentNodesAndGoesAheadOnceTheyAreForgotten) {
+  for (Node* node : holders) node->crash();
+  const Status refused = remove().wait();
+  ASSERT_TRUE(refused.is(ErrorCode::kLostForNow));
+  for (Node* node : holders) EXPECT_THAT(refused.error().message, testing::HasSubstr(node->name()));
+  ASSERT_TRUE(forget(s, holders));
+  ASSERT_EQ(remove().outcome(), "ok");
+  for (Node* node : holders) node->start();
+  expect_fenced();
 }
 
 INSTANTIATE_TEST_SUITE_P(Values, DamagedDeletion, testing::Values("\x0a\x01\xff", "\xff"));

@@ -50,15 +50,12 @@ void deny_after(Scenario& s, const std::string& client, Request::BodyCase kind) 
 }
 
 TEST(EndedToken, ADeletionOrACreateThatMayHaveHappenedIsInDoubt) {
-  for (const bool force : {false, true}) {
-    for (const auto step : {Request::kAccept, Request::kRemove}) {
-      Scenario s;
-      s.create("a").close();
-      deny_after(s, "b", step);
-      EXPECT_EQ(ScriptedSession::remove(s.client("b"), kName, {.force = force}).outcome(),
-                "in_doubt");
-      EXPECT_EQ(s.resume("a").outcome(), "not_found");
-    }
+  for (const auto step : {Request::kAccept, Request::kRemove}) {
+    Scenario s;
+    s.create("a").close();
+    deny_after(s, "b", step);
+    EXPECT_EQ(ScriptedSession::remove(s.client("b"), kName).outcome(), "in_doubt");
+    EXPECT_EQ(s.resume("a").outcome(), "not_found");
   }
   Scenario s;
   deny_after(s, "b", Request::kCreate);

@@ -275,8 +275,9 @@ TEST(RestoredEtcd, KeepsASessionThatWasRecoveredBeforeTheSnapshot) {
   const std::vector<Node*> first = s.holders();
   for (int slot = 6; slot < 14; ++slot) first[slot]->crash();
   s.wait(1min);
+  ASSERT_TRUE(forget_all_that_are_down(s));
   const Future<Recovery> recovery(s.world());
-  s.client("operator").recover(kName, {.force = true}, kScriptTimeout, recovery.callback());
+  s.client("operator").recover(kName, {}, kScriptTimeout, recovery.callback());
   ASSERT_TRUE(recovery.ok());
   for (int slot = 6; slot < 14; ++slot) first[slot]->start();
   ASSERT_TRUE((*s.resume("b")).append("b0", kCritical).ok());

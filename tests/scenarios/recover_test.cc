@@ -6,9 +6,9 @@
 namespace shardkeep::sim {
 namespace {
 
-Future<Recovery> recover(Scenario& s, bool force = false) {
+Future<Recovery> recover(Scenario& s) {
   Future<Recovery> later(s.world());
-  s.client("operator").recover(kName, {.force = force}, kScriptTimeout, later.callback());
+  s.client("operator").recover(kName, {}, kScriptTimeout, later.callback());
   return later;
 }
 
@@ -33,7 +33,7 @@ TEST(Recover, LeavesASessionThatIsNotLostAndItsOwnerAlone) {
   Scenario s;
   ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
-  EXPECT_FALSE((*recover(s, true)).was_lost);
+  EXPECT_FALSE((*recover(s)).was_lost);
   EXPECT_TRUE(a.append("a1").ok());
   EXPECT_EQ(s.position(), 0);
 }
@@ -319,7 +319,7 @@ TEST_F(TwoClosedMarks, NothingIsKeptThatFollowsAMissingOverwrite) {
 TEST_F(TwoClosedMarks, AFirstWriteToTheSuccessorDuringTheRecoveryIsNotKeptAfterAMissingOne) {
   ASSERT_NO_FATAL_FAILURE(roll_after([&] { ASSERT_TRUE(a.append("missing").ok()); }));
   forget_the_later_mark();
-  GatePtr fencing = s.hold(requests(Request::kPromise) & from(s.client("operator").host()));
+  GatePtr fencing = s.hold(requests(Request::kEnd) & from(s.client("operator").host()));
   const Future<Recovery> recovery = recover(s);
   ASSERT_TRUE(s.until_held(fencing));
   ASSERT_TRUE(a.append("a2").ok());
@@ -340,7 +340,7 @@ TEST_F(TwoClosedMarks, ASealThatOvertakesTheRecoveryKeepsTheSessionsLength) {
   ASSERT_TRUE(s.until_rolled_to(1));
   publishing.reset();
 
-  EXPECT_FALSE((*recovery).was_lost);
+  EXPECT_FALSE((*recovery).writes_may_be_missing);
   EXPECT_EQ((*recovery).blocks, 2);
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0", "<lost>"));
 }
@@ -419,7 +419,7 @@ TEST(Recover, EndsEveryHandleThatMayHaveSeenAMissingWrite) {
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0"));
 }
 
-TEST(Recover, TakesForceWhileTheNodesMayReturnAndLostBlocksCanThenBeOverwritten) {
+TEST(Recover, WaitsUntilSilentNodesAreForgottenAndLostBlocksCanThenBeOverwritten) {
   Scenario s({.racks = 24});
   ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
@@ -430,31 +430,31 @@ TEST(Recover, TakesForceWhileTheNodesMayReturnAndLostBlocksCanThenBeOverwritten)
   EXPECT_EQ(recover(s).outcome(), "lost_for_now");
   EXPECT_EQ(s.position(), 0);
 
-  EXPECT_TRUE((*recover(s, true)).was_lost);
+  ASSERT_TRUE(forget_all_that_are_down(s));
+  EXPECT_TRUE((*recover(s)).was_lost);
   ScriptedSession b = *s.resume("b");
   EXPECT_THAT(b.blocks(), ElementsAre("<lost_for_now>"));
   EXPECT_TRUE(b.write(0, "again").ok());
   EXPECT_THAT(b.blocks(), ElementsAre("again"));
 }
 
-TEST(Recover, ByForceEndsOldHandlesEvenIfTheSilentNodesReturnWithTheirVotes) {
+TEST(Recover, EndsOldHandlesEvenIfTheForgottenNodesReturnWithTheirMemory) {
   Scenario s({.racks = 24});
   ScriptedSession a = s.create("a");
   // The second block keeps the extent in the manifest.
   ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok());
   ScriptedSession reader = *s.open("r");
   const std::vector<Node*> holders = s.holders();
-  for (size_t slot = 0; slot < 8; ++slot) holders[slot]->process().pause();
-  s.wait(10s);
-  ASSERT_TRUE((*recover(s, true)).was_lost);
+  for (size_t slot = 0; slot < 8; ++slot) holders[slot]->crash();
+  ASSERT_TRUE(forget_all_that_are_down(s));
+  ASSERT_TRUE((*recover(s)).was_lost);
   ASSERT_TRUE((*s.resume("b")).write(0, "b0").ok());
 
-  for (size_t slot = 0; slot < 8; ++slot) holders[slot]->process().resume();
+  for (size_t slot = 0; slot < 8; ++slot) holders[slot]->start();
   s.wait(1min);
   EXPECT_EQ(reader.read(0).outcome(), "fenced");
   EXPECT_FALSE(a.append("a2").ok());
   EXPECT_EQ(a.read(0).outcome(), "fenced");
-  // The handles' check of the manifest would hide slots that still vote.
   const wire::Extent lost = s.manifest(kName)->extents(0);
   for (int slot = 0; slot < 8; ++slot) {
     Request peek;
@@ -463,17 +463,17 @@ TEST(Recover, ByForceEndsOldHandlesEvenIfTheSilentNodesReturnWithTheirVotes) {
   }
 }
 
-TEST(Recover, ByForceIsNotUndoneInSilenceByARestoreOfEtcd) {
+TEST(Recover, IsNotUndoneInSilenceByARestoreOfEtcd) {
   Scenario s({.racks = 24});
   ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
   a.close();
   const Revision backup = s.etcd().commit({}).revision;
   const std::vector<Node*> holders = s.holders();
-  for (size_t slot = 0; slot < 8; ++slot) holders[slot]->process().pause();
-  s.wait(10s);
-  ASSERT_TRUE((*recover(s, true)).was_lost);
-  for (size_t slot = 0; slot < 8; ++slot) holders[slot]->process().resume();
+  for (size_t slot = 0; slot < 8; ++slot) holders[slot]->crash();
+  ASSERT_TRUE(forget_all_that_are_down(s));
+  ASSERT_TRUE((*recover(s)).was_lost);
+  for (size_t slot = 0; slot < 8; ++slot) holders[slot]->start();
   s.wait(5s);
   ASSERT_TRUE((*s.resume("b")).append("b1").ok());
   s.client("b").crash();
@@ -537,7 +537,7 @@ TEST(Recover, WaitsAMomentForARackThatIsStillComingBack) {
   EXPECT_EQ(recovered.outcome(), "ok");
 }
 
-TEST(Recover, NeedsNoForceIfOnlyALateSealCouldBringTheSessionBack) {
+TEST(Recover, GoesAheadIfOnlyALateSealCouldBringTheSessionBack) {
   Scenario s;
   ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
   const std::vector<Node*> holders = s.holders();
@@ -566,7 +566,7 @@ class SilentSurvivors : public testing::Test {
   std::vector<Node*> holders;
 };
 
-TEST_F(SilentSurvivors, AreWaitedForByARecoveryWithoutForce) {
+TEST_F(SilentSurvivors, AreWaitedForByARecovery) {
   const Result<Recovery> refused = recover(s).wait();
   ASSERT_TRUE(refused.is(ErrorCode::kLostForNow));
   for (size_t slot = 7; slot < holders.size(); ++slot) holders[slot]->process().resume();
@@ -574,7 +574,74 @@ TEST_F(SilentSurvivors, AreWaitedForByARecoveryWithoutForce) {
   EXPECT_EQ((*recover(s)).blocks, 1);
 }
 
-TEST_F(SilentSurvivors, AreGivenUpByForce) { EXPECT_TRUE((*recover(s, true)).was_lost); }
+TEST_F(SilentSurvivors, AreNamedAndGivenUpOnceTheyAreForgotten) {
+  const std::vector<Node*> silent(holders.begin() + 7, holders.end());
+  std::string command = "`shardkeep forget";
+  for (Node* node : silent) command += " " + node->name();
+  EXPECT_THAT(recover(s).wait().error().message, testing::HasSubstr(command + "`"));
+  ASSERT_TRUE(forget(s, silent));
+  EXPECT_TRUE((*recover(s)).was_lost);
+}
+
+// Half of the slots have lost their votes. Any majority includes one of the others.
+class HalfOfTheVotes : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(a.append("a0", kCritical).ok()); }
+
+  void lose_votes(size_t count) {
+    const std::vector<Node*> holders = s.holders();
+    for (size_t slot = 0; slot < count; ++slot) restart_without_witness(*holders[slot]);
+    s.wait(5s);
+  }
+
+  Scenario s;
+  ScriptedSession a = s.create("a");
+};
+
+TEST_F(HalfOfTheVotes, ProveThatNoWriteIsMissing) {
+  lose_votes(7);
+  const Recovery recovery = *recover(s);
+  EXPECT_TRUE(recovery.was_lost);
+  EXPECT_FALSE(recovery.writes_may_be_missing);
+  const wire::Manifest seen = (*s.resume("b")).handle().log().manifest();
+  EXPECT_EQ(seen.recovered_blocks(), 1);
+  EXPECT_TRUE(seen.recoveries_were_exact());
+}
+
+TEST_F(HalfOfTheVotes, LessOneDoNotAndNoLaterRecoveryHidesThat) {
+  lose_votes(8);
+  EXPECT_TRUE((*recover(s)).writes_may_be_missing);
+  lose_votes(7);
+  EXPECT_TRUE((*recover(s)).writes_may_be_missing);
+}
+
+// Seven slots accept a mark and then lose their memory. The eighth gets it after it has testified.
+TEST_F(HalfOfTheVotes, CannotCompleteAMajorityAfterTheyHaveTestified) {
+  const std::vector<Node*> holders = s.holders();
+  GatePtr late = s.hold(requests(Request::kAccept) & to(s.slots(7, 7)) & from(a.host()));
+  const Future<uint32_t> appended = a.append("a1", kCritical);
+  s.wait(5ms);
+  ASSERT_FALSE(late->held().empty());
+  a.client().process().pause();
+  power_cycle({holders.begin(), holders.begin() + 7});
+  const GatePtr unaware = s.hold(requests(Request::kManifestChanged));
+  ASSERT_EQ((*recover(s)).blocks, 1);
+  late.reset();
+  s.wait(5ms);
+  a.client().process().resume();
+  EXPECT_NE(appended.outcome(), "ok");
+}
+
+TEST(Recover, FinishesADeletionThatWasDecided) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+  GatePtr untold = s.hold(requests(Request::kRemove) & ~from(s.client("operator").host()));
+  ASSERT_EQ(ScriptedSession::remove(s.client("a"), kName).outcome(), "in_doubt");
+  for (Node& node : s.nodes()) restart_without_witness(node);
+  untold->drop();
+  EXPECT_EQ(recover(s).outcome(), "not_found");
+  EXPECT_FALSE(s.manifest(kName));
+}
 
 }  // namespace
 }  // namespace shardkeep::sim

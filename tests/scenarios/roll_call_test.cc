@@ -13,8 +13,8 @@ Shape shape_of(int racks) {
   return shape;
 }
 
-Future<Ok> remove_by_force(Scenario& s, const std::string& host) {
-  return ScriptedSession::remove(s.client(host), kName, {.force = true});
+Future<Ok> remove_from(Scenario& s, const std::string& host) {
+  return ScriptedSession::remove(s.client(host), kName);
 }
 
 // The parameters are the racks, and how many of them survive.
@@ -73,7 +73,7 @@ class LoneRack : public testing::TestWithParam<int> {
 TEST_P(LoneRack, ThatIsOnlyCutOffReportsNoLossAndForcesNoDeletion) {
   const Future<ScriptedSession> opened = s.open("inside");
   EXPECT_EQ(opened.outcome(), "unavailable");
-  EXPECT_EQ(remove_by_force(s, "inside").outcome(), "in_doubt");
+  EXPECT_EQ(remove_from(s, "inside").outcome(), "in_doubt");
   EXPECT_GT(s.world().count("roll_call.answered"), 0);
   EXPECT_EQ(s.world().count("roll_call.most_absent"), 0);
   EXPECT_TRUE(owner.append("new").ok());
@@ -136,7 +136,9 @@ TEST_P(LoneRack, ForcesADeletionOnceTheOthersHaveReallyFailed) {
   for (Node& node : s.nodes()) {
     if (std::ranges::count(others, &node.host()) > 0) node.power_off();
   }
-  EXPECT_EQ(remove_by_force(s, "inside").outcome(), "ok");
+  EXPECT_EQ(remove_from(s, "inside").outcome(), "lost_for_now");
+  ASSERT_TRUE(forget_all_that_are_down(s));
+  EXPECT_EQ(remove_from(s, "inside").outcome(), "ok");
   EXPECT_FALSE(s.manifest(kName));
 }
 

@@ -75,6 +75,14 @@ class Scenario : public Cluster {
   }
 };
 
+[[nodiscard]] inline bool forget_all_that_are_down(Scenario& s) {
+  std::vector<Node*> down;
+  for (Node& node : s.nodes()) {
+    if (!node.is_up()) down.push_back(&node);
+  }
+  return forget(s, down);
+}
+
 // Asks for a successor to the session's first extent, on other nodes than `avoided`.
 inline Request prepare_successor(Scenario& s, const std::vector<Node*>& avoided, int known = 0) {
   Request request;

@@ -109,7 +109,7 @@ class Stretch:
             self._shared.outcomes.add_failure("open", lost)
             with suppress(NotFound):  # The name would otherwise stay unusable for good.
                 timeout = seconds_until(deadline)
-                await self._shared.client.delete(self._name(start), force=True, timeout=timeout)
+                await self._shared.client.delete(self._name(start), timeout=timeout)
 
     async def _try_a_step(self, missing: Sequence[Chunk], began: float, deadline: float) -> None:
         try:

@@ -141,10 +141,7 @@ class Hold:
     def delete(self) -> None:
         with self._lock, suppress(NotFound):
             self._drop()
-            try:
-                self._client.delete(self._name)
-            except Lost:
-                self._client.delete(self._name, force=True)
+            self._client.delete(self._name)
 
     def _write_once(
         self, change: Callable[[Thread], None], is_allowed: Callable[[Thread | None], bool]

@@ -8,6 +8,7 @@
 #include "app/cli/commands.h"
 #include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
+#include "core/catalog/tuning.h"
 #include "core/placement/code.h"
 #include "core/placement/topology.h"
 #include "core/repair/steward/safety.h"
@@ -18,6 +19,8 @@ namespace {
 
 // It leaves time for a call to etcd to fail.
 constexpr Duration kLongestWaitForANode = 4s;
+// How long this machine waits for a node that is to be forgotten.
+constexpr Duration kWaitForASignOfLife = 500ms;
 
 bool is_called(const wire::Member& member, const std::string& name) {
   return member.name() == name || member.rack() == name;
@@ -25,12 +28,6 @@ bool is_called(const wire::Member& member, const std::string& name) {
 
 FatalError no_such_name() {
   return {ErrorCode::kNotFound, "no node or rack has that name; `shardkeep status` lists them"};
-}
-
-FatalError still_up(const std::string& name) {
-  return {
-      ErrorCode::kInvalid,
-      name + " still counts as up: drain it, stop it, and give the others a few seconds to notice"};
 }
 
 // The nodes that are up, in a random order that takes one of each rack before a second of any.
@@ -49,15 +46,20 @@ std::vector<wire::Member> whom_to_ask(const wire::Members& members, Random& rand
   return nodes;
 }
 
-// The revision of what the command would change. Nothing if its member is off the list already.
+bool is_to_be_forgotten(const wire::Member& member, const wire::Steer& steer) {
+  return member.name() == steer.forget() ||
+         std::ranges::count(steer.forget_too(), member.name()) > 0;
+}
+
+// The revision of what the command would change. Nothing if its members are off the list already.
 std::optional<int64_t> revision_for(const wire::Steer& steer, const wire::Members& members) {
   if (!steer.has_forget()) return members.settings_revision();
+  std::optional<int64_t> latest;
   for (const auto& entry : members.entries()) {
-    if (entry.member().name() != steer.forget()) continue;
-    if (entry.up()) throw still_up(steer.forget());
-    return entry.registered_at();
+    if (!is_to_be_forgotten(entry.member(), steer)) continue;
+    latest = std::max(latest.value_or(0), entry.registered_at());
   }
-  return std::nullopt;
+  return latest;
 }
 
 // Asks one node after another, and returns the members as they are after the change. Each copy
@@ -66,9 +68,11 @@ wire::Members send(EventLoop& loop, const ClientOptions& cluster, wire::Members 
                    const wire::Steer& steer) {
   const Clock& clock = loop.runtime().clock;
   const Time deadline = clock.now() + cluster.timeout;
-  const std::vector<wire::Member> nodes = whom_to_ask(members, loop.runtime().random);
+  std::vector<wire::Member> nodes = whom_to_ask(members, loop.runtime().random);
+  std::erase_if(nodes, [&](const wire::Member& node) { return is_to_be_forgotten(node, steer); });
   if (nodes.empty()) throw FatalError(ErrorCode::kUnavailable, "no node is up");
-  const Duration patience = std::min<Duration>(kLongestWaitForANode, cluster.timeout / 3);
+  const Duration patience = std::min<Duration>(kLongestWaitForANode, cluster.timeout / 3) +
+                            (steer.has_forget() ? kLongestWaitForSignsOfLife : 0s);
   for (auto node = nodes.begin(); node != nodes.end() && clock.now() < deadline;) {
     const std::optional<int64_t> revision = revision_for(steer, members);
     if (!revision) return members;
@@ -143,6 +147,23 @@ void check_undrained(const std::string& name, const wire::Members& before,
   throw FatalError(ErrorCode::kInvalid, fmt::format("no further node takes data; {}", advice));
 }
 
+// This machine may hear a node that the others do not, and so may clients.
+void check_that_none_answers(EventLoop& loop, const wire::Members& members,
+                             const wire::Steer& steer) {
+  std::vector<Address> addresses;
+  for (const auto& entry : members.entries()) {
+    if (is_to_be_forgotten(entry.member(), steer)) addresses.push_back(entry.member().address());
+  }
+  wire::Request request = addressed({}, {}, ClusterId{members.cluster()});
+  request.mutable_node_status();
+  for (const wire::Reply& reply : ask_all(loop, addresses, request, kWaitForASignOfLife)) {
+    const wire::Member& heard = reply.report().member();
+    if (!reply.has_report() || !is_to_be_forgotten(heard, steer)) continue;
+    throw FatalError(ErrorCode::kInvalid,
+                     heard.name() + " is running: drain it, and switch it off");
+  }
+}
+
 }  // namespace
 
 void run_admin(const ClientOptions& cluster, const wire::Steer& steer) {
@@ -153,21 +174,25 @@ void run_admin(const ClientOptions& cluster, const wire::Steer& steer) {
   if (steer.has_undrain()) check_undrained(steer.undrain(), before, after);
 }
 
-void run_forget(const ClientOptions& cluster, const std::string& name) {
+void run_forget(const ClientOptions& cluster, const std::vector<std::string>& names) {
   EventLoop loop(or_throw(find_credentials(cluster)));
   const wire::Members members = list_members(loop, cluster);
-  std::vector<wire::Steer> changes;
-  for (const auto& entry : members.entries()) {
-    const wire::Member& member = entry.member();
-    if (!is_called(member, name)) continue;
-    if (entry.up()) throw still_up(member.name());
-    changes.emplace_back().set_forget(member.name());
+  std::set<std::string> nodes;
+  for (const std::string& name : names) {
+    bool is_known = false;
+    for (const auto& entry : members.entries()) {
+      if (!is_called(entry.member(), name)) continue;
+      nodes.insert(entry.member().name());
+      is_known = true;
+    }
+    if (!is_known) throw FatalError(ErrorCode::kNotFound, name + ": " + no_such_name().what());
   }
-  if (changes.empty()) throw no_such_name();
-  for (const wire::Steer& change : changes) {
-    send(loop, cluster, members, change);
-    fmt::print("{} is forgotten\n", change.forget());
-  }
+  wire::Steer steer;
+  steer.set_forget(*nodes.begin());
+  steer.mutable_forget_too()->Assign(std::next(nodes.begin()), nodes.end());
+  check_that_none_answers(loop, members, steer);
+  send(loop, cluster, members, steer);
+  for (const std::string& node : nodes) fmt::print("{} is forgotten\n", node);
 }
 
 void run_ok_to_stop(const ClientOptions& cluster, const std::string& name) {

@@ -86,10 +86,9 @@ void run_ls(const ClientOptions& cluster, const std::string& name, const ListOpt
 // Prints a session's options. With `ttl`, it first takes the session from its owner and sets that.
 void run_options(const ClientOptions& cluster, const std::string& name,
                  std::optional<std::chrono::milliseconds> ttl, bool json);
-void run_rm(const ClientOptions& cluster, const std::string& name, const RemoveOptions& options);
+void run_rm(const ClientOptions& cluster, const std::string& name);
 // Makes a session writable again, and says what may be missing from it.
-void run_recover(const ClientOptions& cluster, const std::string& name,
-                 const RecoverOptions& options);
+void run_recover(const ClientOptions& cluster, const std::string& name);
 
 // In bench.cc: writes, resumes and reads sessions of its own, and reports how fast that went.
 struct BenchOptions {
@@ -108,8 +107,8 @@ void run_bench(const ClientOptions& cluster, BenchOptions options);
 // In admin.cc: `drain`, `undrain`, `repair`, `eviction`, `forget` and `ok-to-stop`.
 void run_admin(const ClientOptions& cluster, const wire::Steer& steer);
 
-// Forgets the node of this name, or all nodes of this rack, provided that they are down.
-void run_forget(const ClientOptions& cluster, const std::string& name);
+// Forgets these nodes, and all nodes of these racks, provided that nobody hears them.
+void run_forget(const ClientOptions& cluster, const std::vector<std::string>& names);
 
 // Fails, with the reasons, unless it is safe to stop the node or rack of this name now.
 void run_ok_to_stop(const ClientOptions& cluster, const std::string& name);

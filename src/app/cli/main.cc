@@ -61,13 +61,12 @@ struct Invocation {
   PutOptions put;
   GetOptions get;
   ListOptions list;
-  RemoveOptions remove;
-  RecoverOptions recover;
   BenchOptions bench;
   wire::Steer steer;
   AcceptFlags accept;
   std::chrono::milliseconds min_idle{0};
   std::string node_or_rack;
+  std::vector<std::string> nodes_or_racks;
 };
 
 template <typename Bytes>
@@ -291,9 +290,7 @@ void add_ls_and_rm(CLI::App& app, Invocation& in) {
 
   CLI::App& rm = add_client_command(app, in, "rm", "Fence a session's owner, and delete it");
   rm.add_option("SESSION", in.session)->required();
-  rm.add_flag("--force", in.remove.force,
-              "Even if most of its nodes are gone; stop its owner first");
-  rm.callback([&in] { run_rm(named(in.client), in.session, in.remove); });
+  rm.callback([&in] { run_rm(named(in.client), in.session); });
 }
 
 void add_options(CLI::App& app, Invocation& in) {
@@ -312,9 +309,7 @@ void add_recover(CLI::App& app, Invocation& in) {
       app, in, "recover",
       "Make a session whose end is lost writable; its last writes may be missing");
   recover.add_option("SESSION", in.session)->required();
-  recover.add_flag("--force", in.recover.force,
-                   "Even if its nodes may return; stop its owner first");
-  recover.callback([&in] { run_recover(named(in.client), in.session, in.recover); });
+  recover.callback([&in] { run_recover(named(in.client), in.session); });
 }
 
 void add_bench(CLI::App& app, Invocation& in) {
@@ -354,9 +349,10 @@ void add_commands_about_nodes(CLI::App& app, Invocation& in) {
   add("ok-to-stop", "Exit with 0 only if it is safe to stop a node or a rack now")->callback([&in] {
     run_ok_to_stop(named(in.client), in.node_or_rack);
   });
-  add("forget", "Take a node or a rack that is gone for good off the list")->callback([&in] {
-    run_forget(named(in.client), in.node_or_rack);
-  });
+  CLI::App& forget = add_client_command(
+      app, in, "forget", "Declare nodes or racks switched off for good, which cannot be undone");
+  forget.add_option("NODE|RACK", in.nodes_or_racks)->required();
+  forget.callback([&in] { run_forget(named(in.client), in.nodes_or_racks); });
 }
 
 void add_accept_restore(CLI::App& app, Invocation& in) {

@@ -72,6 +72,14 @@ Result<Session> resume_or_create(Client& client, const std::string& name,
                "the session could not be created, and nothing was stored: see `shardkeep status`"};
 }
 
+Session noting_a_recovery(Session session) {
+  const auto last = session.recovered();
+  if (last && last->writes_may_be_missing) {
+    fmt::print(stderr, "note: the session was recovered, so acknowledged writes may be missing\n");
+  }
+  return session;
+}
+
 // Gives the number of bytes.
 Result<uint64_t> upload(FILE* input, uint64_t total_bytes, Session& session,
                         const PutOptions& options) {
@@ -250,7 +258,7 @@ void run_put(const ClientOptions& cluster, const std::string& name, const PutOpt
   ungetc(getc(input.get()), input.get());
   if (ferror(input.get()) != 0) throw FatalError(file_error("read", options.file));
   or_throw(check_put(client, name, about.st_size, options));
-  auto session = or_throw(resume_or_create(client, name, options));
+  auto session = noting_a_recovery(or_throw(resume_or_create(client, name, options)));
 
   if (options.ttl && session.options().ttl != *options.ttl) {
     if (const Status set = session.set_ttl(*options.ttl); !set) {
@@ -276,7 +284,7 @@ void run_put(const ClientOptions& cluster, const std::string& name, const PutOpt
 
 void run_get(const ClientOptions& cluster, const std::string& name, const GetOptions& options) {
   auto client = or_throw(Client::connect(cluster));
-  auto session = or_throw(client.open(name, {.salvage = options.salvage}));
+  auto session = noting_a_recovery(or_throw(client.open(name, {.salvage = options.salvage})));
 
   const auto target = options.file == "-" ? std::nullopt : replaceable_file(options.file);
   if (!target) return download_to(options.file, session, options);
@@ -291,7 +299,7 @@ void run_ls(const ClientOptions& cluster, const std::string& name, const ListOpt
     for (const std::string& each : names) fmt::print("{}\n", escaped(each));
     return;
   }
-  const auto session = or_throw(client.open(name));
+  const auto session = noting_a_recovery(or_throw(client.open(name)));
   const auto blocks = describe_blocks(session);
   fmt::print("{:>7} {:>9}  {:<8}  {}\n", "BLOCK", "BYTES", "CLASS", "NAME");
   for (size_t index = 0; index < blocks.size(); ++index) {
@@ -323,24 +331,24 @@ void run_options(const ClientOptions& cluster, const std::string& name,
              options.ttl > 0ms ? seconds + " s" : "none", options.evictable ? "yes" : "no");
 }
 
-void run_rm(const ClientOptions& cluster, const std::string& name, const RemoveOptions& options) {
-  or_throw(or_throw(Client::connect(cluster)).remove(name, options));
+void run_rm(const ClientOptions& cluster, const std::string& name) {
+  or_throw(or_throw(Client::connect(cluster)).remove(name));
 }
 
-void run_recover(const ClientOptions& cluster, const std::string& name,
-                 const RecoverOptions& options) {
+void run_recover(const ClientOptions& cluster, const std::string& name) {
   auto client = or_throw(Client::connect(cluster));
-  const auto recovery = or_throw(client.recover(name, options));
+  const auto recovery = or_throw(client.recover(name));
   if (!recovery.was_lost) {
     fmt::print("{}: can be resumed as it is, so nothing was changed\n", name);
     return;
   }
-  fmt::print(
-      "{}: recovered with {} block{}, and can be resumed and written again.\n"
-      "This is the latest state that any node remembers. Acknowledged writes after it may be\n"
-      "missing: appended blocks may be absent, overwritten blocks may have older bytes, and\n"
-      "truncated blocks may be back.\n",
-      name, recovery.blocks, recovery.blocks == 1 ? "" : "s");
+  fmt::print("{}: recovered with {} block{}, and can be resumed and written again.\n{}\n", name,
+             recovery.blocks, recovery.blocks == 1 ? "" : "s",
+             recovery.writes_may_be_missing
+                 ? "This is the latest state that any node remembers. Acknowledged writes after it "
+                   "may be\nmissing: appended blocks may be absent, overwritten blocks may have "
+                   "older bytes, and\ntruncated blocks may be back."
+                 : "Its log has every acknowledged write.");
   std::fflush(stdout);
 
   const auto lost = find_lost_blocks(client, name);

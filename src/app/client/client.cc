@@ -104,7 +104,7 @@ Call Client::recover_async(const std::string& name, RecoverOptions options,
   return launch(
       impl_, "recover", in_doubt(), options.timeout, std::move(done),
       [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
-        return recover_session(context, name, options.force, timeout, std::move(end));
+        return recover_session(context, name, timeout, std::move(end));
       });
 }
 
@@ -127,7 +127,7 @@ Call Client::remove_async(const std::string& name, RemoveOptions options, Callba
   return launch(
       impl_, "remove", in_doubt(), options.timeout, std::move(done),
       [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
-        return delete_session(context, name, options.force, timeout, std::move(end));
+        return delete_session(context, name, timeout, std::move(end));
       });
 }
 

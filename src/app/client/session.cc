@@ -439,6 +439,15 @@ SessionOptions Session::options() const {
   return impl_->client->call([this] { return impl_->handle->options(); });
 }
 
+std::optional<Recovered> Session::recovered() const {
+  return impl_->client->call([this]() -> std::optional<Recovered> {
+    const wire::Manifest& manifest = impl_->handle->log().manifest();
+    if (manifest.recoveries() == 0) return std::nullopt;
+    return Recovered{manifest.recoveries(), manifest.recovered_blocks(),
+                     !manifest.recoveries_were_exact()};
+  });
+}
+
 uint32_t Session::size() const {
   return impl_->client->call([this] { return impl_->handle->log().table().shown_size(); });
 }

@@ -36,9 +36,6 @@ class EtcdMembers {
     Pending compact(Revision before, Callback<Ok> done) override {
       return member->compact(before, std::move(done));
     }
-    Pending list_members(Callback<std::vector<uint64_t>> done) override {
-      return member->list_members(std::move(done));
-    }
 
     Kv* member;
   };

@@ -124,11 +124,6 @@ class Catalog {
   [[nodiscard]] Pending erase_unread(const std::string& key, Revision changed_at,
                                      KvWrite also_write, Callback<bool> done);
 
-  // See KvClient. Afterwards not even a kAnyCopy read can be older than that revision.
-  [[nodiscard]] Pending await_every_copy(Revision revision, Callback<Ok> done) {
-    return client_.await_every_copy(revision, std::move(done));
-  }
-
   // See WritePacer. Background updates, proofs and `try_a_write` wait for a turn by themselves.
   [[nodiscard]] Pending in_turn(Urgency urgency, std::function<Pending()> begin);
   bool is_cut_off() const { return client_.is_cut_off(); }

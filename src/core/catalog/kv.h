@@ -1,6 +1,5 @@
-// One member of etcd, reduced to what the catalog uses: transactions, compaction and the list of
-// members. There are no leases and no watches. src/io/etcd speaks to the real thing, and the
-// simulator has a fake.
+// One member of etcd, reduced to what the catalog uses: transactions and compaction. There are no
+// leases and no watches. src/io/etcd speaks to the real thing, and the simulator has a fake.
 #pragma once
 
 #include <cstdint>
@@ -69,7 +68,6 @@ struct KvReply {
   std::vector<KvPage> pages;  // One for each read.
   // Set by KvClient. Another copy of the transaction may have had a different outcome.
   bool was_resent = false;
-  uint64_t member_id = 0;  // Of the member that answered.
 };
 
 // Every error leaves the outcome open. It is kFull if etcd has reached its quota, and otherwise
@@ -86,9 +84,6 @@ class Kv {
 
   // Forgets the history before a revision. Succeeds if that is gone already.
   [[nodiscard]] virtual Pending compact(Revision before, Callback<Ok> done) = 0;
-
-  // The ids of all members that have ever started and have not been removed, as this one has them.
-  [[nodiscard]] virtual Pending list_members(Callback<std::vector<uint64_t>> done) = 0;
 };
 
 // etcd refuses writes with these words while it has 5,000 that it is yet to apply.

@@ -255,60 +255,6 @@ class KvClient::LeaderCall : public Operation {
   Pending deadline_;
 };
 
-class KvClient::EveryCopy : public Operation {
- public:
-  EveryCopy(KvClient& client, Revision revision, Callback<Ok> done)
-      : client_(client), revision_(revision), done_(std::move(done)) {
-    deadline_ = client_.runtime_.clock.after(kEtcdDeadline, [this] {
-      end(Error{ErrorCode::kUnavailable, "a member of etcd is silent or behind"});
-    });
-    for (size_t member = 0; member < client_.members_.size(); ++member) ask(member, 0);
-  }
-
- private:
-  void ask(size_t member, int retries) {
-    awaited_[member] = client_.members_[member]->txn(cheap_read(), [=, this](const auto& reply) {
-      if (!reply || reply->revision < revision_) return ask_again(member, retries);
-      caught_up_.insert(reply->member_id);
-      ask_for_the_others(member, retries);
-    });
-  }
-
-  // A load balancer, or a setting that is out of date, hides members from this node. A balancer may
-  // pass the next question to another of them.
-  void ask_for_the_others(size_t member, int retries) {
-    awaited_[member] = client_.members_[member]->list_members([=, this](const auto& ids) {
-      if (ids) {
-        known_.insert(ids->begin(), ids->end());
-        answered_.insert(member);
-      }
-      const bool has_all =
-          answered_.size() == awaited_.size() && std::ranges::includes(caught_up_, known_);
-      has_all ? end(Ok{}) : ask_again(member, retries);
-    });
-  }
-
-  void ask_again(size_t member, int retries) {
-    awaited_[member] = client_.runtime_.clock.after(kEveryCopyBackoff.delay(retries),
-                                                    [=, this] { ask(member, retries + 1); });
-  }
-
-  void end(Status status) {
-    awaited_.clear();
-    deadline_ = nullptr;
-    finish(done_, std::move(status));
-  }
-
-  KvClient& client_;
-  const Revision revision_;
-  Callback<Ok> done_;
-  std::map<size_t, Pending> awaited_;  // By member.
-  std::set<size_t> answered_;
-  std::set<uint64_t> known_;  // These two go by etcd's own ids.
-  std::set<uint64_t> caught_up_;
-  Pending deadline_;
-};
-
 KvClient::KvClient(Runtime runtime, std::vector<Kv*> members)
     : runtime_(runtime), members_(std::move(members)) {
   check(!members_.empty(), "etcd has a member");
@@ -326,10 +272,6 @@ Pending KvClient::txn(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
     });
   }
   return std::make_unique<LeaderCall>(*this, std::move(txn), urgency, std::move(done));
-}
-
-Pending KvClient::await_every_copy(Revision revision, Callback<Ok> done) {
-  return std::make_unique<EveryCopy>(*this, revision, std::move(done));
 }
 
 Pending KvClient::compact(Revision before, Callback<Ok> done) {

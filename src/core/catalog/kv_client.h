@@ -27,11 +27,6 @@ class KvClient {
   // writes that kept trying would keep reads waiting.
   [[nodiscard]] Pending txn(KvTxn txn, Urgency urgency, Callback<KvReply> done);
 
-  // Succeeds once each member has said that its own copy has reached this revision. That includes
-  // the members that etcd has and this node was not given, which it can hear only through a load
-  // balancer.
-  [[nodiscard]] Pending await_every_copy(Revision revision, Callback<Ok> done);
-
   // Whatever may write should begin in its turn.
   WritePacer& pacer() { return pacer_; }
   // Whether a call has timed out, and since then no member has answered even a cheap read in time.
@@ -48,7 +43,6 @@ class KvClient {
  private:
   class LocalRead;
   class LeaderCall;
-  class EveryCopy;
   using Ticket = std::pair<Urgency, uint64_t>;
 
   size_t after(size_t member) const { return (member + 1) % members_.size(); }

@@ -105,9 +105,6 @@ class Manifests {
   [[nodiscard]] Pending in_turn(std::function<Pending()> begin) {
     return catalog_.in_turn(Urgency::kForeground, std::move(begin));
   }
-  [[nodiscard]] Pending await_every_copy(Revision revision, Callback<Ok> done) {
-    return catalog_.await_every_copy(revision, std::move(done));
-  }
   bool is_cut_off_from_etcd() const { return catalog_.is_cut_off(); }
   [[nodiscard]] Pending try_a_write(Callback<Ok> done) {
     return catalog_.try_a_write(std::move(done));

@@ -124,6 +124,8 @@ class LocalMember {
   virtual wire::Gossip greeting() const = 0;  // The fields that are the same for all sources.
   virtual void hear(const wire::Rumour& rumour) = 0;
   virtual void hear(const wire::ClusterSettings& settings, int64_t revision) = 0;
+  // The registration is about to overwrite this record, which may be the only sign of a forget.
+  virtual void before_replacing(const wire::Rumour& record) = 0;
   virtual void announce_self(int64_t registered_at, uint64_t epoch, int64_t replaces_before) = 0;
 };
 

@@ -47,6 +47,8 @@ wire::Gossip Membership::greeting() const {
 void Membership::hear(const wire::Rumour& rumour) {
   const bool about_us =
       rumour.member().node() == self().node() && rumour.member().name() == self().name();
+  if (excludes_us(rumour.member())) excluded_at_ = std::max(excluded_at_, rumour.registered_at());
+  if (about_us && rumour.member().forgotten()) return register_after(rumour.registered_at());
   if (!about_us) {
     if (!member_list_.merge(rumour)) return;
     const Address& address = rumour.member().address();
@@ -69,6 +71,22 @@ void Membership::hear(const wire::Rumour& rumour) {
     announce_self(rumour.registered_at(), rumour.epoch() + 1,
                   replaces_before(rumour, self().address()));
   }
+}
+
+bool Membership::excludes_us(const wire::Member& record) const {
+  return record.name() == self().name() && (record.forgotten() || record.node() != self().node());
+}
+
+void Membership::register_after(Revision revision) {
+  if (registrar_ && revision > own_.registered_at()) registrar_->register_again();
+}
+
+void Membership::before_replacing(const wire::Rumour& record) {
+  if (!excludes_us(record.member()) || record.registered_at() <= renewed_for_) return;
+  renewed_for_ = record.registered_at();
+  excluded_at_ = std::max(excluded_at_, renewed_for_);
+  runtime_.counters.add("membership.renewed");
+  if (renew_) own_.mutable_member()->set_incarnation(raw(renew_()));
 }
 
 void Membership::hear(const wire::ClusterSettings& settings, Revision revision) {

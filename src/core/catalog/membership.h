@@ -66,8 +66,18 @@ class Membership : LocalMember {
                                         Callback<Ok> done,
                                         std::optional<Revision> unless_changed_after = {});
 
+  bool has_registered() const { return registrar_ && registrar_->has_registered(); }
+  // Whether it has heard that it was forgotten, or that another node has its name, and has not
+  // registered since.
+  bool is_excluded() const { return excluded_at_ > own_.registered_at(); }
+  // Runs when etcd has confirmed that. It must end this node's votes, and return its new
+  // incarnation.
+  void on_exclusion(std::function<Incarnation()> renew) { renew_ = std::move(renew); }
+  // Registers again, unless this node's record is later than that revision.
+  void register_after(Revision revision);
+
   // Takes a member off every list. Its record stays in etcd, marked as forgotten, so that old
-  // gossip cannot bring it back. If it is alive after all, it refutes that and is a member again.
+  // gossip cannot bring it back. Only a new incarnation can, by registering. See forget.h.
   [[nodiscard]] Pending forget(const wire::Member& member, Callback<Ok> done,
                                std::optional<Revision> unless_changed_after = {});
 
@@ -92,6 +102,8 @@ class Membership : LocalMember {
   wire::Gossip greeting() const override;
   void hear(const wire::Rumour& rumour) override;
   void hear(const wire::ClusterSettings& settings, Revision revision) override;
+  void before_replacing(const wire::Rumour& record) override;
+  bool excludes_us(const wire::Member& record) const;
   void announce_self(Revision registered_at, uint64_t epoch, Revision replaces_before) override;
   void vouch_for(const Address& address, bool is_awaited = false);
   void repeat_early_vouch(const wire::Member& suspect);
@@ -115,6 +127,9 @@ class Membership : LocalMember {
   wire::Rumour own_;  // Not registered, and so ignored by others, while `registered_at` is 0.
   wire::ClusterSettings settings_;
   Revision settings_revision_ = 0;
+  Revision excluded_at_ = 0;
+  Revision renewed_for_ = 0;
+  std::function<Incarnation()> renew_;
   Subscribers<const KnownMember&> member_subscribers_;
   Subscribers<> settings_subscribers_;
   MemberList member_list_;

@@ -85,6 +85,7 @@ void Registrar::register_self() {
       const bool is_silent =
           other.node() == silent_namesake_.node() && other.address() == silent_namesake_.address();
       if (may_be_running && !is_silent) return std::nullopt;
+      node_.before_replacing(*predecessor_);
     }
     record_ = node_.self();
     record_.clear_replaces_before();
@@ -96,7 +97,7 @@ void Registrar::register_self() {
   const auto on_outcome = [this](const Result<Catalog::Outcome>& outcome) {
     if (outcome && !outcome->applied && predecessor_) return ask_namesake(predecessor_->member());
     if (outcome) {
-      is_registered_ = true;
+      is_registered_ = has_registered_ = true;
       // The member list then has that node as replaced, so that this node's stewards do not wait
       // for it.
       if (predecessor_ && predecessor_->member().node() != node_.self().node()) {

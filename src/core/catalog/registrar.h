@@ -32,6 +32,7 @@ class Registrar {
   // Whether the member list has as many members as etcd had just after this node registered.
   bool caught_up() const { return expected_ && member_list_.by_name().size() >= *expected_; }
 
+  bool has_registered() const { return has_registered_; }  // In this run.
   // Gives the node's record a later revision. Returns false if a registration is under way already.
   bool register_again();
 
@@ -66,6 +67,7 @@ class Registrar {
   uint64_t next_page_;
   int retries_ = 0;
   bool is_registered_ = false;
+  bool has_registered_ = false;
   bool is_new_ = false;  // etcd had no record of this node before this run.
   Pending registering_;
   Pending reading_;

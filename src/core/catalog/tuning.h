@@ -35,8 +35,6 @@ inline constexpr int kReadTimesPerEtcdProbe = 24;
 inline constexpr Duration kEtcdResendPeriod = 1s;
 // How often probes may move a call within that period. Each move may make etcd do the work again.
 inline constexpr int kMaxMovesPerResend = 2;
-// The pause before a member whose copy is behind is asked again. A healthy one needs a moment only.
-inline constexpr Backoff kEveryCopyBackoff{.first = 2ms, .longest = 500ms};
 
 // The catalog (catalog.cc, recent_values.h, write_probe.cc, announcer.cc).
 
@@ -187,6 +185,27 @@ inline constexpr uint64_t kTicksToAnswerASample = 2;
 // because a sample can mislead, and above what three racks of 14 make.
 inline constexpr size_t kManySilentAboveOneIn = 4;
 
+// Forgetting nodes (forget.cc, core/server/admission.cc).
+
+// A node that may seem down reads its summons this often.
+inline constexpr Duration kSummonsPeriod = 1s;
+// It may if it misses most of its sources, or suspects more than this part of the members.
+inline constexpr size_t kSummonsFromOneIn = 4;
+// A forget waits this long, which covers the registration that answers a summons. It waits longer
+// for nodes that still count as up.
+inline constexpr Duration kWaitForSignsOfLife = 3s;
+inline constexpr Duration kLongestWaitForSignsOfLife = 10s;
+// A node that has started and has yet to register asks members this often at first. A healthy etcd
+// has answered before the first time.
+inline constexpr Duration kAskMembersPeriod = 100ms;
+// It asks one member in each of so many racks. Most of them must vouch for it.
+inline constexpr size_t kRacksAskedForAdmission = 31;
+// It remembers the members of a cluster up to this size. In a larger one, some member is always
+// down.
+inline constexpr size_t kMostMembersRemembered = 128;
+inline constexpr Duration kAskEtcdForAdmissionPeriod = 1s;
+inline constexpr Duration kAdmissionAlarmAfter = 30s;
+
 // Gateways (core/gateway/).
 
 // The requests that a gateway handles at once. It refuses more, and the client asks another.
@@ -202,6 +221,8 @@ inline constexpr Duration kRecordsPausePerMember = 500us;
 // each names: enough for the open extent, and for the reserved successors of two.
 inline constexpr Duration kFindSlotsTimeout = 3s;
 inline constexpr size_t kMaxSlotsFound = 16;
+// The most silent nodes that its refusal names.
+inline constexpr size_t kMaxNodesNamed = 100;
 // Placement probes this many racks beyond the code's width, so that a failed one costs no time.
 inline constexpr size_t kSpareRacks = 3;
 // For a session that could fill its racks, it looks at this many racks for emptier ones. That is

@@ -153,7 +153,7 @@ class Procedure : public Operation {
       result_.recovered += recovery ? 1 : 0;
       settle(name);
     };
-    working_[name] = recover_session(context_, name, false, options_.patience, on_recovered);
+    working_[name] = recover_session(context_, name, options_.patience, on_recovered);
   }
 
   void settle(const std::string& name) {

@@ -14,7 +14,8 @@ constexpr Duration kWatchTick = kPingPeriod / 2;
 
 bool is_question(const wire::Request& request) {
   return request.has_get() || request.has_accept() || request.has_promise() || request.has_peek() ||
-         request.has_list() || request.has_ping() || !request.batch().gets().empty();
+         request.has_end() || request.has_list() || request.has_ping() ||
+         !request.batch().gets().empty();
 }
 
 // Whether a healthy node answers within a round trip, so that silence means something. Repair's

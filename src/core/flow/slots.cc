@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/reply.h"
+
 namespace shardkeep {
 
 using namespace flow;
@@ -13,9 +15,9 @@ SlotMask guests_of(const wire::Extent& extent) {
   return guests;
 }
 
-Slots::Slots(Peers& peers, const wire::SessionView& view)
+Slots::Slots(Peers& peers, const wire::SessionView& view, wire::Extent extent)
     : peers_(peers),
-      extent_(open_extent(view.manifest())),
+      extent_(std::move(extent)),
       recoveries_(view.manifest().recoveries()),
       full_until_(size(), Time::min()) {
   for (const auto& slot : extent_.slots()) {
@@ -32,11 +34,8 @@ void Slots::note(const wire::SessionView& view) {
 }
 
 void Slots::note(int slot, const wire::Reply& reply) {
+  if (says_gone(reply)) gone_.set(slot);
   switch (reply.status()) {
-    case wire::Reply::WRONG_INCARNATION:
-    case wire::Reply::NO_SLOT:
-      gone_[slot] = true;
-      break;
     case wire::Reply::FULL:
       full_until_[slot] = peers_.runtime().clock.now() + kFullFor;
       if (!reply.detail().empty()) quota_refused_at_ = peers_.runtime().clock.now();

@@ -17,7 +17,9 @@ SlotMask guests_of(const wire::Extent& extent);
 // The slots of an open extent, as this process finds them.
 class Slots {
  public:
-  Slots(Peers& peers, const wire::SessionView& view);
+  Slots(Peers& peers, const wire::SessionView& view)
+      : Slots(peers, view, open_extent(view.manifest())) {}
+  Slots(Peers& peers, const wire::SessionView& view, wire::Extent extent);
 
   const wire::Extent& extent() const { return extent_; }
   uint32_t recoveries() const { return recoveries_; }  // Of the manifest.
@@ -25,7 +27,7 @@ class Slots {
   Peer& peer(int slot) { return *slot_peers_[slot]; }
   Peers& peers() { return peers_; }
 
-  // Learns from a reply to a Promise, an Accept, a Peek or a Put.
+  // Learns from a reply to a Promise, an Accept, a Peek, an End or a Put.
   void note(int slot, const wire::Reply& reply);
 
   // Learns from a later view of the same session which nodes were forgotten.

@@ -1,6 +1,8 @@
 #include "core/gateway/damaged_session.h"
 
-#include <map>
+#include <fmt/format.h>
+
+#include <list>
 #include <set>
 
 #include "core/catalog/tuning.h"
@@ -10,104 +12,129 @@
 namespace shardkeep {
 namespace {
 
-class FindRemains : public Operation {
+using wire::Reply;
+
+class FenceDamaged : public Operation {
  public:
-  FindRemains(Peers& peers, Manifests& manifests, const Membership& membership, std::string session,
-              wire::Reply otherwise, std::function<void(wire::Reply)> done)
+  FenceDamaged(Peers& peers, Manifests& manifests, const Membership& membership,
+               std::string session, Revision damaged_at, std::function<void(Reply)> done)
       : peers_(peers),
         manifests_(manifests),
         membership_(membership),
         session_(std::move(session)),
-        otherwise_(std::move(otherwise)),
+        damaged_at_(damaged_at),
         done_(std::move(done)) {
-    step_ = manifests_.find_damage(session_, [this](const Result<Revision>& damage) {
-      if (!damage || *damage == 0) return finish(done_, std::move(otherwise_));
-      remains_.set_damaged_at(*damage);
-      ask_the_members();
-    });
+    if_still_damaged(
+        [this] { step_ = manifests_.departures().catch_up([this] { find_slots(); }); });
   }
 
  private:
-  void ask_the_members() {
+  using Question = std::pair<wire::Member, wire::Request>;
+
+  void if_still_damaged(std::function<void()> then) {
+    step_ = manifests_.find_damage(session_, [=, this](const Result<Revision>& damage) {
+      if (!damage) return finish(done_, reply_of(Reply::UNAVAILABLE, "etcd does not answer"));
+      *damage == damaged_at_ ? then() : finish(done_, reply_of(Reply::OK));
+    });
+  }
+
+  void find_slots() {
     wire::Request request;
     request.mutable_find_slots()->set_session(session_);
+    std::vector<Question> questions;
     for (const auto& [name, known] : membership_.member_list().by_name()) {
-      if (known.replaced) continue;
-      if (membership_.is_given_up(known)) {
-        silent_racks_.insert(known.member().rack());
-        continue;
-      }
-      unheard_[known.id()] = known.member().rack();
-      calls_[known.id()] =
-          peers_.at(known.member()).call(request, [this, member = known.member()](auto& reply) {
-            on_reply(member, reply);
-          });
+      if (!has_left(known.member())) questions.emplace_back(known.member(), request);
     }
-    step_ = peers_.runtime().clock.after(kFindSlotsTimeout, [this] { confirm(); });
+    ask(questions, [this] {
+      // This node may have heard of a forget only meanwhile.
+      step_ = manifests_.departures().catch_up([this] {
+        std::erase_if(silent_, [this](const wire::Member& member) { return has_left(member); });
+        if (could_the_silent_be_a_majority()) return finish(done_, refusal());
+        // This shows that no slot is of a later session of that name.
+        if_still_damaged([this] { end_votes(); });
+      });
+    });
   }
 
-  void on_reply(const wire::Member& member, const wire::Reply& reply) {
-    const auto call = calls_.extract(NodeId{member.node()});
-    if (reply.status() == wire::Reply::OK) unheard_.erase(NodeId{member.node()});
-    for (const wire::Remains::Voter& found : reply.remains().voters()) {
-      wire::Remains::Voter& voter = *remains_.add_voters() = found;
-      voter.mutable_contact()->set_node(member.node());
-      voter.mutable_contact()->set_address(member.address());
-    }
-    if (calls_.empty()) confirm();
+  bool has_left(const wire::Member& member) const {
+    return manifests_.departures().has_left(NodeId{member.node()}, damaged_at_);
   }
 
-  // Silent nodes may be serving the owner, but not without others while they are in no more racks
-  // than the tolerance. If more are presumed dead, no member of etcd may have the last good value.
-  void confirm() {
+  void end_votes() {
+    ask(std::exchange(ends_, {}), [this] {
+      finish(done_, could_the_silent_be_a_majority()
+                        ? reply_of(Reply::UNAVAILABLE, "the session's nodes stopped answering")
+                        : reply_of(Reply::OK));
+    });
+  }
+
+  void ask(const std::vector<Question>& questions, std::function<void()> then) {
+    then_ = std::move(then);
+    awaited_ = questions.size();
+    for (const auto& [member, request] : questions) {
+      const auto owed = silent_.insert(silent_.end(), member);
+      calls_.push_back(peers_.at(member).call(
+          request, [this, owed](const Reply& reply) { on_reply(owed, reply); }));
+    }
+    const Duration patience = questions.empty() ? Duration{} : kFindSlotsTimeout;
+    step_ = peers_.runtime().clock.after(patience, [this] { stop_asking(); });
+  }
+
+  void on_reply(std::list<wire::Member>::iterator from, const Reply& reply) {
+    for (const wire::SlotRef& slot : reply.remains().slots()) {
+      *ends_.emplace_back(*from, wire::Request()).second.mutable_end()->mutable_slot() = slot;
+    }
+    if (reply.status() == Reply::OK || says_gone(reply)) silent_.erase(from);
+    if (--awaited_ == 0) stop_asking();
+  }
+
+  void stop_asking() {
     calls_.clear();
-    std::set<std::string> racks;
-    for (const auto& [node, rack] : unheard_) racks.insert(rack);
-    if (racks.size() > tolerance_of(membership_.settings())) {
-      step_ = nullptr;
-      return finish(done_,
-                    reply_of(wire::Reply::UNAVAILABLE,
-                             "the manifest is damaged in etcd, and too many nodes do not say "
-                             "whether they hold the session: see `shardkeep status`"));
-    }
-    silent_racks_.merge(racks);
-    if (silent_racks_.size() <= tolerance_of(membership_.settings())) return read_again();
-    step_ = manifests_.await_every_copy(remains_.damaged_at(), [this](const Status& status) {
-      if (status) return read_again();
-      finish(done_, reply_of(wire::Reply::UNAVAILABLE, kMayLiveOnElsewhere));
-    });
+    step_ = nullptr;
+    finish(then_);
   }
 
-  // This shows that no slot is of a later session of that name.
-  void read_again() {
-    step_ = manifests_.find_damage(session_, [this](const Result<Revision>& damage) {
-      if (!damage || *damage != remains_.damaged_at()) return finish(done_, std::move(otherwise_));
-      wire::Reply reply = reply_of(wire::Reply::CORRUPT);
-      *reply.mutable_remains() = std::move(remains_);
-      finish(done_, std::move(reply));
-    });
+  // An extent has at most one slot in each rack.
+  bool could_the_silent_be_a_majority() const {
+    std::set<std::string_view> racks;
+    for (const wire::Member& member : silent_) racks.insert(member.rack());
+    return std::ssize(racks) > fewest_racks(membership_.settings()) / 2;
+  }
+
+  Reply refusal() const {
+    std::vector<std::string_view> names;
+    for (const wire::Member& member : silent_) {
+      if (names.size() < kMaxNodesNamed) names.push_back(member.name());
+    }
+    return reply_of(
+        Reply::REFUSED,
+        fmt::format("the manifest is damaged in etcd, and {} silent nodes may still have the "
+                    "session. Start them, or if they are switched off for good, run "
+                    "`shardkeep forget {}`",
+                    silent_.size(), fmt::join(names, " ")));
   }
 
   Peers& peers_;
   Manifests& manifests_;
   const Membership& membership_;
   const std::string session_;
-  wire::Reply otherwise_;
-  std::function<void(wire::Reply)> done_;
-  wire::Remains remains_;
-  std::map<NodeId, std::string> unheard_;  // With their racks.
-  std::set<std::string> silent_racks_;
-  std::map<NodeId, Pending> calls_;
+  const Revision damaged_at_;
+  std::function<void(Reply)> done_;
+  std::list<wire::Member> silent_;  // Once for each answer that it owes.
+  std::vector<Question> ends_;
+  size_t awaited_ = 0;
+  std::function<void()> then_;
+  std::vector<Pending> calls_;
   Pending step_;
 };
 
 }  // namespace
 
-Pending find_remains(Peers& peers, Manifests& manifests, const Membership& membership,
-                     const std::string& session, wire::Reply otherwise,
-                     std::function<void(wire::Reply)> done) {
-  return std::make_unique<FindRemains>(peers, manifests, membership, session, std::move(otherwise),
-                                       std::move(done));
+Pending fence_damaged(Peers& peers, Manifests& manifests, const Membership& membership,
+                      const std::string& session, Revision damaged_at,
+                      std::function<void(Reply)> done) {
+  return std::make_unique<FenceDamaged>(peers, manifests, membership, session, damaged_at,
+                                        std::move(done));
 }
 
 }  // namespace shardkeep

@@ -99,7 +99,10 @@ std::vector<KvCondition> registrations_unchanged(const Membership& membership,
   return conditions;
 }
 
-void count_a_recovery(wire::Manifest& manifest) {
+void count_a_recovery(wire::Manifest& manifest, const wire::Roll& roll) {
+  manifest.set_recovered_blocks(roll.blocks_found());
+  manifest.set_recoveries_were_exact(
+      roll.is_exact() && (manifest.recoveries() == 0 || manifest.recoveries_were_exact()));
   manifest.set_recoveries(manifest.recoveries() + 1);
 }
 
@@ -109,7 +112,7 @@ EditAction add_to(wire::Manifest& manifest, const wire::Prepare& prepare,
   if (!lacks_successor(manifest, prepare)) return EditAction::kLeave;
   if (prepare.has_recovery()) {
     apply_roll(manifest, prepare.recovery().final_mark(), successor);
-    count_a_recovery(manifest);
+    count_a_recovery(manifest, prepare.recovery());
     return EditAction::kSwap;
   }
   *manifest.add_successors() = successor;
@@ -118,7 +121,7 @@ EditAction add_to(wire::Manifest& manifest, const wire::Prepare& prepare,
 
 EditAction seal_in(wire::Manifest& manifest, const wire::Seal& seal) {
   if (!seal_reserved(manifest, seal.roll())) return EditAction::kLeave;
-  if (seal.recovers()) count_a_recovery(manifest);
+  if (seal.recovers()) count_a_recovery(manifest, seal.roll());
   return EditAction::kSwap;
 }
 
@@ -183,9 +186,6 @@ void Gateway::refuse_once_cut_off(Job& job) {
 void Gateway::start(Job& job) {
   switch (job.request.body_case()) {
     case Request::kLookup:
-      if (job.request.lookup().in_every_copy()) return lookup_in_every_copy(job);
-      if (job.request.lookup().in_every_copy_if_many_are_down() && could_a_majority_be_down())
-        return lookup_in_every_copy(job);
       if (job.request.lookup().writable()) return lookup(job, Consistency::kProven);
       return lookup(job, job.request.lookup().linearizable() ? Consistency::kLinearizable
                                                              : Consistency::kAnyCopy);
@@ -200,7 +200,7 @@ void Gateway::start(Job& job) {
     case Request::kDrop:
       return drop(job);
     case Request::kRemove:
-      return job.request.remove().damaged_at() > 0 ? remove_damaged(job) : remove(job);
+      return job.request.remove().damaged_at() > 0 ? fence_and_remove(job) : remove(job);
     case Request::kListSessions:
       return list_sessions(job);
     default:
@@ -216,12 +216,7 @@ void Gateway::lookup(Job& job, Consistency consistency) {
     }
     // A member's own copy may be older than the session.
     if (consistency == Consistency::kAnyCopy) return lookup(job, Consistency::kLogged);
-    if (!read && job.request.lookup().even_if_damaged()) {
-      job.step = find_remains(peers_, manifests_, membership_, job.request.lookup().session(),
-                              refusal_for(read.error()),
-                              [this, &job](const Reply& reply) { answer(job, reply); });
-      return;
-    }
+    if (!read && job.request.lookup().writable()) return look_for_damage(job, read.error());
     job.has_read_surely |= consistency != Consistency::kLinearizable;
     answer(job, read ? reply_of(Reply::NOT_FOUND) : refusal_for(read.error()));
   };
@@ -237,18 +232,14 @@ void Gateway::answer_with_departures(Job& job, const ManifestRead& read) {
   job.step = manifests_.departures().catch_up(reply);
 }
 
-void Gateway::lookup_in_every_copy(Job& job) {
-  const auto on_read = [this, &job](const Result<ManifestRead>& read) {
-    if (!read) return answer(job, refusal_for(read.error()));
-    job.has_read_surely = true;
-    job.step = manifests_.await_every_copy(read->as_of, [this, &job, now = *read](Status status) {
-      if (!status) return answer(job, reply_of(Reply::UNAVAILABLE, kMayLiveOnElsewhere));
-      Reply reply = now.manifest ? with_view(Reply::OK, now) : reply_of(Reply::NOT_FOUND);
-      reply.set_in_every_copy(true);
-      answer(job, reply);
-    });
+void Gateway::look_for_damage(Job& job, const Error& otherwise) {
+  const auto on_read = [this, &job, otherwise](const Result<Revision>& damage) {
+    if (!damage || *damage == 0) return answer(job, refusal_for(otherwise));
+    Reply reply = reply_of(Reply::CORRUPT);
+    reply.mutable_remains()->set_damaged_at(*damage);
+    answer(job, reply);
   };
-  job.step = manifests_.get(job.request.lookup().session(), Consistency::kLogged, on_read);
+  job.step = manifests_.find_damage(job.request.lookup().session(), on_read);
 }
 
 // etcd 3.4 can serve a stale "linearizable" read, and *not found* is final for its caller. So the
@@ -450,9 +441,8 @@ void Gateway::drop(Job& job) {
 void Gateway::remove(Job& job) {
   const wire::Delete& remove = job.request.remove();
   const auto edit = [&remove](const wire::Manifest& manifest) {
-    const uint64_t closed = remove.closed_extent();
-    return closed == 0 || closed == open_extent(manifest).id() ? EditAction::kDelete
-                                                               : EditAction::kLeave;
+    return remove.closed_extent() == open_extent(manifest).id() ? EditAction::kDelete
+                                                                : EditAction::kLeave;
   };
   const auto on_outcome = [this, &job, &remove](const Result<ManifestOutcome>& outcome) {
     if (outcome && outcome->applied) return answer(job, reply_of(Reply::OK));
@@ -462,6 +452,14 @@ void Gateway::remove(Job& job) {
   };
   job.step = manifests_.update(remove.session(), SessionId{remove.session_id()}, edit,
                                Urgency::kForeground, on_outcome);
+}
+
+void Gateway::fence_and_remove(Job& job) {
+  const wire::Delete& remove = job.request.remove();
+  job.step = fence_damaged(peers_, manifests_, membership_, remove.session(), remove.damaged_at(),
+                           [this, &job](const Reply& reply) {
+                             reply.status() == Reply::OK ? remove_damaged(job) : answer(job, reply);
+                           });
 }
 
 // The value is checked first, or a tenant could delete a sound manifest without the usual steps.
@@ -495,15 +493,6 @@ void Gateway::list_members(Job& job) {
   answer(job, reply);
 }
 
-// Forgotten and replaced members count as gone.
-bool Gateway::could_a_majority_be_down() const {
-  std::set<std::string_view> racks;
-  for (const auto& [name, known] : membership_.member_list().by_name()) {
-    if (!known.up && !known.replaced) racks.insert(known.member().rack());
-  }
-  return std::ssize(racks) > fewest_racks(membership_.settings()) / 2;
-}
-
 void Gateway::answer(Job& job, const Reply& reply) {
   end_placing(job);
   if (reply.status() == Reply::NOT_FOUND && !job.has_read_surely) return prove_absence(job);
@@ -525,6 +514,7 @@ wire::SessionView Gateway::view_of(const wire::Manifest& manifest,
     contact.set_forgotten(has_left);
     if (!peer) continue;
     contact.set_address(peer->member().address());
+    if (!peer->up) contact.set_name_if_down(peer->member().name());
     contact.set_presumed_dead(membership_.is_given_up(*peer));
   }
   return view;

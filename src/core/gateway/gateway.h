@@ -46,7 +46,7 @@ class Gateway {
   void start(Job& job);
   void lookup(Job& job, Consistency consistency);
   void answer_with_departures(Job& job, const ManifestRead& read);
-  void lookup_in_every_copy(Job& job);
+  void look_for_damage(Job& job, const Error& otherwise);
   void prove_absence(Job& job);
   void prove_presence(Job& job);
   void prepare(Job& job);
@@ -61,11 +61,11 @@ class Gateway {
   void copy_ttl(Job& job);
   void drop(Job& job);
   void remove(Job& job);
+  void fence_and_remove(Job& job);
   void remove_damaged(Job& job);
   void list_sessions(Job& job);
   void list_members(Job& job);
 
-  bool could_a_majority_be_down() const;
   void answer(Job& job, const wire::Reply& reply);
   wire::SessionView view_of(const wire::Manifest& manifest,
                             std::optional<Revision> changed_at) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "coding/checksum.h"
 #include "core/flow/tuning.h"
 #include "core/holder/drop_notes.h"
@@ -50,6 +51,10 @@ bool has_ended(const wire::Vote& vote, const wire::CatalogAnchor& anchor) {
 
 Answer plain(Reply::Status status, const char* detail = "") { return {reply_of(status, detail)}; }
 
+Answer not_admitted() {
+  return plain(Reply::UNAVAILABLE, "this node has yet to make sure that it was not forgotten");
+}
+
 }  // namespace
 
 bool is_storable(const wire::RecordHeader& header) {
@@ -90,6 +95,8 @@ std::optional<Answer> Holder::answer(const wire::Request& request, const Bytes& 
       return accept(request.accept());
     case wire::Request::kPeek:
       return peek(request.peek());
+    case wire::Request::kEnd:
+      return end(request.end());
     case wire::Request::kPut:
       return put(request.put(), payload);
     case wire::Request::kGet:
@@ -124,6 +131,7 @@ Answer Holder::agree(const wire::Agree& request) {
     }
     return plain(Reply::OK);
   }
+  if (!may_vote_()) return not_admitted();
   if (store_.find(key)) return plain(Reply::EXISTS, "this node has agreed to that slot before");
 
   wire::StoredHolding state = state_of(request);
@@ -154,7 +162,7 @@ Answer Holder::promise(const wire::Promise& request) {
   wire::Vote vote = vote_of(request.slot());
   if (!try_promise(vote, Ballot{request.ballot()}))
     return with_vote(Reply::REFUSED, request.slot());
-  if (!store_.set_vote(key_of(request.slot()), vote)) return full();
+  if (!set_vote(request.slot(), vote)) return full();
   return with_vote(Reply::OK, request.slot());
 }
 
@@ -169,7 +177,7 @@ Answer Holder::accept(const wire::Accept& request) {
   if (!was_closed && vote.mark().closed())
     vote.set_restores_when_closed(store_.anchor().restores());
   vote.set_recoveries(std::max(vote.recoveries(), request.recoveries()));
-  return store_.set_vote(key_of(request.slot()), vote) ? plain(Reply::OK) : full();
+  return set_vote(request.slot(), vote) ? plain(Reply::OK) : full();
 }
 
 Answer Holder::peek(const wire::Peek& request) {
@@ -177,8 +185,23 @@ Answer Holder::peek(const wire::Peek& request) {
   if (request.touch()) {
     wire::Vote vote = vote_of(request.slot());
     vote.set_touched_at(runtime_.clock.now().time_since_epoch() / 1ns);
-    if (!store_.set_vote(key_of(request.slot()), vote)) return full();
+    if (!set_vote(request.slot(), vote)) return full();
   }
+  return with_vote(Reply::OK, request.slot());
+}
+
+Answer Holder::end(const wire::End& request) {
+  const HoldingView* holding = store_.find(key_of(request.slot()));
+  if (holding && holding->state.vote().testifies() &&
+      holding->state.incarnation() == self_.incarnation()) {
+    return with_vote(Reply::OK, request.slot());
+  }
+  if (auto away = reject_unless_voter(request.slot())) return std::move(*away);
+  wire::Vote vote = vote_of(request.slot());
+  vote.set_ended(true);
+  vote.set_testifies(true);
+  if (!set_vote(request.slot(), vote)) return full();
+  runtime_.counters.add("holder.votes_ended");
   return with_vote(Reply::OK, request.slot());
 }
 
@@ -285,7 +308,7 @@ Answer Holder::list(const wire::List& request) {
   if (request.recoveries() > vote_of(request.slot()).recoveries()) {
     wire::Vote vote = vote_of(request.slot());
     vote.set_recoveries(request.recoveries());
-    if (!store_.set_vote(key, vote)) runtime_.counters.add("holder.full");
+    if (!set_vote(request.slot(), vote)) runtime_.counters.add("holder.full");
   }
   Answer answer;
   *answer.reply.mutable_listing() = listing_of(store_, key, request);
@@ -334,6 +357,7 @@ std::optional<Answer> Holder::reject_unless_voter(const wire::SlotRef& slot) {
     runtime_.counters.add("holder.wrong_incarnation");
     return with_vote(Reply::WRONG_INCARNATION, slot);
   }
+  if (!may_vote_()) return not_admitted();
   return std::nullopt;
 }
 
@@ -341,11 +365,21 @@ const wire::Vote& Holder::vote_of(const wire::SlotRef& slot) const {
   return store_.find(key_of(slot))->state.vote();
 }
 
+bool Holder::set_vote(const wire::SlotRef& slot, const wire::Vote& vote) {
+  const wire::Vote& last = vote_of(slot);
+  check(vote.promised() >= last.promised(), "a slot takes no promise back");
+  check(!precedes(vote.mark(), last.mark()), "a slot's mark never goes back");
+  check(!last.ended() || (vote.ended() && !precedes(last.mark(), vote.mark())),
+        "a vote that has ended stays as it is");
+  return store_.set_vote(key_of(slot), vote);
+}
+
 Answer Holder::with_vote(Reply::Status status, const wire::SlotRef& slot) const {
   Answer answer = plain(status);
   wire::Vote& vote = *answer.reply.mutable_vote() = vote_of(slot);
   vote.clear_closed_before_restore();
   vote.clear_restores_when_closed();
+  vote.clear_testifies();
   vote.clear_dropped();
   vote.clear_dropped_in();
   if (vote.has_touched_at()) {

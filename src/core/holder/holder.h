@@ -26,6 +26,11 @@ class Holder {
   // `self` names this node and its present incarnation.
   Holder(Runtime runtime, Storage& store, wire::Holder self);
 
+  // While this says no, the node neither votes nor agrees to a slot.
+  void vote_only_if(std::function<bool()> may_vote) { may_vote_ = std::move(may_vote); }
+  // Gives up all votes.
+  void renew(Incarnation fresh) { self_.set_incarnation(raw(fresh)); }
+
   Bytes receive_buffer_for(const wire::Request& request, size_t size);
 
   // Nothing if the request is not one for a holder.
@@ -39,6 +44,7 @@ class Holder {
   Answer promise(const wire::Promise& request);
   Answer accept(const wire::Accept& request);
   Answer peek(const wire::Peek& request);
+  Answer end(const wire::End& request);
   Answer put(const wire::Put& request, const Bytes& payload);
   Answer put_piece(const wire::Put& request, const Bytes& piece);
   Answer store(const wire::Put& request, const Bytes& payload);
@@ -52,12 +58,14 @@ class Holder {
   // The refusal for a slot that is not here, or in which this incarnation has no vote (R3).
   std::optional<Answer> reject_unless_voter(const wire::SlotRef& slot);
   const wire::Vote& vote_of(const wire::SlotRef& slot) const;
+  bool set_vote(const wire::SlotRef& slot, const wire::Vote& vote);
   Answer with_vote(wire::Reply::Status status, const wire::SlotRef& slot) const;
   Answer full();
 
   Runtime runtime_;
   Storage& store_;
   wire::Holder self_;
+  std::function<bool()> may_vote_ = [] { return true; };
   PartialFragments partials_;
   HeldFragments held_{runtime_, store_};
   const Time started_ = runtime_.clock.now();

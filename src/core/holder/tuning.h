@@ -34,15 +34,6 @@ inline constexpr Duration kRetryUnreadableAfter = 30s;
 // The first read comes soon after the start, because a steward can do nothing without manifests.
 inline constexpr Duration kFirstRefreshDelay = 500ms;
 
-// Knowing that this node was away (server/absence.cc).
-
-// A pause or an isolation counts from this length on. Nobody is presumed dead in less than 5 s.
-inline constexpr Duration kShortestAbsence = 3s;
-// A node counts as away for this much longer, until gossip has it as up and hints reach it again.
-inline constexpr Duration kTimeToBeSeenBack = 3s;
-// While etcd answers, suspects may be the other side of a partition if they are such a part of all.
-inline constexpr size_t kOtherSideFromOneIn = 4;
-
 // Notes of dropped extents (drop_notes.cc).
 
 // The ranges that a slot of the open extent takes. They are rewritten with every vote, and most

@@ -42,16 +42,8 @@ void add_record(wire::Mark& mark, const wire::RecordHeader& record) {
   add_record(mark);
 }
 
-wire::Mark deletion_notice() {
-  wire::Mark mark;
-  mark.set_ballot(UINT64_MAX);
-  mark.set_closed(true);
-  mark.set_deletion(true);
-  return mark;
-}
-
-bool is_deletion_notice(const wire::Mark& mark) {
-  return mark.ballot() == UINT64_MAX && mark.deletion();
+bool cannot_be_outbid(Ballot ballot) {
+  return raw(ballot) >> kRandomBits == UINT64_MAX >> kRandomBits;
 }
 
 Ballot ballot_above(Ballot seen, Random& random) {

@@ -28,11 +28,8 @@ void add_record(wire::Mark& mark);
 // Does the same, and notes in the mark which blocks the record changes.
 void add_record(wire::Mark& mark, const wire::RecordHeader& record);
 
-// The mark that a forced deletion leaves on the slots, once etcd has forgotten the session (R6). It
-// has the highest ballot, so a slot accepts it without a promise, and refuses everybody afterwards.
-wire::Mark deletion_notice();
-bool is_deletion_notice(const wire::Mark& mark);
-
+// Only a forged mark has such a ballot.
+bool cannot_be_outbid(Ballot ballot);
 Ballot ballot_above(Ballot seen, Random& random);
 
 // A guess at a ballot above all that were taken before this time. A resumer starts from it, so that

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/check.h"
 #include "core/paxos/mark.h"
 
 namespace shardkeep {
@@ -18,7 +19,7 @@ wire::SlotRef& slot_field(wire::Request& request) {
   return *request.mutable_peek()->mutable_slot();
 }
 
-enum class Strategy : uint8_t { kAskAll, kHearAll, kEndVoting, kHearEnoughToWrite, kMajorityFirst };
+enum class Strategy : uint8_t { kAskAll, kHearAll, kHearEnoughToWrite, kMajorityFirst };
 
 int quorum_for(const wire::Extent& extent, Strategy strategy) {
   const auto to_write = static_cast<int>(extent.code().k() + extent.code().tolerance());
@@ -30,8 +31,7 @@ class Round : public Operation {
   Round(Slots& slots, wire::Request request, Strategy strategy, TallyHandler done)
       : slots_(slots),
         request_(std::move(request)),
-        ends_voting_(strategy == Strategy::kEndVoting),
-        hear_all_(strategy == Strategy::kHearAll || ends_voting_),
+        hear_all_(strategy == Strategy::kHearAll),
         needed_(quorum_for(slots.extent(), strategy)),
         began_(slots.peers().runtime().clock.now()),
         done_(std::move(done)) {
@@ -91,6 +91,7 @@ class Round : public Operation {
   }
 
   void ask(int slot) {
+    check(!asked_[slot], "a round asks each slot once, so that none counts twice");
     asked_.set(slot);
     slot_field(request_) = slot_ref(slots_.extent(), slot);
     calls_.push_back(slots_.peer(slot).call(
@@ -109,7 +110,6 @@ class Round : public Operation {
       return end(Outcome::kRefused);
     }
     if (sound && reply.status() == wire::Reply::OK) {
-      tally_.all_away_at = std::min(tally_.all_away_at, away_at(reply));
       count(reply.vote(), mark);
       if (++granted_ == needed_) return end(Outcome::kMajority);
     } else {
@@ -117,14 +117,7 @@ class Round : public Operation {
       ask_the_rest();
     }
     const int unanswered = slots_.size() - static_cast<int>(answered_.count());
-    if (ends_voting_ && blocks_majority(granted_ + gone_)) return end(Outcome::kImpossible);
     if (unanswered == 0 || (!hear_all_ && blocks_majority(gone_))) end(failure());
-  }
-
-  Time away_at(const wire::Reply& reply) const {
-    if (!reply.has_away_ms_ago()) return Time::min();
-    const auto ms = static_cast<int64_t>(std::min<uint64_t>(reply.away_ms_ago(), UINT32_MAX));
-    return slots_.peers().runtime().clock.now() - ms * 1ms;
   }
 
   void count(const wire::Vote& vote, const wire::Mark& mark) {
@@ -148,6 +141,8 @@ class Round : public Operation {
   void end(Outcome outcome) {
     calls_.clear();
     timer_ = nullptr;
+    check(outcome != Outcome::kMajority || 2 * granted_ > slots_.size(),
+          "any two majorities overlap");
     Tally tally = std::move(tally_);
     tally.outcome = outcome;
     finish(done_, tally);
@@ -155,7 +150,6 @@ class Round : public Operation {
 
   Slots& slots_;
   wire::Request request_;
-  const bool ends_voting_;
   const bool hear_all_;
   const int needed_;
   const Time began_;
@@ -213,11 +207,6 @@ Pending touch_round(Slots& slots, TallyHandler done) {
 
 Pending fitness_round(Slots& slots, TallyHandler done) {
   return std::make_unique<Round>(slots, peek_request(), Strategy::kHearEnoughToWrite,
-                                 std::move(done));
-}
-
-Pending deletion_notice_round(Slots& slots, TallyHandler done) {
-  return std::make_unique<Round>(slots, accept_request(deletion_notice()), Strategy::kEndVoting,
                                  std::move(done));
 }
 

@@ -26,8 +26,6 @@ struct Tally {
   int holding_highest = 0;             // How many of those slots hold exactly that mark.
   wire::Mark remembered;               // The highest mark from any node, even one without a vote.
   uint64_t untouched_ms = UINT64_MAX;  // Since the latest touch of any slot that counted.
-  // The latest time at which all slots that granted the request may have been away (R8).
-  Time all_away_at = Time::max();
 };
 
 using TallyHandler = std::function<void(const Tally&)>;
@@ -51,9 +49,5 @@ using TallyHandler = std::function<void(const Tally&)>;
 // Like peek_round, but if there is no majority it waits for every slot's reply, so that
 // `remembered` is as high as it can be.
 [[nodiscard]] Pending salvage_round(Slots& slots, TallyHandler done);
-
-// Sends the deletion notice to every slot. It ends with kImpossible as soon as the remaining slots
-// are no majority, and otherwise once each of them has answered or failed.
-[[nodiscard]] Pending deletion_notice_round(Slots& slots, TallyHandler done);
 
 }  // namespace shardkeep

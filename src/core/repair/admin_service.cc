@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "core/catalog/forget.h"
 #include "core/repair/steward/safety.h"
 #include "core/repair/tuning.h"
 #include "wire/reply.h"
@@ -22,6 +23,12 @@ void apply(const wire::Steer& steer, wire::RepairSettings& settings) {
   if (steer.has_min_idle_ms()) settings.set_min_idle_ms(steer.min_idle_ms());
 }
 
+std::vector<std::string> names_to_forget(const wire::Steer& steer) {
+  std::vector<std::string> names(steer.forget_too().begin(), steer.forget_too().end());
+  names.insert(names.begin(), steer.forget());
+  return names;
+}
+
 }  // namespace
 
 void AdminService::handle(const wire::Steer& steer, Responder respond) {
@@ -32,7 +39,10 @@ void AdminService::handle(const wire::Steer& steer, Responder respond) {
   const auto done = [this, number, fence, respond = std::move(respond)](const Status& status) {
     const auto finished = changes_.extract(number);
     if (!status && !status.is(ErrorCode::kFenced)) {
-      return respond(reply_of(wire::Reply::UNAVAILABLE, status.error().message), {});
+      const bool is_heard = status.is(ErrorCode::kInvalid);
+      return respond(reply_of(is_heard ? wire::Reply::INVALID : wire::Reply::UNAVAILABLE,
+                              status.error().message),
+                     {});
     }
     wire::Reply reply = reply_of(status ? wire::Reply::OK : wire::Reply::CONFLICT);
     if (fence) *reply.mutable_members() = membership_.list();
@@ -41,9 +51,15 @@ void AdminService::handle(const wire::Steer& steer, Responder respond) {
   const auto edit = [steer](wire::ClusterSettings& settings) {
     apply(steer, *settings.mutable_repair());
   };
-  const KnownMember* gone = membership_.member_list().find_name(steer.forget());
-  changes_[number] = steer.has_forget() ? membership_.forget(gone->member(), done, fence)
-                                        : membership_.change_settings(edit, done, fence);
+  if (!steer.has_forget()) {
+    changes_[number] = membership_.change_settings(edit, done, fence);
+    return;
+  }
+  std::vector<wire::Rumour> records;
+  for (const std::string& name : names_to_forget(steer)) {
+    records.push_back(membership_.member_list().find_name(name)->rumour);
+  }
+  changes_[number] = forget_members(peers_, catalog_, membership_, std::move(records), fence, done);
 }
 
 std::optional<wire::Reply> AdminService::refusal_of(const wire::Steer& steer) const {
@@ -51,9 +67,11 @@ std::optional<wire::Reply> AdminService::refusal_of(const wire::Steer& steer) co
     return reply_of(wire::Reply::UNAVAILABLE, "this node is starting or busy; ask another");
   }
   if (steer.has_forget()) {
-    const KnownMember* known = membership_.member_list().find_name(steer.forget());
-    if (known && !known->up) return std::nullopt;
-    return reply_of(wire::Reply::INVALID, "only a member that is down can be forgotten");
+    const auto is_known = [this](const std::string& name) {
+      return membership_.member_list().find_name(name) != nullptr;
+    };
+    if (std::ranges::all_of(names_to_forget(steer), is_known)) return std::nullopt;
+    return reply_of(wire::Reply::INVALID, "only a member can be forgotten");
   }
   const auto& drained = membership_.settings().repair().drained();
   const auto is_unknown = [&](const std::string& name) {

@@ -10,13 +10,16 @@ namespace shardkeep::repair {
 
 class AdminService {
  public:
-  explicit AdminService(Membership& membership) : membership_(membership) {}
+  AdminService(Peers& peers, Catalog& catalog, Membership& membership)
+      : peers_(peers), catalog_(catalog), membership_(membership) {}
 
   void handle(const wire::Steer& steer, Responder respond);
 
  private:
   std::optional<wire::Reply> refusal_of(const wire::Steer& steer) const;
 
+  Peers& peers_;
+  Catalog& catalog_;
   Membership& membership_;
   uint64_t changes_begun_ = 0;
   std::map<uint64_t, Pending> changes_;

@@ -35,7 +35,7 @@ Repair::Repair(Context& client, Catalog& catalog, Membership& membership, Manife
       scrubber_(runtime_, store),
       handicap_(ctx_, catalog),
       link_check_(ctx_),
-      admin_(membership) {
+      admin_(client.peers, catalog, membership) {
   client.trusts_marks = false;
 }
 

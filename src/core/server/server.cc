@@ -5,6 +5,7 @@
 
 #include <list>
 
+#include "core/catalog/forget.h"
 #include "core/catalog/manifests.h"
 #include "core/catalog/membership.h"
 #include "core/catalog/registrar.h"
@@ -15,12 +16,11 @@
 #include "core/holder/garbage_collector.h"
 #include "core/holder/holder.h"
 #include "core/holder/manifest_cache.h"
-#include "core/holder/recovery_fence.h"
 #include "core/placement/code.h"
 #include "core/repair/repair.h"
 #include "core/repair/steward/readiness.h"
 #include "core/repair/steward/safety.h"
-#include "core/server/absence.h"
+#include "core/server/admission.h"
 #include "core/store/store.h"
 #include "wire/batch.h"
 #include "wire/reply.h"
@@ -74,7 +74,7 @@ wire::Remains latest_slots_of(const std::string& session, const Storage& store) 
                            [&](HoldingKey key) { return store.find(key)->state.position(); });
   keys.resize(std::min(keys.size(), kMaxSlotsFound));
   for (const HoldingKey key : keys) {
-    wire::SlotRef& slot = *remains.add_voters()->mutable_slot();
+    wire::SlotRef& slot = *remains.add_slots();
     slot.set_extent(raw(key.extent));
     slot.set_slot(key.slot);
     slot.set_incarnation(store.find(key)->state.incarnation());
@@ -103,7 +103,7 @@ Status check_input(const ServerSettings& settings, const NodeIdentity& identity,
 struct Server::Roles {
   // The catalog is open, and `self` carries the incarnation.
   Roles(Runtime& runtime, Transport& transport, Catalog& catalog, Storage& store,
-        const wire::Member& self, uint32_t repair_batch_records)
+        IdentityStore& disk, const wire::Member& self, uint32_t repair_batch_records)
       : client(runtime, transport, {self.address()}),
         membership(client.peers, catalog),
         manifests(runtime, transport, catalog, membership),
@@ -118,13 +118,14 @@ struct Server::Roles {
                     [this](const Catalog::Item& item) { membership.answer_roll_call(item); }),
         holder(runtime, store, as_holder(self)),
         cache(runtime, store, manifests, membership),
-        recovery_fence(runtime, store, cache),
-        absence(runtime.clock, store, cache, manifests, membership),
+        admission(client.peers, catalog, membership, disk),
+        signs_of_life(client.peers, catalog, membership),
         epoch_service(client.peers, catalog, manifests, membership, store),
         collector(client.peers, NodeId{self.node()}, store, cache, manifests, membership,
                   holder.held()),
         repair(client, catalog, membership, manifests, cache, store, repair_batch_records),
         readiness(runtime, transport, membership) {
+    holder.vote_only_if([this] { return admission.may_vote(); });
     membership.join(self);
   }
 
@@ -135,8 +136,8 @@ struct Server::Roles {
   WriteProbe write_probe;
   Holder holder;
   ManifestCache cache;
-  RecoveryFence recovery_fence;
-  Absence absence;
+  Admission admission;
+  SignsOfLife signs_of_life;
   epoch::Service epoch_service;
   GarbageCollector collector;
   repair::Repair repair;
@@ -192,8 +193,15 @@ Server::~Server() = default;
 
 void Server::serve() {
   keep_saving_anchor();
-  roles_ = std::make_unique<Roles>(runtime_, transport_, catalog_, *store_, self_,
+  roles_ = std::make_unique<Roles>(runtime_, transport_, catalog_, *store_, disk_, self_,
                                    repair_batch_records_);
+  // A forget is final: sessions may have been recovered or deleted on the strength of it (R8).
+  roles_->membership.on_exclusion([this] {
+    witness_.renew(runtime_.random.id<Incarnation>());
+    self_.set_incarnation(raw(witness_.incarnation()));
+    roles_->holder.renew(witness_.incarnation());
+    return witness_.incarnation();
+  });
 }
 
 // No vote outlives a restore of etcd (R8). The roles start again too, since all that they have
@@ -222,7 +230,7 @@ void Server::keep_saving_anchor() {
   if (!catalog_.alarm().empty()) look_at_etcd();
   record_cluster();
   save_anchor();
-  if (serving()) roles_->absence.tick();
+  if (serving()) roles_->admission.remember_members();
   step_ = runtime_.clock.after(kAnchorPeriod, [this] { keep_saving_anchor(); });
 }
 
@@ -230,7 +238,8 @@ void Server::record_cluster() {
   IdentityRecord record = disk_.record();
   if (record.cluster_id == ClusterId{}) record.cluster_id = catalog_.stamp().cluster;
   record.etcd_id = catalog_.stamp().etcd;
-  const Status saved = disk_.save(record);
+  Status saved = disk_.save(record);
+  if (saved) saved = disk_.state_of_notes();
   disk_alarm_ = saved ? "" : "this node cannot record its cluster: " + saved.error().message;
 }
 
@@ -305,6 +314,8 @@ wire::NodeReport Server::report() const {
         ready() && !same) {
       report.add_alarms(same.error().message);
     }
+    if (std::string alarm = roles_->admission.alarm(); !alarm.empty())
+      report.add_alarms(std::move(alarm));
     if (std::string alarm = roles_->repair.alarm(); !alarm.empty())
       report.add_alarms(std::move(alarm));
     if (roles_->cache.does_any_await_recovery()) {
@@ -391,12 +402,16 @@ void Server::route(const wire::Request& request, const Bytes& payload, Responder
   if (roles_->repair.handle(request, respond)) return;
   if (auto answer = roles_->holder.answer(request, payload)) {
     roles_->repair.observe(request, *answer);
-    roles_->absence.disclose(request, answer->reply);
     return respond(answer->reply, std::move(answer->payload));
   }
   if (epoch::Service::serves(request))
     return roles_->epoch_service.handle(request, std::move(respond));
   if (request.has_gossip()) return roles_->membership.handle(request.gossip(), std::move(respond));
+  if (request.has_is_member()) return respond(roles_->admission.answer(request.is_member()), {});
+  if (request.has_hail()) {
+    roles_->admission.note(request.hail());
+    return roles_->signs_of_life.handle(request.hail(), std::move(respond));
+  }
   if (request.has_ok_to_stop())
     return roles_->readiness.handle(request.ok_to_stop(), std::move(respond));
   if (Gateway::serves(request)) return roles_->gateway.handle(request, std::move(respond));

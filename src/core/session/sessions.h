@@ -20,15 +20,17 @@ using HandleCallback = Callback<std::unique_ptr<Handle>>;
 [[nodiscard]] Pending open_session(Context& context, const std::string& name,
                                    const OpenOptions& options, Duration timeout,
                                    HandleCallback done);
-[[nodiscard]] Pending delete_session(Context& context, const std::string& name, bool force,
-                                     Duration timeout, Callback<Ok> done);
+// Without a majority it needs the proof that none can form, and otherwise ends with kLostForNow and
+// the names of the nodes to start or to forget (R8). So does recover_session.
+[[nodiscard]] Pending delete_session(Context& context, const std::string& name, Duration timeout,
+                                     Callback<Ok> done);
 [[nodiscard]] Pending list_sessions(Context& context, const std::string& prefix, Duration timeout,
                                     Callback<std::vector<std::string>> done);
 
 // Makes a session whose end is lost writable again (R8). It seals the open extent at the highest
 // mark that any node remembers, and publishes a new one. That mark may lack acknowledged writes,
 // so this never happens unless somebody asks for it.
-[[nodiscard]] Pending recover_session(Context& context, const std::string& name, bool force,
-                                      Duration timeout, Callback<Recovery> done);
+[[nodiscard]] Pending recover_session(Context& context, const std::string& name, Duration timeout,
+                                      Callback<Recovery> done);
 
 }  // namespace shardkeep

@@ -1,5 +1,4 @@
-// The timeouts and thresholds of a client's sessions. They affect latency and load, and not safety,
-// except for those of recheck.cc.
+// The timeouts and thresholds of a client's sessions. They affect latency and load, and not safety.
 // The size limits that a test may override are in `Limits` (context.h).
 #pragma once
 
@@ -40,10 +39,6 @@ inline constexpr int kGatewayGraceRoundTrips = 2;
 // How long to wait, for each attempt in flight, for a gateway that answers pings but not the
 // request. It is probably waiting for a busy etcd, and any other gateway would wait too.
 inline constexpr Duration kGatewaySlowAfter = 1s;
-// The same for the first attempts of the one request by which a process finds out whether etcd is
-// silent (recheck.h). After a partition, most gateways may be yet to reach it again.
-inline constexpr Duration kGatewaySlowInHasteAfter = 150ms;
-inline constexpr int kGatewaysAskedInHaste = 24;
 // The same for a request that writes to etcd. A gateway that cannot reach etcd says so much sooner,
 // so this one is waiting for its turn, and a second gateway would do the work again.
 inline constexpr Duration kGatewaySlowToChangeAfter = 15s;
@@ -72,29 +67,6 @@ inline constexpr Duration kCreateRetryDelay = 20ms;
 // How long to retry while there are too few racks. A cluster that has just started, or has just
 // lost racks, needs this long to count them again.
 inline constexpr Duration kTooFewRacksTimeout = 3s;
-
-// Deleting a session (sessions.cc).
-
-// A forced deletion gives the usual way this long, if the slots answer. It takes two round trips
-// unless the session's tenant has forged a mark that cannot be outbid.
-inline constexpr Duration kOrderlyDeletionTimeout = 6s;
-
-// Checking the manifest for slots that were away (recheck.cc).
-
-// A check holds for this long. A forced recovery or deletion that leaves slots unfenced waits that
-// out before it returns, with room for clocks that run at different rates.
-inline constexpr Duration kRecheckLifetime = 1s;
-inline constexpr Duration kWaitForRechecks = 1250ms;
-// A process waits this long for any member of etcd, which lets it get past gateways that have just
-// been away too. It then stops waiting, until etcd answers or no round has needed it for a while.
-inline constexpr Duration kRecheckPatience = 5s;
-inline constexpr Duration kEtcdSilenceRemembered = 1min;
-// The wait begins anew if the process itself has not run for this long.
-inline constexpr Duration kRecheckPause = 2s;
-// The probe that notices such an answer starts after a healthy check would have ended.
-inline constexpr Duration kRecheckProbeDelay = 500ms;
-// The sessions whose last check a process remembers. Forgetting one costs another check.
-inline constexpr size_t kMaxRecheckedSessions = 65'536;
 
 // Finding the end of the log, and reading its headers (log_end.cc, catch_up.cc, header_lister.cc).
 

@@ -25,6 +25,8 @@ Requirement requirement_of(const wire::Request& request) {
       return owner_of(request.accept().slot());
     case Request::kPeek:
       return owner_of(request.peek().slot());
+    case Request::kEnd:
+      return owner_of(request.end().slot());
     case Request::kPut:
       return owner_of(request.put().slot());
     case Request::kGet:
@@ -82,6 +84,8 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kHelp:
     case Request::kEcho:
     case Request::kFindSlots:
+    case Request::kIsMember:
+    case Request::kHail:
     case Request::kPenalty:
       break;
   }

@@ -85,22 +85,6 @@ class EtcdMember : public Kv {
                       std::move(on_answer));
   }
 
-  Pending list_members(Callback<std::vector<uint64_t>> done) override {
-    auto on_answer = [this, done](const Result<std::string>& answer) {
-      if (!answer) return done(named(answer.error()));
-      etcd::MemberListResponse response;
-      if (!response.ParseFromString(*answer) || response.members().empty())
-        return done(named({ErrorCode::kUnavailable, "it names no members"}));
-      std::vector<uint64_t> ids;
-      for (const auto& member : response.members()) {
-        // A learner refuses all transactions, so nobody can resume a session from its copy.
-        if (!member.name().empty() && !member.is_learner()) ids.push_back(member.id());
-      }
-      done(std::move(ids));
-    };
-    return grpc_.call("/etcdserverpb.Cluster/MemberList", "", std::move(on_answer));
-  }
-
  private:
   Error named(const Error& error) const {
     const bool full = error.message.ends_with("database space exceeded");
@@ -143,8 +127,7 @@ Result<KvReply> decode_reply(const std::string& bytes, size_t reads) {
   KvReply reply{.cluster_id = response.header().cluster_id(),
                 .term = response.header().raft_term(),
                 .revision = response.header().revision(),
-                .succeeded = response.succeeded(),
-                .member_id = response.header().member_id()};
+                .succeeded = response.succeeded()};
   for (auto& step : *response.mutable_steps()) {
     if (step.has_range()) reply.pages.push_back(page_from(*step.mutable_range()));
   }

@@ -231,8 +231,7 @@ def test_an_update_that_fails_as_unavailable_did_not_happen(cluster):
 
 @pytest.mark.takes(50)
 def test_a_thread_that_langgraph_has_deleted_is_gone_for_every_worker():
-    """`delete_thread` answers any *lost* with a forced deletion, which fences nobody, even if the
-    nodes may return."""
+    """`delete_thread` must not go ahead while the nodes may return, since it could fence nobody."""
     from langgraph.checkpoint.base import empty_checkpoint
 
     thread = {"configurable": {"thread_id": "42", "checkpoint_ns": ""}}

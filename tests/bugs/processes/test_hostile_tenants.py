@@ -176,7 +176,7 @@ def test_an_administrator_can_delete_a_session_whatever_its_tenant_has_sealed():
         roll = fixed(1, dig(manifest, 3, 1)) + field(2, mark) + fixed(3, dig(successor, 1))
         with contextlib.suppress(OSError, struct.error):
             mallory.ask(field(23, session, field(6, roll)))
-        rig.connect(rig.token("--admin"), timeout=5).delete("mallory/s", force=True)
+        rig.connect(rig.token("--admin"), timeout=5).delete("mallory/s")
 
 
 def gets_of_fragments(asker, session):

@@ -1,4 +1,4 @@
-"""A forced deletion is for a session whose nodes are gone."""
+"""One rack is left, and the others are gone."""
 
 import signal
 import time
@@ -14,7 +14,7 @@ from rig import Site
     ids=["2_of_3_dead", "2_of_3_frozen", "13_of_14_dead", "control_3_of_5_dead"],
 )
 @pytest.mark.takes(70)
-def test_a_forced_deletion_removes_a_session_whose_nodes_are_gone(racks, gone, how):
+def test_a_deletion_removes_a_session_whose_nodes_are_forgotten(racks, gone, how):
     with Site(racks) as site:
         with site.connect() as client:
             client.create("s").append(b"x")
@@ -22,7 +22,11 @@ def test_a_forced_deletion_removes_a_session_whose_nodes_are_gone(racks, gone, h
             site.processes[i].send_signal(getattr(signal, how))
         time.sleep(25)  # Longer than any verdict may take.
         client = shardkeep.connect(site.address(0))
-        client.delete("s", force=True)
+        with pytest.raises(shardkeep.LostForNow, match="shardkeep forget"):
+            client.delete("s")
+        site.seeds = site.address(0)
+        site.run("forget", *(f"rack-{i}" for i in range(racks - gone, racks)))
+        client.delete("s")
         assert client.sessions() == []
 
 

@@ -79,7 +79,7 @@ def test_one_node_that_restarts_does_not_keep_sessions_from_repair(etcd):
 @pytest.mark.parametrize("case", ["damaged", "control_deleted"])
 @pytest.mark.takes(50)
 def test_one_damaged_manifest_does_not_stop_the_repair_of_other_sessions(case):
-    """`status` says "repair idle" meanwhile, with no alarm and no name, and `rm --force` cannot
+    """`status` says "repair idle" meanwhile, with no alarm and no name, and `rm` cannot
     remove the session."""
     with Site() as site:
         fill(site, 30)

@@ -1,4 +1,4 @@
-"""A recovery without force, while the only nodes that have a session's blocks are frozen."""
+"""A recovery while the only nodes that have a session's blocks are frozen."""
 
 import signal
 import subprocess
@@ -14,7 +14,7 @@ def recover(site):
 
 @pytest.mark.parametrize("racks", [3, 4])
 @pytest.mark.parametrize("case", ["while_they_are_silent", "control_after_their_return"])
-def test_a_recovery_without_force_keeps_what_silent_nodes_hold(case, racks):
+def test_a_recovery_keeps_what_silent_nodes_hold(case, racks):
     with Site(racks) as site:
         blocks = [b"block %d" % i for i in range(10)]
         with site.connect().create("s") as session:

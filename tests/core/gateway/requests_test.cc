@@ -61,7 +61,9 @@ TEST_F(Requests, CreatingAgainIsHarmlessButARivalFindsTheNameTaken) {
 TEST_F(Requests, ALateCreateDoesNotBringADeletedSessionBack) {
   const wire::Request request = creation();
   ASSERT_EQ(ask(request).status(), Reply::OK);
-  ASSERT_EQ(remove(0).status(), Reply::OK);
+  ASSERT_EQ(remove(0).status(), Reply::CONFLICT)
+      << "a deletion names the extent that it has closed";
+  ASSERT_EQ(remove(request.create().manifest().extents(0).id()).status(), Reply::OK);
   EXPECT_EQ(ask(request).status(), Reply::CONFLICT);
   EXPECT_EQ(lookup().status(), Reply::NOT_FOUND);
   session_id = 2;
@@ -158,8 +160,9 @@ TEST_F(Requests, DropRemovesSealedExtentsButNeverTheOpenOne) {
 }
 
 TEST_F(Requests, HoldersHearOfCreationAndDeletion) {
-  const TestNode& holder = node(create().slots(13).holder().node());
-  ASSERT_EQ(remove(0).status(), Reply::OK);
+  const wire::Extent extent = create();
+  const TestNode& holder = node(extent.slots(13).holder().node());
+  ASSERT_EQ(remove(extent.id()).status(), Reply::OK);
   world.run_for(10ms);
   ASSERT_EQ(holder.hints.size(), 2);
   EXPECT_TRUE(holder.hints[0].has_manifest());

@@ -367,7 +367,7 @@ TEST_F(Eviction, DeletedSessionsWhoseUnusedSlotsAreStillHeldDoNotShieldTheOthers
   for (size_t i = 0; i < repair::kEvictionsPerRound; ++i) {
     const std::string name = fmt::format("empty{}", i);
     create(name).close();
-    ASSERT_TRUE(ScriptedSession::remove(cluster().client("writer"), name, {.force = true}).ok());
+    ASSERT_TRUE(ScriptedSession::remove(cluster().client("writer"), name).ok());
   }
   store("old").close();
   run_for(2 * kMinIdle);

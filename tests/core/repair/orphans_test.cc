@@ -45,8 +45,7 @@ TEST_F(Orphans, AfterAPowerCutOfEverythingTheLossIsReportedAndSessionsExpireNoSo
   EXPECT_TRUE(within(1min, [&] { return !exists("mortal"); }));
   EXPECT_EQ(reported(), Texts{"for ever"});
 
-  ASSERT_TRUE(
-      ScriptedSession::remove(cluster().client("operator"), "for ever", {.force = true}).ok());
+  ASSERT_TRUE(ScriptedSession::remove(cluster().client("operator"), "for ever").ok());
   EXPECT_TRUE(within(10s, [&] { return status().lost_blocks() == 0; }));
 }
 

@@ -117,7 +117,7 @@ TEST_F(Readiness, ASessionWithoutAMajorityHoldsNothingUpOnceItsDeadNodesAreForgo
     ASSERT_EQ(steer([&](wire::Steer& s) { s.set_forget(node->name()); }).status(), wire::Reply::OK);
   }
   EXPECT_TRUE(within(2min, [&] { return may_stop(""); }));
-  EXPECT_EQ(ask_to_stop("").unreachable_sessions(), 1) << "`status` must not call it readable";
+  EXPECT_GT(status().lost_blocks(), 0) << "`status` must not call it readable";
 }
 
 TEST_F(Readiness, WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile) {

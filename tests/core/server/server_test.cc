@@ -147,7 +147,12 @@ class ServerTest : public testing::Test {
     Request request;
     *request.mutable_promise()->mutable_slot() = slot_;
     request.mutable_promise()->set_ballot(++ballot_);
-    return ask(request).status();
+    // A node that has just started first makes sure that it was not forgotten.
+    const Duration deadline = world_.now() + 500ms;
+    Reply reply = ask(request);
+    while (reply.detail().ends_with("not forgotten") && world_.now() < deadline)
+      reply = ask(request);
+    return reply.status();
   }
 
   sim::World world_;
@@ -171,6 +176,7 @@ TEST_F(ServerTest, StoresASessionReportsItsMemoryAndGivesItBackOnDeletion) {
 
   request.mutable_remove()->set_session("s");
   request.mutable_remove()->set_session_id(1);
+  request.mutable_remove()->set_closed_extent(slot_.extent());
   ASSERT_EQ(ask(request).status(), Reply::OK);
   world_.run_for(1s);
   EXPECT_EQ(first().server->report().memory().holdings(), 0);

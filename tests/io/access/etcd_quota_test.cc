@@ -133,7 +133,7 @@ TEST_F(EtcdQuota, ExtentsThatStewardsAreMadeToAddEndAtItAndDeletingStillWorks) {
   EXPECT_LE(bytes_in_etcd(), kEtcdQuotaBytes);
   RecordProperty("bytes_in_etcd", static_cast<int>(bytes_in_etcd()));
   for (const std::string& name : names_) {
-    EXPECT_TRUE(ScriptedSession::remove(cluster_.client("owner"), name, {.force = true}).ok());
+    EXPECT_TRUE(ScriptedSession::remove(cluster_.client("owner"), name).ok());
   }
 }
 

@@ -131,7 +131,7 @@ TEST_F(TenantTest, FalseClosedMarksDoNotMakeAStewardAddExtents) {
   }
   EXPECT_EQ(manifest().extents_size(), 1);
   EXPECT_EQ(cluster_.most_slots_on_a_node(), 1);
-  EXPECT_TRUE(ScriptedSession::remove(cluster_.client("owner"), kName, {.force = true}).ok());
+  EXPECT_TRUE(ScriptedSession::remove(cluster_.client("owner"), kName).ok());
 }
 
 TEST_F(TenantTest, AStewardDoesNotFollowAMarkIntoAnotherSessionsExtent) {
@@ -159,7 +159,7 @@ TEST_F(TenantTest, ABallotThatNobodyCanOutbidDoesNotMakeAStewardPrepareExtentsWi
   wait(20min);
   EXPECT_GT(cluster_.world().count("mark.refusals"), 0) << "the steward has tried";
   EXPECT_EQ(cluster_.most_slots_on_a_node(), 2);
-  EXPECT_TRUE(ScriptedSession::remove(cluster_.client("owner"), kName, {.force = true}).ok());
+  EXPECT_TRUE(ScriptedSession::remove(cluster_.client("owner"), kName).ok());
 }
 
 TEST_F(TenantTest, NothingLargeCanBeHiddenInAMark) {

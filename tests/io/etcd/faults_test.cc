@@ -71,15 +71,6 @@ TEST_F(SevenMembers, ReadsOfAnyCopyGoOnAsMembersFreezeAndTheQuorumGoes) {
   EXPECT_TRUE(append(*catalogs[0]).is(ErrorCode::kUnavailable));
 }
 
-TEST_F(SevenMembers, EveryCopyIncludesThoseThatANodeWasNotGiven) {
-  const auto every_copy_of = [&](Catalog& catalog) {
-    return etcd.await<Ok>([&](auto done) { return catalog.await_every_copy(1, done); });
-  };
-  Catalog partial(etcd.loop().runtime(), {members[0].get(), members[1].get()}, "test");
-  EXPECT_FALSE(every_copy_of(partial));
-  EXPECT_TRUE(every_copy_of(*catalogs[0]));
-}
-
 TEST_F(SevenMembers, ASwapCaughtByTheLeadersFreezeIsAppliedExactlyOnce) {
   const int leader = etcd.leader();
   bool frozen = false;

@@ -15,13 +15,13 @@ namespace {
 
 constexpr const char* kAllWiped =
     "the nodes of its open extent lost their memory or are gone, so nothing repairs it: open it "
-    "with `salvage`, or delete it with `force`";
+    "with `salvage`, or delete it";
 constexpr const char* kAllDown =
     "no node of its open extent is up with its memory, so nothing repairs it: bring back those "
     "that are down, or `shardkeep forget` them";
 constexpr const char* kDamaged =
     "its manifest is damaged in etcd, so it can be neither opened nor repaired: put the key's last "
-    "good value back, from etcd's history or a snapshot, or give it up with `shardkeep rm --force`";
+    "good value back, from etcd's history or a snapshot, or give it up with `shardkeep rm`";
 
 }  // namespace
 

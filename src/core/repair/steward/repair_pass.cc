@@ -18,7 +18,7 @@ namespace {
 
 constexpr const char* kEndLost =
     "most nodes of its open extent lost their memory or their votes, so the end of its log is "
-    "unknown: open it with `salvage`, `shardkeep recover` it, or delete it with `force`";
+    "unknown: open it with `salvage`, `shardkeep recover` it, or delete it";
 constexpr const char* kEndUnreachable =
     "most nodes of its open extent do not answer: bring them back";
 constexpr const char* kBlind =

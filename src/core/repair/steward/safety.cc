@@ -23,7 +23,7 @@ constexpr const char* kOrphaned =
     "no node that has its vote is up: bring them back, or `shardkeep forget` them";
 constexpr const char* kDamagedManifest =
     "its manifest is damaged in etcd, so nothing repairs it: put the key's last good value back, "
-    "or give the session up with `shardkeep rm --force`";
+    "or give the session up with `shardkeep rm`";
 constexpr const char* kLastHope =
     "a lost block can come back only if it loses no further fragment: start the nodes that are "
     "down, `shardkeep forget` them, or `shardkeep drain` what is to stop";

@@ -27,9 +27,6 @@ wire::Request lookup_request(const std::string& name, Freshness freshness) {
   request.mutable_lookup()->set_session(name);
   request.mutable_lookup()->set_linearizable(freshness != Freshness::kMaybeStale);
   request.mutable_lookup()->set_writable(freshness == Freshness::kWritable);
-  request.mutable_lookup()->set_in_every_copy(freshness == Freshness::kInEveryCopy);
-  request.mutable_lookup()->set_in_every_copy_if_many_are_down(
-      freshness == Freshness::kInEveryCopyIfManyAreDown);
   return request;
 }
 
@@ -44,12 +41,10 @@ const std::vector<Address>& shuffled(std::vector<Address>& seeds, Random& random
 // Asks one gateway, and another whenever all that were asked are silent, slow or have failed.
 class CatalogClient::HedgedRequest : public Operation {
  public:
-  HedgedRequest(CatalogClient& catalog_client, wire::Request request, ReplyHandler done,
-                bool is_in_haste = false)
+  HedgedRequest(CatalogClient& catalog_client, wire::Request request, ReplyHandler done)
       : catalog_client_(catalog_client),
         clock_(catalog_client.peers_.runtime().clock),
         request_(std::move(request)),
-        is_in_haste_(is_in_haste),
         began_(clock_.now()),
         next_search_(began_ + kGatewaySearchAfter),
         done_(std::move(done)),
@@ -78,7 +73,6 @@ class CatalogClient::HedgedRequest : public Operation {
   // Each attempt that waits in vain is a sign of a slow etcd. One whose gateway fell silent is not,
   // and may be lost, so it does not add to the long wait of a change.
   Duration slow_after() const {
-    if (is_in_haste_ && asked_ < kGatewaysAskedInHaste) return kGatewaySlowInHasteAfter;
     const bool writes = changes_a_manifest(request_) || request_.lookup().writable();
     if (!writes) return kGatewaySlowAfter * std::ssize(attempts_);
     const auto waiting = std::ranges::count(attempts_, false, &Attempt::has_seemed_gone);
@@ -158,13 +152,6 @@ class CatalogClient::HedgedRequest : public Operation {
     // Whichever node of the cluster has the address now will do as a gateway.
     if (reply.detail() == not_the_addressee().detail()) {
       catalog_client_.gateways_[attempt->gateway].node = {};
-    }
-    if (request_.lookup().in_every_copy() && !reply.in_every_copy() &&
-        (reply.status() == wire::Reply::OK || reply.status() == wire::Reply::NOT_FOUND)) {
-      reply.set_status(wire::Reply::UNAVAILABLE);
-      reply.set_detail(
-          "a node of an earlier release cannot tell whether the session could live on "
-          "behind a partition: upgrade it, or `shardkeep forget` the silent nodes");
     }
     // A gateway that got as far as waiting for etcd has accepted the token.
     if (reply.status() == wire::Reply::UNAVAILABLE) denials_ = 0;
@@ -301,7 +288,6 @@ class CatalogClient::HedgedRequest : public Operation {
   CatalogClient& catalog_client_;
   Clock& clock_;
   const wire::Request request_;
-  const bool is_in_haste_;
   const Time began_;
   Time heard_at_ = began_;  // From any gateway of the cluster.
   Time next_search_;
@@ -414,12 +400,6 @@ Pending CatalogClient::ask_for_view(wire::Request request, uint64_t session_id,
 Pending CatalogClient::lookup(const std::string& name, Freshness freshness,
                               Callback<wire::SessionView> done) {
   return ask_for_view(lookup_request(name, freshness), 0, std::move(done));
-}
-
-Pending CatalogClient::lookup_in_haste(const std::string& name, std::function<void()> answered) {
-  return std::make_unique<HedgedRequest>(
-      *this, lookup_request(name, Freshness::kMaybeStale),
-      [answered = std::move(answered)](wire::Reply&) { answered(); }, /*is_in_haste=*/true);
 }
 
 Pending CatalogClient::reload(const wire::Manifest& known, Freshness freshness,

@@ -15,9 +15,7 @@ namespace shardkeep {
 enum class Freshness : uint8_t {
   kMaybeStale,
   kLinearizable,
-  kWritable,                  // Linearizable, from an etcd that has just taken a write.
-  kInEveryCopy,               // Linearizable, and no member of etcd has an older state any more.
-  kInEveryCopyIfManyAreDown,  // See wire::Lookup.
+  kWritable,  // Linearizable, from an etcd that has just taken a write.
 };
 
 struct Refreshed {
@@ -53,8 +51,6 @@ class CatalogClient {
 
   [[nodiscard]] Pending lookup(const std::string& name, Freshness freshness,
                                Callback<wire::SessionView> done);
-  // Reads any copy, and soon tries other gateways, in case many of them cannot reach etcd.
-  [[nodiscard]] Pending lookup_in_haste(const std::string& name, std::function<void()> answered);
   // As lookup, but a later session of the same name is kNotFound.
   [[nodiscard]] Pending reload(const wire::Manifest& known, Freshness freshness,
                                Callback<wire::SessionView> done);
@@ -71,7 +67,7 @@ class CatalogClient {
   // happens only after etcd has been restored from a snapshot.
   [[nodiscard]] Pending seal(const wire::Manifest& manifest, const wire::Roll& roll,
                              Callback<wire::SessionView> done, bool recovers = false);
-  // Deletes the session if `closed` is its open extent or is 0, and otherwise returns the view.
+  // Deletes the session if `closed` is its open extent, and otherwise returns the view.
   // Ends with kNotFound once the session is gone.
   [[nodiscard]] Pending erase(const wire::Manifest& manifest, ExtentId closed,
                               Callback<wire::SessionView> done);

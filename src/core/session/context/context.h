@@ -5,7 +5,6 @@
 
 #include "core/flow/flow.h"
 #include "core/session/context/catalog_client.h"
-#include "core/session/context/recheck.h"
 #include "core/session/records/log_cache.h"
 #include "shardkeep/types.h"
 #include "wire/extent.h"
@@ -56,7 +55,6 @@ struct Context {
         peers(runtime, transport),
         flows(peers),
         catalog_client(peers, std::move(seeds)),
-        recheck(runtime, catalog_client),
         closed_logs(limits.cached_records) {}
 
   Runtime& runtime;
@@ -64,7 +62,6 @@ struct Context {
   Peers peers;
   Flows flows;
   CatalogClient catalog_client;
-  Recheck recheck;
   LogCache closed_logs;
   size_t pipeline_bytes = 0;
   // Sessions whose slots are silent take turns at asking for the verdict on them, and all ask once

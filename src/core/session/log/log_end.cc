@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/backoff.h"
+#include "base/check.h"
 #include "core/paxos/mark.h"
 #include "core/paxos/roll.h"
 #include "core/paxos/rounds.h"
@@ -21,7 +22,7 @@ Error silent_end() {
           .message =
               "most nodes of the session's open extent do not answer, so the end of its log is "
               "unknown for now; wait and try again, as the session comes back if they return with "
-              "their memory (see `shardkeep status`)"};
+              "their memory. `shardkeep recover` names them"};
 }
 
 Error unrecovered_end() {
@@ -70,6 +71,7 @@ class FindLogEnd : public Operation {
     return std::get_if<T>(&action_);
   }
   bool deletes() const { return is<Delete, DeleteIfUnused>(); }
+  bool recovers() const { return is<Observe>() && as<Observe>()->for_recovery; }
   // Whether this is a Retake that has met another handle's mark.
   bool is_deposed_by(const wire::Mark& mark) const {
     return is<Retake>() && mark.owner() != raw(as<Retake>()->handle);
@@ -87,18 +89,11 @@ class FindLogEnd : public Operation {
     if (is<Salvage>()) {
       step_ = salvage_round(*slots_, on_peek);
     } else if (is<Observe, Touch>()) {
-      const auto round = is<Touch>() ? touch_round : peek_round;
-      step_ = run([&](TallyHandler done) { return round(*slots_, std::move(done)); }, on_peek);
+      step_ = is<Touch>() ? touch_round(*slots_, on_peek) : peek_round(*slots_, on_peek);
       poll_during_the_round();
     } else {
       take_ballot();
     }
-  }
-
-  // These actions answer a handle's calls. A resume has only just read the manifest.
-  Pending run(const Recheck::StartRound& round, TallyHandler done) {
-    if (!context_.trusts_marks || !is<Observe, Touch, Retake>()) return round(std::move(done));
-    return context_.recheck.run(view_, round, std::move(done));
   }
 
   void on_peeked(const Tally& tally) {
@@ -141,45 +136,18 @@ class FindLogEnd : public Operation {
     if (is_deposed_by(mark)) {
       return end(fenced_error());
     }
-    if (mark.abandoned() && reopens() && !view_.has_unsealed()) reopen(mark);
     if (!mark.closed()) apply_action(mark, tally);
     mark.set_ballot(raw(ballot));
     write(mark);
   }
 
-  // A recovery abandons a reserved successor before it passes it over. Once etcd has made that the
-  // open extent, the recovery can no longer take effect, and the log goes on here (R8).
-  bool reopens() const { return !is<Abandon, Salvage>(); }
-
-  void reopen(wire::Mark& mark) {
-    count("mark.reopened");
-    mark.set_closed(false);
-    mark.clear_sequel();
-    if (length_of(mark) > 0) return;
-    // The recovery may have known only of an earlier end of the previous extent.
-    const uint64_t owner = mark.owner();
-    mark = slots_->extent().mark();
-    mark.set_owner(owner);
-  }
-
-  // The roll that leads here has been chosen, so etcd decides between its seal and the recovery.
-  void on_abandoned() {
-    if (!view_.has_unsealed()) return take_ballot();
-    reload([](const auto&) {});  // A read is enough to learn that the recovery has won.
-    step_ = context_.catalog_client.seal(view_.manifest(), view_.unsealed(),
-                                         [this](Result<wire::SessionView> view) {
-                                           view ? move_to(*std::move(view)) : end(view.error());
-                                         });
-  }
-
   void apply_action(wire::Mark& mark, const Tally& promises) const {
-    if (is<Abandon>()) mark.set_abandoned(true);
     if (is<Claim>()) mark.set_owner(raw(as<Claim>()->handle));
     if (is<Retake>() && as<Retake>()->ttl_ms)
       change_ttl(view_.manifest(), mark, *as<Retake>()->ttl_ms);
     if (is<Roll>()) *mark.mutable_successor() = as<Roll>()->successor;
     if (deletes() && !is_spared(promises)) mark.set_deletion(true);
-    mark.set_closed(mark.has_successor() || mark.deletion() || is<Abandon>());
+    mark.set_closed(mark.has_successor() || mark.deletion());
   }
 
   // Every resume writes a new ballot. The owner would not do, because of two resumes that compete
@@ -195,10 +163,7 @@ class FindLogEnd : public Operation {
   void write(const wire::Mark& mark) {
     last_answered_ = now();
     has_sent_deletion_ |= deletes() && mark.deletion();
-    const auto round = [&](TallyHandler done) {
-      return accept_round(*slots_, mark, std::move(done));
-    };
-    step_ = run(round, [this, mark](const Tally& tally) {
+    step_ = accept_round(*slots_, mark, [this, mark](const Tally& tally) {
       poll_ = nullptr;
       if (tally.outcome == Outcome::kRefused) return on_refused(tally);
       if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
@@ -224,7 +189,7 @@ class FindLogEnd : public Operation {
     if (is<Retake>() && deposes(tally.highest, as<Retake>()->handle, own_)) {
       return end(fenced_error());
     }
-    if (is_deletion_notice(tally.highest)) return on_chosen(tally.highest);
+    if (is<Delete>() && cannot_be_outbid(tally.promised)) return end(lost_end());
     if (is<Observe, Touch, Salvage>()) return outlast(tally.promised);
     promised_ = std::max(promised_, tally.promised);
     if (refusals_++ % 2 == 0) return take_ballot();
@@ -297,8 +262,7 @@ class FindLogEnd : public Operation {
   bool may_be_sealed_late() const { return is_for_an_application() && has_successors_; }
 
   bool is_for_an_application() const {
-    return context_.trusts_marks &&
-           (is<Touch, Claim, Retake>() || (is<Observe>() && !as<Observe>()->for_recovery));
+    return context_.trusts_marks && is<Observe, Touch, Claim, Retake>() && !recovers();
   }
 
   bool most_have_failed() {
@@ -337,14 +301,11 @@ class FindLogEnd : public Operation {
     if (!mark.closed()) return end(LogEnd{view_, mark});
     count("mark.found_closed");
     reload_ = nullptr;
-    if (mark.deletion() && is<Delete>() && as<Delete>()->on_chosen && !is_deletion_notice(mark))
-      as<Delete>()->on_chosen();
     if (mark.deletion()) return finish_deletion();
-    if (mark.abandoned() && reopens()) return on_abandoned();
     if (!can_follow(mark)) return give_up_unless_sealed(mark);
     if (is<Roll>() && as<Roll>()->leaves_seal) return end(LogEnd{view_, mark});
     // A deletion names the open extent to etcd, so etcd must know of that extent first.
-    if (context_.trusts_marks && !deletes()) {
+    if (context_.trusts_marks && !deletes() && !recovers()) {
       count("mark.followed");
       return move_to(rolled(view_, mark));
     }
@@ -399,7 +360,7 @@ class FindLogEnd : public Operation {
   void move_to(wire::SessionView view) {
     const wire::Extent& extent = open_extent(view.manifest());
     if (extent.id() != slots_->extent().id()) {
-      if (is<Roll, Abandon, DeleteIfUnused>()) {
+      if (is<Roll, DeleteIfUnused>()) {
         return end(LogEnd{view, extent.mark()});
       }
       if (is_deposed_by(extent.mark())) {
@@ -422,6 +383,10 @@ class FindLogEnd : public Operation {
   void count(std::string_view event) { context_.runtime.counters.add(event); }
 
   void end(Result<LogEnd> result) {
+    check(!result || !is<Claim>() || result->mark.owner() == raw(as<Claim>()->handle),
+          "a resume ends with a chosen mark that names its handle");
+    check(!result || !is<Claim, Retake, Observe, Touch, Settle>() || !result->mark.closed(),
+          "the log does not end in an extent that is closed");
     step_ = nullptr;
     reload_ = nullptr;
     poll_ = nullptr;

@@ -15,7 +15,8 @@ namespace log_end {
 
 // Reads the mark, and takes a ballot only if it must, so that the owner is not disturbed.
 struct Observe {
-  // A recovery closes the reserved successors itself, so it need not wait for a late seal.
+  // A recovery works on the extent that etcd has as the open one, so it seals the rolls that it
+  // finds. It fences the reserved successors itself, and need not wait for a late seal.
   bool for_recovery = false;
 };
 // As Observe, and counts as a use of the session (R12).
@@ -40,23 +41,18 @@ struct Roll {
   wire::Successor successor;
   bool leaves_seal = false;  // It may end with the closed mark instead, for the caller to seal.
 };
-// Closes the open extent for good and removes the session from etcd. Success is kNotFound.
-struct Delete {
-  std::function<void()> on_chosen = nullptr;  // Runs once a majority hold a deletion's mark.
-};
+// Closes the open extent for good and removes the session from etcd. Success is kNotFound. It ends
+// with kLost if a slot has a ballot that cannot be outbid.
+struct Delete {};
 // As Delete, but it spares a session that has been written or resumed since `mark`, which is of the
 // view's open extent, or touched within `untouched_for`.
 struct DeleteIfUnused {
   wire::Mark mark;
   Duration untouched_for{};
 };
-// Closes the view's open extent without a successor, and ends with kLost. It ends as Roll does if
-// etcd has moved on from that extent, or has passed it over. Should etcd make it the open extent
-// after all, any other action but Salvage opens it again.
-struct Abandon {};
 
-using Action = std::variant<Observe, Touch, Salvage, Settle, Retake, Claim, Roll, Delete,
-                            DeleteIfUnused, Abandon>;
+using Action =
+    std::variant<Observe, Touch, Salvage, Settle, Retake, Claim, Roll, Delete, DeleteIfUnused>;
 
 }  // namespace log_end
 

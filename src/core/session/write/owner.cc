@@ -54,12 +54,8 @@ Pending Owner::send_mark(std::function<void()> on_chosen) {
     on_chosen();
     listener_.on_chosen(std::move(truncated));
   };
-  const auto round = [this](TallyHandler done) {
-    if (!precedes(log_.mark(), proposed_))
-      return confirm_round(*slots_, proposed_, std::move(done));
-    return accept_round(*slots_, proposed_, std::move(done), std::exchange(notes_, {}));
-  };
-  return context_.recheck.run(log_.view(), round, std::move(on_tally));
+  if (!precedes(log_.mark(), proposed_)) return confirm_round(*slots_, proposed_, on_tally);
+  return accept_round(*slots_, proposed_, on_tally, std::exchange(notes_, {}));
 }
 
 void Owner::roll(const wire::Successor& successor) {
@@ -123,8 +119,7 @@ void Owner::on_refused(const wire::Mark& seen) {
 // make them start again, so the owner only reads the slots until it sees the outcome. If there is
 // none by the time that a node would count as silent, the rival has probably failed.
 void Owner::watch_rival(Time since) {
-  const auto round = [this](TallyHandler done) { return peek_round(*slots_, std::move(done)); };
-  step_ = context_.recheck.run(log_.view(), round, [this, since](const Tally& tally) {
+  step_ = peek_round(*slots_, [this, since](const Tally& tally) {
     if (tally.outcome != Tally::Outcome::kMajority) return retake();
     const wire::Mark& mark = tally.highest;
     if (mark.closed() && tally.holding_highest >= majority_of(slots_->extent())) {

@@ -1,0 +1,135 @@
+// Deleting a session. A closed mark decides the deletion and fences the owner, and etcd is told
+// afterwards (R6). If no mark can be chosen, the slots' votes are ended first, and etcd decides
+// (R8).
+#include "core/paxos/hearing.h"
+#include "core/session/log/log_end.h"
+#include "core/session/multi_step_call.h"
+#include "core/session/sessions.h"
+#include "core/session/tuning.h"
+#include "wire/extent.h"
+
+namespace shardkeep {
+namespace {
+
+class Delete : public MultiStepCall<Ok> {
+ public:
+  Delete(Context& context, const std::string& name, Duration timeout, Callback<Ok> done)
+      : MultiStepCall(context, timeout, std::move(done)) {
+    if (!accepts_name(name)) return;
+    wire::Request request;
+    request.mutable_lookup()->set_session(name);
+    request.mutable_lookup()->set_linearizable(true);
+    request.mutable_lookup()->set_writable(true);
+    step_ = context.catalog_client.ask(std::move(request), [this, name](const wire::Reply& reply) {
+      if (reply.status() != wire::Reply::DENIED) {
+        on_timeout_ = {ErrorCode::kInDoubt, "no answer in time; the change may yet take effect"};
+      }
+      if (reply.has_remains()) return erase_damaged(name, reply.remains().damaged_at());
+      if (reply.status() != wire::Reply::OK || !reply.has_view()) return end(error_of(reply));
+      close(reply.view());
+    });
+  }
+
+ private:
+  const wire::Manifest& manifest() const { return view_.manifest(); }
+
+  void close(wire::SessionView view) {
+    view_ = std::move(view);
+    step_ = find_log_end(context_, view_, log_end::Delete{}, [this](const Result<LogEnd>& left) {
+      if (left) return end(Error{ErrorCode::kUnavailable, "the node gave an unexpected answer"});
+      may_take_effect_ |= left.is(ErrorCode::kInDoubt);
+      if (!left.is_loss() && !left.is(ErrorCode::kInDoubt)) return conclude(left.error());
+      read_again([this, is_stuck = left.is(ErrorCode::kLost)] { look_for_proof(is_stuck); });
+    });
+  }
+
+  // Nothing is changed until the silent slots are known not to matter: they may be serving the
+  // owner.
+  void look_for_proof(bool is_stuck) {
+    const auto is_enough = [](const Testimonies& all) {
+      return rule_on_deletion(all).kind == Ruling::Kind::kDelete;
+    };
+    step_ = hear_slots(context_.peers, view_, Asking::kHarmlessly, is_enough, [=, this](auto& all) {
+      if (all.front().has_majority() && !is_stuck) return try_again();
+      if (is_enough(all)) return end_votes();
+      Error error = awaited_error(view_, all[rule_on_deletion(all).extent]);
+      if (may_take_effect_)
+        error = {ErrorCode::kInDoubt, "it may yet be deleted: " + error.message};
+      // The gateway may have heard of a forget only meanwhile.
+      read_again([=, this, asked = view_] {
+        shows_more_forgotten(view_, asked) ? look_for_proof(is_stuck) : end(error);
+      });
+    });
+  }
+
+  void end_votes() {
+    may_take_effect_ = true;
+    step_ = hear_slots(context_.peers, view_, Asking::kToEndVotes, are_fenced, [this](auto& all) {
+      if (!are_fenced(all)) return try_again();
+      // An owner may have rolled to a successor that was reserved before the votes ended.
+      read_again([this, fenced = std::ssize(all) - 1] {
+        manifest().successors_size() == fenced ? erase() : look_for_proof(/*is_stuck=*/true);
+      });
+    });
+  }
+
+  void erase() {
+    context_.runtime.counters.add("delete.without_a_mark");
+    const ExtentId open{open_extent(manifest()).id()};
+    step_ = context_.catalog_client.erase(manifest(), open, [this](Result<wire::SessionView> left) {
+      left ? close(*std::move(left)) : conclude(left.error());
+    });
+  }
+
+  void read_again(std::function<void()> if_same_extent) {
+    step_ = context_.catalog_client.reload(
+        manifest(), Freshness::kLinearizable, [=, this](Result<wire::SessionView> now) {
+          if (!now) return conclude(now.error());
+          if (open_extent(now->manifest()).id() != open_extent(manifest()).id()) {
+            return close(*std::move(now));
+          }
+          view_ = *std::move(now);
+          if_same_extent();
+        });
+  }
+
+  void try_again() {
+    step_ = context_.runtime.clock.after(10 * kCreateRetryDelay, [this] { close(view_); });
+  }
+
+  // The manifest names no slots, so the gateway finds and fences them (damaged_session.h).
+  void erase_damaged(const std::string& name, int64_t damaged_at) {
+    wire::Request request;
+    request.mutable_remove()->set_session(name);
+    request.mutable_remove()->set_damaged_at(damaged_at);
+    step_ = context_.catalog_client.ask(std::move(request), [this](const wire::Reply& reply) {
+      if (reply.status() == wire::Reply::OK) return end(Ok{});
+      if (reply.status() == wire::Reply::DENIED) return end(error_of(reply));
+      if (reply.status() == wire::Reply::REFUSED) {
+        return end(Error{reply.was_resent() ? ErrorCode::kInDoubt : ErrorCode::kLostForNow,
+                         reply.detail()});
+      }
+      // A copy of the request may have succeeded, and a new session may have taken the name since.
+      end(Error{ErrorCode::kInDoubt,
+                "the damaged manifest has been replaced meanwhile: look at the session that now "
+                "has this name, and delete it again if need be"});
+    });
+  }
+
+  // The steps report success as kNotFound.
+  void conclude(const Error& error) {
+    end(error.code == ErrorCode::kNotFound ? Status(Ok{}) : Status(error));
+  }
+
+  wire::SessionView view_;
+  bool may_take_effect_ = false;  // Some slot may hold its mark, or have ended its vote.
+};
+
+}  // namespace
+
+Pending delete_session(Context& context, const std::string& name, Duration timeout,
+                       Callback<Ok> done) {
+  return std::make_unique<Delete>(context, name, timeout, std::move(done));
+}
+
+}  // namespace shardkeep
