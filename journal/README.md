@@ -16,6 +16,7 @@ finished experiments that have been removed since.
 - [class](class.md): a block's class is a function of its pin and its position, and only the steward changes parity (L132, H301).
 - [one-version](one-version.md): a stream keeps what the log replaces, and nodes hold its fragments.
 - [set-ttl](set-ttl.md): the time to live is in the mark, and the manifest has a copy.
+- [gone](gone.md): a slot is gone only by its own word or the operator's, and nothing is forced.
 - [failed-calls](failed-calls.md): which failures are definite, in pipelines and in races to create.
 
 ## Moving bytes
@@ -161,7 +162,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L187](bug-L187-corruption-before-a-late-swap.md): a late swap freed the good copy of a fragment whose new one had become corrupt.
 - [L175](bug-L175-moves-onto-full-nodes.md): repair stayed stuck on full nodes beside empty ones.
 - [L130](bug-L130-channel-added-after-a-loss.md): adding a `DeltaChannel` made a thread unreadable if its history was lost.
-- [L131](bug-L131-owner-after-a-forced-recovery.md): an old owner's write is acknowledged after a forced recovery. **Open, at least in part.**
+- [L131](bug-L131-owner-after-a-forced-recovery.md): an old owner's write is acknowledged after a forced recovery.
 - [L132](bug-L132-window-on-full-nodes.md): a truncation on full nodes left the window bulk.
 - [L196](bug-L196-room-only-in-a-zone-at-its-limit.md): repair stayed stuck on full nodes if the only room was in a zone at its limit.
 - [L197](bug-L197-silent-spare-given-up.md): a move gave up a spare fragment for unverified ones.
@@ -171,8 +172,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L190](bug-L190-hidden-update.md): a LangGraph update was hidden by writes that its task id already had.
 - [L191](bug-L191-wrong-erasures.md): a wrong call of the saver erased other threads.
 - [L210](bug-L210-hidden-writes-of-a-run.md): leftover writes hid a LangGraph run's write to a `DeltaChannel`.
-- [L226](bug-L226-patience-used-up-while-cut-off.md): a process that is cut off after a cancelled check believes old slots unchecked. **Open, at least in part.**
-- [L140](bug-L140-absence-that-goes-unnoticed.md): nodes that did not notice their absence serve the owner after a forced change. **Open, at least in part.**
+- [L226](bug-L226-patience-used-up-while-cut-off.md): a process that is cut off after a cancelled check believes old slots unchecked.
+- [L140](bug-L140-absence-that-goes-unnoticed.md): nodes that did not notice their absence serve the owner after a forced change.
 - [L100](bug-L100-move-beside-a-gap.md): a drain destroyed records that a gap had left undecided.
 
 ### Wrong answers
@@ -247,7 +248,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W194](bug-W194-command-taken-by-a-stray.md): a stray founder answered and took commands if the poll of the seeds was undecided.
 - [W198](bug-W198-former-holder.md): a block that was lost for good comes back from a former holder. **Open, at least in part.**
 - [W241](bug-W241-lost-beside-unfinished-moves.md): a block is called lost although nodes that are up have enough of it. **Open, at least in part.**
-- [W242](bug-W242-fenced-after-failed-recoveries.md): an owner is fenced after recoveries that failed. **Open, at least in part.**
+- [W242](bug-W242-fenced-after-failed-recoveries.md): an owner is fenced after recoveries that failed.
 - [W225](bug-W225-lead-by-the-shuffle.md): a command could go to the cluster with fewer seeds.
 - [W168](bug-W168-writes-left-by-a-repeated-erasure.md): a repeated `delete_for_runs` left writes on the erased checkpoints.
 - [W169](bug-W169-new-thread-of-the-same-length.md): a run on a deleted thread wrote into the new thread of that name.
@@ -319,7 +320,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H132](bug-H132-write-beside-withheld-votes.md): a write timed out beside withheld votes.
 - [H155](bug-H155-no-verdict-beside-a-stub.md): a resume timed out without a verdict while a stub was withheld.
 - [H158](bug-H158-successor-at-the-address.md): an old handle never reported a loss if a holder's machine had been replaced.
-- [H141](bug-H141-restarts-without-etcd.md): restarts during an outage of etcd delay a client by 5 s. **Open, at least in part.**
+- [H141](bug-H141-restarts-without-etcd.md): restarts during an outage of etcd delay a client by 5 s.
 - [H182](bug-H182-move-without-etcd.md): a member that moves while etcd has no majority can count as replaced.
 - [H188](bug-H188-one-id-for-two-extents.md): a manifest with one id for two extents crashed its reader.
 - [H189](bug-H189-chunks-out-of-order.md): chunks that vLLM offered out of order were stored twice, and hid a branch.

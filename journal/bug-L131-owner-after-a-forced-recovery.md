@@ -1,5 +1,7 @@
 # L131: an old owner's write is acknowledged after a forced recovery (fixed in part)
 
+**Closed by [removing its cause](gone.md).** What follows is how things stood before that.
+
 **How it showed.** 13 of 24 racks were cut off, `recover --force` returned, and a new owner resumed and appended. When the partition healed, the old owner
 appended at once. That was acknowledged, and was not in the session. It happened in 4 of 5 sessions with a silent majority, and in none of 5 when the
 old owner waited for a second. The independent audit found it, on `4328405`. Nodes that had been paused or had crashed did the same, for reads too, and

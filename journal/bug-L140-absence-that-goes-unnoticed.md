@@ -1,5 +1,7 @@
 # L140: nodes that did not notice their absence serve the owner after a forced change (open)
 
+**Closed by [removing its cause](gone.md).** What follows is how things stood before that.
+
 **How it shows.** Three racks are cut off from 25, with etcd and the clients. A forced deletion there returns. When the partition heals, the old owner's
 write is acknowledged. The developer who fixed [L131](bug-L131-owner-after-a-forced-recovery.md) found it in the simulator, as what that fix leaves over.
 

@@ -1,5 +1,7 @@
 # L206: a process that was paused after a cancelled check believed old slots unchecked
 
+**Closed by [removing its cause](gone.md).** What follows is how things stood before that.
+
 **How it showed.** A check of the manifest ([L131](bug-L131-owner-after-a-forced-recovery.md)) is cancelled, because its call times out or the owner follows a roll. Within half a second the process
 and most of its nodes are paused, and `recover --force` returns. When they wake up, the old owner reads and writes, although it could reach etcd all along.
 An independent tester found it on real processes, on `3f380b0` and on `aaa91a4`.

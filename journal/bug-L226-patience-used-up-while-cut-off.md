@@ -1,5 +1,7 @@
 # L226: a process that is cut off after a cancelled check believes old slots unchecked (open)
 
+**Closed by [removing its cause](gone.md).** What follows is how things stood before that.
+
 **How it shows.** As [L206](bug-L206-patience-used-up-in-a-pause.md), but the owner's process runs all along, and the nodes that it knows freeze. When they wake up after `recover --force`,
 its write is acknowledged and lost, although etcd answers. An independent tester found it on real processes, on `3f380b0` too.
 
