@@ -381,7 +381,7 @@ plant(ALateCopyOfATtlWins ALateCopyFromAFencedOwnerChangesNothing core/gateway/g
 plant(ASessionWithNoHolderExpiresAtOnce campaign core/repair/detect/orphan_sweeper.cc
   [[ctx_.now() < *suspect().idle_since + *ttl]] [[false]])
 plant(ANodeThatIsDownHasLostItsSlots ASessionWhoseHoldersAreAllDownIsReportedAndKept
-  core/repair/detect/total_loss.cc [[if (is_gone_for_good(node)) return;]]
+  core/repair/detect/total_loss.cc [[if (ctx_.manifests.departures().has_left(node, read_.changed_at)) return;]]
   [[if (!ctx_.membership.is_up(node)) return;]])
 plant(AnExpiryOverlooksASuccessor ASessionThatMayGoOnInASuccessorIsKept core/repair/detect/total_loss.cc
   [[extents_.push_back(&successor);]] [[;]])

@@ -14,8 +14,9 @@ bool Departures::is_behind(const std::set<NodeId>& nodes, Revision named_at) con
   if (as_of_ >= named_at && members_version_ == membership_.member_list().members_version()) {
     return false;
   }
-  return std::ranges::any_of(
-      nodes, [&](NodeId node) { return !membership_.find(node) && !has_left(node, named_at); });
+  return std::ranges::any_of(nodes, [&](NodeId node) {
+    return node != NodeId{} && !membership_.find(node) && !has_left(node, named_at);
+  });
 }
 
 Pending Departures::catch_up(std::function<void()> done) {
@@ -24,6 +25,11 @@ Pending Departures::catch_up(std::function<void()> done) {
   return on_read_.add([this, awaited = reads_begun_ + 1, done = std::move(done)]() mutable {
     if (reads_begun_ >= awaited && done) finish(done);
   });
+}
+
+Pending Departures::catch_up_with(const std::set<NodeId>& nodes, Revision named_at,
+                                  std::function<void()> done) {
+  return is_behind(nodes, named_at) ? catch_up(std::move(done)) : clock_.after({}, std::move(done));
 }
 
 void Departures::read() {

@@ -24,6 +24,9 @@ class Departures {
   bool is_behind(const std::set<NodeId>& nodes, Revision named_at) const;
   // Ends after a read of the records, which all callers share, even if that has failed.
   [[nodiscard]] Pending catch_up(std::function<void()> done);
+  // The same, but it reads only if that could prove more about these nodes.
+  [[nodiscard]] Pending catch_up_with(const std::set<NodeId>& nodes, Revision named_at,
+                                      std::function<void()> done);
 
  private:
   void read();

@@ -225,11 +225,9 @@ void Gateway::lookup(Job& job, Consistency consistency) {
 
 // A caller that needs a linearizable read may be about to decide that slots are gone.
 void Gateway::answer_with_departures(Job& job, const ManifestRead& read) {
-  const auto reply = [this, &job, read] { answer(job, with_view(Reply::OK, read)); };
-  std::set<NodeId> nodes = nodes_of(*read.manifest);
-  nodes.erase(NodeId{});  // Of a vacant slot.
-  if (!manifests_.departures().is_behind(nodes, read.changed_at)) return reply();
-  job.step = manifests_.departures().catch_up(reply);
+  job.step = manifests_.departures().catch_up_with(
+      nodes_of(*read.manifest), read.changed_at,
+      [this, &job, read] { answer(job, with_view(Reply::OK, read)); });
 }
 
 void Gateway::look_for_damage(Job& job, const Error& otherwise) {

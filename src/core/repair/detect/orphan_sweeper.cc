@@ -25,7 +25,7 @@ constexpr const char* kDamaged =
 
 }  // namespace
 
-OrphanSweeper::OrphanSweeper(RepairContext& ctx, Catalog& catalog) : ctx_(ctx), catalog_(catalog) {
+OrphanSweeper::OrphanSweeper(RepairContext& ctx) : ctx_(ctx) {
   then(&OrphanSweeper::begin_sweep, kOrphanSweepPause);
 }
 
@@ -98,11 +98,7 @@ void OrphanSweeper::begin_sweep() {
     if (!known.up && !known.replaced) covering_->down.insert(known.id());
   }
   listed_up_to_.clear();
-  if (!std::exchange(met_a_ttl_, false)) return list_names();
-  step_ = read_registered_nodes(catalog_, ctx_.membership, [this](auto registered) {
-    if (registered) registered_ = *std::move(registered);
-    list_names();
-  });
+  list_names();
 }
 
 void OrphanSweeper::list_names() {
@@ -150,7 +146,6 @@ void OrphanSweeper::give_up_sweep() {
 void OrphanSweeper::end_sweep() {
   if (!has_more_names_ && !covering_->has_skipped_some) covered_ = std::move(covering_);
   covering_.reset();
-  registered_.reset();
   read_ = {};
   ctx_.runtime.counters.add("repair.orphan_sweeps");
   const auto members = std::ssize(ctx_.membership.member_list().by_name());
@@ -207,11 +202,10 @@ void OrphanSweeper::on_steward(bool found) {
   suspect().may_return = has_a_holder_down(manifest(), ctx_.membership);
 
   const std::optional<Duration> ttl = time_to_live(manifest());
-  met_a_ttl_ |= ttl.has_value();
-  if (!ttl || !registered_ || (suspect().idle_since && ctx_.now() < *suspect().idle_since + *ttl)) {
+  if (!ttl || (suspect().idle_since && ctx_.now() < *suspect().idle_since + *ttl)) {
     return examine_next();
   }
-  step_ = prove_total_loss(ctx_, read_, *registered_, [this](bool proven) { on_proof(proven); });
+  step_ = prove_total_loss(ctx_, read_, [this](bool proven) { on_proof(proven); });
 }
 
 // The first proof starts the time to live. A second one follows at its end, because a forgotten

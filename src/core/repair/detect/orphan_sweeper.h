@@ -17,7 +17,7 @@ namespace shardkeep::repair {
 
 class OrphanSweeper {
  public:
-  OrphanSweeper(RepairContext& ctx, Catalog& catalog);
+  explicit OrphanSweeper(RepairContext& ctx);
 
   void on_health();
   void report(wire::RepairReport& report) const;
@@ -67,16 +67,12 @@ class OrphanSweeper {
   Suspect& suspect() { return suspects_.at(manifest().name()); }
 
   RepairContext& ctx_;
-  Catalog& catalog_;
   std::map<std::string, Suspect> suspects_;  // At most one for each session in etcd.
-  // Some suspect has a time to live, so the next sweep reads the member records.
-  bool met_a_ttl_ = false;
 
   std::optional<Coverage> covered_;  // By the last complete sweep.
 
   // The sweep that is under way.
   std::optional<Coverage> covering_;  // Empty between sweeps.
-  std::optional<RegisteredNodes> registered_;
   std::string listed_up_to_;
   bool has_more_names_ = false;
   std::deque<std::string> names_;

@@ -1,6 +1,5 @@
 #include "core/repair/detect/total_loss.h"
 
-#include "core/catalog/registrar.h"
 #include "core/repair/context/questions.h"
 #include "core/repair/tuning.h"
 #include "wire/extent.h"
@@ -11,13 +10,13 @@ namespace {
 // Checks the extents one at a time, the latest first.
 class TotalLoss : public Operation {
  public:
-  TotalLoss(RepairContext& ctx, ManifestRead read, const RegisteredNodes& registered,
-            std::function<void(bool)> done)
-      : ctx_(ctx), read_(std::move(read)), registered_(registered), done_(std::move(done)) {
+  TotalLoss(RepairContext& ctx, ManifestRead read, std::function<void(bool)> done)
+      : ctx_(ctx), read_(std::move(read)), done_(std::move(done)) {
     for (const wire::Extent& extent : read_.manifest->extents()) extents_.push_back(&extent);
     // The owner may have rolled to one of these without telling etcd (R6).
     for (const auto& successor : read_.manifest->successors()) extents_.push_back(&successor);
-    ask_the_slots();
+    step_ = ctx_.manifests.departures().catch_up_with(nodes_of(*read_.manifest), read_.changed_at,
+                                                      [this] { ask_the_slots(); });
   }
 
  private:
@@ -35,15 +34,9 @@ class TotalLoss : public Operation {
     step_ = ask_all(ctx_, questions_, kTotalLossReplyTimeout, [this](auto& all) { judge(all); });
   }
 
-  // This node's member list may lag, so absence from it proves nothing. The member records in etcd,
-  // read no earlier than the manifest, include every member that the manifest names.
-  bool is_gone_for_good(NodeId node) const {
-    return !ctx_.membership.find(node) && !registered_.nodes.contains(node) &&
-           registered_.as_of >= read_.changed_at;
-  }
-
   void add_question(int slot, NodeId node) {
-    if (is_gone_for_good(node)) return;
+    if (node == NodeId{}) return;  // The slot is vacant.
+    if (ctx_.manifests.departures().has_left(node, read_.changed_at)) return;
     ++unaccounted_[slot];
     if (!ctx_.membership.is_up(node)) return;
     wire::Request request;
@@ -69,7 +62,6 @@ class TotalLoss : public Operation {
 
   RepairContext& ctx_;
   const ManifestRead read_;
-  const RegisteredNodes& registered_;
   std::function<void(bool)> done_;
   std::vector<const wire::Extent*> extents_;  // Those not yet proven lost.
   std::vector<int> unaccounted_;              // By slot: how many of its nodes may still have it.
@@ -79,26 +71,8 @@ class TotalLoss : public Operation {
 
 }  // namespace
 
-// The member records in etcd do not show that a node has taken another's address, or that a
-// forgotten node has returned. So the member list decides for the nodes that it knows.
-Pending read_registered_nodes(Catalog& catalog, const Membership& membership,
-                              Callback<RegisteredNodes> done) {
-  return read_member_records(catalog, [&membership, done](const Result<MemberRecords>& all) {
-    if (!all) return done(all.error());
-    RegisteredNodes registered{.as_of = all->as_of};
-    for (const wire::Member& member : all->members) {
-      const NodeId node{member.node()};
-      const KnownMember* known = membership.member_list().find_name(member.name());
-      const bool is_gone = known && known->id() == node ? known->replaced : member.forgotten();
-      if (!is_gone) registered.nodes.insert(node);
-    }
-    done(std::move(registered));
-  });
-}
-
-Pending prove_total_loss(RepairContext& ctx, ManifestRead read, const RegisteredNodes& registered,
-                         std::function<void(bool)> done) {
-  return std::make_unique<TotalLoss>(ctx, std::move(read), registered, std::move(done));
+Pending prove_total_loss(RepairContext& ctx, ManifestRead read, std::function<void(bool)> done) {
+  return std::make_unique<TotalLoss>(ctx, std::move(read), std::move(done));
 }
 
 }  // namespace shardkeep::repair

@@ -12,12 +12,10 @@ namespace shardkeep::repair {
 
 using wire::Reply;
 
-Evictor::Evictor(RepairContext& ctx, Catalog& catalog)
-    : ctx_(ctx),
-      catalog_(catalog),
-      idle_(ctx),
-      subscription_(
-          ctx.cache.on_change([this](const std::string& session) { on_manifest(session); })) {}
+Evictor::Evictor(RepairContext& ctx)
+    : ctx_(ctx), idle_(ctx), subscription_(ctx.cache.on_change([this](const std::string& session) {
+        on_manifest(session);
+      })) {}
 
 void Evictor::on_manifest(const std::string& session) {
   idle_.on_manifest(session);
@@ -199,7 +197,7 @@ void Evictor::begin_deletion(const std::string& session, const IdleSession& idle
   const ManifestRead& read = *ctx_.cache.find(session);
   attempt.step =
       idle_.is_long_lost(idle) && !has_a_majority(*read.manifest, ctx_.membership)
-          ? delete_remains(ctx_, catalog_, records_, read, end)
+          ? delete_remains(ctx_, read, end)
           : delete_if_idle(ctx_, view_of(ctx_, read), idle.mark, idle_.least_time(), end);
   attempt.deadline = ctx_.runtime.clock.after(kPassCatalogTimeout, [end] {
     end(Error{ErrorCode::kUnavailable, "etcd does not answer"});

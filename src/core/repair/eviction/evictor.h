@@ -17,7 +17,7 @@ namespace shardkeep::repair {
 
 class Evictor {
  public:
-  Evictor(RepairContext& ctx, Catalog& catalog);
+  explicit Evictor(RepairContext& ctx);
 
   void on_accept(const std::string& session) { idle_.on_accept(session); }
   void on_touch(const std::string& session) { idle_.on_touch(session); }
@@ -57,9 +57,7 @@ class Evictor {
   void on_deletion(const std::string& session, SessionId id, const Status& spared);
 
   RepairContext& ctx_;
-  Catalog& catalog_;
   IdleSessions idle_;
-  KnownRecords records_;
   std::map<std::string, Pending> requests_;   // To stewards.
   std::map<std::string, Attempt> deletions_;  // As a steward, or of remains.
   // For sessions that were lately evicted, the time by which all their holders should have freed

@@ -2,24 +2,14 @@
 // that majority, so what a power cut has left on the other nodes would fill them for ever.
 #pragma once
 
-#include <optional>
-
-#include "core/repair/detect/total_loss.h"
+#include "core/repair/context/repair_context.h"
 
 namespace shardkeep::repair {
 
-// etcd's member records, which all deletions share until the members change.
-struct KnownRecords {
-  std::optional<RegisteredNodes> registered;
-  uint64_t members_version = 0;
-};
-
-// A vote is lost if its node says so itself, or has been forgotten or replaced. So many must be
-// lost that neither the open extent nor a reserved successor can have a majority again. Nobody can
-// then use the session unless its manifest or one of those members' records changes, and the
-// manifest is deleted only if none has. Ends with kNotFound if it was. `records` outlives the
-// operation.
-[[nodiscard]] Pending delete_remains(RepairContext& ctx, Catalog& catalog, KnownRecords& records,
-                                     ManifestRead read, std::function<void(const Status&)> done);
+// So many slots must be gone (R8) that neither the open extent nor a reserved successor can have a
+// majority again. Nobody can then use the session unless its manifest changes, and the manifest is
+// deleted only if it has not. Ends with kNotFound if it was.
+[[nodiscard]] Pending delete_remains(RepairContext& ctx, ManifestRead read,
+                                     std::function<void(const Status&)> done);
 
 }  // namespace shardkeep::repair
