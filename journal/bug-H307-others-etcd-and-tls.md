@@ -9,13 +9,15 @@
 | A refused compaction filled etcd unseen | Its error was dropped | An alarm, and a retry every 10 s so that the alarm ends |
 | A proxy could not route to etcd | No server name was sent | It is, unless the host is an address |
 | An intermediate in `ca.pem` failed | OpenSSL wants a root by default | Whatever `ca.pem` has is trusted |
-| A host's `MaxProtocol` or `SignatureAlgorithms` broke all handshakes | Only some settings were overridden | So are those, the security level, and a host's `VerifyCAFile`, which replaced `ca.pem` |
+| A host's `MaxProtocol` or `SignatureAlgorithms` broke all handshakes | Only some settings were overridden | So are those, `Protocol` and the security level |
 | Keys with a byte order mark or CRLF were refused | Three readers of small files | One, which drops the mark and names UTF-16 as the cause |
 | `1.5GiB` was refused | CLI11 parses sizes as integers | Our own parser. It refuses a comma, since `1,500` is ambiguous |
 | A node listened on 127.0.1.1, and was ready | Debian's hosts file gives that to the machine's name | It refuses a name that means loopback. `status` also names a node that was left at the default address |
 
 **Options that lost** (reasoned). Not loading `openssl.cnf` would cover every setting at once, but a client shares OpenSSL with its application. Listening on all
 addresses when the name means loopback would open interfaces that nobody named. Passing over a member of etcd that refuses, without an alarm, is kept while another member serves.
+
+**A wrong guess** was that a host's `VerifyCAFile` replaces `ca.pem`. Its test passed without the fix, so both were removed.
 
 **Helm 4's `--wait`** was checked by reading Helm 4.3.2 and cli-utils 1.2.2, and not by a run. It waits for a DaemonSet's pods to be updated whatever its strategy, and has no annotation that exempts one.
 `--wait=legacy` skips a DaemonSet with `OnDelete`. A job in the chart that runs update-racks would end the wait, but it needs the right to delete pods, and would roll even an upgrade that must

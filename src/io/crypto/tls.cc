@@ -48,8 +48,6 @@ void undo_the_hosts_policy(SSL_CTX* context) {
   SSL_CTX_clear_options(context, SSL_OP_NO_TLSv1_3);
   SSL_CTX_set_security_level(context, kSecurityLevel);
   accept_the_usual_signatures(context);
-  // This would take the place of ca.pem.
-  SSL_CTX_set0_verify_cert_store(context, nullptr);
 }
 
 void set_policy(SSL_CTX* context) {

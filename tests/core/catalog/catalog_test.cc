@@ -23,10 +23,14 @@ struct CatalogTest : ClusterTest {
   }
 };
 
-TEST_F(CatalogTest, NodesThatFoundAClusterAtOnceAgreeOnItsId) {
-  EXPECT_NE(catalog(0).stamp().cluster, ClusterId{});
-  EXPECT_EQ(catalog(0).stamp().cluster, catalog(1).stamp().cluster);
-  EXPECT_EQ(catalog(0).stamp().cluster, catalog(2).stamp().cluster);
+TEST_F(CatalogTest, OfTwoFoundingsUnderOneNameTheFirstHoldsHoweverOftenEitherIsSent) {
+  Founding first{"contested", ClusterId{1}};
+  first.settings.set_tolerance(2);
+  const Founding second{"contested", ClusterId{2}};
+  for (int copy = 0; copy < 2; ++copy) {
+    EXPECT_EQ(first.outcome(etcd.commit(first.txn()))->tolerance(), 2);
+    EXPECT_TRUE(second.outcome(etcd.commit(second.txn())).is(ErrorCode::kExists));
+  }
 }
 
 TEST_F(CatalogTest, AnyThreeFrozenMembersCostMilliseconds) {
