@@ -23,4 +23,4 @@ addresses when the name means loopback would open interfaces that nobody named. 
 `--wait=legacy` skips a DaemonSet with `OnDelete`. A job in the chart that runs update-racks would end the wait, but it needs the right to delete pods, and would roll even an upgrade that must
 stop all nodes. So the guide gives the flag.
 
-**Tests.** `test_etcd_and_tls_of_others.py` and `test_files_and_sizes.py`.
+**Tests.** `test_etcd_and_tls_of_others.py`, `test_files_and_sizes.py` and `CatalogTest.ARefusedCompaction*`. Of etcd 3.4.23, 3.6.4 and 3.7.5, only the last refused a compaction.

@@ -33,6 +33,32 @@ TEST_F(CatalogTest, OfTwoFoundingsUnderOneNameTheFirstHoldsHoweverOftenEitherIsS
   }
 }
 
+TEST_F(CatalogTest, ARefusedCompactionIsAnAlarmUntilEtcdAllowsIt) {
+  struct Strict : Kv {
+    Strict(Kv& member, Clock& clock) : member(member), clock(clock) {}
+    Pending txn(const KvTxn& txn, Callback<KvReply> done) override { return member.txn(txn, done); }
+    Pending compact(Revision before, Callback<Ok> done) override {
+      if (!refuses) return member.compact(before, done);
+      const Error error{ErrorCode::kUnavailable, fmt::format("etcd{}: denied", kRefusal)};
+      return clock.after(1ms, [done, error] { done(error); });
+    }
+    Kv& member;
+    Clock& clock;
+    bool refuses = true;
+  };
+  sim::Process& process = nodes[0]->process;
+  Strict strict(*nodes[0]->kvs[0], process.runtime().clock);
+  Catalog own(process.runtime(), {&strict}, "test", catalog().stamp());
+  etcd.fill();
+  EXPECT_FALSE(await<Ok>([&](auto done) { return own.try_a_write(done); }));
+  etcd.make_room();
+  world.run_for(1min);
+  EXPECT_NE(own.compaction_alarm().find("denied"), std::string::npos);
+  strict.refuses = false;
+  world.run_for(1min);
+  EXPECT_EQ(own.compaction_alarm(), "");
+}
+
 TEST_F(CatalogTest, AnyThreeFrozenMembersCostMilliseconds) {
   ASSERT_TRUE(append());
   for (int first = 0; first < 3 * etcd.size(); ++first) {
