@@ -1,15 +1,16 @@
 """Which threads this worker has open, and when it takes one over.
 
 A read does not change the owner. The first write resumes the session, and so fences its old owner.
-Ownership only makes writes atomic. Whether a write may be made at all is decided in _lineage.py.
+Ownership only makes writes atomic. Whether a write may be made at all is decided in _runs.py.
 """
 
+import functools
+import gc
 import itertools
 import random
 import threading
 import time
 import weakref
-from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import TypeVar
@@ -26,8 +27,8 @@ from .. import (
     Session,
     Unavailable,
 )
-from .._arguments import Seconds
-from ._records import Records
+from .._arguments import Seconds, milliseconds
+from ._log import Log
 from ._thread import Pruned, Thread
 
 T = TypeVar("T")
@@ -40,64 +41,152 @@ _TRIES = 3
 # write goes on trying for this long, after random pauses that grow with the time that it has taken.
 _CONTEST_S = 10
 _LONGEST_PAUSE_S = 1
+_LOOK_AT_THE_COLLECTOR_S = 0.5
 _RANDOM = random.SystemRandom()  # Workers may have seeded the shared generator alike.
 
 
-class Hold:
-    """This worker's handle on one thread, if it has one. It serves one call at a time."""
+class Handle:
+    """A handle on a thread's session, if one is open, and its view. It serves one call at a time."""
 
     def __init__(self, client: Client, name: str, ttl: Seconds | None):
+        self.lock = threading.Lock()
+        self.thread: Thread | None = None
+        self.is_owner = False
         self._client = client
         self._name = name
         self._ttl = ttl
-        self._lock = threading.Lock()
-        self._thread: Thread | None = None
-        self._is_owner = False
+        self._last: Log | None = None  # The next view keeps the headers that it has read.
+
+    def view(self, session: Session) -> Thread:
+        self.thread = Thread(log := Log(session, self._last))
+        self._last = log
+        return self.thread
+
+    def drop(self) -> None:
+        self.thread, self.is_owner = None, False
+
+    def catch_up(self, *, touch: bool = False) -> Thread | None:
+        if self.thread:
+            try:
+                (log := self.thread.log).session.refresh()
+                return self.thread if len(log.session) == len(log.sizes) else self.view(log.session)
+            except (Fenced, NotFound, Lost, LostForNow):
+                self.drop()  # These concern its session, and the name may be another's by now.
+        with suppress(NotFound):
+            return self.view(self._client.open(self._name, touch=touch))
+        return None
+
+    def own(self, *, create: bool) -> Thread | None:
+        if not self.is_owner:
+            self.drop()
+            if session := self._resume(create):
+                self.view(session)
+                self.is_owner = True
+                self.clear_up()
+        return self.thread
+
+    def clear_up(self) -> None:
+        """Frees what a failed write has left."""
+        if self.thread and (leftovers := self.thread.leftovers()):
+            self.thread.log.sweep(leftovers)
+            self.view(self.thread.log.session)
+
+    def _resume(self, create: bool) -> Session | None:
+        """A create that is in doubt made at most an empty session, which the next resume finds."""
+        for _ in range(_TRIES):
+            with suppress(NotFound):
+                return self._client.resume(self._name)
+            if not create:
+                return None
+            with suppress(Exists, InDoubt):
+                return self._client.create(self._name, ttl=self._ttl)
+        raise Unavailable(f"'{self._name}' could not be created: see `shardkeep status`")
+
+    def keep_alive(self) -> None:
+        """Counts as a use of the thread, under this saver's time to live. An owner needs no etcd."""
+        if self.is_owner:
+            self.catch_up()
+        if not self.is_owner:  # Only a new handle is sure to know the time to live.
+            self.drop()
+            self.catch_up(touch=bool(self._ttl))
+        if self.thread and not self._has_its_ttl(self.thread):
+            if thread := self.own(create=False):
+                self.set_ttl(thread)
+        elif self.thread and self.is_owner and self._ttl:
+            self.thread.log.session.truncate(len(self.thread.log.sizes))
+
+    def set_ttl(self, thread: Thread) -> None:
+        if not self._has_its_ttl(thread):
+            thread.log.session.set_ttl(self._ttl)
+
+    def _has_its_ttl(self, thread: Thread) -> bool:
+        stored = round((thread.log.session.options.ttl or 0) * 1000)
+        return stored == milliseconds(self._ttl or 0, "ttl")
+
+
+def _is_collecting() -> bool:
+    """Python starts no collection of garbage while another is under way."""
+    before = gc.get_stats()[0]["collections"]
+    return gc.isenabled() and gc.collect(0) == 0 and gc.get_stats()[0]["collections"] == before
+
+
+class Hold:
+    """This worker's access to one thread."""
+
+    def __init__(self, client: Client, name: str, ttl: Seconds | None):
+        self._client = client
+        self.name = name
+        self._new_handle = functools.partial(Handle, client, name, ttl)
+        self._handle = self._new_handle()
 
     @property
     def is_owner(self) -> bool:
-        return self._is_owner
+        return self._handle.is_owner
 
-    def read(self, look: Callable[[Thread | None], T]) -> T:
-        """Looks at the thread as it is now, or at None if there is none.
+    @contextmanager
+    def _turn(self) -> Iterator[Handle]:
+        """The collector may stop a call that has the handle, to close a stream that was left. That
+        waits for the stream's saves, so they take a new handle, as another worker would."""
+        while not (handle := self._handle).lock.acquire(timeout=_LOOK_AT_THE_COLLECTOR_S):
+            if _is_collecting() and self._handle is handle:
+                self._handle = self._new_handle()
+        try:
+            yield handle
+        except BaseException:
+            handle.drop()  # It may have ended for good, and only a new one can tell how far it got.
+            raise
+        finally:
+            handle.lock.release()
 
-        Another worker may take the thread over, prune it or delete it meanwhile. The look then
+    def read(self, find: Callable[[Thread | None], U], load: Callable[[U], T]) -> T:
+        """`find` looks at the index as it is now. Other calls go on during `load`, which may wait.
+
+        Another worker may take the thread over, prune it or delete it meanwhile. The read then
         begins again with a read-only handle, which cannot be fenced.
         """
-        with self._lock:
-            for _ in range(_TRIES):
-                self._catch_up()
-                try:
-                    return look(self._thread)
-                except Pruned:
-                    raise
-                except (Fenced, NotFound):
-                    self._drop()
-        raise Unavailable(f"'{self._name}' kept being pruned or deleted while it was read")
-
-    def read_unlocked(self, find: Callable[[Thread], U | None], load: Callable[[U], T]) -> T | None:
-        """As `read`, but lets other calls go on during `load`, which may wait for a lost block."""
         for _ in range(_TRIES):
-            thread, found = self.read(lambda thread: (thread, thread and find(thread)))
+            with self._turn() as handle:
+                found = find(thread := handle.catch_up())
             try:
-                return load(found) if found else None
+                return load(found)
+            except Pruned:
+                raise
             except (Fenced, NotFound):
-                with self._lock:
-                    if self._thread is thread:
-                        self._drop()
-        raise Unavailable(f"'{self._name}' kept being pruned or deleted while it was read")
+                with self._turn() as handle:
+                    if handle.thread is thread:
+                        handle.drop()
+        raise Unavailable(f"'{self.name}' kept being pruned or deleted while it was read")
 
-    def touch(self) -> None:
-        """Counts as a use of the thread. An owner needs no etcd for that."""
-        with self._lock:
-            if self._thread and self._is_owner:
-                with suppress(Fenced, InDoubt), self._dropping_on_error():
-                    return self._thread.records.session.truncate(self._thread.records.blocks())
-            with suppress(NotFound):
-                self._client.open(self._name, touch=True).close()
+    def look(self, load: Callable[[Thread | None], T]) -> T:
+        """As `read`, for what records that are added meanwhile do not change."""
+        return self.read(lambda thread: thread, load)
+
+    def keep_alive(self) -> None:
+        with suppress(Fenced, InDoubt), self._turn() as handle:  # Another worker is using it then.
+            handle.keep_alive()
 
     def write(
-        self, change: Callable[[Thread], None], is_allowed: Callable[[Thread | None], bool]
+        self, is_allowed: Callable[[Thread | None], bool], change: Callable[[Thread], None]
     ) -> None:
         """Makes a change that is harmless to repeat, or raises Fenced if it is not allowed.
 
@@ -105,18 +194,18 @@ class Hold:
         gets in between, the change is fenced, and the test is made again.
         """
         doubt = None
-        with self._lock:
+        with self._turn() as handle:
             began = time.monotonic()
             for tries in itertools.count(1):
                 try:
-                    if self._write_once(change, is_allowed):
+                    if _write_once(handle, is_allowed, change):
                         return
                     break
                 except Error as error:
-                    if isinstance(error, InDoubt):
-                        doubt = error
+                    handle.drop()
+                    doubt = error if isinstance(error, InDoubt) else doubt
                     spent = time.monotonic() - began
-                    # A rival may also erase a record that the test or the change is reading.
+                    # A rival may also erase a record that the change is reading.
                     is_contest = isinstance(error, Fenced | InDoubt | NotFound)
                     if not is_contest or (tries >= _TRIES and spent > _CONTEST_S):
                         # An earlier try may have taken effect, whatever became of this one.
@@ -126,101 +215,62 @@ class Hold:
                     if tries > 1:
                         time.sleep(_RANDOM.uniform(0, min(spent, _LONGEST_PAUSE_S)))
         raise Fenced(
-            f"'{self._name}' has moved on, or was pruned or deleted, since this run read it: "
+            f"'{self.name}' has moved on, or was pruned or deleted, since this run read it: "
             "invoke the graph again to go on from its latest checkpoint"
         )
 
-    def edit(self, change: Callable[[Thread], None], *, create: bool = False) -> None:
+    def edit(self, change: Callable[[Handle, Thread], T], *, create: bool = False) -> T | None:
         """Makes a change that is no part of a run, whoever owned the thread."""
-        with self._lock:
-            self._catch_up()
-            if self._thread or create:
-                with self._dropping_on_error():
-                    change(self._as_owner())
+        with self._turn() as handle:
+            if handle.is_owner:
+                handle.catch_up()
+            thread = handle.own(create=create)
+            return change(handle, thread) if thread else None
 
     def delete(self) -> None:
-        with self._lock, suppress(NotFound):
-            self._drop()
-            self._client.delete(self._name)
+        with self._turn() as handle, suppress(NotFound):
+            handle.drop()
+            self._client.delete(self.name)
 
-    def _write_once(
-        self, change: Callable[[Thread], None], is_allowed: Callable[[Thread | None], bool]
-    ) -> bool:
-        with self._dropping_on_error():
-            # Only an up-to-date view may refuse. It is asked before the resume as well, so that a
-            # stale run does not disturb the worker that has replaced it.
-            if not (self._is_owner and is_allowed(self._thread)):
-                self._catch_up()
-                if not is_allowed(self._thread):
-                    return False
-            thread = self._as_owner()
-            if allowed := is_allowed(thread):
-                change(thread)
-            return allowed
 
-    @contextmanager
-    def _dropping_on_error(self) -> Iterator[None]:
-        """The handle may have ended for good, and only a new one can tell how far a change got."""
-        try:
-            yield
-        except BaseException:
-            self._drop()
-            raise
-
-    def _as_owner(self) -> Thread:
-        if not (self._thread and self._is_owner):
-            self._thread, self._is_owner = Thread(Records(self._resume_or_create())), True
-            self._thread.records.drop_unfinished()
-        return self._thread
-
-    def _resume_or_create(self) -> Session:
-        """A create that is in doubt made at most an empty session, which the next resume finds."""
-        for _ in range(_TRIES):
-            with suppress(NotFound):
-                return self._client.resume(self._name)
-            with suppress(Exists, InDoubt):
-                return self._client.create(self._name, ttl=self._ttl)
-        raise Unavailable(f"'{self._name}' could not be created: see `shardkeep status`")
-
-    def _catch_up(self) -> None:
-        if self._thread:
-            # These concern the handle's session, and the name may belong to another by now.
-            with suppress(Fenced, NotFound, Lost, LostForNow), self._dropping_on_error():
-                return self._thread.refresh()
-        self._thread = self._observe()
-
-    def _observe(self) -> Thread | None:
-        try:
-            return Thread(Records(self._client.open(self._name)))
-        except NotFound:
-            return None
-
-    def _drop(self) -> None:
-        self._thread, self._is_owner = None, False
+def _write_once(
+    handle: Handle, is_allowed: Callable[[Thread | None], bool], change: Callable[[Thread], None]
+) -> bool:
+    # Only an up-to-date view may refuse. It is asked before the resume as well, so that a stale run
+    # does not disturb the worker that has replaced it.
+    if not (handle.is_owner and is_allowed(handle.thread)) and not is_allowed(handle.catch_up()):
+        return False
+    thread = handle.own(create=is_allowed(None))
+    if not (thread and is_allowed(thread)):
+        return False
+    handle.set_ttl(thread)
+    try:
+        change(thread)
+    except Pruned:
+        return False
+    except (Fenced, InDoubt, Unavailable):
+        raise  # The next owner clears up.
+    except Exception:
+        with suppress(Error):  # A value that was refused as Full must not keep the cluster full.
+            handle.view(thread.log.session)
+            handle.clear_up()
+        raise
+    return True
 
 
 class Holds:
-    """Keeps the most recently used threads open, and any that are in use."""
+    """Keeps the most recently used threads open, and any that are in use.
+
+    It has no lock, for the reason that `Hold._turn` gives. Two holds of one thread would only
+    fence each other's handles.
+    """
 
     def __init__(self, client: Client, ttl: Seconds | None, limit: int):
-        self._client = client
-        self._ttl = ttl
-        self._limit = limit
-        self._lock = threading.Lock()
-        self._alive: weakref.WeakValueDictionary[str, Hold] = weakref.WeakValueDictionary()
-        self._recent: OrderedDict[str, Hold] = OrderedDict()
-
-    def __getitem__(self, name: str) -> Hold:
-        with self._lock:
-            hold = self._alive.get(name) or Hold(self._client, name, self._ttl)
-            self._alive[name] = self._recent[name] = hold
-            self._recent.move_to_end(name)
-            if len(self._recent) > self._limit:
-                self._recent.popitem(last=False)
-            return hold
+        alive = self._alive = weakref.WeakValueDictionary[str, Hold]()
+        self.get: Callable[[str], Hold] = functools.lru_cache(limit)(
+            lambda name: alive.setdefault(name, Hold(client, name, ttl))
+        )
 
     def is_owned(self, name: str) -> bool:
         """If so, the next call on it will probably not need etcd."""
-        with self._lock:
-            hold = self._alive.get(name)
-            return bool(hold and hold.is_owner)
+        return bool((hold := self._alive.get(name)) and hold.is_owner)

@@ -1,72 +1,171 @@
-"""Lets a run or an update begin only after the checkpoints that LangGraph has queued before it.
+"""Lets a run begin only after the saves that LangGraph has queued for earlier runs of its thread.
 
-By default LangGraph stores checkpoints in the background, and streams an interrupt without waiting
-for them. Whoever answers at once would read an older state, and then be fenced by those writes.
+LangGraph streams an interrupt without waiting until it is stored, and goes on saving a stream that
+was left. Whoever begins at once would read an older state, and give its answer to an older question.
 
-LangGraph does not show its queue to a saver. So the loop of each run is taken from the stack at its
-first read. If a later LangGraph hides it, nothing waits, which costs an error but no wrong state.
+LangGraph shows a saver no queue, so this file alone looks at its loop. It only delays or refuses
+runs, and the rule of _runs.py holds without it. If a later LangGraph hides the loop, runs on one
+saver are to each other as those of two processes.
 """
 
 import asyncio
+import inspect
 import threading
 import time
 import weakref
-from collections.abc import Iterator
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, suppress
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
+from langgraph.checkpoint.serde.types import INTERRUPT
 
-from ._runs import CALLING_UPDATE, IN_A_RUN, IN_A_TASK, calling_update, entering_loop
+from .. import Unavailable
+from ._runs import Run, runtime_of
 
 _PAUSE_S = 0.002
+# asyncio takes several turns of its loop to close a stream that was left, which queues more saves.
+_TURNS_TO_CLOSE = 20
 
 
-def _can_end(save: Any, is_blocking: bool) -> bool:
-    """A task of asyncio needs its event loop, which may have stopped, or be blocked by the wait."""
-    if not isinstance(save, asyncio.Future):
-        return True
+def _entering_loop() -> Any:
+    """LangGraph's loop for the graph whose first read this call is, or None."""
+    frame = inspect.currentframe()
+    while frame:
+        is_entering = frame.f_code.co_name in ("__enter__", "__aenter__")
+        if is_entering and hasattr(loop := frame.f_locals.get("self"), "checkpoint_config"):
+            return loop
+        frame = frame.f_back
+    return None
+
+
+def _caller() -> asyncio.Task[Any] | threading.Thread:
     with suppress(RuntimeError):  # This thread runs no event loop.
-        if is_blocking and save.get_loop() is asyncio.get_running_loop():
-            return False
-    return save.get_loop().is_running()
+        return asyncio.current_task() or threading.current_thread()
+    return threading.current_thread()
+
+
+class _Queue:
+    """The saves of one run that has not ended, with those of its subgraphs."""
+
+    def __init__(self, *, is_blocking: bool):
+        self.loops: list[weakref.ref[Any]] = []
+        self.tried: set[str] = set()  # The tasks whose writes have been stored, or have failed.
+        self.stored: set[str] = set()
+        self.askers: set[str] = set()  # Those whose subgraphs have asked, and which will so too.
+        self.is_heeded = False  # Its caller has acted on a question.
+        self.is_followed = False
+        self._caller = weakref.ref(_caller())
+        self._events = None if is_blocking else asyncio.get_running_loop()
+
+    def _loops(self) -> list[Any]:
+        return [loop for ref in self.loops.copy() if (loop := ref())]
+
+    def questions(self) -> set[str]:
+        """The tasks that have raised an interrupt in this run."""
+        return self.askers | {
+            task
+            for loop in self._loops()
+            for task, channel, _ in list(getattr(loop, "checkpoint_pending_writes", ()))
+            if channel == INTERRUPT and task in getattr(loop, "_written_task_ids", ())
+        }
+
+    def pauses(self, *, is_blocking: bool) -> Iterator[float]:
+        """Goes on until what is queued now has been saved."""
+        saves, tasks, is_eager = [], set(), False
+        for loop in self._loops():
+            saves.append(getattr(loop, "_put_checkpoint_fut", None))  # It waits for earlier ones.
+            jobs = getattr(getattr(getattr(loop, "submit", None), "__self__", None), "tasks", {})
+            if self._events:  # Only there are nodes marked, as jobs that can be cancelled.
+                saves += [job for job, (is_node, *_) in jobs.copy().items() if not is_node]
+            if getattr(loop, "durability", "exit") != "exit":
+                tasks |= getattr(loop, "_written_task_ids", set())
+                is_eager = True
+        while self.loops and self._can_go_on(is_blocking):
+            awaited = tasks | self.askers if is_eager else tasks
+            if awaited <= self.tried and all(save.done() for save in saves if save):
+                return
+            yield _PAUSE_S
+
+    def _can_go_on(self, is_blocking: bool) -> bool:
+        """Its event loop may have stopped, or be blocked by the wait."""
+        with suppress(RuntimeError):  # This thread runs no event loop.
+            if is_blocking and self._events is asyncio.get_running_loop():
+                return False
+        return not self._events or self._events.is_running()
+
+    def is_left(self) -> bool:
+        """Whether its caller has gone, or is the one that now begins another run."""
+        caller = self._caller()
+        if caller is None or caller is _caller():
+            return True
+        if isinstance(caller, threading.Thread):
+            return not caller.is_alive()
+        return caller.done() or caller.cancelling() > 0
 
 
 class Queues:
-    """The queues of the runs that use one saver."""
+    """Those of one saver. It has no lock, since the collector may close a stream at any moment."""
 
     def __init__(self, longest_wait_s: float):
         self._longest_wait_s = longest_wait_s
-        self._lock = threading.Lock()
-        self._thread_ids: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
-        self._raised: weakref.WeakKeyDictionary[Any, list[object]] = weakref.WeakKeyDictionary()
+        self._of: dict[Run, _Queue] = {}
 
-    def preceded_a_run(self, interrupt: object) -> bool:
-        """Whether this very interrupt had been raised when another run or an update began."""
-        with self._lock:
-            return any(one is interrupt for raised in self._raised.values() for one in raised)
+    def pauses(self, run: Run, *, is_blocking: bool) -> Iterator[float]:
+        """Yields the seconds to sleep before a read."""
+        loop = _entering_loop() if run.is_a_graphs else None
+        if run.version is None and (loop or run.is_an_update):
+            earlier = {
+                it: its for it, its in self._of.copy().items() if it.thread_id == run.thread_id
+            }
+            yield from [0] * _TURNS_TO_CLOSE if earlier and not is_blocking else ()
+            deadline = time.monotonic() + self._longest_wait_s
+            for queue in earlier.values():
+                for pause in queue.pauses(is_blocking=is_blocking):
+                    if time.monotonic() > deadline:
+                        break
+                    yield pause
+            self._follow(earlier, loop)
+            if loop:
+                self._of[run] = _Queue(is_blocking=is_blocking)
+                end = weakref.finalize(loop, self._end, run)
+                getattr(loop, "stack", ExitStack()).callback(end)
+        if loop and (own := self._of.get(run)):
+            own.loops = [ref for ref in own.loops if ref()] + [weakref.ref(loop)]
 
-    def pauses(self, config: RunnableConfig, *, is_blocking: bool) -> Iterator[float]:
-        """Yields the seconds to sleep before a read, until what is queued now has been stored."""
-        keys = config["configurable"]
-        thread_id = str(keys["thread_id"])
-        loop = entering_loop() if IN_A_RUN in keys else None
-        # An update that has moved to another thread has waited before it did.
-        if loop is None and (CALLING_UPDATE.get() or not calling_update()):
-            return
-        with self._lock:
-            others = [other for other, its in self._thread_ids.items() if its == thread_id]
-            if loop is not None:
-                self._thread_ids[loop] = thread_id
-        if IN_A_TASK in keys:
-            return
-        for other in others:
-            writes = list(getattr(other, "checkpoint_pending_writes", ()))
-            with self._lock:
-                self._raised[other] = [write[2] for write in writes if write[1] == "__interrupt__"]
-        # Each save waits for the one before it, so the newest stands for them all.
-        saves = [save for other in others if (save := getattr(other, "_put_checkpoint_fut", None))]
-        deadline = time.monotonic() + self._longest_wait_s
-        for save in saves:
-            while not save.done() and _can_end(save, is_blocking) and time.monotonic() < deadline:
-                yield _PAUSE_S
+    def _follow(self, earlier: dict[Run, _Queue], loop: Any) -> None:
+        """What looks like an update may be only a read, which has no loop and ends no run."""
+        is_an_answer = getattr(getattr(loop, "input", None), "resume", None) is not None
+        for queue in earlier.values() if is_an_answer else ():
+            if not queue.is_followed and not queue.questions() <= queue.stored:
+                raise Unavailable(
+                    "the thread's latest question has not been stored, so the answer would go to "
+                    "another: read the stream that showed it to its end first"
+                )
+        for run, queue in earlier.items():
+            queue.is_heeded |= (is_an_answer or not loop) and bool(queue.questions())
+            if loop:
+                queue.is_followed = True
+                run.is_given_up |= queue.is_left()
+
+    def _end(self, run: Run) -> None:
+        self._of.pop(run).loops = []
+
+    def note_writes(
+        self,
+        run: Run,
+        config: RunnableConfig,
+        task: str,
+        writes: Sequence[tuple[str, Any]],
+        is_stored: bool,
+    ) -> None:
+        if queue := self._of.get(run):
+            around = getattr(runtime_of(config), "execution_info", None)
+            if around and any(channel == INTERRUPT for channel, _ in writes):
+                queue.askers.add(around.task_id)
+            queue.stored.update([task] * is_stored)
+            queue.tried.add(task)
+
+    def is_heeded(self, run: Run) -> bool:
+        """Whether an answer or an update has followed a question of this run."""
+        return bool((queue := self._of.get(run)) and queue.is_heeded)

@@ -1,154 +1,190 @@
-"""Tells one run of a graph from another, and says whether another has overtaken it.
+"""The one rule: a run may write only if nobody else has changed the thread since it read it.
 
-A run acts on the thread as it read it at its start. So it may write only while nobody else has
-stored a checkpoint or a task's writes since. That holds for its subgraphs too, and wherever it
-started, so a run that goes back on purpose is fenced like any other.
+Say that runs A and B both read a thread at version 7. A stores a task's writes, and now expects
+version 8. B still expects 7, so whatever it stores is refused, in a subgraph too. The same happens
+if the thread is deleted and begun again, since no two logs share a version. The test and the write
+are atomic, because both are made as the session's owner (_ownership.py).
 
-LangGraph gives a saver no identity of a run. So the run's first read leaves one in its config,
-which comes back with each write. A call of `update_state` reads and writes as a run does, and
-counts as one. Its config looks like that of any direct call, so it is known by its stack frame.
+A call of `update_state` is a run too. The version goes from the read to the writes in the config,
+which LangGraph hands back. A call that brings none, such as a direct call of `put`, is held to the
+only thing that it says of what it has read: its parent must be the head.
+
+Records that are inert do not count as changes: interrupts, errors, writes whose step is over, and
+erasures that leave the latest state as it is.
 """
 
-import inspect
 import secrets
-import weakref
-from collections import defaultdict
-from contextvars import ContextVar
+from collections.abc import Sequence
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
+from langgraph.checkpoint.base import CheckpointMetadata, get_checkpoint_id
+from langgraph.checkpoint.serde.types import ERROR, INTERRUPT
+from langgraph.runtime import Runtime
 
-from ._thread import Thread
+from ._log import Version, digest
+from ._thread import TOP, Origin, Thread
 
-# LangGraph sets this in the config of a run, and not in that of a direct call.
-IN_A_RUN = "__pregel_runtime"
-IN_A_TASK = "__pregel_task_id"
-# LangGraph leaves names with this prefix out of what it stores and streams.
+# In the config of a checkpoint that was read though it was not the head: the head at that time.
+HEAD_WHEN_READ = "__shardkeep_head_when_read"
+# Our own key. With this prefix, LangGraph leaves it out of the configs that it streams.
 _RUN = "__pregel_shardkeep_run"
-
-# The functions behind `update_state`, each with a closure that it makes anew for every call.
-_UPDATES = {"bulk_update_state": "perform_superstep", "abulk_update_state": "aperform_superstep"}
-
-# For a call that has moved to another thread, whose stack does not show the update.
-CALLING_UPDATE: ContextVar[object] = ContextVar("shardkeep_calling_update", default=None)
+# LangGraph fills these in for an update, and passes a direct call's config on as it is.
+_FILLED_IN = {"tags", "metadata", "callbacks", "recursion_limit"}
 
 
-def calling_update() -> object:
-    """An object that stands for the call of `update_state` which this call is part of, or None."""
-    frame = inspect.currentframe()
-    while frame:
-        closure = _UPDATES.get(frame.f_code.co_name)
-        if closure and (update := frame.f_locals.get(closure)):
-            return update
-        frame = frame.f_back
-    return CALLING_UPDATE.get()
+def namespace_of(config: RunnableConfig) -> str:
+    return str(config["configurable"].get("checkpoint_ns") or "")
 
 
-def entering_loop() -> Any:
-    """LangGraph's loop for the run whose first read this call is, or None."""
-    frame = inspect.currentframe()
-    while frame:
-        if frame.f_code.co_name in ("__enter__", "__aenter__"):
-            loop = frame.f_locals.get("self")
-            if hasattr(loop, "checkpoint_config"):
-                return loop
-        frame = frame.f_back
-    return None
+def runtime_of(config: RunnableConfig) -> Runtime[Any] | None:
+    """Only a graph that runs has one. It has `execution_info` inside a task, and so in a subgraph."""
+    return next((it for it in config["configurable"].values() if isinstance(it, Runtime)), None)
 
 
-def pass_on_to_subgraphs(config: RunnableConfig) -> None:
-    """LangGraph may have read with a copy of the config from which subgraphs get theirs."""
-    keys = config["configurable"]
-    if _RUN in keys and IN_A_TASK not in keys and (loop := entering_loop()):
-        loop.config["configurable"][_RUN] = keys[_RUN]
+def only_asks(writes: Sequence[tuple[str, Any]]) -> bool:
+    return all(channel == INTERRUPT for channel, _ in writes)
 
 
 class Run:
-    def __init__(self, runtime: Any, thread_id: str, thread: Thread | None):
-        self.id = secrets.token_hex(8)
-        self.runtime = runtime
+    """A run of a graph with all its subgraphs, an update, or one direct call."""
+
+    def __init__(self, thread_id: str, runtime: Runtime[Any] | None, *, is_an_update: bool = False):
         self.thread_id = thread_id
+        self.runtime = runtime
+        self.is_a_graphs = runtime is not None
+        self.is_an_update = is_an_update
+        self.id = secrets.token_hex(8) if runtime or is_an_update else ""
+        self.version: Version | None = None
+        self.origin_read: Origin | None = None
+        self.is_given_up = False  # Its caller has gone on to another run (_queues.py).
         self.has_written = False
-        self.left_behind: set[str | None] = set()  # The parents of its checkpoints.
         self.may_show = False  # A later run may have acted on what this one has written.
-        # The records of writes that it has read or stored, by the space and id of their checkpoint.
-        self.applies: defaultdict[tuple[str, str | None], set[range]] = defaultdict(set)
-        self._see(thread)
+        self._start: tuple[str, str] | None = None  # Until it has stored a checkpoint on it.
+        self._parents: set[str | None] = set()  # Of its checkpoints.
+        self._spaces: set[str] = set()  # Likewise.
 
-    def _see(self, thread: Thread | None) -> None:
-        self._blocks_seen = thread.records.blocks() if thread else 0
-        self._key_seen = next(reversed(thread.records.key_of.values()), None) if thread else None
-        self._copy_seen = thread.records.copy_name if thread else None
+    def note_read(self, version: Version, space: str, checkpoint_id: str | None) -> None:
+        if self.id and self.version is None:
+            self.version, self._start = version, (space, checkpoint_id) if checkpoint_id else None
 
-    @property
-    def is_an_update(self) -> bool:
-        return self.runtime is None
-
-    def note_write(self, thread: Thread, *, may_show: bool = True) -> None:
-        self._see(thread)
+    def note_write(self, thread: Thread) -> None:
         self.has_written = True
-        self.may_show |= may_show
+        if self.id:
+            self.version = thread.log.version
 
-    def is_overtaken(self, thread: Thread | None) -> bool:
-        if self._was_deleted(thread):
-            return True
-        # The run's own record can be among the new ones, if storing it ended in doubt.
-        return bool(thread and thread.last_run_since(self._blocks_seen) not in (None, self.id))
+    def note_checkpoint(self, thread: Thread, space: str, parent: str | None, id_: str) -> None:
+        if self.id and self.version is None:  # The first update of a thread, stored in doubt.
+            self.version = thread.log.version_at(thread.checkpoint(space, id_))
+        self._parents.add(parent)
+        self._spaces.add(space)
+        if self._start and self._start[0] == space:
+            self._start = None
 
-    def _was_deleted(self, thread: Thread | None) -> bool:
-        """A new thread of that name may be just as long, but it has other records."""
-        if not thread or self._blocks_seen > thread.records.blocks():
-            return self._blocks_seen > 0
-        records = thread.records
-        if self._blocks_seen and self._copy_seen != records.copy_name:
+    def has_gone_past(self, checkpoint_id: str) -> bool:
+        """If so, its next checkpoint has that step's writes in it."""
+        return checkpoint_id in self._parents
+
+    def is_current(self, thread: Thread | None) -> bool:
+        """The rule. A prune is inert, but may take the old checkpoint that a run went back to."""
+        if self.version is None:
             return True
-        if self._key_seen:
-            return self._key_seen not in records.by_key and not records.was_erased(self._key_seen)
-        return any(record.stop <= self._blocks_seen for record in records.key_of)
+        if self.is_given_up or (self._start and not (thread and thread.has(*self._start))):
+            return False
+        if thread is None:
+            return self.version.commits == 0
+        return thread.log.is_unchanged_since(self.version, but_by=self.id)
+
+    def may_store_checkpoint(
+        self, thread: Thread | None, config: RunnableConfig, metadata: CheckpointMetadata
+    ) -> bool:
+        keys, namespace, parent = (
+            config["configurable"],
+            namespace_of(config),
+            get_checkpoint_id(config),
+        )
+        space = digest(namespace)
+        head = thread.head(space) if thread else None
+        # LangGraph starts from nothing if it does not find the checkpoint that it is given. Only a
+        # copy, which is stored beside its original, can do without its parent.
+        base = parent or (keys.get("checkpoint_map") or {}).get(namespace)
+        is_a_copy = self.is_an_update and metadata.get("source") == "fork"
+        if base and not is_a_copy and not (thread and thread.has(space, base)):
+            return False
+        if self.version is None:
+            is_new_root = parent is None and not _FILLED_IN <= config.keys()
+            return is_new_root or head in (parent, keys.get(HEAD_WHEN_READ, parent))
+        # A node can lend its config to an update, which then counts as a part of the run.
+        is_in_line = head == parent or self.is_an_update or space != TOP or TOP not in self._spaces
+        return is_in_line and self.is_current(thread)
+
+    def may_store_writes(self, thread: Thread | None, space: str, base: str) -> bool:
+        """They may come before their checkpoint, or after the next, because LangGraph stores both
+        in the background. Nobody would read those on a checkpoint that has been erased."""
+        is_in_vain = self.id and thread and thread.was_pruned(space, base)
+        return not is_in_vain and self.is_current(thread)
+
+    def are_inert(self, base: str, writes: Sequence[tuple[str, Any]]) -> bool:
+        """A task that has only asked or failed runs again, whether or not that has been stored."""
+        return self.has_gone_past(base) or all(it in (INTERRUPT, ERROR) for it, _ in writes)
+
+
+class _Carrier(str):
+    """A string that brings a run along. Whatever stores or sends a config sees only the string."""
+
+    __slots__ = ("run", "runs")
+    run: Run
+    runs: "Runs"
+
+    def __reduce__(self) -> tuple[type[str], tuple[str]]:
+        return str, (str(self),)
+
+    def __deepcopy__(self, memo: object) -> "_Carrier":
+        return self
 
 
 class Runs:
-    """The runs of one saver. Each lives as long as its config does, or its update."""
+    """Tells the runs of one saver apart. Each lives as long as its configs do."""
 
-    def __init__(self) -> None:
-        self._by_control: weakref.WeakValueDictionary[tuple[int, str], Run]
-        self._by_control = weakref.WeakValueDictionary()
-        self._by_update: weakref.WeakKeyDictionary[object, Run] = weakref.WeakKeyDictionary()
-        self._all: weakref.WeakSet[Run] = weakref.WeakSet()
+    def of(self, config: RunnableConfig, *, may_begin: bool = False) -> Run:
+        keys: dict[str, Any] = config["configurable"]
+        thread_id, runtime = str(keys["thread_id"]), runtime_of(config)
+        if runtime is None:
+            is_an_update = _FILLED_IN <= config.keys()
+            # `get_state` may be given what an update has returned, and is no part of it.
+            earlier = self._carried(keys["thread_id"], thread_id)
+            if earlier and (is_an_update or not may_begin):
+                return earlier
+            return Run(thread_id, None, is_an_update=is_an_update)
+        # LangGraph may read with a copy of the keys, but its subgraphs always get this metadata.
+        places = keys, config.get("metadata", {})
+        for place in places:
+            run = self._carried(place.get(_RUN), thread_id)
+            if run and (runtime.execution_info or runtime is run.runtime):
+                return run
+        if not may_begin or namespace_of(config):  # The graph around this one has another saver.
+            return Run(thread_id, None)
+        run = Run(thread_id, runtime)
+        for place in places:
+            place[_RUN] = self._carrier(run.id, run)
+        return run
 
-    def note_read(self, config: RunnableConfig, thread: Thread | None) -> None:
-        """Begins a run, if this is the first read of one."""
-        keys = config["configurable"]
-        if update := calling_update():
-            self._by_update.setdefault(update, Run(None, str(keys["thread_id"]), thread))
-            return
-        if self.is_first_read(config):
-            run = keys[_RUN] = Run(keys[IN_A_RUN], str(keys["thread_id"]), thread)
-            self._by_control[_control_of(keys)] = run
-            self._all.add(run)
+    def thread_id_for(self, run: Run, given: Any) -> Any:
+        """For the configs that a call returns, which are all that an update hands back.
 
-    def is_first_read(self, config: RunnableConfig) -> bool:
-        """`of` cannot tell, because it may find an earlier run that had the same RunControl."""
-        keys = config["configurable"]
-        runtime, run = keys.get(IN_A_RUN), keys.get(_RUN)
-        if runtime is None or IN_A_TASK in keys:
-            return False
-        return not (run and run in self._all and run.runtime is runtime)
+        Each update begins by making its thread's id a plain string. So one that is given what an
+        earlier one has returned is a new run, which goes back on purpose.
+        """
+        if run.is_an_update:
+            return self._carrier(run.thread_id, run)
+        return str(given) if isinstance(given, _Carrier) else given
 
-    def of(self, config: RunnableConfig) -> Run | None:
-        keys = config["configurable"]
-        if update := calling_update():
-            own = self._by_update.get(update)
-            return own if own and own.thread_id == str(keys["thread_id"]) else None
-        if IN_A_RUN not in keys:
-            return None
-        run: Run | None = keys.get(_RUN)
-        if run and run in self._all and run.thread_id == str(keys["thread_id"]):
-            return run
-        # This is for a LangGraph whose loop `pass_on_to_subgraphs` does not find.
-        return self._by_control.get(_control_of(keys))
+    def _carrier(self, text: str, run: Run) -> _Carrier:
+        carrier = _Carrier(text)
+        carrier.run, carrier.runs = run, self
+        return carrier
 
-
-def _control_of(keys: dict[str, Any]) -> tuple[int, str]:
-    """A run shares its RunControl with its subgraphs, and keeps it alive."""
-    return id(getattr(keys[IN_A_RUN], "control", None)), str(keys["thread_id"])
+    def _carried(self, value: object, thread_id: str) -> Run | None:
+        if isinstance(value, _Carrier) and value.runs is self and value.run.thread_id == thread_id:
+            return value.run
+        return None

@@ -7,7 +7,15 @@ import functools
 import secrets
 import time
 import uuid
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Callable,
+    Coroutine,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+)
 from contextlib import contextmanager
 from itertools import islice
 from typing import Any, Concatenate, ParamSpec, TypeVar
@@ -24,35 +32,20 @@ from langgraph.checkpoint.base import (
     get_checkpoint_metadata,
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.types import INTERRUPT
 
-from .. import (
-    Client,
-    Error,
-    Exists,
-    Fenced,
-    InDoubt,
-    Invalid,
-    Lost,
-    LostForNow,
-    NotFound,
-    Unavailable,
-)
+from .. import Client, Error, Fenced, InDoubt, Invalid, Lost, LostForNow
 from .._arguments import Seconds, milliseconds
-from ._lineage import HEAD_WHEN_READ, Lineage, Writer
+from . import _contents, _edits
+from ._log import UnfinishedCopy, Version, digest
 from ._ownership import Hold, Holds
 from ._queues import Queues
-from ._records import UnfinishedCopy, digest
-from ._runs import CALLING_UPDATE, IN_A_RUN, Run, Runs, calling_update, pass_on_to_subgraphs
-from ._thread import Author, Origin, Stored, Thread, only_asks
-from ._workers import Workers
+from ._runs import HEAD_WHEN_READ, Run, Runs, namespace_of, only_asks, runtime_of
+from ._thread import Thread, missing_ancestor
+from ._workers import IS_A_WORKER, Workers
 
 P = ParamSpec("P")
 T = TypeVar("T")
-
-_COPY_TRIES = 3
-# In the config of a parent: the origin of the child that it was reached from. Only the walk through
-# a DeltaChannel's ancestors is given it, and an update, which stores a copy with that config.
-_CHILD = "__shardkeep_child"
 
 
 def _config(thread_id: Any, namespace: str, checkpoint_id: str) -> RunnableConfig:
@@ -60,57 +53,46 @@ def _config(thread_id: Any, namespace: str, checkpoint_id: str) -> RunnableConfi
     return {"configurable": keys}
 
 
-def _namespace(config: RunnableConfig) -> str:
-    return str(config["configurable"].get("checkpoint_ns") or "")
+def _tuple(thread_id: Any, loaded: _contents.Loaded) -> CheckpointTuple:
+    config = _config(thread_id, loaded.namespace, loaded.checkpoint["id"])
+    parent = _config(thread_id, loaded.namespace, loaded.parent) if loaded.parent else None
+    return CheckpointTuple(config, loaded.checkpoint, loaded.metadata, parent, loaded.writes)
 
 
-def _doubt_a_partial_update(run: Run | None, error: Error) -> None:
-    """`update_state` stores its values as a node's writes, and only then its checkpoint."""
-    if not (run and run.is_an_update):
-        return
-    if run.may_show or (run.has_written and not isinstance(error, Fenced)):
-        raise InDoubt(f"some or all of the update may have been stored: {error}") from error
+def _ids(given: Iterable[object], what: str) -> list[str]:
+    if isinstance(given, str | bytes | bytearray):
+        raise Invalid(f"{what} is a list of ids, not {given!r}")
+    return [str(id_) for id_ in given]
 
 
 @contextmanager
-def _noting_doubt(run: Run | None) -> Iterator[None]:
+def _doubting_a_partial_update(run: Run) -> Iterator[None]:
+    """`update_state` stores its values as a node's writes, then a checkpoint, and may read again."""
+    try:
+        yield
+    except Error as error:
+        may_show = run.may_show or (run.has_written and not isinstance(error, Fenced))
+        if run.is_an_update and may_show:
+            raise InDoubt(f"some or all of the update may have been stored: {error}") from error
+        raise
+
+
+@contextmanager
+def _writing(run: Run, thread: Thread, *, may_show: bool = True) -> Iterator[None]:
     """A write that ends in doubt may be what a rival builds on, which then fences the next try."""
     try:
         yield
     except InDoubt:
-        if run:
-            run.may_show = True
+        run.may_show |= may_show
         raise
-
-
-@contextmanager
-def _doubting_a_partial_erasure() -> Iterator[Callable[[], None]]:
-    """Gives what must be called once anything has been erased."""
-    has_erased = False
-
-    def on_erased() -> None:
-        nonlocal has_erased
-        has_erased = True
-
-    try:
-        yield on_erased
-    except Error as error:
-        if has_erased:
-            raise InDoubt(f"some or all has been erased, so repeat the call: {error}") from error
-        raise
-
-
-def _missing_ancestor(which: str) -> NotFound:
-    return NotFound(
-        f"a DeltaChannel is rebuilt from {which}, which has been pruned or deleted: read the "
-        "thread's latest state again"
-    )
+    run.may_show |= may_show
+    run.note_write(thread)
 
 
 def _stands_for_a_task(checkpoint_id: str, task_id: str) -> bool:
     """An update has this id if the node that it names is not waiting to run. Nobody applies those."""
     try:
-        return task_id != str(uuid.uuid5(uuid.UUID(checkpoint_id), "__interrupt__"))
+        return task_id != str(uuid.uuid5(uuid.UUID(checkpoint_id), INTERRUPT))
     except ValueError:
         return True
 
@@ -121,21 +103,17 @@ def _in_a_thread(
     """A method's async form. Serialising is work for the CPU, so it does not belong on the loop."""
 
     @functools.wraps(method)
-    async def run(self: Any, /, *arguments: P.args, **options: P.kwargs) -> T:
-        overridden: Callable[P, T] = getattr(self, method.__name__)
-        update = calling_update()
-
-        def call() -> T:
-            CALLING_UPDATE.set(update)  # The thread has a copy of the context.
-            return overridden(*arguments, **options)
-
+    async def run(self: ShardkeepSaver, /, *arguments: P.args, **options: P.kwargs) -> T:
+        call: Callable[[], T] = functools.partial(
+            getattr(self, method.__name__), *arguments, **options
+        )
         config: Any = arguments[0] if arguments else options.get("config")
-        keys = config.get("configurable", {}) if isinstance(config, Mapping) else {}
-        session = f"{self._prefix}{keys['thread_id']}" if "thread_id" in keys else None
-        is_named_read = method.__name__.startswith("get_") and bool(keys.get("checkpoint_id"))
-        is_history = is_named_read and IN_A_RUN not in keys and not update
-        workers: Workers = self._workers
-        return await workers.run(call, session, is_history=is_history)
+        if not (isinstance(config, dict) and "thread_id" in config.get("configurable", {})):
+            return await self._workers.run(call)
+        keys, is_a_read = config["configurable"], method.__name__.startswith("get_")
+        is_history = is_a_read and bool(keys.get("checkpoint_id")) and not self._runs.of(config).id
+        session = f"{self._prefix}{keys['thread_id']}"
+        return await self._workers.run(call, session, is_history=is_history)
 
     return run
 
@@ -144,10 +122,11 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
     """Keeps each thread in the session `prefix + thread_id`, for blocking and async graphs alike.
 
     What a thread's next step needs is critical, and its older history is bulk. Reading a checkpoint
-    that is lost raises `shardkeep.Lost`, and an older one is never given in its place; with
-    `skip_lost_history`, listings leave it out. A run whose thread another run has taken further
-    fails with `shardkeep.Fenced`. With `ttl`, a thread is deleted once it has been idle for that
-    long. At most `open_threads` idle threads are kept open.
+    that is lost raises `shardkeep.Lost` or `LostForNow`, and an older one is never given in its
+    place; with `skip_lost_history`, listings leave it out. A run whose thread another has changed
+    since it read it fails with `shardkeep.Fenced`. A thread is deleted once it has been idle for
+    the `ttl` of the saver that last ran or updated it. At most `open_threads` idle threads are kept
+    open.
     """
 
     def __init__(
@@ -165,105 +144,61 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
     ):
         if not isinstance(client, Client):
             raise TypeError("give a client from shardkeep.connect, also for an async graph")
+        milliseconds(0 if ttl is None else ttl, "ttl")
         super().__init__(serde=serde)
         self._client = client
         self._prefix = prefix
         self._skip_lost_history = skip_lost_history
-        self._ttl = ttl
         self._holds = Holds(client, ttl, open_threads)
         self._workers = Workers(self._holds.is_owned)
-        self._writer = Writer()
         self._runs = Runs()
         self._queues = Queues(milliseconds(client._timeout, "timeout") / 1000)
 
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
-        thread_id, space = config["configurable"]["thread_id"], digest(_namespace(config))
-        named, hold = get_checkpoint_id(config), self._hold(thread_id)
-        keys = config["configurable"]
-        is_in_a_run, is_traced = IN_A_RUN in keys, _CHILD in keys or bool(calling_update())
-        for pause in self._queues.pauses(config, is_blocking=True):
-            time.sleep(pause)
+        run, space = self._runs.of(config, may_begin=True), digest(namespace_of(config))
+        hold, named = self._hold(run.thread_id), get_checkpoint_id(config)
+        self._wait_for_earlier_runs(run)
+        if run.is_a_graphs and run.version is None:
+            hold.keep_alive()  # The run may store nothing until its end.
 
-        def find(thread: Thread | None) -> tuple[str, str | None, Stored] | None:
-            head = thread.head(space) if thread else None
-            wanted = named or head
-            if not (thread and wanted and thread.has(space, wanted)):
-                return None
-            return wanted, head, thread.stored(space, wanted)
+        def find(thread: Thread | None) -> tuple[Version, str | None, Callable[[], Any]]:
+            if thread is None:
+                return Version(), None, lambda: None
+            head = thread.head(space)
+            return thread.log.version, head, self._loader(thread, space, named or head)
 
-        def load(found: tuple[str, str | None, Stored]) -> CheckpointTuple:
-            wanted, head, stored = found
-            loaded = self._load(thread_id, wanted, stored, keys.get(_CHILD), is_traced)
-            self._writer.meet(thread_id, space, wanted)
-            if wanted != head:
-                loaded.config["configurable"][HEAD_WHEN_READ] = head
-            return loaded
-
-        def look(thread: Thread | None) -> CheckpointTuple | None:
-            loaded = load(found) if (found := find(thread)) else None
-            self._runs.note_read(config, thread)
-            if found and (run := self._runs.of(config)):
-                run.applies[space, found[0]].update(found[2].writes)
-            return loaded
-
-        if named and not is_in_a_run and not calling_update():
-            return hold.read_unlocked(find, load)  # It may be history that is lost.
-        may_expire = is_in_a_run and self._ttl and not _namespace(config)
-        if may_expire and (self._runs.is_first_read(config) or not self._runs.of(config)):
-            hold.touch()  # The run may store nothing until its end.
-        with self._as_part_of_an_update(config):
-            latest = hold.read(look)
-        pass_on_to_subgraphs(config)
-        return latest
+        with _doubting_a_partial_update(run):
+            version, head, loaded = hold.read(find, lambda it: (it[0], it[1], it[2]()))
+        run.note_read(version, space, named or head)
+        if loaded is None:
+            return None
+        run.origin_read = loaded.origin
+        found = _tuple(self._runs.thread_id_for(run, config["configurable"]["thread_id"]), loaded)
+        if named and named != head:
+            found.config["configurable"][HEAD_WHEN_READ] = head
+        return found
 
     def get_delta_channel_history(
         self, *, config: RunnableConfig, channels: Sequence[str]
     ) -> Mapping[str, DeltaChannelHistory]:
         """The inherited walk takes a missing ancestor for the thread's start, and loses data."""
-        with self._as_part_of_an_update(config):
-            return self._delta_histories(config, channels)
+        run, space, named = (
+            self._runs.of(config),
+            digest(namespace_of(config)),
+            get_checkpoint_id(config),
+        )
 
-    def _delta_histories(
-        self, config: RunnableConfig, channels: Sequence[str]
-    ) -> Mapping[str, DeltaChannelHistory]:
-        histories: dict[str, DeltaChannelHistory] = {name: {"writes": []} for name in channels}
-        unfinished = set(channels)
-        if not channels:
-            return histories
-        keys = {**config["configurable"], _CHILD: None}
-        start = self._get_ancestor({**config, "configurable": keys})
-        parent, is_written, needed = start.parent_config, True, [start.config]
-        while parent and unfinished:
-            try:
-                ancestor = self._get_ancestor(parent)
-            except (Lost, LostForNow):
-                if is_written:
-                    raise
-                break
-            values = ancestor.checkpoint["channel_values"]
-            for write in reversed(ancestor.pending_writes or ()):
-                if write[1] in unfinished:
-                    histories[write[1]]["writes"].append(write)
-            for name in unfinished.intersection(values):
-                histories[name]["seed"] = values[name]
-            unfinished.difference_update(values)
-            # A prune keeps nothing from before a release of the graph that lacked the channel.
-            counted: Any = ancestor.metadata.get("counters_since_delta_snapshot") or ()
-            unknown = unfinished.difference(counted, ancestor.checkpoint["channel_versions"])
-            unfinished -= unknown.intersection(start.checkpoint["channel_versions"])
-            parent = ancestor.parent_config
-            # A channel without a version had never been written, so nothing of it can be missing.
-            is_written = not unfinished.isdisjoint(ancestor.checkpoint["channel_versions"])
-            if parent and not is_written and not self._has(parent):
-                break
-            if is_written:
-                needed.append(ancestor.config)
-        # `delete_for_runs` erases a checkpoint, and then the writes on its parent that led to it.
-        if not self._has(*needed):
-            raise _missing_ancestor("an earlier checkpoint")
-        for history in histories.values():
-            history["writes"].reverse()
-        return histories
+        def find(thread: Thread | None) -> tuple[Thread | None, str | None]:
+            return thread, named or (thread.head(space) if thread else None)
+
+        def load(found: tuple[Thread | None, str | None]) -> Mapping[str, DeltaChannelHistory]:
+            thread, start = found
+            if not (thread and start and thread.has(space, start)):
+                raise missing_ancestor(start)
+            return _contents.delta_histories(self.serde, thread, space, start, channels)
+
+        with _doubting_a_partial_update(run):
+            return self._hold(run.thread_id).read(find, load) if channels else {}
 
     def list(
         self,
@@ -274,23 +209,16 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         limit: int | None = None,
     ) -> Iterator[CheckpointTuple]:
         keys = config.get("configurable", {}) if config else {}
-        thread_ids = [keys["thread_id"]] if "thread_id" in keys else self._thread_ids()
         below = get_checkpoint_id(before) if before else None
         # This is how a run that names a checkpoint asks for the state of a subgraph.
-        if (
-            config
-            and IN_A_RUN in keys
-            and below
-            and limit == 1
-            and not filter
-            and _namespace(config)
-        ):
-            yield from self._state_before(config, below)
+        is_one = limit == 1 and not filter
+        if config and keys and below and is_one and runtime_of(config) and namespace_of(config):
+            self._wait_for_earlier_runs(self._runs.of(config))
+            yield from self._state_before(keys["thread_id"], namespace_of(config), below)
             return
+        thread_ids = [keys["thread_id"]] if "thread_id" in keys else self._thread_ids()
         found = (
-            item
-            for thread_id in thread_ids
-            for item in self._history(thread_id, keys, filter or {}, below)
+            item for id_ in thread_ids for item in self._history(id_, keys, filter or {}, below)
         )
         yield from islice(found, None if limit is None else max(limit, 0))
 
@@ -301,55 +229,41 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
-        thread_id, namespace = config["configurable"]["thread_id"], _namespace(config)
-        space, parent, run = digest(namespace), get_checkpoint_id(config), self._runs.of(config)
-        lineage = Lineage(config, self._writer, run)
-        author = self._author(config, run)
-        stored = get_checkpoint_metadata(config, metadata)
-        original = config["configurable"].get(_CHILD)
-        may_be_stored = False
+        run, namespace, parent = (
+            self._runs.of(config),
+            namespace_of(config),
+            get_checkpoint_id(config),
+        )
+        space, id_ = digest(namespace), checkpoint["id"]
+        contents = checkpoint, get_checkpoint_metadata(config, metadata), new_versions
+        has_tried = False
 
         def is_allowed(thread: Thread | None) -> bool:
-            if not lineage.allows_checkpoint(thread, checkpoint["id"], metadata):
-                return False
-            if not thread or thread.has(space, checkpoint["id"]):
-                return True
-            deltas = set(thread.from_ancestors(space, parent, checkpoint, metadata))
-            # `delete_for_runs` may have erased writes that this checkpoint would be rebuilt from.
-            applied = run.applies[space, parent] if run and thread.has(space, parent) else ()
-            if deltas and any(record not in thread.records.key_of for record in applied):
-                return False
-            # Pruning keeps what the head needs, but not what a run that has gone back does.
-            is_on_head = parent == thread.head(space)
-            return is_on_head or not thread.lacks_ancestors(self.serde, space, parent, deltas)
+            is_stored = bool(
+                thread and thread.has(space, id_)
+            )  # Again, it would not move the head.
+            return is_stored or run.may_store_checkpoint(thread, config, metadata)
 
         def store(thread: Thread) -> None:
-            nonlocal may_be_stored
-            # A second copy would make it look as if this run had written after its successor.
-            if not (may_be_stored and thread.has(space, checkpoint["id"])):
-                may_be_stored = not thread.has(space, checkpoint["id"])
-                with _noting_doubt(run):
-                    contents = checkpoint, stored, new_versions
-                    thread.put(self.serde, namespace, parent, *contents, author, original)
-                if run:
-                    run.note_write(thread)
-                    run.applies.pop((space, parent), None)
-            if run:
-                run.left_behind.add(parent)
-            self._writer.meet(thread_id, space, checkpoint["id"])
+            nonlocal has_tried
+            # After a try in doubt, a second copy would take this run past its successor's writes.
+            if not (thread.has(space, id_) and (has_tried or run.id)):
+                has_tried = not thread.has(space, id_)
+                with _writing(run, thread):
+                    _contents.store_checkpoint(
+                        self.serde, thread, run, namespace, parent, *contents
+                    )
+            run.note_checkpoint(thread, space, parent, id_)
             try:
                 thread.set_classes(space)
             except Error as error:
                 raise InDoubt(f"the checkpoint is stored, but not its classes: {error}") from error
 
-        try:
-            self._hold(thread_id).write(store, is_allowed)
-        except Error as error:
-            if isinstance(error, Fenced):
-                self._writer.meet(thread_id, space, checkpoint["id"])
-            _doubt_a_partial_update(run, error)
-            raise
-        return _config(thread_id, namespace, checkpoint["id"])
+        with _doubting_a_partial_update(run):
+            self._hold(run.thread_id).write(is_allowed, store)
+        return _config(
+            self._runs.thread_id_for(run, config["configurable"]["thread_id"]), namespace, id_
+        )
 
     def put_writes(
         self,
@@ -358,121 +272,57 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         task_id: str,
         task_path: str = "",
     ) -> None:
-        space, base = digest(_namespace(config)), config["configurable"]["checkpoint_id"]
-        run = self._runs.of(config)
-        author = self._author(config, run)
-
-        lineage = Lineage(config, self._writer, run)
+        run, space = self._runs.of(config), digest(namespace_of(config))
+        base, is_stored = config["configurable"]["checkpoint_id"], False
+        header = {
+            "task": (task_path, task_id),
+            "run_id": get_checkpoint_metadata(config, {}).get("run_id"),
+        }
 
         def store(thread: Thread) -> None:
-            may_show = _stands_for_a_task(base, task_id)
-            with _noting_doubt(run if may_show else None):
-                at = thread.put_writes(
-                    self.serde, space, base, (task_path, task_id), writes, author
+            key, is_inert = f"w {space} {base}", run.are_inert(base, writes)
+            with _writing(run, thread, may_show=_stands_for_a_task(base, task_id)):
+                _contents.store_writes(
+                    self.serde, thread, run, key, header, writes, is_inert=is_inert
                 )
-            if run:
-                run.applies[space, base].add(at)
-                run.note_write(thread, may_show=may_show)
 
-        hold = self._hold(config["configurable"]["thread_id"])
         try:
-            hold.write(store, lineage.allows_task_writes)
-        except Fenced as error:
-            if run and base in run.left_behind:
-                return  # The run's next checkpoint has these writes in it.
-            # The run that answers this interrupt has begun already, and does not need the write.
-            if run and only_asks(writes):
-                was_shown = all(self._queues.preceded_a_run(value) for _, value in writes)
-                if hold.read(lineage.is_at_its_step if was_shown else lineage.is_being_answered):
-                    return
-            _doubt_a_partial_update(run, error)
-            raise
-        except Error as error:
-            _doubt_a_partial_update(run, error)
-            raise
+            with _doubting_a_partial_update(run):
+                self._hold(run.thread_id).write(
+                    lambda it: run.may_store_writes(it, space, base), store
+                )
+            is_stored = True
+        except Fenced:
+            # Whoever has answered one question needs no others: their tasks will ask again.
+            if not (run.has_gone_past(base) or (only_asks(writes) and self._queues.is_heeded(run))):
+                raise
+        finally:
+            self._queues.note_writes(run, config, task_id, writes, is_stored)
 
     def delete_thread(self, thread_id: str) -> None:
         self._hold(thread_id).delete()
 
     def delete_for_runs(self, run_ids: Sequence[str]) -> None:
         """Runs are not indexed, so this reads every checkpoint and write under the prefix."""
-        if isinstance(run_ids, str | bytes):
-            raise Invalid(f"run_ids is a list of ids, not {run_ids!r}")
-        runs = {str(run) for run in run_ids}
+        runs = set(_ids(run_ids, "run_ids"))
         if "None" in runs:  # It would match all that was stored without a run id.
             raise Invalid("None is not the id of a run")
-
-        def of_runs(thread: Thread) -> Sequence[tuple[str, str]]:
-            return [
-                (id_, space)
-                for id_, space in thread.checkpoints()
-                if str(thread.stored(space, id_).metadata(self.serde).get("run_id")) in runs
-            ]
-
-        def has_any(thread: Thread | None) -> bool:
-            return bool(
-                thread and (of_runs(thread) or thread.writes_of(runs) or thread.is_half_erased())
-            )
-
-        def remove(thread: Thread) -> None:
-            thread.remove(of_runs(thread), thread.writes_of(runs), on_erased)
-
-        damaged: dict[str, Lost | LostForNow] = {}
-        with _doubting_a_partial_erasure() as on_erased:
-            for thread_id in self._thread_ids() if runs else ():
-                try:
-                    if self._hold(thread_id).read(has_any):
-                        self._hold(thread_id).edit(remove)
-                except UnfinishedCopy:
-                    pass
-                except (Lost, LostForNow) as lost:
-                    damaged[thread_id] = lost
-            if damaged:
-                first = next(iter(damaged.values()))
-                is_final = all(isinstance(lost, Lost) for lost in damaged.values())
-                raise (Lost if is_final else LostForNow)(
-                    f"the runs may be left in the threads {sorted(damaged)} and in no others, so "
-                    f"prune or delete those: {first}",
-                    first.blocks,
-                ) from first
-
-    def copy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
-        """Copies the thread as it is at the call. The target must be new."""
-        for _ in range(_COPY_TRIES):
-            source = Hold(self._client, f"{self._prefix}{source_thread_id}", None)
-            original = source.read(lambda it: it)
-            if original is None or self._copy(original, target_thread_id):
-                return
-        raise Unavailable(f"thread '{source_thread_id}' kept being pruned while it was copied")
-
-    def _copy(self, original: Thread, target_thread_id: str) -> bool:
-        is_whole = False
-
-        def fill(target: Thread) -> None:
-            nonlocal is_whole
-            if len(target.records.session) > 0:
-                raise Exists(f"thread '{target_thread_id}' exists: delete it first")
-            is_whole = target.copy_from(original)
-
-        try:
-            self._hold(target_thread_id).edit(fill, create=True)
-        except Fenced as error:  # Whatever the other worker has stored there must stay.
-            raise InDoubt(f"another worker used '{target_thread_id}' during the copy") from error
-        return is_whole
+        delete = functools.partial(_edits.delete_runs, self.serde, runs)
+        _edits.erase_in_each(self._thread_ids() if runs else (), self._hold, delete)
 
     def prune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
         """`keep_latest` also keeps the ancestors that a DeltaChannel is rebuilt from."""
-        if isinstance(thread_ids, str | bytes):
-            raise Invalid(f"thread_ids is a list of ids, not {thread_ids!r}")
         if strategy not in ("keep_latest", "delete"):
             raise Invalid(f"the strategy is 'keep_latest' or 'delete', not {strategy!r}")
-        with _doubting_a_partial_erasure() as on_erased:
-            for thread_id in thread_ids:
-                if strategy == "delete":
-                    self.delete_thread(thread_id)
-                    on_erased()
-                else:
-                    self._hold(thread_id).edit(lambda thread: thread.keep_latest(on_erased))
+        erase = _edits.delete_thread if strategy == "delete" else _edits.prune
+        _edits.erase_in_each(_ids(thread_ids, "thread_ids"), self._hold, erase)
+
+    def copy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
+        """Copies the thread as it is at the call. The target must be new."""
+        source = Hold(
+            self._client, f"{self._prefix}{source_thread_id}", None
+        )  # Its view stays put.
+        _edits.copy(source, self._hold(target_thread_id))
 
     def get_next_version(self, current: str | None, channel: None) -> str:
         """Values are shared by version, so two branches of a thread must never make the same."""
@@ -480,12 +330,9 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         return f"{number + 1:032}.{secrets.token_hex(8)}"
 
     async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
-        # Waiting in a worker thread could take the very threads that the queued saves need.
-        for pause in self._queues.pauses(config, is_blocking=False):
+        for pause in self._queues.pauses(self._runs.of(config, may_begin=True), is_blocking=False):
             await asyncio.sleep(pause)
-        found = await self._aget_tuple(config)
-        pass_on_to_subgraphs(config)
-        return found
+        return await self._aget_tuple(config)
 
     _aget_tuple = _in_a_thread(get_tuple)
     aget_delta_channel_history = _in_a_thread(get_delta_channel_history)
@@ -504,72 +351,61 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         before: RunnableConfig | None = None,
         limit: int | None = None,
     ) -> AsyncIterator[CheckpointTuple]:
+        if config and "thread_id" in config.get("configurable", {}) and runtime_of(config):
+            for pause in self._queues.pauses(self._runs.of(config), is_blocking=False):
+                await asyncio.sleep(pause)
         found = self.list(config, filter=filter, before=before, limit=limit)
         while item := await self._workers.run(lambda: next(found, None), is_history=True):
             yield item
 
-    @contextmanager
-    def _as_part_of_an_update(self, config: RunnableConfig) -> Iterator[None]:
-        """An update of several steps reads again after it has stored the first."""
-        try:
-            yield
-        except Error as error:
-            _doubt_a_partial_update(self._runs.of(config), error)
-            raise
-
-    def _author(self, config: RunnableConfig, run: Run | None) -> Author:
-        is_in_a_run = IN_A_RUN in config["configurable"]
-        run_id = get_checkpoint_metadata(config, {}).get("run_id")
-        return Author(self._writer.id, is_in_a_run, run.id if run else "", run_id)
+    def _wait_for_earlier_runs(self, run: Run) -> None:
+        """An async call has waited already: its worker may be one that the queued saves need."""
+        for pause in () if IS_A_WORKER.get() else self._queues.pauses(run, is_blocking=True):
+            time.sleep(pause)
 
     def _hold(self, thread_id: Any) -> Hold:
-        return self._holds[f"{self._prefix}{thread_id}"]
+        return self._holds.get(f"{self._prefix}{thread_id}")
 
     def _thread_ids(self) -> Sequence[str]:
         return [name.removeprefix(self._prefix) for name in self._client.sessions(self._prefix)]
 
-    def _has(self, *configs: RunnableConfig) -> bool:
-        """They are of one thread and one namespace."""
-        space, wanted = digest(_namespace(configs[0])), [*map(get_checkpoint_id, configs)]
-        hold = self._hold(configs[0]["configurable"]["thread_id"])
-        return hold.read(lambda it: bool(it and all(it.has(space, id_) for id_ in wanted)))
+    def _loader(
+        self, thread: Thread | None, space: str, wanted: str | None, filter: Mapping[str, Any] = {}
+    ) -> Callable[[], _contents.Loaded | None]:
+        """Notes where the checkpoint is now, so that it can be read while the thread changes."""
+        if not (thread and wanted and thread.has(space, wanted)):
+            return lambda: None
+        log, record, writes = (
+            thread.log,
+            thread.checkpoint(space, wanted),
+            thread.writes(space, wanted),
+        )
 
-    def _get_ancestor(self, config: RunnableConfig) -> CheckpointTuple:
-        if found := self.get_tuple(config):
-            return found
-        raise _missing_ancestor(f"checkpoint {get_checkpoint_id(config)}")
+        def load() -> _contents.Loaded | None:
+            metadata = _contents.metadata_at(self.serde, log, record) if filter else {}
+            if any(metadata.get(key) != value for key, value in filter.items()):
+                return None
+            return _contents.load(self.serde, log, record, writes)
 
-    def _load(
-        self,
-        thread_id: Any,
-        wanted: str,
-        stored: Stored,
-        child: Origin | None = None,
-        is_traced: bool = False,
-    ) -> CheckpointTuple:
-        namespace, parent, checkpoint, metadata, writes, origin = stored.load(self.serde, child)
-        parent_config = _config(thread_id, namespace, parent) if parent else None
-        if parent_config and is_traced:
-            parent_config["configurable"][_CHILD] = origin
-        config = _config(thread_id, namespace, wanted)
-        return CheckpointTuple(config, checkpoint, metadata, parent_config, writes)
+        return load
 
-    def _state_before(self, config: RunnableConfig, bound: str) -> Sequence[CheckpointTuple]:
+    def _state_before(
+        self, thread_id: Any, namespace: str, bound: str
+    ) -> Sequence[CheckpointTuple]:
         """Unlike a listing, this raises if the checkpoint is lost or pruned."""
-        thread_id, namespace = config["configurable"]["thread_id"], _namespace(config)
 
-        def look(thread: Thread | None) -> Sequence[CheckpointTuple]:
-            if not (thread and (found := thread.state_before(namespace, bound))):
-                return []
-            return [self._load(thread_id, found, thread.stored(digest(namespace), found))]
+        def load(thread: Thread | None) -> _contents.Loaded | None:
+            wanted = thread.state_before(namespace, bound) if thread else None
+            return self._loader(thread, digest(namespace), wanted)()
 
-        return self._hold(thread_id).read(look)
+        return [_tuple(thread_id, it)] if (it := self._hold(thread_id).look(load)) else []
 
     def _history(
         self, thread_id: Any, keys: dict[str, Any], filter: dict[str, Any], below: str | None
     ) -> Iterator[CheckpointTuple]:
+        hold = self._hold(thread_id)
         try:
-            checkpoints = self._hold(thread_id).read(lambda it: it.checkpoints() if it else [])
+            checkpoints = hold.look(lambda it: it.checkpoints() if it else [])
         except UnfinishedCopy:
             if "thread_id" in keys:
                 raise
@@ -581,22 +417,8 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             if (only and id_ != only) or (below and id_ >= below):
                 continue
             try:
-                if item := self._load_if(filter, thread_id, space, id_):
-                    yield item
+                if loaded := hold.look(lambda it: self._loader(it, space, id_, filter)()):
+                    yield _tuple(thread_id, loaded)
             except (Lost, LostForNow):
                 if not self._skip_lost_history:
                     raise
-
-    def _load_if(
-        self, filter: dict[str, Any], thread_id: Any, space: str, wanted: str
-    ) -> CheckpointTuple | None:
-        def find(thread: Thread) -> Stored | None:
-            return thread.stored(space, wanted) if thread.has(space, wanted) else None
-
-        def load(stored: Stored) -> CheckpointTuple | None:
-            metadata = stored.metadata(self.serde) if filter else {}
-            if any(metadata.get(key) != value for key, value in filter.items()):
-                return None
-            return self._load(thread_id, wanted, stored)
-
-        return self._hold(thread_id).read_unlocked(find, load)

@@ -7,7 +7,6 @@ Reads of history may wait long for a lost block, so they have a pool of their ow
 
 import asyncio
 import contextvars
-import threading
 import weakref
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +16,8 @@ T = TypeVar("T")
 
 _PER_POOL = 32  # Each call that waits has a file descriptor too.
 _PER_SESSION = 4
+
+IS_A_WORKER = contextvars.ContextVar("shardkeep_is_a_worker", default=False)
 
 
 class _OfOneLoop:
@@ -33,7 +34,6 @@ class Workers:
 
     def __init__(self, is_owned: Callable[[str], bool]):
         self._is_owned = is_owned
-        self._lock = threading.Lock()
         self._by_loop: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _OfOneLoop]
         self._by_loop = weakref.WeakKeyDictionary()
 
@@ -42,8 +42,8 @@ class Workers:
     ) -> T:
         """Runs the call in a copy of the caller's context."""
         loop, context = asyncio.get_running_loop(), contextvars.copy_context()
-        with self._lock:
-            own = self._by_loop.get(loop) or self._by_loop.setdefault(loop, _OfOneLoop())
+        context.run(IS_A_WORKER.set, True)
+        own = self._by_loop.get(loop) or self._by_loop.setdefault(loop, _OfOneLoop())
         if is_history:
             return await loop.run_in_executor(own.for_history, context.run, call)
         if session is None:

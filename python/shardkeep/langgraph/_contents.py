@@ -1,0 +1,230 @@
+"""Turns LangGraph's checkpoints and writes into a thread's records, and back."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import Any, NamedTuple
+
+from langgraph.checkpoint.base import (
+    WRITES_IDX_MAP,
+    ChannelVersions,
+    Checkpoint,
+    CheckpointMetadata,
+    DeltaChannelHistory,
+)
+from langgraph.checkpoint.serde.base import SerializerProtocol
+
+from .. import Lost
+from ._log import Log, digest
+from ._runs import Run
+from ._thread import Origin, Thread
+
+# A value this small is cheaper to repeat in every checkpoint than to write, demote and read apart.
+_INLINE_BYTES = 16 * 1024
+
+_NULL_TASK = "00000000-0000-0000-0000-000000000000"
+
+_Typed = tuple[str, bytes]
+
+
+class Loaded(NamedTuple):
+    namespace: str
+    parent: str | None
+    checkpoint: Checkpoint
+    metadata: CheckpointMetadata
+    writes: list[tuple[str, str, Any]]
+    origin: Origin
+
+
+class _Write(NamedTuple):
+    """Where one write of a task is. They sort in the order in which LangGraph applies them."""
+
+    path: str
+    task: str
+    number: int
+    channel: str
+    kind: str
+    record: range
+    blob: int
+
+
+def metadata_at(serde: SerializerProtocol, log: Log, record: range) -> Any:
+    header, blobs = log.read(record)
+    return serde.loads_typed((header["types"][0], blobs[0]))
+
+
+def load(serde: SerializerProtocol, log: Log, record: range, writes: Sequence[range]) -> Loaded:
+    header, blobs = log.read(record)
+    metadata, checkpoint, *small = map(serde.loads_typed, zip(header["types"], blobs))
+    apart = {channel: range(*place) for channel, place in header["apart"].items()}
+    read = log.read_all([*apart.values(), *writes])
+    large = {name: serde.loads_typed((read[at][0], read[at][1][0])) for name, at in apart.items()}
+    checkpoint["channel_values"] = dict(zip(header["inline"], small)) | large
+    pending = [_decode(serde, it, read) for it in _counted({at: read[at][0] for at in writes})]
+    origin = Origin.of(record, header)
+    return Loaded(header["namespace"], header["parent"], checkpoint, metadata, pending, origin)
+
+
+def _decode(
+    serde: SerializerProtocol, write: _Write, read: dict[range, tuple[Any, list[bytes]]]
+) -> tuple[str, str, Any]:
+    blob = read[write.record][1][write.blob]
+    return write.task, write.channel, serde.loads_typed((write.kind, blob))
+
+
+def _counted(headers: dict[range, Any], child: Origin | None = None) -> list[_Write]:
+    """Of a task's repeated writes the first counts; of its errors and interrupts, the last.
+
+    With `child`, these are the writes from which that checkpoint is rebuilt. Its run shares task
+    ids with earlier ones, so it adds the channels that they lack. LangGraph stores the whole value
+    of those that they have. Pending writes get no such additions, or a step that is resumed would
+    follow the routes of both results.
+    """
+    found: dict[tuple[str, int], _Write] = {}
+    first_run: dict[str, str | None] = {}
+    for record, header in headers.items():
+        if child and not child.builds_on(record, header):
+            continue
+        (path, task), run = header["task"], header.get("run")
+        writes, start = list(enumerate(header["writes"])), 0
+        # The null task repeats its earlier writes in place.
+        is_childs = child and child.run and child.run == run and task != _NULL_TASK
+        if first_run.setdefault(task, run) != run and is_childs:
+            taken = {n: it.channel for (of, n), it in found.items() if of == task and n >= 0}
+            writes = [write for write in writes if write[1][0] not in taken.values()]
+            start = max(taken, default=-1) + 1
+        for position, (blob, (channel, kind)) in enumerate(writes, start):
+            number = WRITES_IDX_MAP.get(channel, position)
+            if number < 0 or (task, number) not in found:
+                found[task, number] = _Write(path, task, number, channel, kind, record, blob)
+    return sorted(found.values())
+
+
+def delta_histories(
+    serde: SerializerProtocol, thread: Thread, space: str, start: str, channels: Sequence[str]
+) -> dict[str, DeltaChannelHistory]:
+    """It goes by headers, and then reads only the records that have these channels."""
+    log, record = thread.log, thread.checkpoint(space, start)
+    header = log.header(record)
+    ancestors = list(thread.ancestors(space, header, set(channels)))
+    records = [thread.writes(space, it.id) for it in ancestors]
+    log.read_ahead(at for of_one in records for at in of_one)
+    child, writes, seeds = Origin.of(record, header), list[_Write](), {}
+    for ancestor, of_one in zip(ancestors, records):
+        headers = {at: log.header(at) for at in of_one}
+        if any(name in ancestor.channels for it in headers.values() for name, _ in it["writes"]):
+            writes += [it for it in _counted(headers, child) if it.channel in ancestor.channels][
+                ::-1
+            ]
+        for channel in ancestor.channels & {*ancestor.header["inline"], *ancestor.header["apart"]}:
+            seeds[channel] = ancestor.record
+        child = Origin.of(ancestor.record, ancestor.header)
+
+    histories: dict[str, DeltaChannelHistory] = {name: {"writes": []} for name in channels}
+    read = log.read_all({*seeds.values(), *(write.record for write in writes)})
+    for write in reversed(writes):
+        histories[write.channel]["writes"].append(_decode(serde, write, read))
+    for channel, at in seeds.items():
+        histories[channel]["seed"] = serde.loads_typed(_bytes_of(log, _values(*read[at])[channel]))
+    return histories
+
+
+def _values(header: Any, blobs: Sequence[bytes]) -> dict[str, _Typed | range]:
+    """The bytes or the place of each of a checkpoint's values."""
+    values: dict[str, _Typed | range] = dict(
+        zip(header["inline"], zip(header["types"][2:], blobs[2:]))
+    )
+    return values | {channel: range(*place) for channel, place in header["apart"].items()}
+
+
+def _bytes_of(log: Log, value: _Typed | range) -> _Typed:
+    if not isinstance(value, range):
+        return value
+    kind, (blob,) = log.read(value)
+    return kind, blob
+
+
+def store_checkpoint(
+    serde: SerializerProtocol,
+    thread: Thread,
+    run: Run,
+    namespace: str,
+    parent: str | None,
+    checkpoint: Checkpoint,
+    metadata: CheckpointMetadata,
+    new_versions: ChannelVersions,
+) -> None:
+    """Raises Pruned, and stores nothing, if it would be rebuilt from checkpoints that are gone."""
+    space, log = digest(namespace), thread.log
+    values, versions = checkpoint["channel_values"], checkpoint["channel_versions"]
+    deltas = set(metadata.get("counters_since_delta_snapshot") or ())
+    inherited: dict[str, _Typed | range] = {}
+    if parent and thread.has(space, parent):
+        with suppress(Lost):  # Nothing can be rebuilt from it then, and a read will say so.
+            header, blobs = log.read(thread.checkpoint(space, parent))
+            # The counters are only of this graph's channels, and another release may have more.
+            deltas.update(header["from_ancestors"])
+            before = serde.loads_typed((header["types"][1], blobs[1]))["channel_versions"]
+            same = {it for it in versions.keys() - new_versions if versions[it] == before.get(it)}
+            inherited = {name: it for name, it in _values(header, blobs).items() if name in same}
+
+    # A graph passes on only the versions of another release's channels, so their values are added.
+    stored = {
+        name: it for name, it in inherited.items() if name not in values and name not in deltas
+    }
+    valueless = versions.keys() - values.keys() - stored.keys()
+    header = {
+        "namespace": namespace,
+        "parent": parent,
+        "run": run.id,
+        "from_ancestors": sorted(deltas & valueless),
+        "valueless": sorted(valueless),
+    }
+    if run.is_an_update and metadata.get("source") == "fork" and run.origin_read:
+        header["origin"] = run.origin_read
+    # It must be safe from the moment that it is the latest. What the head needs is so already.
+    if parent != thread.head(space):
+        thread.promote(space, thread.needed_ancestors(space, header, all_or_none=True))
+        with suppress(Lost):
+            thread.promote(space, {it for it in stored.values() if isinstance(it, range)})
+
+    for channel, value in values.items():
+        version = versions.get(channel)
+        key = f"v {space} {digest(channel, version)}"
+        known = inherited.get(channel)
+        if not known and channel not in new_versions and version is not None:
+            known = next(reversed(thread.records(key)), None)
+        if isinstance(known, range) and log.critical.issuperset(known):
+            stored[channel] = known
+            continue
+        # A run is at its next step by now, and may have changed the object in place. So it never
+        # serialises a stored value again. Others can do without history, which may be lost.
+        typed = _bytes_of(log, known) if known and run.is_a_graphs else serde.dumps_typed(value)
+        if len(typed[1]) <= _INLINE_BYTES or version is None:
+            stored[channel] = typed
+        else:
+            stored[channel] = thread.add(key, typed[0], [typed[1]], run.id, is_inert=True)
+
+    inline = {name: it for name, it in stored.items() if not isinstance(it, range)}
+    bare = {**checkpoint, "channel_values": {}}
+    parts = [serde.dumps_typed(metadata), serde.dumps_typed(bare), *inline.values()]
+    header["types"], header["inline"] = [kind for kind, _ in parts], list(inline)
+    header["apart"] = {
+        name: [it.start, it.stop] for name, it in stored.items() if isinstance(it, range)
+    }
+    thread.add(f"c {space} {checkpoint['id']}", header, [blob for _, blob in parts], run.id)
+
+
+def store_writes(
+    serde: SerializerProtocol,
+    thread: Thread,
+    run: Run,
+    key: str,
+    header: dict[str, Any],
+    writes: Sequence[tuple[str, Any]],
+    *,
+    is_inert: bool,
+) -> None:
+    """One record, so that a task is either complete or absent."""
+    typed = [(channel, *serde.dumps_typed(value)) for channel, value in writes]
+    header = {**header, "writes": [(channel, kind) for channel, kind, _ in typed], "run": run.id}
+    thread.add(key, header, [blob for _, _, blob in typed], run.id, is_inert=is_inert)

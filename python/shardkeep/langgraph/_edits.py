@@ -1,0 +1,161 @@
+"""Prunes, deletions of runs, and copies. One write commits each, so nobody sees a part of it."""
+
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from typing import NamedTuple
+
+from langgraph.checkpoint.serde.base import SerializerProtocol
+
+from .. import Error, Exists, Fenced, InDoubt, Lost, LostForNow, Unavailable
+from ._contents import metadata_at
+from ._log import UnfinishedCopy
+from ._ownership import Handle, Hold
+from ._thread import Origin, Thread
+
+_COPY_TRIES = 3
+
+_OnErased = Callable[[], None]
+
+
+class _Erasure(NamedTuple):
+    erased: set[range]
+    # Writes of deleted runs from which a checkpoint that stays is rebuilt. They go with the last
+    # such checkpoint, or they would be pending again.
+    spared: set[range]
+    next_heads: dict[str, str]  # By space, where the head is erased.
+    is_inert: bool  # Whether it leaves the latest state as it is, so that runs may go on.
+
+
+def erase_in_each(
+    thread_ids: Iterable[str],
+    hold_of: Callable[[str], Hold],
+    erase: Callable[[Hold, _OnErased], None],
+) -> None:
+    """A thread that is damaged does not keep the others from their turn."""
+    damaged: dict[str, Lost | LostForNow | UnfinishedCopy] = {}
+    changed: list[str] = []
+    try:
+        for thread_id in thread_ids:
+            try:
+                erase(hold_of(thread_id), lambda: changed.append(thread_id))
+            except (Lost, LostForNow, UnfinishedCopy) as error:
+                damaged[thread_id] = error
+        if damaged:
+            first = min(damaged.values(), key=lambda it: isinstance(it, Lost))  # Lost is final.
+            first.args = (f"the threads {sorted(damaged)} are left, and no others: {first}",)
+            raise first
+    except Error as error:
+        if changed:
+            raise InDoubt(f"some or all has been erased, so repeat the call: {error}") from error
+        raise
+
+
+def delete_thread(hold: Hold, on_erased: _OnErased) -> None:
+    hold.delete()
+    on_erased()
+
+
+def prune(hold: Hold, on_erased: _OnErased) -> None:
+    hold.edit(lambda handle, thread: _erase(handle, thread, _of_history(thread), on_erased))
+
+
+def delete_runs(
+    serde: SerializerProtocol, run_ids: set[str], hold: Hold, on_erased: _OnErased
+) -> None:
+    def has_work(thread: Thread | None) -> bool:
+        return bool(thread and (thread.log.unswept() or any(_of_runs(serde, thread, run_ids)[:2])))
+
+    with suppress(UnfinishedCopy):
+        if hold.look(has_work):  # Most threads have none, and their owners are left alone.
+            hold.edit(
+                lambda handle, it: _erase(handle, it, _of_runs(serde, it, run_ids), on_erased)
+            )
+
+
+def copy(source: Hold, target: Hold) -> None:
+    def fill(handle: Handle, thread: Thread) -> bool:
+        assert original
+        if thread.log.sizes:
+            raise Exists(f"'{target.name}' exists: delete it first")
+        handle.set_ttl(thread)
+        is_whole = thread.log.copy_from(original.log)
+        thread = handle.view(thread.log.session)
+        try:
+            for space in thread.spaces():  # The source's writer may have been halfway through this.
+                thread.set_classes(space)
+        except Error as error:
+            raise InDoubt(f"the copy is stored, but not its classes: {error}") from error
+        return is_whole
+
+    for _ in range(_COPY_TRIES):
+        original = source.look(lambda it: it)
+        try:
+            if not (original and original.log.sizes) or target.edit(fill, create=True):
+                return
+        except Fenced as error:  # Whatever the other worker has stored there must stay.
+            raise InDoubt(f"another worker used '{target.name}' during the copy") from error
+    raise Unavailable(f"'{source.name}' kept being pruned while it was copied")
+
+
+def _erase(handle: Handle, thread: Thread, erasure: _Erasure, on_erased: _OnErased) -> None:
+    if erasure.erased or erasure.spared:
+        for space, head in erasure.next_heads.items():  # It must be safe once it is the latest.
+            with suppress(Lost):  # A read will report it.
+                thread.promote(space, thread.needed_by(space, head) - erasure.erased)
+        thread.log.erase(erasure.erased, erasure.spared, is_inert=erasure.is_inert)
+        on_erased()
+        thread = handle.view(thread.log.session)
+    if unswept := thread.log.unswept():  # An earlier call may have left some.
+        on_erased()
+        thread.log.sweep(unswept)
+        handle.view(thread.log.session)
+
+
+def _of_history(thread: Thread) -> _Erasure:
+    """All that the next step of no namespace needs."""
+    return _Erasure(thread.log.key_of.keys() - _needed(thread), set(), {}, is_inert=True)
+
+
+def _of_runs(serde: SerializerProtocol, thread: Thread, run_ids: set[str]) -> _Erasure:
+    """A run's first writes are on the checkpoint that it began at, which is another run's."""
+    log, checkpoints, keys = thread.log, thread.checkpoints(), thread.log.key_of.copy()
+    kept = {
+        (id_, space)
+        for id_, space in checkpoints
+        if str(metadata_at(serde, log, thread.checkpoint(space, id_)).get("run_id")) not in run_ids
+    }
+    writes = [record for record, key in keys.items() if key.startswith("w ")]
+    log.read_ahead(writes)
+    doomed = {record for record in writes if str(log.header(record).get("run_id")) in run_ids}
+    if len(kept) == len(checkpoints) and doomed <= log.spared:
+        return _Erasure(set(), set(), {}, is_inert=True)
+
+    doomed |= log.spared
+    spared = doomed & _writes_built_on(thread, kept)
+    stay = {record for id_, space in kept for record in thread.parts(space, id_)}
+    stay.update(*map(thread.written_ahead, thread.spaces()))
+    erased = keys.keys() - (stay - (doomed - spared))
+    next_heads = {
+        space: id_
+        for space in thread.spaces()
+        if (thread.head(space), space) not in kept
+        for id_ in thread.ids(space)
+        if (id_, space) in kept
+    }
+    return _Erasure(erased, spared - log.spared, next_heads, erased.isdisjoint(_needed(thread)))
+
+
+def _needed(thread: Thread) -> set[range]:
+    return {record for space in thread.spaces() for record in thread.needed(space)}
+
+
+def _writes_built_on(thread: Thread, kept: set[tuple[str, str]]) -> set[range]:
+    """Those from which one of these checkpoints rebuilds a DeltaChannel."""
+    writes: set[range] = set()
+    for id_, space in kept:
+        header = thread.header(space, id_)
+        if header["from_ancestors"] and (header["parent"], space) in kept:
+            child = Origin.of(thread.checkpoint(space, id_), header)
+            on_parent = thread.writes(space, header["parent"])
+            writes.update(it for it in on_parent if child.builds_on(it, thread.log.header(it)))
+    return writes
