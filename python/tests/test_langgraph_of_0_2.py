@@ -118,7 +118,9 @@ def plain(value):
 def read_and_go_on(saver):
     graph = agent(saver)
     stored = list(saver.list(THREAD))
-    seen = {"records": [[it.config, it.checkpoint, it.metadata, it.pending_writes] for it in stored]}
+    seen = {
+        "records": [[it.config, it.checkpoint, it.metadata, it.pending_writes] for it in stored]
+    }
     seen["history"] = []
     for it in (it for it in stored if not it.config["configurable"]["checkpoint_ns"]):
         try:

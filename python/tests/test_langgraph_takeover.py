@@ -1,7 +1,11 @@
 """A run stalls, another takes its thread further, and then the first goes on."""
 
 import asyncio
+import copy
+import inspect
+import json
 import operator
+import pickle
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Annotated, TypedDict
@@ -9,10 +13,12 @@ from typing import Annotated, TypedDict
 import pytest
 import shardkeep
 from langgraph.channels.delta import DeltaChannel
+from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.base import id as checkpoint_ids
 from langgraph.checkpoint.serde.jsonplus import JsonPlusSerializer
 from langgraph.graph import END, START, StateGraph
-from langgraph.types import Command, Send, interrupt
+from langgraph.runtime import RunControl
+from langgraph.types import Command, Send, StateUpdate, interrupt
 from shardkeep.langgraph import ShardkeepSaver
 
 THREAD = {"configurable": {"thread_id": "t"}}
@@ -375,3 +381,69 @@ def test_a_lone_run_is_not_fenced_by_its_own_calls_of_a_subgraph(worker, thread_
     for _ in range(5):
         done = compiled.invoke({"log": []}, {"configurable": {"thread_id": thread_id}})
     assert done["log"] == ["A"] * 20
+
+
+@pytest.mark.parametrize("durability", DURABILITIES)
+@pytest.mark.parametrize("thread_id", ["t", 7])
+def test_the_rule_needs_no_look_at_the_stack(worker, monkeypatch, thread_id, durability):
+    config, saver, control = {"configurable": {"thread_id": thread_id}}, worker(), RunControl()
+    other, currentframe = graph(saver, "B", subgraph=subgraph(True)), inspect.currentframe
+
+    def hidden_from_the_saver():
+        frame = currentframe().f_back
+        return None if frame.f_globals["__name__"].startswith("shardkeep") else frame
+
+    def overtake():
+        while True:
+            with suppress(shardkeep.Fenced):
+                return other.invoke({"log": []}, config, control=control)
+
+    monkeypatch.setattr(inspect, "currentframe", hidden_from_the_saver)
+    other.invoke({"log": []}, config)
+    stalled = graph(saver, "A", at_step(3, overtake), subgraph=subgraph(True))
+    with pytest.raises(shardkeep.Fenced):
+        stalled.invoke({"log": []}, config, durability=durability, control=control)
+    assert other.invoke({"log": []}, config)["log"][-1] == "B8" + "b" * 9
+
+
+@pytest.mark.parametrize("has_history", [False, True])
+@pytest.mark.parametrize("second", [({"log": ["b"]}, "step"), (None, "__copy__"), (None, END)])
+def test_no_later_step_of_an_update_undoes_a_turn(worker, log, second, has_history):
+    stalled, other, reached = worker(), graph(worker(), "B"), []
+    if has_history:
+        other.invoke({"log": []}, THREAD)
+
+    def put_and_stall(*arguments):
+        del stalled.put
+        stored = stalled.put(*arguments)
+        reached.extend(other.invoke({"log": []}, THREAD)["log"])
+        return stored
+
+    stalled.put, steps = put_and_stall, [({"log": ["a"]}, "step"), second]
+    with pytest.raises(shardkeep.InDoubt):
+        graph(stalled, "A").bulk_update_state(THREAD, [[StateUpdate(*step)] for step in steps])
+    assert log() == reached
+
+
+def test_configs_stay_plain_data(worker, log):
+    compiled, given = graph(worker(), "A"), copy.deepcopy(THREAD)
+    events = list(compiled.stream({"log": []}, given, stream_mode="checkpoints"))
+    edited = compiled.update_state(given, {"log": ["edit"]}, "step")
+    assert edited == compiled.get_state(given).config and given == THREAD
+    for config in (edited, events[-1]["config"]):
+        for sent in (json.loads(json.dumps(config)), pickle.loads(pickle.dumps(config)), config):
+            compiled.update_state(sent, {"log": ["again"]}, "step")
+            assert log() == [*compiled.get_state(config).values["log"], "again"]
+
+
+def test_a_direct_put_goes_back_only_with_the_config_of_a_current_read(worker):
+    saver, first = worker(), empty_checkpoint()
+    old = saver.put(THREAD, first, {}, {})
+    saver.put(old, empty_checkpoint(), {}, {})
+    read = saver.get_tuple(old).config
+    with pytest.raises(shardkeep.Fenced):
+        saver.put(old, empty_checkpoint(), {}, {})
+    branch = saver.put(read, empty_checkpoint(), {}, {})
+    with pytest.raises(shardkeep.Fenced):
+        saver.put(read, empty_checkpoint(), {}, {})
+    assert saver.get_tuple(THREAD).config == branch

@@ -1,6 +1,6 @@
 """Turns LangGraph's checkpoints and writes into a thread's records, and back."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -52,7 +52,28 @@ def metadata_at(serde: SerializerProtocol, log: Log, record: range) -> Any:
     return serde.loads_typed((header["types"][0], blobs[0]))
 
 
-def load(serde: SerializerProtocol, log: Log, record: range, writes: Sequence[range]) -> Loaded:
+def loader(
+    serde: SerializerProtocol,
+    thread: Thread | None,
+    space: str,
+    wanted: str | None,
+    filter: Mapping[str, Any] = {},
+) -> Callable[[], Loaded | None]:
+    """Notes where the checkpoint is now, so that it can be read while the thread changes."""
+    if not (thread and wanted and thread.has(space, wanted)):
+        return lambda: None
+    log, record = thread.log, thread.checkpoint(space, wanted)
+    writes = thread.writes(space, wanted)
+
+    def load() -> Loaded | None:
+        metadata = metadata_at(serde, log, record) if filter else {}
+        matches = all(metadata.get(key) == value for key, value in filter.items())
+        return _load(serde, log, record, writes) if matches else None
+
+    return load
+
+
+def _load(serde: SerializerProtocol, log: Log, record: range, writes: Sequence[range]) -> Loaded:
     header, blobs = log.read(record)
     metadata, checkpoint, *small = map(serde.loads_typed, zip(header["types"], blobs))
     apart = {channel: range(*place) for channel, place in header["apart"].items()}
@@ -110,11 +131,8 @@ def delta_histories(
     log.read_ahead(at for of_one in records for at in of_one)
     child, writes, seeds = Origin.of(record, header), list[_Write](), {}
     for ancestor, of_one in zip(ancestors, records):
-        headers = {at: log.header(at) for at in of_one}
-        if any(name in ancestor.channels for it in headers.values() for name, _ in it["writes"]):
-            writes += [it for it in _counted(headers, child) if it.channel in ancestor.channels][
-                ::-1
-            ]
+        counted = _counted({at: log.header(at) for at in of_one}, child)
+        writes += [it for it in reversed(counted) if it.channel in ancestor.channels]
         for channel in ancestor.channels & {*ancestor.header["inline"], *ancestor.header["apart"]}:
             seeds[channel] = ancestor.record
         child = Origin.of(ancestor.record, ancestor.header)
@@ -130,10 +148,8 @@ def delta_histories(
 
 def _values(header: Any, blobs: Sequence[bytes]) -> dict[str, _Typed | range]:
     """The bytes or the place of each of a checkpoint's values."""
-    values: dict[str, _Typed | range] = dict(
-        zip(header["inline"], zip(header["types"][2:], blobs[2:]))
-    )
-    return values | {channel: range(*place) for channel, place in header["apart"].items()}
+    small = dict(zip(header["inline"], zip(header["types"][2:], blobs[2:])))
+    return {**small, **{channel: range(*place) for channel, place in header["apart"].items()}}
 
 
 def _bytes_of(log: Log, value: _Typed | range) -> _Typed:
@@ -168,9 +184,7 @@ def store_checkpoint(
             inherited = {name: it for name, it in _values(header, blobs).items() if name in same}
 
     # A graph passes on only the versions of another release's channels, so their values are added.
-    stored = {
-        name: it for name, it in inherited.items() if name not in values and name not in deltas
-    }
+    stored = {name: inherited[name] for name in sorted(inherited.keys() - values.keys() - deltas)}
     valueless = versions.keys() - values.keys() - stored.keys()
     header = {
         "namespace": namespace,
@@ -208,23 +222,14 @@ def store_checkpoint(
     bare = {**checkpoint, "channel_values": {}}
     parts = [serde.dumps_typed(metadata), serde.dumps_typed(bare), *inline.values()]
     header["types"], header["inline"] = [kind for kind, _ in parts], list(inline)
-    header["apart"] = {
-        name: [it.start, it.stop] for name, it in stored.items() if isinstance(it, range)
-    }
+    apart = {name: it for name, it in stored.items() if isinstance(it, range)}
+    header["apart"] = {name: [it.start, it.stop] for name, it in apart.items()}
     thread.add(f"c {space} {checkpoint['id']}", header, [blob for _, blob in parts], run.id)
 
 
-def store_writes(
-    serde: SerializerProtocol,
-    thread: Thread,
-    run: Run,
-    key: str,
-    header: dict[str, Any],
-    writes: Sequence[tuple[str, Any]],
-    *,
-    is_inert: bool,
-) -> None:
-    """One record, so that a task is either complete or absent."""
+def serialise(
+    serde: SerializerProtocol, writes: Sequence[tuple[str, Any]]
+) -> tuple[list[tuple[str, str]], list[bytes]]:
+    """The channel and the type of each of a task's writes, and their bytes."""
     typed = [(channel, *serde.dumps_typed(value)) for channel, value in writes]
-    header = {**header, "writes": [(channel, kind) for channel, kind, _ in typed], "run": run.id}
-    thread.add(key, header, [blob for _, _, blob in typed], run.id, is_inert=is_inert)
+    return [(channel, kind) for channel, kind, _ in typed], [blob for _, _, blob in typed]

@@ -1,6 +1,8 @@
 """Prunes, deletions of runs, and copies. One write commits each, so nobody sees a part of it."""
 
+import time
 from collections.abc import Callable, Iterable
+from collections.abc import Set as AbstractSet
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -13,6 +15,8 @@ from ._ownership import Handle, Hold
 from ._thread import Origin, Thread
 
 _COPY_TRIES = 3
+_ERASE_TRIES = 10
+_PAUSE_S = 0.2  # In which a run that has taken the thread over stores something.
 
 _OnErased = Callable[[], None]
 
@@ -21,9 +25,12 @@ class _Erasure(NamedTuple):
     erased: set[range]
     # Writes of deleted runs from which a checkpoint that stays is rebuilt. They go with the last
     # such checkpoint, or they would be pending again.
-    spared: set[range]
-    next_heads: dict[str, str]  # By space, where the head is erased.
-    is_inert: bool  # Whether it leaves the latest state as it is, so that runs may go on.
+    spared: AbstractSet[range] = frozenset()
+    next_heads: Iterable[tuple[str, str]] = ()  # (space, id), where the head is erased.
+    is_inert: bool = True  # Whether it leaves the latest state as it is, so that runs may go on.
+
+    def __bool__(self) -> bool:
+        return bool(self.erased or self.spared)
 
 
 def erase_in_each(
@@ -56,20 +63,27 @@ def delete_thread(hold: Hold, on_erased: _OnErased) -> None:
 
 
 def prune(hold: Hold, on_erased: _OnErased) -> None:
-    hold.edit(lambda handle, thread: _erase(handle, thread, _of_history(thread), on_erased))
+    _erase(hold, _of_history, on_erased)
 
 
-def delete_runs(
-    serde: SerializerProtocol, run_ids: set[str], hold: Hold, on_erased: _OnErased
-) -> None:
+def delete_runs(serde: SerializerProtocol, ids: set[str], hold: Hold, on_erased: _OnErased) -> None:
     def has_work(thread: Thread | None) -> bool:
-        return bool(thread and (thread.log.unswept() or any(_of_runs(serde, thread, run_ids)[:2])))
+        return bool(thread and (thread.log.unswept() or _of_runs(serde, thread, ids)))
 
     with suppress(UnfinishedCopy):
         if hold.look(has_work):  # Most threads have none, and their owners are left alone.
-            hold.edit(
-                lambda handle, it: _erase(handle, it, _of_runs(serde, it, run_ids), on_erased)
-            )
+            _erase(hold, lambda thread: _of_runs(serde, thread, ids), on_erased)
+
+
+def drop_writes_ahead(hold: Hold, run: str, space: str) -> None:
+    """Frees the writes that a run has stored on a checkpoint which was then refused."""
+
+    def plan(thread: Thread) -> _Erasure:
+        ahead = thread.written_ahead(space)
+        return _Erasure({it for it in ahead if run and thread.log.header(it).get("run") == run})
+
+    with suppress(Error):
+        _erase(hold, plan, lambda: None)
 
 
 def copy(source: Hold, target: Hold) -> None:
@@ -97,23 +111,40 @@ def copy(source: Hold, target: Hold) -> None:
     raise Unavailable(f"'{source.name}' kept being pruned while it was copied")
 
 
-def _erase(handle: Handle, thread: Thread, erasure: _Erasure, on_erased: _OnErased) -> None:
-    if erasure.erased or erasure.spared:
-        for space, head in erasure.next_heads.items():  # It must be safe once it is the latest.
-            with suppress(Lost):  # A read will report it.
-                thread.promote(space, thread.needed_by(space, head) - erasure.erased)
-        thread.log.erase(erasure.erased, erasure.spared, is_inert=erasure.is_inert)
-        on_erased()
-        thread = handle.view(thread.log.session)
-    if unswept := thread.log.unswept():  # An earlier call may have left some.
-        on_erased()
-        thread.log.sweep(unswept)
-        handle.view(thread.log.session)
+def _erase(hold: Hold, plan: Callable[[Thread], _Erasure], on_erased: _OnErased) -> None:
+    """It takes turns with a run on the thread, but gives way to an owner that stores nothing: two
+    workers that both erase would only fence each other."""
+    seen = None
+
+    def erase(handle: Handle, thread: Thread) -> None:
+        nonlocal seen
+        seen = thread.log.version
+        if erasure := plan(thread):
+            for space, head in erasure.next_heads:  # It must be safe once it is the latest.
+                with suppress(Lost):  # A read will report it.
+                    thread.promote(space, thread.needed_by(space, head) - erasure.erased)
+            thread.log.erase(erasure.erased, set(erasure.spared), is_inert=erasure.is_inert)
+            on_erased()
+            seen = (thread := handle.view(thread.log.session)).log.version
+        if unswept := thread.log.unswept():  # An earlier call may have left some.
+            on_erased()
+            thread.log.sweep(unswept)
+            handle.view(thread.log.session)
+
+    for tries_left in reversed(range(_ERASE_TRIES)):
+        try:
+            return hold.edit(erase)
+        except (Fenced, InDoubt) as error:
+            if isinstance(error, InDoubt):
+                on_erased()
+            time.sleep(_PAUSE_S)
+            if not tries_left or hold.look(lambda it: it and it.log.version) == seen:
+                raise
 
 
 def _of_history(thread: Thread) -> _Erasure:
     """All that the next step of no namespace needs."""
-    return _Erasure(thread.log.key_of.keys() - _needed(thread), set(), {}, is_inert=True)
+    return _Erasure(thread.log.key_of.keys() - _needed(thread))
 
 
 def _of_runs(serde: SerializerProtocol, thread: Thread, run_ids: set[str]) -> _Erasure:
@@ -128,21 +159,16 @@ def _of_runs(serde: SerializerProtocol, thread: Thread, run_ids: set[str]) -> _E
     log.read_ahead(writes)
     doomed = {record for record in writes if str(log.header(record).get("run_id")) in run_ids}
     if len(kept) == len(checkpoints) and doomed <= log.spared:
-        return _Erasure(set(), set(), {}, is_inert=True)
+        return _Erasure(set())
 
     doomed |= log.spared
     spared = doomed & _writes_built_on(thread, kept)
     stay = {record for id_, space in kept for record in thread.parts(space, id_)}
     stay.update(*map(thread.written_ahead, thread.spaces()))
     erased = keys.keys() - (stay - (doomed - spared))
-    next_heads = {
-        space: id_
-        for space in thread.spaces()
-        if (thread.head(space), space) not in kept
-        for id_ in thread.ids(space)
-        if (id_, space) in kept
-    }
-    return _Erasure(erased, spared - log.spared, next_heads, erased.isdisjoint(_needed(thread)))
+    moved = [space for space in thread.spaces() if (thread.head(space), space) not in kept]
+    heads = {space: id_ for space in moved for id_ in thread.ids(space) if (id_, space) in kept}
+    return _Erasure(erased, spared - log.spared, heads.items(), erased.isdisjoint(_needed(thread)))
 
 
 def _needed(thread: Thread) -> set[range]:

@@ -111,10 +111,6 @@ class Log:
         last = self._commits[-1].name if self._commits else ""
         return Version(len(self._commits), last, self._copy_name)
 
-    def version_at(self, record: range) -> Version:
-        commits = [commit.name for commit in self._commits if commit.first <= record.start]
-        return Version(len(commits), commits[-1], self._copy_name)
-
     def _continues(self, version: Version) -> bool:
         if version.commits == 0 or version.commits > len(self._commits):
             return version.commits == 0
@@ -180,7 +176,7 @@ class Log:
         """A record's sizes raise the errors of its blocks."""
         waiting = list(dict.fromkeys(records))
         while waiting:
-            batch, buffers, size = {}, {}, 0
+            batch, buffers, size = {}, dict[int, memoryview](), 0
             while waiting and size < _BATCH_BYTES:
                 record = waiting.pop()
                 batch[record], parts = self._buffer(record)

@@ -15,24 +15,13 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import TypeVar
 
-from .. import (
-    Client,
-    Error,
-    Exists,
-    Fenced,
-    InDoubt,
-    Lost,
-    LostForNow,
-    NotFound,
-    Session,
-    Unavailable,
-)
+from .. import Client, Session
 from .._arguments import Seconds, milliseconds
+from .._errors import Error, Exists, Fenced, InDoubt, Lost, LostForNow, NotFound, Unavailable
 from ._log import Log
 from ._thread import Pruned, Thread
 
 T = TypeVar("T")
-U = TypeVar("U")
 
 # One try finds that the handle is out of date, the next usually succeeds, and the last allows for
 # a rival.
@@ -158,17 +147,18 @@ class Hold:
         finally:
             handle.lock.release()
 
-    def read(self, find: Callable[[Thread | None], U], load: Callable[[U], T]) -> T:
-        """`find` looks at the index as it is now. Other calls go on during `load`, which may wait.
+    def read(self, find: Callable[[Thread | None], Callable[[], T]]) -> T:
+        """`find` looks at the index as it is now, and gives what to load. Other calls go on during
+        that, since it may wait for a lost block.
 
         Another worker may take the thread over, prune it or delete it meanwhile. The read then
         begins again with a read-only handle, which cannot be fenced.
         """
         for _ in range(_TRIES):
             with self._turn() as handle:
-                found = find(thread := handle.catch_up())
+                load = find(thread := handle.catch_up())
             try:
-                return load(found)
+                return load()
             except Pruned:
                 raise
             except (Fenced, NotFound):
@@ -179,7 +169,7 @@ class Hold:
 
     def look(self, load: Callable[[Thread | None], T]) -> T:
         """As `read`, for what records that are added meanwhile do not change."""
-        return self.read(lambda thread: thread, load)
+        return self.read(lambda thread: lambda: load(thread))
 
     def keep_alive(self) -> None:
         with suppress(Fenced, InDoubt), self._turn() as handle:  # Another worker is using it then.

@@ -72,7 +72,7 @@ class _Queue:
 
     def pauses(self, *, is_blocking: bool) -> Iterator[float]:
         """Goes on until what is queued now has been saved."""
-        saves, tasks, is_eager = [], set(), False
+        saves, tasks, is_eager = [], set[str](), False
         for loop in self._loops():
             saves.append(getattr(loop, "_put_checkpoint_fut", None))  # It waits for earlier ones.
             jobs = getattr(getattr(getattr(loop, "submit", None), "__self__", None), "tasks", {})
@@ -115,9 +115,8 @@ class Queues:
         """Yields the seconds to sleep before a read."""
         loop = _entering_loop() if run.is_a_graphs else None
         if run.version is None and (loop or run.is_an_update):
-            earlier = {
-                it: its for it, its in self._of.copy().items() if it.thread_id == run.thread_id
-            }
+            queues = self._of.copy()
+            earlier = {it: queues[it] for it in queues if it.thread_id == run.thread_id}
             yield from [0] * _TURNS_TO_CLOSE if earlier and not is_blocking else ()
             deadline = time.monotonic() + self._longest_wait_s
             for queue in earlier.values():
@@ -152,20 +151,16 @@ class Queues:
         self._of.pop(run).loops = []
 
     def note_writes(
-        self,
-        run: Run,
-        config: RunnableConfig,
-        task: str,
-        writes: Sequence[tuple[str, Any]],
-        is_stored: bool,
+        self, run: Run, config: RunnableConfig, task: str, channels: Sequence[str], is_stored: bool
     ) -> None:
         if queue := self._of.get(run):
             around = getattr(runtime_of(config), "execution_info", None)
-            if around and any(channel == INTERRUPT for channel, _ in writes):
+            if around and INTERRUPT in channels:
                 queue.askers.add(around.task_id)
             queue.stored.update([task] * is_stored)
             queue.tried.add(task)
 
-    def is_heeded(self, run: Run) -> bool:
-        """Whether an answer or an update has followed a question of this run."""
-        return bool((queue := self._of.get(run)) and queue.is_heeded)
+    def is_moot(self, run: Run, channels: Sequence[str]) -> bool:
+        """Once one of a run's questions has been acted on, its other tasks will ask again."""
+        queue = self._of.get(run)
+        return bool(queue and queue.is_heeded and set(channels) == {INTERRUPT})

@@ -14,7 +14,9 @@ erasures that leave the latest state as it is.
 """
 
 import secrets
-from collections.abc import Sequence
+import uuid
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
@@ -22,6 +24,7 @@ from langgraph.checkpoint.base import CheckpointMetadata, get_checkpoint_id
 from langgraph.checkpoint.serde.types import ERROR, INTERRUPT
 from langgraph.runtime import Runtime
 
+from .. import Error, Fenced, InDoubt, Unavailable
 from ._log import Version, digest
 from ._thread import TOP, Origin, Thread
 
@@ -42,8 +45,12 @@ def runtime_of(config: RunnableConfig) -> Runtime[Any] | None:
     return next((it for it in config["configurable"].values() if isinstance(it, Runtime)), None)
 
 
-def only_asks(writes: Sequence[tuple[str, Any]]) -> bool:
-    return all(channel == INTERRUPT for channel, _ in writes)
+def stands_for_a_task(checkpoint_id: str, task_id: str) -> bool:
+    """An update has this id if the node that it names is not waiting to run. Nobody applies those."""
+    try:
+        return task_id != str(uuid.uuid5(uuid.UUID(checkpoint_id), INTERRUPT))
+    except ValueError:
+        return True
 
 
 class Run:
@@ -58,26 +65,49 @@ class Run:
         self.version: Version | None = None
         self.origin_read: Origin | None = None
         self.is_given_up = False  # Its caller has gone on to another run (_queues.py).
-        self.has_written = False
-        self.may_show = False  # A later run may have acted on what this one has written.
+        self.failures: dict[str, Error] = {}  # By space, since its last checkpoint there.
+        self._has_written = False
+        self._may_show = False  # A later run may have acted on what this one has written.
         self._start: tuple[str, str] | None = None  # Until it has stored a checkpoint on it.
         self._parents: set[str | None] = set()  # Of its checkpoints.
-        self._spaces: set[str] = set()  # Likewise.
 
     def note_read(self, version: Version, space: str, checkpoint_id: str | None) -> None:
         if self.id and self.version is None:
             self.version, self._start = version, (space, checkpoint_id) if checkpoint_id else None
 
-    def note_write(self, thread: Thread) -> None:
-        self.has_written = True
-        if self.id:
-            self.version = thread.log.version
+    @contextmanager
+    def writing(self, thread: Thread, *, may_show: bool = True) -> Iterator[None]:
+        """A write that ends in doubt may be what a rival builds on, which then fences the next try."""
+        self.note_read(thread.log.version, TOP, None)  # The first update of a thread finds nothing.
+        try:
+            yield
+        except InDoubt:
+            self._may_show |= may_show
+            raise
+        self._has_written, self._may_show = True, self._may_show or may_show
+        self.version = self.version and thread.log.version
 
-    def note_checkpoint(self, thread: Thread, space: str, parent: str | None, id_: str) -> None:
-        if self.id and self.version is None:  # The first update of a thread, stored in doubt.
-            self.version = thread.log.version_at(thread.checkpoint(space, id_))
+    @contextmanager
+    def doubting(self) -> Iterator[None]:
+        """An update stores its values as a node's writes, then a checkpoint, and may read again."""
+        try:
+            yield
+        except Error as error:
+            may_show = self._may_show or (self._has_written and not isinstance(error, Fenced))
+            if self.is_an_update and may_show:
+                raise InDoubt(f"some or all of the update may have been stored: {error}") from error
+            raise
+
+    def check_failures(self, space: str, channels: Sequence[str], *, is_ahead: bool) -> None:
+        """LangGraph hides the failed saves of a subgraph that asks. The run would return a question
+        that the thread does not ask. Nor is there a use for writes whose checkpoint has failed."""
+        for where, error in self.failures.copy().items():
+            if INTERRUPT in channels or (is_ahead and where == space):
+                raise Unavailable(f"an earlier save of this run has failed: {error}") from error
+
+    def note_checkpoint(self, space: str, parent: str | None) -> None:
         self._parents.add(parent)
-        self._spaces.add(space)
+        self.failures.pop(space, None)
         if self._start and self._start[0] == space:
             self._start = None
 
@@ -98,12 +128,8 @@ class Run:
     def may_store_checkpoint(
         self, thread: Thread | None, config: RunnableConfig, metadata: CheckpointMetadata
     ) -> bool:
-        keys, namespace, parent = (
-            config["configurable"],
-            namespace_of(config),
-            get_checkpoint_id(config),
-        )
-        space = digest(namespace)
+        keys, namespace = config["configurable"], namespace_of(config)
+        space, parent = digest(namespace), get_checkpoint_id(config)
         head = thread.head(space) if thread else None
         # LangGraph starts from nothing if it does not find the checkpoint that it is given. Only a
         # copy, which is stored beside its original, can do without its parent.
@@ -115,7 +141,7 @@ class Run:
             is_new_root = parent is None and not _FILLED_IN <= config.keys()
             return is_new_root or head in (parent, keys.get(HEAD_WHEN_READ, parent))
         # A node can lend its config to an update, which then counts as a part of the run.
-        is_in_line = head == parent or self.is_an_update or space != TOP or TOP not in self._spaces
+        is_in_line = head == parent or self.is_an_update or space != TOP or bool(self._start)
         return is_in_line and self.is_current(thread)
 
     def may_store_writes(self, thread: Thread | None, space: str, base: str) -> bool:
@@ -124,9 +150,9 @@ class Run:
         is_in_vain = self.id and thread and thread.was_pruned(space, base)
         return not is_in_vain and self.is_current(thread)
 
-    def are_inert(self, base: str, writes: Sequence[tuple[str, Any]]) -> bool:
+    def are_inert(self, base: str, channels: Sequence[str]) -> bool:
         """A task that has only asked or failed runs again, whether or not that has been stored."""
-        return self.has_gone_past(base) or all(it in (INTERRUPT, ERROR) for it, _ in writes)
+        return self.has_gone_past(base) or set(channels) <= {INTERRUPT, ERROR}
 
 
 class _Carrier(str):

@@ -6,17 +6,7 @@ import asyncio
 import functools
 import secrets
 import time
-import uuid
-from collections.abc import (
-    AsyncIterator,
-    Callable,
-    Coroutine,
-    Iterable,
-    Iterator,
-    Mapping,
-    Sequence,
-)
-from contextlib import contextmanager
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping, Sequence
 from itertools import islice
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
@@ -32,15 +22,16 @@ from langgraph.checkpoint.base import (
     get_checkpoint_metadata,
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
-from langgraph.checkpoint.serde.types import INTERRUPT
 
-from .. import Client, Error, Fenced, InDoubt, Invalid, Lost, LostForNow
-from .._arguments import Seconds, milliseconds
+from .. import Client, Error, Fenced, Full, InDoubt, Invalid, Lost, LostForNow
+from .. import _arguments as check
+from .._arguments import Seconds
 from . import _contents, _edits
+from ._contents import Loaded
 from ._log import UnfinishedCopy, Version, digest
 from ._ownership import Hold, Holds
 from ._queues import Queues
-from ._runs import HEAD_WHEN_READ, Run, Runs, namespace_of, only_asks, runtime_of
+from ._runs import HEAD_WHEN_READ, Run, Runs, namespace_of, runtime_of, stands_for_a_task
 from ._thread import Thread, missing_ancestor
 from ._workers import IS_A_WORKER, Workers
 
@@ -53,48 +44,16 @@ def _config(thread_id: Any, namespace: str, checkpoint_id: str) -> RunnableConfi
     return {"configurable": keys}
 
 
-def _tuple(thread_id: Any, loaded: _contents.Loaded) -> CheckpointTuple:
+def _tuple(thread_id: Any, loaded: Loaded) -> CheckpointTuple:
     config = _config(thread_id, loaded.namespace, loaded.checkpoint["id"])
     parent = _config(thread_id, loaded.namespace, loaded.parent) if loaded.parent else None
     return CheckpointTuple(config, loaded.checkpoint, loaded.metadata, parent, loaded.writes)
 
 
-def _ids(given: Iterable[object], what: str) -> list[str]:
+def _ids(given: Sequence[object], what: str) -> list[str]:
     if isinstance(given, str | bytes | bytearray):
         raise Invalid(f"{what} is a list of ids, not {given!r}")
     return [str(id_) for id_ in given]
-
-
-@contextmanager
-def _doubting_a_partial_update(run: Run) -> Iterator[None]:
-    """`update_state` stores its values as a node's writes, then a checkpoint, and may read again."""
-    try:
-        yield
-    except Error as error:
-        may_show = run.may_show or (run.has_written and not isinstance(error, Fenced))
-        if run.is_an_update and may_show:
-            raise InDoubt(f"some or all of the update may have been stored: {error}") from error
-        raise
-
-
-@contextmanager
-def _writing(run: Run, thread: Thread, *, may_show: bool = True) -> Iterator[None]:
-    """A write that ends in doubt may be what a rival builds on, which then fences the next try."""
-    try:
-        yield
-    except InDoubt:
-        run.may_show |= may_show
-        raise
-    run.may_show |= may_show
-    run.note_write(thread)
-
-
-def _stands_for_a_task(checkpoint_id: str, task_id: str) -> bool:
-    """An update has this id if the node that it names is not waiting to run. Nobody applies those."""
-    try:
-        return task_id != str(uuid.uuid5(uuid.UUID(checkpoint_id), INTERRUPT))
-    except ValueError:
-        return True
 
 
 def _in_a_thread(
@@ -104,15 +63,13 @@ def _in_a_thread(
 
     @functools.wraps(method)
     async def run(self: ShardkeepSaver, /, *arguments: P.args, **options: P.kwargs) -> T:
-        call: Callable[[], T] = functools.partial(
-            getattr(self, method.__name__), *arguments, **options
-        )
+        overridden: Callable[P, T] = getattr(self, method.__name__)
         config: Any = arguments[0] if arguments else options.get("config")
-        if not (isinstance(config, dict) and "thread_id" in config.get("configurable", {})):
-            return await self._workers.run(call)
-        keys, is_a_read = config["configurable"], method.__name__.startswith("get_")
-        is_history = is_a_read and bool(keys.get("checkpoint_id")) and not self._runs.of(config).id
-        session = f"{self._prefix}{keys['thread_id']}"
+        keys = config.get("configurable", {}) if isinstance(config, Mapping) else {}
+        session = f"{self._prefix}{keys['thread_id']}" if "thread_id" in keys else None
+        is_named_read = method.__name__.startswith("get_") and bool(keys.get("checkpoint_id"))
+        is_history = is_named_read and not self._runs.of(config).id
+        call = functools.partial(overridden, *arguments, **options)
         return await self._workers.run(call, session, is_history=is_history)
 
     return run
@@ -144,7 +101,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
     ):
         if not isinstance(client, Client):
             raise TypeError("give a client from shardkeep.connect, also for an async graph")
-        milliseconds(0 if ttl is None else ttl, "ttl")
+        check.ttl(ttl)
         super().__init__(serde=serde)
         self._client = client
         self._prefix = prefix
@@ -152,7 +109,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         self._holds = Holds(client, ttl, open_threads)
         self._workers = Workers(self._holds.is_owned)
         self._runs = Runs()
-        self._queues = Queues(milliseconds(client._timeout, "timeout") / 1000)
+        self._queues = Queues(check.milliseconds(client._timeout, "timeout") / 1000)
 
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         run, space = self._runs.of(config, may_begin=True), digest(namespace_of(config))
@@ -160,15 +117,16 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         self._wait_for_earlier_runs(run)
         if run.is_a_graphs and run.version is None:
             hold.keep_alive()  # The run may store nothing until its end.
+        version, head = Version(), None
 
-        def find(thread: Thread | None) -> tuple[Version, str | None, Callable[[], Any]]:
-            if thread is None:
-                return Version(), None, lambda: None
-            head = thread.head(space)
-            return thread.log.version, head, self._loader(thread, space, named or head)
+        def find(thread: Thread | None) -> Callable[[], Loaded | None]:
+            nonlocal version, head
+            version = thread.log.version if thread else Version()
+            head = thread.head(space) if thread else None
+            return _contents.loader(self.serde, thread, space, named or head)
 
-        with _doubting_a_partial_update(run):
-            version, head, loaded = hold.read(find, lambda it: (it[0], it[1], it[2]()))
+        with run.doubting():
+            loaded = hold.read(find)
         run.note_read(version, space, named or head)
         if loaded is None:
             return None
@@ -182,23 +140,16 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         self, *, config: RunnableConfig, channels: Sequence[str]
     ) -> Mapping[str, DeltaChannelHistory]:
         """The inherited walk takes a missing ancestor for the thread's start, and loses data."""
-        run, space, named = (
-            self._runs.of(config),
-            digest(namespace_of(config)),
-            get_checkpoint_id(config),
-        )
+        run, space = self._runs.of(config), digest(namespace_of(config))
 
-        def find(thread: Thread | None) -> tuple[Thread | None, str | None]:
-            return thread, named or (thread.head(space) if thread else None)
-
-        def load(found: tuple[Thread | None, str | None]) -> Mapping[str, DeltaChannelHistory]:
-            thread, start = found
+        def load(thread: Thread | None) -> Mapping[str, DeltaChannelHistory]:
+            start = get_checkpoint_id(config) or (thread.head(space) if thread else None)
             if not (thread and start and thread.has(space, start)):
                 raise missing_ancestor(start)
             return _contents.delta_histories(self.serde, thread, space, start, channels)
 
-        with _doubting_a_partial_update(run):
-            return self._hold(run.thread_id).read(find, load) if channels else {}
+        with run.doubting():
+            return self._hold(run.thread_id).look(load) if channels else {}
 
     def list(
         self,
@@ -214,12 +165,11 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         is_one = limit == 1 and not filter
         if config and keys and below and is_one and runtime_of(config) and namespace_of(config):
             self._wait_for_earlier_runs(self._runs.of(config))
-            yield from self._state_before(keys["thread_id"], namespace_of(config), below)
+            for state in self._state_before(keys["thread_id"], namespace_of(config), below):
+                yield _tuple(keys["thread_id"], state)
             return
         thread_ids = [keys["thread_id"]] if "thread_id" in keys else self._thread_ids()
-        found = (
-            item for id_ in thread_ids for item in self._history(id_, keys, filter or {}, below)
-        )
+        found = (it for id_ in thread_ids for it in self._history(id_, keys, filter or {}, below))
         yield from islice(found, None if limit is None else max(limit, 0))
 
     def put(
@@ -229,19 +179,14 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
-        run, namespace, parent = (
-            self._runs.of(config),
-            namespace_of(config),
-            get_checkpoint_id(config),
-        )
-        space, id_ = digest(namespace), checkpoint["id"]
-        contents = checkpoint, get_checkpoint_metadata(config, metadata), new_versions
-        has_tried = False
+        run, namespace = self._runs.of(config), namespace_of(config)
+        space, parent, id_ = digest(namespace), get_checkpoint_id(config), checkpoint["id"]
+        contents = namespace, parent, checkpoint, get_checkpoint_metadata(config, metadata)
+        hold, has_tried = self._hold(run.thread_id), False
 
         def is_allowed(thread: Thread | None) -> bool:
-            is_stored = bool(
-                thread and thread.has(space, id_)
-            )  # Again, it would not move the head.
+            # To store a checkpoint again does not move the head.
+            is_stored = thread is not None and thread.has(space, id_)
             return is_stored or run.may_store_checkpoint(thread, config, metadata)
 
         def store(thread: Thread) -> None:
@@ -249,21 +194,24 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             # After a try in doubt, a second copy would take this run past its successor's writes.
             if not (thread.has(space, id_) and (has_tried or run.id)):
                 has_tried = not thread.has(space, id_)
-                with _writing(run, thread):
-                    _contents.store_checkpoint(
-                        self.serde, thread, run, namespace, parent, *contents
-                    )
-            run.note_checkpoint(thread, space, parent, id_)
+                with run.writing(thread):
+                    _contents.store_checkpoint(self.serde, thread, run, *contents, new_versions)
+            run.note_checkpoint(space, parent)
             try:
                 thread.set_classes(space)
             except Error as error:
                 raise InDoubt(f"the checkpoint is stored, but not its classes: {error}") from error
 
-        with _doubting_a_partial_update(run):
-            self._hold(run.thread_id).write(is_allowed, store)
-        return _config(
-            self._runs.thread_id_for(run, config["configurable"]["thread_id"]), namespace, id_
-        )
+        try:
+            with run.doubting():
+                hold.write(is_allowed, store)
+        except Error as error:
+            run.failures[space] = error
+            if isinstance(error, Full):
+                _edits.drop_writes_ahead(hold, run.id, space)
+            raise
+        thread_id = self._runs.thread_id_for(run, config["configurable"]["thread_id"])
+        return _config(thread_id, namespace, id_)
 
     def put_writes(
         self,
@@ -273,31 +221,34 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         task_path: str = "",
     ) -> None:
         run, space = self._runs.of(config), digest(namespace_of(config))
-        base, is_stored = config["configurable"]["checkpoint_id"], False
-        header = {
-            "task": (task_path, task_id),
-            "run_id": get_checkpoint_metadata(config, {}).get("run_id"),
-        }
+        hold, base = self._hold(run.thread_id), config["configurable"]["checkpoint_id"]
+        run_id = get_checkpoint_metadata(config, {}).get("run_id")
+        channels, is_stored = [channel for channel, _ in writes], False
 
         def store(thread: Thread) -> None:
-            key, is_inert = f"w {space} {base}", run.are_inert(base, writes)
-            with _writing(run, thread, may_show=_stands_for_a_task(base, task_id)):
-                _contents.store_writes(
-                    self.serde, thread, run, key, header, writes, is_inert=is_inert
-                )
+            run.check_failures(space, channels, is_ahead=not thread.has(space, base))
+            kinds, blobs = _contents.serialise(self.serde, writes)
+            header = {
+                "task": (task_path, task_id),
+                "writes": kinds,
+                "run": run.id,
+                "run_id": run_id,
+            }
+            is_inert = run.are_inert(base, channels)
+            with run.writing(thread, may_show=stands_for_a_task(base, task_id)):
+                thread.add(f"w {space} {base}", header, blobs, run.id, is_inert=is_inert)
 
         try:
-            with _doubting_a_partial_update(run):
-                self._hold(run.thread_id).write(
-                    lambda it: run.may_store_writes(it, space, base), store
-                )
+            with run.doubting():
+                hold.write(lambda thread: run.may_store_writes(thread, space, base), store)
             is_stored = True
-        except Fenced:
-            # Whoever has answered one question needs no others: their tasks will ask again.
-            if not (run.has_gone_past(base) or (only_asks(writes) and self._queues.is_heeded(run))):
+        except Error as error:
+            is_needless = run.has_gone_past(base) or self._queues.is_moot(run, channels)
+            if not (is_needless and isinstance(error, Fenced)):
+                run.failures.setdefault(space, error)
                 raise
         finally:
-            self._queues.note_writes(run, config, task_id, writes, is_stored)
+            self._queues.note_writes(run, config, task_id, channels, is_stored)
 
     def delete_thread(self, thread_id: str) -> None:
         self._hold(thread_id).delete()
@@ -319,9 +270,8 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
 
     def copy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
         """Copies the thread as it is at the call. The target must be new."""
-        source = Hold(
-            self._client, f"{self._prefix}{source_thread_id}", None
-        )  # Its view stays put.
+        # The source has a hold of its own, whose view no other call changes.
+        source = Hold(self._client, f"{self._prefix}{source_thread_id}", None)
         _edits.copy(source, self._hold(target_thread_id))
 
     def get_next_version(self, current: str | None, channel: None) -> str:
@@ -369,36 +319,14 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
     def _thread_ids(self) -> Sequence[str]:
         return [name.removeprefix(self._prefix) for name in self._client.sessions(self._prefix)]
 
-    def _loader(
-        self, thread: Thread | None, space: str, wanted: str | None, filter: Mapping[str, Any] = {}
-    ) -> Callable[[], _contents.Loaded | None]:
-        """Notes where the checkpoint is now, so that it can be read while the thread changes."""
-        if not (thread and wanted and thread.has(space, wanted)):
-            return lambda: None
-        log, record, writes = (
-            thread.log,
-            thread.checkpoint(space, wanted),
-            thread.writes(space, wanted),
-        )
-
-        def load() -> _contents.Loaded | None:
-            metadata = _contents.metadata_at(self.serde, log, record) if filter else {}
-            if any(metadata.get(key) != value for key, value in filter.items()):
-                return None
-            return _contents.load(self.serde, log, record, writes)
-
-        return load
-
-    def _state_before(
-        self, thread_id: Any, namespace: str, bound: str
-    ) -> Sequence[CheckpointTuple]:
+    def _state_before(self, thread_id: Any, namespace: str, bound: str) -> Sequence[Loaded]:
         """Unlike a listing, this raises if the checkpoint is lost or pruned."""
 
-        def load(thread: Thread | None) -> _contents.Loaded | None:
+        def load(thread: Thread | None) -> Loaded | None:
             wanted = thread.state_before(namespace, bound) if thread else None
-            return self._loader(thread, digest(namespace), wanted)()
+            return _contents.loader(self.serde, thread, digest(namespace), wanted)()
 
-        return [_tuple(thread_id, it)] if (it := self._hold(thread_id).look(load)) else []
+        return [it] if (it := self._hold(thread_id).look(load)) else []
 
     def _history(
         self, thread_id: Any, keys: dict[str, Any], filter: dict[str, Any], below: str | None
@@ -417,7 +345,9 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             if (only and id_ != only) or (below and id_ >= below):
                 continue
             try:
-                if loaded := hold.look(lambda it: self._loader(it, space, id_, filter)()):
+                if loaded := hold.read(
+                    lambda it: _contents.loader(self.serde, it, space, id_, filter)
+                ):
                     yield _tuple(thread_id, loaded)
             except (Lost, LostForNow):
                 if not self._skip_lost_history:

@@ -10,7 +10,7 @@ written critical, and is demoted once the next step no longer needs it.
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from itertools import islice, takewhile
 from typing import Any, NamedTuple
 
@@ -65,6 +65,7 @@ class Thread:
         self.log = log
         self._by_key: dict[str, list[range]] = {}
         self._ids: dict[str, dict[str, None]] = {}  # In the order in which they were first stored.
+        self._heads: dict[str, str] = {}
         self._steps: dict[str, list[range]] = {}  # Checkpoints and writes, in their order.
         self._critical: dict[str, set[range]] = {}
         for record, key in log.key_of.items():
@@ -73,8 +74,9 @@ class Thread:
     def _note(self, key: str, record: range) -> None:
         kind, space, rest = key.split(" ", 2)
         self._by_key.setdefault(key, []).append(record)
-        if kind == "c":
+        if kind == "c" and not self.has(space, rest):
             self._ids.setdefault(space, {})[rest] = None
+            self._heads[space] = rest
         if kind != "v":
             self._steps.setdefault(space, []).append(record)
         if not self.log.critical.isdisjoint(record):
@@ -107,7 +109,7 @@ class Thread:
         return list(self._ids.get(space, ()))
 
     def head(self, space: str) -> str | None:
-        return next(reversed(self._ids.get(space, {})), None)
+        return self._heads.get(space)
 
     def has(self, space: str, checkpoint_id: str | None) -> bool:
         return checkpoint_id in self._ids.get(space, ())
@@ -177,12 +179,10 @@ class Thread:
 
     def needed_ancestors(self, space: str, header: Any, *, all_or_none: bool = False) -> set[range]:
         """Unless `all_or_none`, it passes over those that `delete_for_runs` has erased."""
-        needed: set[range] = set()
-        with suppress(*[Pruned] * (not all_or_none)):
-            for it in self.ancestors(
-                space, header, without_value(header, header["from_ancestors"])
-            ):
-                needed.update(self.parts(space, it.id))
+        needed, channels = set[range](), without_value(header, header["from_ancestors"])
+        with nullcontext() if all_or_none else suppress(Pruned):
+            for ancestor in self.ancestors(space, header, channels):
+                needed.update(self.parts(space, ancestor.id))
         return needed
 
     def needed_by(self, space: str, checkpoint_id: str) -> set[range]:

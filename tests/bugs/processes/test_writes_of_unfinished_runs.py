@@ -218,38 +218,37 @@ def test_a_prune_does_not_fence_a_run_whose_checkpoint_was_in_doubt(cluster, mon
     assert bool(lost) == doubts
 
 
+def during_the_next_try(monkeypatch, action):
+    """Acts when the worker has found that it may write, and is about to take its session back."""
+    resume = shardkeep.Client.resume
+
+    def act_and_resume(*arguments):
+        monkeypatch.setattr(shardkeep.Client, "resume", resume)
+        action()
+        return resume(*arguments)
+
+    monkeypatch.setattr(shardkeep.Client, "resume", act_and_resume)
+
+
 @pytest.mark.parametrize("meanwhile", [True, False], ids=["during the next try", "control"])
 def test_a_prune_does_not_end_a_run_whose_writes_were_in_doubt(cluster, monkeypatch, meanwhile):
-    read_into = shardkeep.Session.read_into
-
-    def prune_and_read(*arguments):
-        monkeypatch.setattr(shardkeep.Session, "read_into", read_into)
-        prune(cluster)
-        return read_into(*arguments)
-
     def then():
         if meanwhile:
-            monkeypatch.setattr(shardkeep.Session, "read_into", prune_and_read)
+            during_the_next_try(monkeypatch, lambda: prune(cluster))
         else:
             prune(cluster)
 
     lost = lose_an_answer(monkeypatch, lambda name, data: " w " in name and b"done" in data, then)
     run_with_late_writes(cluster, lambda: None)
-    assert lost
+    assert lost and len(list(ShardkeepSaver(cluster.connect()).list(THREAD))) == 1
 
 
 def test_the_next_try_does_not_bring_back_a_deleted_thread(cluster, monkeypatch):
-    read_into, other = shardkeep.Session.read_into, ShardkeepSaver(cluster.connect())
-
-    def delete_and_read(*_):
-        monkeypatch.setattr(shardkeep.Session, "read_into", read_into)
-        other.delete_thread("t")
-        raise shardkeep.NotFound("the session has been deleted")
-
+    other = ShardkeepSaver(cluster.connect())
     lose_an_answer(
         monkeypatch,
         lambda name, data: " w " in name and b"done" in data,
-        lambda: monkeypatch.setattr(shardkeep.Session, "read_into", delete_and_read),
+        lambda: during_the_next_try(monkeypatch, lambda: other.delete_thread("t")),
     )
     run_with_late_writes(cluster, lambda: None)  # Its last checkpoint was stored before that.
     assert not cluster.connect().sessions("langgraph/")
