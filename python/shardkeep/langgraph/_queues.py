@@ -39,6 +39,14 @@ def _entering_loop() -> Any:
     return None
 
 
+def _unfinished_saves(loop: Any) -> list[Any]:
+    """Only under asyncio are all known, since nodes are marked there as jobs to be cancelled."""
+    jobs = getattr(getattr(getattr(loop, "submit", None), "__self__", None), "tasks", {}).copy()
+    saves = [job for job, (is_node, *_) in jobs.items() if asyncio.isfuture(job) and not is_node]
+    saves.append(getattr(loop, "_put_checkpoint_fut", None))  # It waits for earlier ones.
+    return [save for save in saves if save and not save.done()]
+
+
 def _caller() -> asyncio.Task[Any] | threading.Thread:
     with suppress(RuntimeError):  # This thread runs no event loop.
         return asyncio.current_task() or threading.current_thread()
@@ -46,10 +54,10 @@ def _caller() -> asyncio.Task[Any] | threading.Thread:
 
 
 class _Queue:
-    """The saves of one run that has not ended, with those of its subgraphs."""
+    """The saves of one run and its subgraphs. One that is cancelled may outlast the top graph."""
 
     def __init__(self, *, is_blocking: bool):
-        self.loops: list[weakref.ref[Any]] = []
+        self.loops: dict[int, weakref.ref[Any]] = {}  # Those that have not ended, by id.
         self.tried: set[str] = set()  # The tasks whose writes have been stored, or have failed.
         self.stored: set[str] = set()
         self.askers: set[str] = set()  # Those whose subgraphs have asked, and which will so too.
@@ -59,7 +67,7 @@ class _Queue:
         self._events = None if is_blocking else asyncio.get_running_loop()
 
     def _loops(self) -> list[Any]:
-        return [loop for ref in self.loops.copy() if (loop := ref())]
+        return [loop for ref in self.loops.copy().values() if (loop := ref())]
 
     def questions(self) -> set[str]:
         """The tasks that have raised an interrupt in this run."""
@@ -74,16 +82,13 @@ class _Queue:
         """Goes on until what is queued now has been saved."""
         saves, tasks, is_eager = [], set[str](), False
         for loop in self._loops():
-            saves.append(getattr(loop, "_put_checkpoint_fut", None))  # It waits for earlier ones.
-            jobs = getattr(getattr(getattr(loop, "submit", None), "__self__", None), "tasks", {})
-            if self._events:  # Only there are nodes marked, as jobs that can be cancelled.
-                saves += [job for job, (is_node, *_) in jobs.copy().items() if not is_node]
+            saves += _unfinished_saves(loop)
             if getattr(loop, "durability", "exit") != "exit":
                 tasks |= getattr(loop, "_written_task_ids", set())
                 is_eager = True
         while self.loops and self._can_go_on(is_blocking):
             awaited = tasks | self.askers if is_eager else tasks
-            if awaited <= self.tried and all(save.done() for save in saves if save):
+            if awaited <= self.tried and all(save.done() for save in saves):
                 return
             yield _PAUSE_S
 
@@ -127,10 +132,10 @@ class Queues:
             self._follow(earlier, loop)
             if loop:
                 self._of[run] = _Queue(is_blocking=is_blocking)
-                end = weakref.finalize(loop, self._end, run)
-                getattr(loop, "stack", ExitStack()).callback(end)
         if loop and (own := self._of.get(run)):
-            own.loops = [ref for ref in own.loops if ref()] + [weakref.ref(loop)]
+            own.loops[id(loop)] = weakref.ref(loop)
+            end = weakref.finalize(loop, self._end, run, own, id(loop))
+            getattr(loop, "stack", ExitStack()).callback(end)
 
     def _follow(self, earlier: dict[Run, _Queue], loop: Any) -> None:
         """What looks like an update may be only a read, which has no loop and ends no run."""
@@ -147,8 +152,14 @@ class Queues:
                 queue.is_followed = True
                 run.is_given_up |= queue.is_left()
 
-    def _end(self, run: Run) -> None:
-        self._of.pop(run).loops = []
+    def _end(self, run: Run, queue: _Queue, loop_id: int) -> None:
+        loop = queue.loops[loop_id]()
+        if saves := _unfinished_saves(loop):  # A loop that is cancelled leaves them running.
+            saves[0].add_done_callback(lambda _, kept=loop: self._end(run, queue, loop_id))
+            return
+        del queue.loops[loop_id]
+        if not queue.loops:
+            self._of.pop(run, None)
 
     def note_writes(
         self, run: Run, config: RunnableConfig, task: str, channels: Sequence[str], is_stored: bool

@@ -151,7 +151,7 @@ def test_nor_does_one_that_is_closed_only_during_the_next_run(client, durability
         return {"log": ["answer"]}
 
     graph = one_step(ShardkeepSaver(client), step)
-    left = graph.stream({"log": ["q1"]}, THREAD, durability="exit")
+    left = graph.stream({"log": ["q1"]}, THREAD, durability="exit", stream_mode="values")
     next(left)
     returned = graph.invoke({"log": ["q2"]}, THREAD, durability=durability)
     assert graph.get_state(THREAD).values == returned == {"log": ["q2", "answer"]}
