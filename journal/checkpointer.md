@@ -21,6 +21,8 @@ measured on a busy machine, with 300 steps in which three small channels change 
 | all apart | 25.9, 42.6, 23.6 | 5.0 MB |
 | **apart above 16 KiB** | 14.0, 9.4, 10.0 | 5.0 MB |
 
+The rest of this page describes the rules of 0.2.0. [One rule](one-rule-for-threads.md) has replaced them.
+
 ## A checkpoint is a compare-and-swap on the head
 
 At first a fenced worker could take its thread back if it had read it since, and tests from outside rolled a thread back in three ways.

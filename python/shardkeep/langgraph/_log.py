@@ -3,7 +3,12 @@
 A record is a run of blocks, whose bytes are a line of JSON, `[header, sizes of the blobs]`, and
 then the blobs. Its last block's name commits it, so one that was cut short does not exist. Names
 come with the handle, so neither the index nor the test of a version costs a read.
-docs/internals/formats.md lists the names.
+
+    <first block>,<writer>,<"i" if inert> <key>     a record. 0.2.0 wrote "<first block> <key>"
+    <first block>,<writer>,<"i" if inert> e <spans> an erasure, such as "e 0:7 ~9:10". "~" spares
+    +<block> e <spans>                              more spans of the erasure that follows
+    <block>:<digest of a key> erased                a record that 0.2.0 has erased
+    copying, copy-<random>                          a copy's first block for a while, and its last
 """
 
 import hashlib

@@ -29,7 +29,7 @@ _TURNS_TO_CLOSE = 20
 
 
 def _entering_loop() -> Any:
-    """LangGraph's loop for the graph whose first read this call is, or None."""
+    """LangGraph's loop for the graph that is starting with this read, or None."""
     frame = inspect.currentframe()
     while frame:
         is_entering = frame.f_code.co_name in ("__enter__", "__aenter__")
@@ -132,7 +132,7 @@ class Queues:
             self._follow(earlier, loop)
             if loop:
                 self._of[run] = _Queue(is_blocking=is_blocking)
-        if loop and (own := self._of.get(run)):
+        if loop and (own := self._of.get(run)) and id(loop) not in own.loops:
             own.loops[id(loop)] = weakref.ref(loop)
             end = weakref.finalize(loop, self._end, run, own, id(loop))
             getattr(loop, "stack", ExitStack()).callback(end)

@@ -40,7 +40,7 @@ def cluster():
 
 
 # ---- A checkpoint gets values from the step after it -------------------------------------------
-# Thread.put serialises every small channel anew, even one that is not in `new_versions`. It does so
+# The saver must not serialise a channel anew that is not in `new_versions`, since it works
 # in the background, while LangGraph changes such objects in place. No fault is needed.
 
 

@@ -57,7 +57,7 @@ def questions(graph, thread):
 
 
 # ---- A run that was given the config of the latest checkpoint rolls its thread back --------------
-# Lineage takes any checkpoint_id for a wish to go back, even if it named the latest checkpoint.
+# A checkpoint_id is not always a wish to go back: it may name the latest checkpoint.
 
 names_the_latest = pytest.mark.parametrize("named", [True, False], ids=["named", "control"])
 
