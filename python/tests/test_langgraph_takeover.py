@@ -447,3 +447,30 @@ def test_a_direct_put_goes_back_only_with_the_config_of_a_current_read(worker):
     with pytest.raises(shardkeep.Fenced):
         saver.put(read, empty_checkpoint(), {}, {})
     assert saver.get_tuple(THREAD).config == branch
+
+
+def test_a_write_is_not_fenced_by_its_own_runs_on_another_handle(worker, client, name, monkeypatch):
+    """A saver that waits for the collector has two handles on a thread for a while."""
+    saver = worker()
+    hold = saver._hold("t")
+
+    def write_twice(_, config):
+        keys = config["configurable"]
+        on_top = {"checkpoint_ns": "", "checkpoint_id": keys["checkpoint_map"][""]}
+        config, resume = config | {"configurable": keys | on_top}, shardkeep.Client.resume
+
+        def resume_and_be_overtaken(*arguments):
+            monkeypatch.undo()
+            session = resume(*arguments)
+            hold._handle = hold._new_handle()
+            saver.put_writes(config, [("log", ["second"])], "second")
+            return session
+
+        client.resume(name + "t").close()
+        monkeypatch.setattr(shardkeep.Client, "resume", resume_and_be_overtaken)
+        saver.put_writes(config, [("log", ["first"])], "first")
+        return {"log": sorted(write[0] for write in saver.get_tuple(THREAD).pending_writes)}
+
+    builder = StateGraph(State).add_node(write_twice).add_edge(START, "write_twice")
+    done = builder.compile(checkpointer=saver).invoke({"log": []}, THREAD, durability="sync")
+    assert done == {"log": ["first", "second"]}

@@ -19,6 +19,7 @@ from .. import Client, Session
 from .._arguments import Seconds, milliseconds
 from .._errors import Error, Exists, Fenced, InDoubt, Lost, LostForNow, NotFound, Unavailable
 from ._log import Log
+from ._runs import Condition
 from ._thread import Pruned, Thread
 
 T = TypeVar("T")
@@ -113,10 +114,12 @@ class Handle:
         return stored == milliseconds(self._ttl or 0, "ttl")
 
 
-def _is_collecting() -> bool:
-    """Python starts no collection of garbage while another is under way."""
-    before = gc.get_stats()[0]["collections"]
-    return gc.isenabled() and gc.collect(0) == 0 and gc.get_stats()[0]["collections"] == before
+def _collection_under_way() -> object:
+    """What tells the garbage collector's present run from others, or None. No two run at once."""
+    before = gc.get_stats()
+    if gc.isenabled():
+        gc.collect(0)
+    return before if gc.isenabled() and gc.get_stats() == before else None
 
 
 class Hold:
@@ -136,8 +139,10 @@ class Hold:
     def _turn(self) -> Iterator[Handle]:
         """The collector may stop a call that has the handle, to close a stream that was left. That
         waits for the stream's saves, so they take a new handle, as another worker would."""
+        collection = None
         while not (handle := self._handle).lock.acquire(timeout=_LOOK_AT_THE_COLLECTOR_S):
-            if _is_collecting() and self._handle is handle:
+            earlier, collection = collection, _collection_under_way()
+            if collection and collection == earlier and self._handle is handle:
                 self._handle = self._new_handle()
         try:
             yield handle
@@ -175,9 +180,7 @@ class Hold:
         with suppress(Fenced, InDoubt), self._turn() as handle:  # Another worker is using it then.
             handle.keep_alive()
 
-    def write(
-        self, is_allowed: Callable[[Thread | None], bool], change: Callable[[Thread], None]
-    ) -> None:
+    def write(self, is_allowed: Condition, change: Callable[[Thread], None]) -> None:
         """Makes a change that is harmless to repeat, or raises Fenced if it is not allowed.
 
         The test and the change are atomic, because both are made as the owner: if another worker
@@ -223,9 +226,7 @@ class Hold:
             self._client.delete(self.name)
 
 
-def _write_once(
-    handle: Handle, is_allowed: Callable[[Thread | None], bool], change: Callable[[Thread], None]
-) -> bool:
+def _write_once(handle: Handle, is_allowed: Condition, change: Callable[[Thread], None]) -> bool:
     # Only an up-to-date view may refuse. It is asked before the resume as well, so that a stale run
     # does not disturb the worker that has replaced it.
     if not (handle.is_owner and is_allowed(handle.thread)) and not is_allowed(handle.catch_up()):

@@ -15,12 +15,12 @@ erasures that leave the latest state as it is.
 
 import secrets
 import uuid
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
-from langgraph.checkpoint.base import CheckpointMetadata, get_checkpoint_id
+from langgraph.checkpoint.base import get_checkpoint_id
 from langgraph.checkpoint.serde.types import ERROR, INTERRUPT
 from langgraph.runtime import Runtime
 
@@ -34,6 +34,8 @@ HEAD_WHEN_READ = "__shardkeep_head_when_read"
 _RUN = "__pregel_shardkeep_run"
 # LangGraph fills these in for an update, and passes a direct call's config on as it is.
 _FILLED_IN = {"tags", "metadata", "callbacks", "recursion_limit"}
+
+Condition = Callable[[Thread | None], bool]
 
 
 def namespace_of(config: RunnableConfig) -> str:
@@ -115,40 +117,52 @@ class Run:
         """If so, its next checkpoint has that step's writes in it."""
         return checkpoint_id in self._parents
 
-    def is_current(self, thread: Thread | None) -> bool:
-        """The rule. A prune is inert, but may take the old checkpoint that a run went back to."""
-        if self.version is None:
+    def _is_current(self, thread: Thread | None, version: Version | None) -> bool:
+        """The rule. `version` is the run's when the write began, so no view is older than it.
+
+        A prune is inert, but may take the old checkpoint that a run has gone back to.
+        """
+        if version is None:
             return True
-        if self.is_given_up or (self._start and not (thread and thread.has(*self._start))):
+        if self.is_given_up or ((start := self._start) and not (thread and thread.has(*start))):
             return False
         if thread is None:
-            return self.version.commits == 0
-        return thread.log.is_unchanged_since(self.version, but_by=self.id)
+            return version.commits == 0
+        return thread.log.is_unchanged_since(version, but_by=self.id)
 
-    def may_store_checkpoint(
-        self, thread: Thread | None, config: RunnableConfig, metadata: CheckpointMetadata
-    ) -> bool:
-        keys, namespace = config["configurable"], namespace_of(config)
+    def condition_for_checkpoint(
+        self, config: RunnableConfig, id_: str, source: object
+    ) -> Condition:
+        keys, namespace, version = config["configurable"], namespace_of(config), self.version
         space, parent = digest(namespace), get_checkpoint_id(config)
-        head = thread.head(space) if thread else None
         # LangGraph starts from nothing if it does not find the checkpoint that it is given. Only a
         # copy, which is stored beside its original, can do without its parent.
         base = parent or (keys.get("checkpoint_map") or {}).get(namespace)
-        is_a_copy = self.is_an_update and metadata.get("source") == "fork"
-        if base and not is_a_copy and not (thread and thread.has(space, base)):
-            return False
-        if self.version is None:
-            is_new_root = parent is None and not _FILLED_IN <= config.keys()
-            return is_new_root or head in (parent, keys.get(HEAD_WHEN_READ, parent))
-        # A node can lend its config to an update, which then counts as a part of the run.
-        is_in_line = head == parent or self.is_an_update or space != TOP or bool(self._start)
-        return is_in_line and self.is_current(thread)
+        needs_base = base and not (self.is_an_update and source == "fork")
 
-    def may_store_writes(self, thread: Thread | None, space: str, base: str) -> bool:
+        def allows(thread: Thread | None) -> bool:
+            head = thread.head(space) if thread else None
+            if thread and thread.has(space, id_):
+                return True  # To store it again does not move the head.
+            if needs_base and not (thread and thread.has(space, base)):
+                return False
+            if version is None:
+                is_new_root = parent is None and not _FILLED_IN <= config.keys()
+                return is_new_root or head in (parent, keys.get(HEAD_WHEN_READ, parent))
+            # A node can lend its config to an update, which then counts as a part of the run.
+            is_in_line = head == parent or self.is_an_update or space != TOP or bool(self._start)
+            return is_in_line and self._is_current(thread, version)
+
+        return allows
+
+    def condition_for_writes(self, space: str, base: str) -> Condition:
         """They may come before their checkpoint, or after the next, because LangGraph stores both
         in the background. Nobody would read those on a checkpoint that has been erased."""
-        is_in_vain = self.id and thread and thread.was_pruned(space, base)
-        return not is_in_vain and self.is_current(thread)
+        version = self.version
+        return lambda thread: (
+            self._is_current(thread, version)
+            and not (version and thread and thread.was_pruned(space, base))
+        )
 
     def are_inert(self, base: str, channels: Sequence[str]) -> bool:
         """A task that has only asked or failed runs again, whether or not that has been stored."""

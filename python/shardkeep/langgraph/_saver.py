@@ -183,11 +183,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         space, parent, id_ = digest(namespace), get_checkpoint_id(config), checkpoint["id"]
         contents = namespace, parent, checkpoint, get_checkpoint_metadata(config, metadata)
         hold, has_tried = self._hold(run.thread_id), False
-
-        def is_allowed(thread: Thread | None) -> bool:
-            # To store a checkpoint again does not move the head.
-            is_stored = thread is not None and thread.has(space, id_)
-            return is_stored or run.may_store_checkpoint(thread, config, metadata)
+        is_allowed = run.condition_for_checkpoint(config, id_, metadata.get("source"))
 
         def store(thread: Thread) -> None:
             nonlocal has_tried
@@ -240,7 +236,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
 
         try:
             with run.doubting():
-                hold.write(lambda thread: run.may_store_writes(thread, space, base), store)
+                hold.write(run.condition_for_writes(space, base), store)
             is_stored = True
         except Error as error:
             is_needless = run.has_gone_past(base) or self._queues.is_moot(run, channels)
