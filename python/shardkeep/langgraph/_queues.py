@@ -43,8 +43,8 @@ def _unfinished_saves(loop: Any) -> list[Any]:
     """Only under asyncio are all known, since nodes are marked there as jobs to be cancelled."""
     jobs = getattr(getattr(getattr(loop, "submit", None), "__self__", None), "tasks", {}).copy()
     saves = [job for job, (is_node, *_) in jobs.items() if asyncio.isfuture(job) and not is_node]
-    saves.append(getattr(loop, "_put_checkpoint_fut", None))  # It waits for earlier ones.
-    return [save for save in saves if save and not save.done()]
+    last_checkpoint = getattr(loop, "_put_checkpoint_fut", None)  # It waits for earlier ones.
+    return [save for save in (*saves, last_checkpoint) if save and not save.done()]
 
 
 def _caller() -> asyncio.Task[Any] | threading.Thread:
