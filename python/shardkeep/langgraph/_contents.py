@@ -211,8 +211,8 @@ def store_checkpoint(
             stored[channel] = known
             continue
         # A run is at its next step by now, and may have changed the object in place. So it never
-        # serialises a stored value again. Others can do without history, which may be lost.
-        typed = _bytes_of(log, known) if known and run.is_a_graphs else serde.dumps_typed(value)
+        # serialises a stored value again. An update can do without history, which may be lost.
+        typed = serde.dumps_typed(value) if run.is_an_update or not known else _bytes_of(log, known)
         if len(typed[1]) <= _INLINE_BYTES or version is None:
             stored[channel] = typed
         else:

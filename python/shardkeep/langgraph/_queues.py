@@ -118,7 +118,7 @@ class Queues:
 
     def pauses(self, run: Run, *, is_blocking: bool) -> Iterator[float]:
         """Yields the seconds to sleep before a read."""
-        loop = _entering_loop() if run.is_a_graphs else None
+        loop = _entering_loop() if run.runtime else None
         if run.version is None and (loop or run.is_an_update):
             queues = self._of.copy()
             earlier = {it: queues[it] for it in queues if it.thread_id == run.thread_id}

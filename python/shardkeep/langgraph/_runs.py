@@ -61,7 +61,6 @@ class Run:
     def __init__(self, thread_id: str, runtime: Runtime[Any] | None, *, is_an_update: bool = False):
         self.thread_id = thread_id
         self.runtime = runtime
-        self.is_a_graphs = runtime is not None
         self.is_an_update = is_an_update
         self.id = secrets.token_hex(8) if runtime or is_an_update else ""
         self.version: Version | None = None

@@ -115,7 +115,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         run, space = self._runs.of(config, may_begin=True), digest(namespace_of(config))
         hold, named = self._hold(run.thread_id), get_checkpoint_id(config)
         self._wait_for_earlier_runs(run)
-        if run.is_a_graphs and run.version is None:
+        if run.runtime and run.version is None:
             hold.keep_alive()  # The run may store nothing until its end.
         version, head = Version(), None
 
