@@ -71,7 +71,7 @@ graph = StateGraph(State).add_sequence(steps).add_edge(START, "a").compile(saver
 config = {"configurable": {"thread_id": method}}
 graph.invoke({"log": ["first"]}, config)
 events = graph.stream({"log": ["left"]}, config, durability="exit")
-next(events), next(events)
+next(events)
 garbage, real = [events], getattr(shardkeep.Session, method)
 garbage.append(garbage)
 del events
@@ -84,7 +84,7 @@ def collecting(*arguments, **options):
     return real(*arguments, **options)
 
 setattr(shardkeep.Session, method, collecting)
-faulthandler.dump_traceback_later(100, exit=True)
+faulthandler.dump_traceback_later(60, exit=True)
 graph.get_state(config) if method == "refresh" else saver.prune([method])
 assert garbage is None
 assert graph.invoke({"log": ["last"]}, config)["log"][3:5] == ["left", "x"]
