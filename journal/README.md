@@ -65,6 +65,7 @@ finished experiments that have been removed since.
 - [python-binding](python-binding.md): waiting on a file descriptor, for Ctrl-C, asyncio and fork.
 - [vllm](vllm.md): a tier that finds a prompt's KV cache by its hashes, with no index, and turns every failure into a miss.
 - [checkpointer](checkpointer.md): LangGraph's index lives in block names.
+- [one-rule-for-threads](one-rule-for-threads.md): a LangGraph run writes only if its thread is as it read it, and one record commits an erasure.
 - [monitoring](monitoring.md): metrics and the status page on the node's own thread, with figures that do not jump.
 - [packaging](packaging.md): one wheel for most systems, and a chart that updates rack by rack.
 - [upgrades](upgrades.md): what a release must do already, so that the next can run beside it.
