@@ -36,7 +36,7 @@ plant(ARefusalIsNotConfirmed ADeposedOwnerIsToldThatItIsFencedAndNothingFromItsO
 
 # R10
 plant(AStreamMixesVersions campaign core/session/read/reader.cc [[return end && *end &&]] [[return false && *end &&]])
-plant(ADroppedExtentIsNotHeld OutlastsTheDropOfItsExtents core/holder/held_fragments.cc
+plant(ADroppedExtentIsNotHeld OutlastTheDropOfTheirExtents core/holder/held_fragments.cc
   [[return session && session->holds_any(]] [[return false && session->holds_any(]])
 plant(ASlowReadHoldsNothing LetASlowReaderReadABlockThatIsOverwrittenAllTheTime core/session/read/reader.cc
   [[std::exchange(was_overtaken_, true)]] [[was_overtaken_]])

@@ -89,17 +89,6 @@ TEST_P(OneVersion, OutlastsATruncationAndNewBlocksInItsPlace) {
   EXPECT_EQ(stream.rest(), kRest);
 }
 
-TEST_P(OneVersion, OutlastsTheDropOfItsExtents) {
-  Scenario s(with_extents_of(2));
-  ScriptedSession owner = with_six_blocks(s);
-  TextStream stream(s, reader_of(s, owner));
-  ASSERT_EQ(stream.next(), "0");
-  const uint64_t position = s.position();
-  while (s.manifest(kName)->extents(0).position() <= position) overwrite_all(owner);
-  s.wait(30s);
-  EXPECT_EQ(stream.rest(), kRest);
-}
-
 TEST_P(OneVersion, IsRefusedAndNotCalledLostIfNoNodeHasHeldIt) {
   Scenario s;
   ScriptedSession owner = with_six_blocks(s);
@@ -126,6 +115,19 @@ TEST_P(OneVersion, NeedsNoHoldForBlocksThatCompactionMoves) {
   ASSERT_NE(place_of_last(), written);
   s.wait(30s);
   EXPECT_EQ(stream.rest(), kRest);
+}
+
+TEST(Holds, OutlastTheDropOfTheirExtents) {
+  for (const bool is_owners : {false, true}) {
+    Scenario s(with_extents_of(2));
+    ScriptedSession owner = with_six_blocks(s);
+    TextStream stream(s, is_owners ? owner : *s.open("reader"));
+    ASSERT_EQ(stream.next(), "0");
+    const uint64_t position = s.position();
+    while (s.manifest(kName)->extents(0).position() <= position) overwrite_all(owner);
+    s.wait(30s);
+    EXPECT_EQ(stream.rest(), kRest);
+  }
 }
 
 TEST(Holds, ReachNodesToWhichTheSessionHasMovedSinceTheReaderLastLooked) {

@@ -91,6 +91,7 @@ def assert_one_version(data, acknowledged):
 @pytest.mark.parametrize("how", ["get", "slow pipe", "restore", "owner's restore", "blocks"])
 def test_a_whole_read_beside_a_busy_owner_gives_one_version(how):
     with Site(racks=14, memory="64MiB") as site:
+        limit_what_nodes_send("1gbit", site.racks)  # Many writes then fall within each read.
         owner, reader = site.connect(60).create("s"), site.connect(60)
         get = [PROGRAM, "get", "s", "--seeds", site.seeds]
 
