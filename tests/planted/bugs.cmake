@@ -266,7 +266,7 @@ plant(AStewardDoesNotCorrectIdleTimes
 
 # R13
 plant(AnUnpublishedExtentIsFreedEarly campaign core/holder/garbage_collector.cc
-  [[return state.position() <= open_extent(*read.manifest).position();]] [[return true;]])
+  [[return state.position() <= open_extent(*read.manifest).position() &&]] [[return]])
 plant(DeletedSessionsKeepTheirMemory campaign core/holder/garbage_collector.cc
   [[return state.position() > 0 || snapshot.used || snapshot.overdue;]] [[return state.position() > 0;]])
 plant(RecordsInDoubtAreReleased campaign core/session/write/writer.cc
