@@ -303,8 +303,8 @@ plant(AProofOutlivesAnAdoption AProofThatWasReadBeforeTheSwapDoesNotFreeARebuilt
   [[for (const HoldingSnapshot& c : snapshots) if (store_.find(c.key) && is_garbage(c, proof)) store_.erase(c.key);]])
 plant(TheLastHopeOfABlockIsRetired AHolderWhoseReturnWouldBringABlockBackIsNotRetired core/repair/scan/extent_state.cc
   [[unheard.holders[slot] = holder.is_silent();]] [[]])
-plant(ASilentNodeThatMakesWayIsDropped AParkedNodeThatReturnsBringsTheLostBlockBack
-  core/repair/rebuild/manifest_changes.cc [[if (change.parks)]] [[if (false)]])
+plant(AParkedNodeIsNeverRecalled AParkedNodeThatReturnsBringsTheLostBlockBack
+  core/repair/plan/slot_assignment.cc [[return returned && change(]] [[return false && change(]])
 plant(NoSlotKeepsASilentNodeBesideALoss histories core/repair/scan/extent_state.cc
   [[unheard.holders[slot] = holder.is_silent();]] [[]])
 plant(ASilentNodeCountsAsEmpty ASlotWithAFullListOfParkedNodesDropsNoFurtherSilentOne core/repair/scan/freeing.cc
