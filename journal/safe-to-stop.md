@@ -60,14 +60,14 @@ that gave a yes for a block that corruption had left without margin.
 
 ## Evidence in place of inference
 
-The survey said yes on four inferences. Each has a test in `evidence_test.cc` or `parked_nodes_test.cc`, except where noted.
+The survey said yes on four inferences. Each has a test in `evidence_test.cc` or `parked_nodes_test.cc`.
 
 | It inferred | What went wrong | Now |
 |---|---|---|
 | A node that answers can serve (L303) | Behind a port with too small an MTU, gossip and listings pass and no fragment does. After an allowed stop, 7 to 9 of 10 sessions were unavailable (measured) | Before a yes, each member exchanges 16 KiB with four others |
 | A node that has ignored repair for a minute has nothing ([L215](bug-L215-parked-as-it-returns.md)) | An allowed reboot destroyed blocks that readers were getting from it | No limit |
 | A block whose holders are down is lost anyway | With three holders down, the third allowed reboot left seven fragments in all | A stop is refused once the block needs every one that is left |
-| A session without a majority needs no repair | A salvage can read its sealed extents, and reboots could outrun their repair (reasoned, no test) | That repair holds up a stop while it gets on |
+| A session without a majority needs no repair | A salvage can read its sealed extents, and reboots could outrun their repair | That repair holds up a stop while it gets on |
 
 | Where the large messages go | Why not (reasoned) |
 |---|---|

@@ -409,6 +409,8 @@ plant(ASurveyTriesOnlySmallMessages LargePacketsWithinARackProveNothingOfItsUpli
   [[set_tries_links(sum.has_margin())]] [[set_tries_links(false)]])
 plant(AStopMayTakeALastHope IsNotDestroyedByRebootsThatWereAllowed core/repair/steward/safety.cc
   [[state->is_on_last_hope]] [[false]])
+plant(ALossThatHasEndedWaitsInTheQueue ALossThatHasEndedIsLookedAtBeforeOtherSessions
+  core/repair/steward/steward.cc [[state.lost_blocks > 0U]] [[false]])
 plant(AGraceCountsAsARepair NothingMayStopBetweenTheEndOfAGraceAndTheEndOfTheRepair
   core/repair/steward/repair_pass.cc [[ && !is_held_up]] [[]])
 plant(ASilentNodeIsEmpty campaign io/monitor/repair_totals.cc [[drain->second.silent_nodes +=]] [[]])

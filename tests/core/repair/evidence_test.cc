@@ -88,6 +88,23 @@ TEST_F(Evidence, LargePacketsWithinARackProveNothingOfItsUplink) {
   EXPECT_TRUE(may_stop(rack->name));
 }
 
+// A salvage can still read the sealed extent.
+TEST_F(Evidence, TheRepairOfASessionThatHasLostItsMajorityHoldsUpAStopUntilItIsDone) {
+  start({.racks = 14, .limits = {.extent_records = 2}});
+  leave("s", 0, 3);
+  run_for(5s);
+  const std::vector<Node*> old = holders_of(cluster(), manifest("s").extents(0));
+  for (int slot = 7; slot < 14; ++slot) restart_without_witness(*old[slot]);
+  ASSERT_TRUE(within(2min, [&] { return status().lost_blocks() > 0 && may_stop(""); }));
+  GatePtr rebuilds = cluster().network().hold(requests(wire::Request::kRestore));
+  power_cycle({old[0]});
+  ASSERT_TRUE(within(1min, [&] { return !rebuilds->held().empty(); }));
+  EXPECT_THAT(refusal_to_stop(old[1]->name()), HasSubstr("s: it is being repaired"));
+  rebuilds.reset();
+  EXPECT_TRUE(within(1min, [&] { return may_stop(old[1]->name()); }));
+  EXPECT_EQ(copies("s")[0], kBulkCopies);
+}
+
 // Three holders of a bulk block are down with their memory, and an operator reboots the others.
 class BlockThatMayReturn : public Evidence {
  protected:

@@ -113,5 +113,30 @@ TEST_F(Totals, EveryEstimateOfARepairIsNearTheTimeThatItThenTakes) {
   }
 }
 
+// Each steward has over 100 sessions to look at, and takes two seconds over each 16 of them.
+TEST_F(RepairTest, ALossThatHasEndedIsLookedAtBeforeOtherSessions) {
+  start({.racks = 14, .arena_bytes = 8 * kMiB});
+  for (int i = 0; i < 1500; ++i) {
+    const auto created = ScriptedSession::create(cluster().client("owner"), std::to_string(i));
+    ASSERT_TRUE((*created).append("bulk").ok());
+    (*created).close();
+  }
+  steer([](wire::Steer& s) { s.set_paused(true); });
+  run_for(5s);
+  const GatePtr slow = cluster().network().hold(replies(wire::Request::kList));
+  const auto seconds_until = [&](const std::function<bool()>& holds) {
+    int seconds = 0;
+    for (; seconds < 60 && !holds(); seconds += 2, run_for(200ms)) {
+      run_for(1800ms);
+      slow->release();
+    }
+    return seconds;
+  };
+  for (int i = 0; i < 3; ++i) cluster().nodes()[i].crash();
+  ASSERT_LT(seconds_until([&] { return status().lost_blocks() > 0; }), 60);
+  for (int i = 0; i < 3; ++i) cluster().nodes()[i].start();
+  EXPECT_LE(seconds_until([&] { return status().lost_blocks() == 0; }), 8);
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

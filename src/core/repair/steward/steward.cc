@@ -314,7 +314,10 @@ void Steward::start_passes() {
     if (managed.pass) {
       scanning += managed.pass->runs_tasks() ? 0 : 1;
     } else if (at <= ctx_.now()) {
-      due.emplace_back(at, &session);
+      // Its nodes may have returned, and a long queue would keep the loss on show.
+      const SessionRepairState& state = managed.repair_state;
+      const bool is_stale_loss = state.lost_blocks > 0U && state.changes_scanned < state.changes;
+      due.emplace_back(is_stale_loss && !state.schedule.has_setback() ? Time::min() : at, &session);
     } else {
       wake_by(at);
     }
