@@ -21,7 +21,7 @@ So an incoming node that falls silent is also parked while a readable block lack
 
 `spec/parking.pml` checks the rule for one slot, without the bound.
 
-**Tests.** `EarlierLoss.*`, `Parking.*`, and the planted bug `ASilentNodeThatMakesWayIsDropped`. [The random
+**Tests.** `EarlierLoss.*`, `Parking.*`, and the planted bug `ASilentNodeCountsAsEmpty`. [The random
 histories](histories.md) have the numbers of seeds.
 
 **Cost (reasoned).** Manifests have a new field, which older nodes would ignore, so those must not share a cluster with

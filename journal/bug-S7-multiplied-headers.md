@@ -23,5 +23,8 @@ headers. That doubles its quota at most. With k = 3 it is 2 and 9 slots. securit
 charged at a multiple, an honest tenant with tiny blocks would be stopped at as little as a third of its quota. If a rebooted node did
 not get every header, honest sessions would lose copies that they need.
 
+A third cure is to give a new or rebooted node a header only while that has fewer than its n copies. That would bound the gain at 10/7 with the usual code,
+and the test would pass. But it leaves 2.5 times with k = 3, and makes the end of one move depend on the others, so it was not built either (reasoned).
+
 **Tests.** `ThinHeaders.*`. The fix costs one write to etcd for each forged extent (reasoned). The note is a new field, which an
 earlier release ignores.

@@ -27,15 +27,24 @@ if os.geteuid() == 0:
     CHROMIUM.append("--no-sandbox")
 
 
-def look(shell, url, picture, size="1200,720"):
-    """The page as its script has left it."""
+def look(shell, url, picture, size="1200,720", tries=3):
+    """The page as its script has left it. On a busy machine Chromium sometimes never ends, although
+    a node closes every connection within 15 s. It is then started again."""
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as profile:
         flags = [f"--user-data-dir={profile}", f"--screenshot={picture}", f"--window-size={size}"]
-        done = subprocess.run(
-            [*CHROMIUM, *flags, url], cwd=shell.home, capture_output=True, text=True, timeout=120
-        )
+        command = ["timeout", "--signal=KILL", "40", *CHROMIUM, *flags, url]
+        done = subprocess.run(command, cwd=shell.home, capture_output=True, text=True)
+    if done.returncode == -signal.SIGKILL and tries > 1:
+        return look(shell, url, picture, size, tries - 1)
     assert done.returncode == 0, done.stderr
     return done.stdout.split("<script>")[0]
+
+
+def look_until(shell, url, picture, pattern):
+    """The first page that matches. A node's report may be a second old, or lack a late node."""
+    pages = []
+    shell.until(lambda: pages.append(look(shell, url, picture)) or re.search(pattern, pages[-1]))
+    return pages[-1]
 
 
 def racks_that_are(state, page):
@@ -49,7 +58,7 @@ def test_the_page_shows_a_rack_failure_where_a_session_lives_and_the_recovery(sh
     for name in ("<b>&é", *(f"agent-{number}" for number in range(7))):
         shell.run("put", name, "-", "--critical", stdin=os.urandom(2 << 20))
         shell.run("put", name, "-", stdin=os.urandom(12 << 20))
-    shell.until(lambda: "Everything is readable, and any 2" in look(shell, url, "well.png"))
+    look_until(shell, url, "well.png", "Everything is readable, and any 2")
 
     def ask(path):
         return json.loads(shell.fetch(nodes[-1]["http"], path)[1])
@@ -65,19 +74,17 @@ def test_the_page_shows_a_rack_failure_where_a_session_lives_and_the_recovery(sh
             shell.stop(node, signal.SIGKILL)
     shell.until(lambda: repair()["degraded_blocks"] > 0 and repair()["bytes_per_s"] > 0)
 
-    page = look(shell, url + "#agent-0", "failure.png")
-    assert racks_that_are("down", page) == doomed
-    assert re.search(r"2 racks down · 4 nodes down · \d+ blocks? degraded", page)
-    assert "to write" in page
     # Under so low a cap, nodes write in rare bursts, and the rate is not known at all times.
-    shell.until(lambda: "to write at" in look(shell, url, "rate.png"))
+    failure = r"(?s)2 racks down · 4 nodes down · \d+ blocks? degraded.*to write at"
+    page = look_until(shell, url + "#agent-0", "failure.png", failure)
+    assert racks_that_are("down", page) == doomed
     assert all(slot["node"] in page.split('id="session"')[1] for slot in slots)
     assert "agent-" not in json.dumps(ask("/status.json"))
     assert ask("/session.json?%3Cb%3E%26%C3%A9")["session"] == "<b>&??"
 
     shell.run("repair", "--cap", "0")
     shell.until(lambda: repair()["idle"])
-    page = look(shell, url + "#nobody", "repaired.png")
+    page = look_until(shell, url + "#nobody", "repaired.png", ">Idle<")
     assert "degraded" not in page
     assert "no such session" in page
 

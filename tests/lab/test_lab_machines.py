@@ -22,7 +22,6 @@ WORKLOAD = Path(__file__).parent / "runs" / "machines.toml"
 BUILD = Path(os.environ.get("SHARDKEEP_BUILD", PROJECT / "build"))
 LAB = [sys.executable, PROJECT / "tools" / "lab"]
 MACHINES = 12
-LEAD_S = 22
 
 
 def lab(*words):
@@ -39,21 +38,26 @@ def cue_until_the_start(machines):
     return start
 
 
+def follow(words, outs):
+    """Starts all machines, which then wait for their cues."""
+    words = [*words, f"--start={time.time() + 600}", "--cued", "--settle=2s", "--build", BUILD]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    return [
+        subprocess.Popen(
+            [*LAB, "follow", *words, f"--index={i}", "--out", out, "--disk", out], **pipes
+        )
+        for i, out in enumerate(outs)
+    ]
+
+
 @pytest.fixture(scope="module")
 def folders(tmp_path_factory):
     """Of a run in which this test, from outside, pauses the node that the timetable names."""
     root, network = tmp_path_factory.mktemp("machines"), Loopback()
     ips = [network.ip(Host(i, i, "", None)) for i in range(MACHINES)]
     plan = [WORKLOAD, "--machines", ",".join(ips)]
-    common = [*plan, f"--start={time.time() + 600}", "--cued", "--settle=2s", "--build", BUILD]
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     outs = [root / f"out{i}" for i in range(MACHINES)]
-    machines = [
-        subprocess.Popen(
-            [*LAB, "follow", *common, f"--index={i}", "--out", out, "--disk", out], **pipes
-        )
-        for i, out in enumerate(outs)
-    ]
+    machines = follow(plan, outs)
     try:
         faults = list(map(json.loads, lab("timetable", *plan).stdout.splitlines()))
         start = cue_until_the_start(machines)
@@ -92,16 +96,16 @@ def test_a_merge_without_some_machine_is_refused(folders, tmp_path):
 def test_machines_with_several_nodes_inject_their_own_faults(tmp_path):
     network = Loopback()
     ips = [network.ip(Host(i, i, "", None)) for i in range(MACHINES)]
-    start = time.time() + LEAD_S + 8
-    common = [WORKLOAD.with_name("machines-racks.toml"), "--machines", ",".join(ips), "--inject"]
-    common += [f"--start={start}", f"--lead={LEAD_S}s", "--settle=2s", "--build", BUILD]
+    plan = [WORKLOAD.with_name("machines-racks.toml"), "--machines", ",".join(ips), "--inject"]
     outs = [tmp_path / f"out{i}" for i in range(MACHINES)]
-    machines = [
-        subprocess.Popen([*LAB, "follow", *common, f"--index={i}", "--out", out, "--disk", out])
-        for i, out in enumerate(outs)
-    ]
-    for machine in machines:
-        machine.wait()
+    machines = follow(plan, outs)
+    try:
+        cue_until_the_start(machines)
+        for machine in machines:
+            machine.communicate()
+    finally:
+        for machine in machines:
+            machine.terminate()
     lab("merge", *outs, "--out", tmp_path / "run", "--json", tmp_path / "report.json")
     report = json.loads((tmp_path / "report.json").read_text())
     # On a busy machine a fault may come late, which the lab rightly reports.
@@ -110,13 +114,7 @@ def test_machines_with_several_nodes_inject_their_own_faults(tmp_path):
     assert report["violations"] == 0 and report["sessions_whole"] == 1
     assert report["nodes"] == 2 * MACHINES and report["resume_ms"]["n"] == 2
     assert report["repair"]["bytes_rebuilt"] > 0, "the rack should have come back empty"
-    # A machine that comes after its lead has begun rightly leaves out the trial of bare TCP.
-    came_s = [
-        json.loads((out / "run.jsonl").read_text().splitlines()[0])["t"] / 1e9 for out in outs
-    ]
-    assert start - 600 < min(came_s)
-    if max(came_s) < start - LEAD_S - 1:
-        assert report["resume_wire_ms"]["p50"] > 0 and report["bare_tcp_MBps"]["min"] > 0
+    assert report["resume_wire_ms"]["p50"] > 0 and report["bare_tcp_MBps"]["min"] > 0
     assert ips[0].replace(".", "_")[:-2] not in run_tool("nft", "list", "tables")
 
 
