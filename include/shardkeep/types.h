@@ -27,8 +27,8 @@ using Timeout = std::optional<std::chrono::milliseconds>;
 
 struct CreateOptions {
   // The critical window: the first `critical_first` and the last `critical_last` blocks are
-  // critical automatically. A block is demoted to bulk when it leaves the window, and promoted
-  // again when a truncation brings it back.
+  // critical automatically. A block becomes bulk when it leaves the window, and critical again
+  // when a truncation brings it back.
   // A critical block outlives one more rack, and takes 1.5 bytes for each byte in place of 1.25.
   // The window is off because only the application knows what a resume needs first: set it if that
   // is at an end of the session (journal/code-width.md).
@@ -113,8 +113,9 @@ class Pipeline {
 };
 
 struct WriteOptions {
-  // If true, the block stays critical until it is demoted. If empty, an appended block is bulk and
-  // an overwritten block keeps its class. A write inside the critical window is always critical.
+  // If true, the block is pinned: it stays critical until it is demoted. If empty, an appended
+  // block has no pin, and an overwritten one keeps its own. Inside the critical window, all are
+  // critical.
   std::optional<bool> critical;
   // An optional name for the block, unique within the session. If it is empty, an overwritten block
   // keeps its name, unless the block reads *lost* because its header is missing.
@@ -133,9 +134,8 @@ struct EditOptions {
 
 // The outcome of a truncation that has taken effect. Its Result converts to a Status.
 struct Truncation : Ok {
-  // Whether the blocks of the critical window have a critical block's parity. Repair adds it to
-  // those that the truncation has brought back, and until then they survive only what bulk blocks
-  // do.
+  // Whether the blocks that this handle's truncations have brought back into the critical window
+  // have their parity. Until repair has added it, they survive only what bulk blocks do.
   bool is_protected = true;
 };
 
