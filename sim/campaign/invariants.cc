@@ -154,7 +154,10 @@ void Oracle::check_protection(const Call& call) {
   const HandlePtr handle = tracked.handle.lock();
   tracked.unprotected.push_back(call.number);
   if (!handle->is_window_protected()) {
-    if (!ctx_.ledger.was_short_of_room(call.since)) check_timeout(call);
+    // A steward cannot enter an extent whose roll etcd has yet to record (R6).
+    const FaultLedger& ledger = ctx_.ledger;
+    if (!ledger.was_short_of_room(call.since) && !ledger.was_etcd_full(call.since))
+      check_timeout(call);
     return;
   }
   const std::vector<CallNumber> truncations = std::exchange(tracked.unprotected, {});

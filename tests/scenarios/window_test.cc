@@ -70,6 +70,31 @@ TEST_F(TruncatedWindow, UsesSpareSlotsInPlaceOfTwoThatAreOut) {
   EXPECT_THAT(racks_of(s, a), ElementsAre(kBulk, Ge(kFull - 1), Ge(kFull - 1)));
 }
 
+// The steward wants to roll the session away from that node, and is waiting for etcd.
+TEST_F(TruncatedWindow, NeedsNoEtcdAlthoughAHolderHasRestarted) {
+  Node& holder = *s.holders()[3];
+  const GatePtr no_swaps = s.hold(requests(Request::kAgree));
+  restart_empty(holder);
+  ASSERT_TRUE(s.until_held(no_swaps));
+  s.stop_etcd();
+  no_swaps->release();
+  const Duration began = s.world().now();
+  EXPECT_EQ(*truncation(a, 3), "protected");
+  EXPECT_LT(since(began), 3s);
+}
+
+TEST_F(TruncatedWindow, NeedsNoEtcdAlthoughATrimIsWaitingForIt) {
+  restart_without_witness(*s.holders()[13]);
+  ASSERT_TRUE(s.until_rolled_to(1));
+  s.wait(1min);
+  s.stop_etcd();
+  ASSERT_TRUE(a.append("a6").ok());
+  s.wait(3s);
+  const Duration began = s.world().now();
+  EXPECT_EQ(*truncation(a, 3), "protected");
+  EXPECT_LT(since(began), 3s);
+}
+
 TEST_F(TruncatedWindow, FindsTheNewStewardAfterARollThatItsOwnerHasNotNoticed) {
   const GatePtr questions = s.hold(requests(Request::kProtect));
   ASSERT_EQ(*truncation(a, 3, 1s), "unprotected");

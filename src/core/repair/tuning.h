@@ -67,9 +67,10 @@ inline constexpr Duration kScanAfterWrite = 1500ms;
 // A pass that finds that a block has become bulk is followed by another after this long, to trim
 // it.
 inline constexpr Duration kScanAfterDemotion = 500ms;
-// A window that lacks parity waits this long for a pass that is running tasks, and then ends it. If
-// it did so at once, a session that is truncated all the time would never finish a move.
-inline constexpr Duration kWindowWaitsForOtherTasks = 2s;
+// An owner's question about its window waits this long for a pass that is running tasks or waiting
+// for etcd, and then ends it. If it did so at once, a session that is truncated all the time would
+// never finish a move.
+inline constexpr Duration kWindowWaitsForAPass = 2s;
 // One full pass follows once a session has not been written for this long.
 inline constexpr Duration kQuietAfter = 30s;
 // Every session gets a full pass this often, to find damage that no hint has reported.

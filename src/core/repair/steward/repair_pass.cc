@@ -129,6 +129,7 @@ bool RepairPass::may_roll() const { return repair_state_.rolls_in_a_row < kMaxRo
 // A batch's tasks point into the batch, so they run now or are left to the next pass. They are left
 // if the manifest has to change first, because one swap serves all batches.
 void RepairPass::on_planned() {
+  is_acting_ = true;
   if (ctx_.settings().paused()) {
     std::erase_if(plan_.changes, [](auto& c) { return c.kind == SlotChange::Kind::kBegin; });
     task_list_.restores.clear();
@@ -299,8 +300,6 @@ void RepairPass::judge_window() {
   const char* obstacle = nullptr;
   if (ctx_.settings().paused()) {
     obstacle = "repair is paused";
-  } else if (schedule_.turn() > ctx_.now() + kWindowWaitsForOtherTasks) {
-    obstacle = "repair has other sessions to mend first";
   } else if (!plan_.has_work || schedule_.has_setback()) {
     obstacle = "too few of the session's nodes answer and have room";
   }
@@ -325,6 +324,12 @@ std::optional<Time> RepairPass::expiry() const {
 }
 
 void RepairPass::act() {
+  const bool would_wait = plan_.roll || !plan_.changes.empty() || schedule_.turn() > ctx_.now();
+  if (would_wait && scan_->is_full() && repair_state_.window.goes_first()) {
+    repair_state_.window.on_gone_first();
+    schedule_.retry(ctx_.now(), ctx_.runtime.random);
+    return plan_without_catalog();
+  }
   if (plan_.has_work && schedule_.turn() > ctx_.now()) {
     schedule_.full_pass_by(schedule_.turn());
     return end();
@@ -431,6 +436,10 @@ void RepairPass::on_changed(const Status& status) {
   ctx_.doubts_etcd = true;
   repair_state_.blocked_reason = "its manifest cannot be changed: " + status.error().message;
   schedule_.on_setback();
+  plan_without_catalog();
+}
+
+void RepairPass::plan_without_catalog() {
   without_catalog_ = true;
   had_tasks_ = false;
   plan_ = {};

@@ -16,6 +16,8 @@ class RepairPass : public Operation {
              std::function<void()> on_tasks, std::function<void()> done);
 
   bool runs_tasks() const { return runs_tasks_; }
+  // It is past its first listing, and may be waiting for tasks or for etcd.
+  bool is_acting() const { return is_acting_; }
 
  private:
   void on_batch(const Status& status);
@@ -41,6 +43,7 @@ class RepairPass : public Operation {
   void change_manifest(Pending change);
   void set_deadline(std::function<void()> on_timeout);
   void on_changed(const Status& status);
+  void plan_without_catalog();
   void send_tasks();
   void end_after_tasks();
   void end_at_rest();
@@ -69,9 +72,11 @@ class RepairPass : public Operation {
   TaskList task_list_;  // For the scan's current batch.
   RepairTaskResults results_;
   bool had_tasks_ = false;
-  // Set once the manifest could not be changed. The extents are then planned again, without swaps.
+  // Set once the manifest could not be changed, or cannot be waited for. The extents are then
+  // planned again, without swaps.
   bool without_catalog_ = false;
   bool runs_tasks_ = false;
+  bool is_acting_ = false;
   Pending step_;
   Pending deadline_;
 };

@@ -185,8 +185,9 @@ wire::Reply Steward::protect(const wire::Protect& question) {
   SessionRepairState& state = managed.repair_state;
   const LogPlace end{question.position(), question.length()};
   const bool is_new = state.window.ask(end, ctx_.now());
-  const bool is_overdue = state.window.is_overdue(ctx_.now());
-  if (is_overdue && managed.pass && managed.pass->runs_tasks()) managed.pass = nullptr;
+  const bool is_overdue =
+      managed.pass && managed.pass->is_acting() && state.window.is_overdue(ctx_.now());
+  if (is_overdue) managed.pass = nullptr;
   if (is_new || is_overdue) {
     ++state.news;
     state.schedule.on_progress();

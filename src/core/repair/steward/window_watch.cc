@@ -11,13 +11,13 @@ bool WindowWatch::ask(LogPlace end, Time now) {
   if (std::exchange(asked_, end) == end) return false;
   if (has_verdict_for(end) && verdict_->state == WindowState::kProtected) return false;
   verdict_.reset();
-  is_awaited_ = true;
+  is_awaited_ = goes_first_ = true;
   if (!unanswered_since_) unanswered_since_ = now;
   return true;
 }
 
 bool WindowWatch::is_overdue(Time now) {
-  if (now - unanswered_since_.value_or(now) < kWindowWaitsForOtherTasks) return false;
+  if (now - unanswered_since_.value_or(now) < kWindowWaitsForAPass) return false;
   unanswered_since_.reset();
   return true;
 }

@@ -27,6 +27,13 @@ class WindowWatch {
   // Whether an owner has asked, and the window has not been found protected since.
   bool is_awaited() const { return is_awaited_; }
 
+  // Whether the next pass should add the parity before it turns to etcd, which may not answer. That
+  // is so once for each question.
+  bool goes_first() const {
+    return goes_first_ && verdict_ && verdict_->state == WindowState::kShort;
+  }
+  void on_gone_first() { goes_first_ = false; }
+
   void judge(const Verdict& verdict);
   wire::Reply answer(LogPlace end, uint64_t changes) const;
 
@@ -36,6 +43,7 @@ class WindowWatch {
   std::optional<LogPlace> asked_;
   std::optional<Time> unanswered_since_;
   bool is_awaited_ = false;
+  bool goes_first_ = false;
   std::optional<Verdict> verdict_;
 };
 
