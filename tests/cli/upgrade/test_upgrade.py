@@ -162,6 +162,12 @@ def lose_racks_under_load(shell, workers, nodes):
         run.result()
 
 
+def with_a_whole_window(listing):
+    """The last release kept a block bulk that was demoted inside the critical window."""
+    window = {0, len(listing) - 2, len(listing) - 1}
+    return [(i, size, critical or i in window, name) for i, size, critical, name in listing]
+
+
 def test_all_that_the_last_release_stored_opens_whole_and_outlasts_lost_racks(shell):
     nodes = start_old_cluster(shell)
     env = shell.env | token(shell, "--tenant", "acme", "--quota", "10GiB")
@@ -173,7 +179,13 @@ def test_all_that_the_last_release_stored_opens_whole_and_outlasts_lost_racks(sh
     upgrade(shell, nodes)
     for worker in workers:
         worker.clients = [Client(shell, NEW, env) for _ in range(2)]
-    assert [worker.check_all() for worker in workers] == listings
+    expected = [{name: with_a_whole_window(was[name]) for name in was} for was in listings]
+    assert expected != listings, "no block was demoted inside its window"
+    assert [worker.check_all() for worker in workers] == expected
+    for worker in workers:
+        for name in worker.sessions:
+            worker.clients[0]("owner", "resume", name)
+            worker.clients[0]("owner", "await_protection")
     lose_racks_under_load(shell, workers, [nodes[1], nodes[10]])
     run_adapters(NEW, env, "check")
     status = shell.status()
