@@ -52,7 +52,7 @@ The campaign fails a truncation that waits out its 10 s without a cause. That, a
 
 - After the steward had rolled the session, an idle owner went on asking the old extent's holders. It now confirms its mark while no steward has shown itself.
 - A pass that wanted a roll or a trim waited up to 15 s for etcd, and added no parity meanwhile (2 of 12,000 seeds). The owner's own writes had needed no etcd.
-  A question now ends such a pass after 2 s, and the next one fills the spare slots before it turns to etcd or waits for its turn.
+  A question now ends a pass that has waited 2 s, and the next one fills the spare slots before it turns to etcd or waits for its turn.
 
 One of those two seeds had another cause, which stays. A steward cannot enter an extent whose roll etcd has not recorded (R6). So if etcd fails just after a roll,
 truncations say that their windows are not protected until it is back. The campaign excuses that while etcd is full.

@@ -67,9 +67,9 @@ inline constexpr Duration kScanAfterWrite = 1500ms;
 // A pass that finds that a block has become bulk is followed by another after this long, to trim
 // it.
 inline constexpr Duration kScanAfterDemotion = 500ms;
-// An owner's question about its window waits this long for a pass that is running tasks or waiting
-// for etcd, and then ends it. If it did so at once, a session that is truncated all the time would
-// never finish a move.
+// An owner's question about its window ends a pass that has been running tasks or waiting for etcd
+// for this long. If it ended any, a session that is truncated all the time would never finish a
+// move.
 inline constexpr Duration kWindowWaitsForAPass = 2s;
 // One full pass follows once a session has not been written for this long.
 inline constexpr Duration kQuietAfter = 30s;

@@ -129,7 +129,7 @@ bool RepairPass::may_roll() const { return repair_state_.rolls_in_a_row < kMaxRo
 // A batch's tasks point into the batch, so they run now or are left to the next pass. They are left
 // if the manifest has to change first, because one swap serves all batches.
 void RepairPass::on_planned() {
-  is_acting_ = true;
+  acting_since_ = ctx_.now();
   if (ctx_.settings().paused()) {
     std::erase_if(plan_.changes, [](auto& c) { return c.kind == SlotChange::Kind::kBegin; });
     task_list_.restores.clear();
@@ -142,6 +142,7 @@ void RepairPass::on_planned() {
   ctx_.runtime.counters.add("repair.further_batches");
   const auto go_on = [this] {
     task_list_ = {};
+    acting_since_.reset();
     scan_->next_batch([this](const Status& status) { on_batch(status); });
   };
   const bool must_wait =

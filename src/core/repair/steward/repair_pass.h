@@ -16,8 +16,8 @@ class RepairPass : public Operation {
              std::function<void()> on_tasks, std::function<void()> done);
 
   bool runs_tasks() const { return runs_tasks_; }
-  // It is past its first listing, and may be waiting for tasks or for etcd.
-  bool is_acting() const { return is_acting_; }
+  // For how long it has been done with its latest listing, and so waiting for tasks or for etcd.
+  Duration time_acting() const { return ctx_.now() - acting_since_.value_or(ctx_.now()); }
 
  private:
   void on_batch(const Status& status);
@@ -76,7 +76,7 @@ class RepairPass : public Operation {
   // planned again, without swaps.
   bool without_catalog_ = false;
   bool runs_tasks_ = false;
-  bool is_acting_ = false;
+  std::optional<Time> acting_since_;
   Pending step_;
   Pending deadline_;
 };

@@ -184,9 +184,9 @@ wire::Reply Steward::protect(const wire::Protect& question) {
   ManagedSession& managed = ours->second;
   SessionRepairState& state = managed.repair_state;
   const LogPlace end{question.position(), question.length()};
-  const bool is_new = state.window.ask(end, ctx_.now());
-  const bool is_overdue =
-      managed.pass && managed.pass->is_acting() && state.window.is_overdue(ctx_.now());
+  const bool is_new = state.window.ask(end);
+  const bool is_overdue = managed.pass && managed.pass->time_acting() >= kWindowWaitsForAPass &&
+                          state.window.claim_interruption();
   if (is_overdue) managed.pass = nullptr;
   if (is_new || is_overdue) {
     ++state.news;

@@ -1,31 +1,23 @@
 #include "core/repair/steward/window_watch.h"
 
-#include "core/repair/tuning.h"
 #include "wire/reply.h"
 
 namespace shardkeep::repair {
 
 bool WindowWatch::has_verdict_for(LogPlace end) const { return verdict_ && verdict_->end >= end; }
 
-bool WindowWatch::ask(LogPlace end, Time now) {
+bool WindowWatch::ask(LogPlace end) {
   if (std::exchange(asked_, end) == end) return false;
   if (has_verdict_for(end) && verdict_->state == WindowState::kProtected) return false;
   verdict_.reset();
-  is_awaited_ = goes_first_ = true;
-  if (!unanswered_since_) unanswered_since_ = now;
-  return true;
-}
-
-bool WindowWatch::is_overdue(Time now) {
-  if (now - unanswered_since_.value_or(now) < kWindowWaitsForAPass) return false;
-  unanswered_since_.reset();
+  is_awaited_ = goes_first_ = may_interrupt_ = true;
   return true;
 }
 
 void WindowWatch::judge(const Verdict& verdict) {
   verdict_ = verdict;
   if (!asked_ || !has_verdict_for(*asked_)) return;
-  unanswered_since_.reset();
+  may_interrupt_ = false;
   if (verdict.state == WindowState::kProtected) is_awaited_ = false;
 }
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "core/repair/scan/block_table.h"
 #include "core/session/records/table.h"
@@ -21,9 +22,9 @@ class WindowWatch {
   };
 
   // Returns whether the question needs a new pass.
-  bool ask(LogPlace end, Time now);
-  // True once for a question, if it has been waiting for a pass for long.
-  bool is_overdue(Time now);
+  bool ask(LogPlace end);
+  // Whether a pass may be ended for the question's sake: once, and only until one has judged it.
+  bool claim_interruption() { return std::exchange(may_interrupt_, false); }
   // Whether an owner has asked, and the window has not been found protected since.
   bool is_awaited() const { return is_awaited_; }
 
@@ -41,7 +42,7 @@ class WindowWatch {
   bool has_verdict_for(LogPlace end) const;
 
   std::optional<LogPlace> asked_;
-  std::optional<Time> unanswered_since_;
+  bool may_interrupt_ = false;
   bool is_awaited_ = false;
   bool goes_first_ = false;
   std::optional<Verdict> verdict_;
