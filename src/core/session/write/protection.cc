@@ -36,7 +36,7 @@ void Protection::on_blocks_returned() {
 }
 
 void Protection::wait(uint64_t call, Duration timeout, Patience patience, Callback<Ok> done) {
-  const auto [entry, is_new] = waiters_.try_emplace(call, patience, std::move(done));
+  const auto [entry, is_new] = waiters_.try_emplace(call, Waiter{patience, std::move(done)});
   check(is_new, "a call waits for the window once");
   entry->second.deadline = context_.runtime.clock.after(timeout, [this, call] {
     cancel({call, call + 1}, unprotected(why_not_));
