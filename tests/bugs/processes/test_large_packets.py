@@ -11,7 +11,7 @@ REPEATS = 200_000
 
 def drop_jumbo_frames(site, i):
     """The node's switch port is still at 1,500 bytes, and all machines are at 9,000."""
-    subprocess.run("ip link set lo mtu 9000 gso_max_segs 1".split(), check=True)
+    subprocess.run(["ip", "link", "set", "lo", "mtu", "9000", "gso_max_segs", "1"], check=True)
     port, big = site.port + 10 + i, "meta length > 1500"
     site.nft("add chain ip faults in { type filter hook input priority 0; }")
     site.nft(f"add rule ip faults out meta skgid {5000 + i} ct mark set 1")
