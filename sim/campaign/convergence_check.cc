@@ -274,6 +274,7 @@ void ConvergenceCheck::at_end(Mortals& mortals) {
     has_lost_blocks(session, *owner);
   }
   await(kTimeToFree, [&] {
+    if (mortals.take_need_to_forget()) forget_the_dead();
     if (std::string overdue = mortals.overdue(); !overdue.empty()) return overdue;
     // A creation that was in doubt may still take effect.
     for (Session& session : workload_.sessions()) {

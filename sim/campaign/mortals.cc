@@ -144,7 +144,9 @@ void Mortals::remove_if_immortal(Session& session) {
   const bool is_kept = std::ranges::count(session.settings, 0s, &Setting::ttl) > 0;
   if (!is_kept && !(is_reported(cluster_, session.name) && may_have_remains(*manifest))) return;
   session.is_given_up = true;
-  client_.remove(session.name, {}, kCallTimeout, [](const Status&) {});
+  client_.remove(session.name, {}, kCallTimeout, [this](const Status& removed) {
+    has_met_the_dead_ |= removed.is(ErrorCode::kLostForNow);
+  });
 }
 
 bool Mortals::may_have_remains(const wire::Manifest& manifest) {

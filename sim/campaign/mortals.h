@@ -23,6 +23,8 @@ class Mortals {
   // they may have no time to live, or are reported as lost while some node may have a part of them.
   std::string overdue();
   void remove_the_lost();  // By the same rule.
+  // Whether such a removal has needed nodes to be forgotten, since the last call.
+  bool take_need_to_forget() { return std::exchange(has_met_the_dead_, false); }
 
  private:
   // A time to live that may be in force. Zero is none.
@@ -58,6 +60,7 @@ class Mortals {
   Random random_;
   std::deque<Session> sessions_;
   Pending next_action_;
+  bool has_met_the_dead_ = false;
 };
 
 // Whether some node's report names the session as one that repair cannot fix.
