@@ -184,12 +184,11 @@ HandleCallback Client::on_opened(uint64_t call, Expected expected, SessionCallba
 
 void Client::remove(const std::string& name, Expected expected, std::function<void()> done) {
   const uint64_t call = history.call(now(), "delete", name, "");
-  calls_[call] =
-      delete_session(*context_, name, false, kCallTimeout, [=, this](const Status& status) {
-        const auto finished = calls_.extract(call);
-        history.answer(now(), call, outcome_of(status, expected));
-        done();
-      });
+  calls_[call] = delete_session(*context_, name, kCallTimeout, [=, this](const Status& status) {
+    const auto finished = calls_.extract(call);
+    history.answer(now(), call, outcome_of(status, expected));
+    done();
+  });
 }
 
 }  // namespace shardkeep::fleet

@@ -7,6 +7,7 @@
 
 #include "base/runtime.h"
 #include "shardkeep/result.h"
+#include "shardkeep/types.h"
 
 namespace shardkeep::fleet {
 
