@@ -29,7 +29,7 @@ Slots::Slots(Peers& peers, const wire::SessionView& view, wire::Extent extent)
 
 void Slots::note(const wire::SessionView& view) {
   for (int slot = 0; slot < size(); ++slot) {
-    if (was_forgotten(view, NodeId{extent_.slots(slot).holder().node()})) gone_.set(slot);
+    forgotten_[slot] = was_forgotten(view, NodeId{extent_.slots(slot).holder().node()});
   }
 }
 
@@ -75,7 +75,7 @@ bool Slots::is_any_late() {
 
 SlotMask Slots::failed(Duration silence) {
   const Time now = peers_.runtime().clock.now();
-  SlotMask mask = gone_ | denied_;
+  SlotMask mask = gone_ | forgotten_ | denied_;
   for (int slot = 0; slot < size(); ++slot) {
     if (peer(slot).is_silent_for(silence, now)) mask.set(slot);
   }

@@ -20,10 +20,10 @@ Repair::Repair(Context& client, Catalog& catalog, Membership& membership, Manife
                ManifestCache& cache, Storage& store, uint32_t batch_records)
     : runtime_(client.runtime),
       health_(runtime_, catalog, membership, [this](const auto& nodes) { on_health(nodes); }),
-      departures_(runtime_.clock, catalog, membership),
       backlog_(runtime_.clock, membership, cache, health_),
-      ctx_{runtime_, client,  membership,  manifests, cache,
-           store,    health_, departures_, backlog_,  batch_records},
+      ctx_{runtime_, client,       membership, manifests,
+           cache,    store,        health_,    manifests.departures(),
+           backlog_, batch_records},
       damage_reporter_(ctx_),
       loss_notes_(ctx_),
       bulk_notes_(ctx_),

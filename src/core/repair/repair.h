@@ -51,7 +51,6 @@ class Repair {
 
   Runtime runtime_;
   Health health_;
-  Departures departures_;
   CatalogBacklog backlog_;
   RepairContext ctx_;
   DamageReporter damage_reporter_;

@@ -8,6 +8,7 @@
 #include "core/paxos/roll.h"
 #include "core/paxos/rounds.h"
 #include "core/paxos/ttl.h"
+#include "core/session/log/end_verdict.h"
 #include "core/session/tuning.h"
 #include "core/stripe/sources.h"
 
@@ -205,17 +206,35 @@ class FindLogEnd : public Operation {
     if (reload_ && !is_polling_) return;
     reload([this, tally, was_long = is_long_unanswered()](const wire::SessionView& latest) {
       if (is<Salvage>()) return settle_for(tally.remembered);
-      if (is_for_an_application() && awaits_recovery(latest.manifest())) {
-        return was_long ? end(unrecovered_end()) : void();
-      }
-      if (slots_->has_lost_its_majority()) {
-        if (!may_be_sealed_late()) return end(lost_end());
-        if (was_long) end(unsealed_end());
-        return;
-      }
-      if (!was_long || !is_long_unanswered()) return;
-      if (most_have_failed()) return end_as_silent();
+      conclude(latest, was_long && is_long_unanswered());
     });
+  }
+
+  void conclude(const wire::SessionView& latest, bool has_waited) {
+    EndFacts facts{.slots = slots_->size(),
+                   .has_waited = has_waited,
+                   .is_for_an_application = is_for_an_application(),
+                   .has_successors = has_successors_,
+                   .awaits_recovery = awaits_recovery(latest.manifest())};
+    for (const Source& source : sources_of(view_, slots_->extent())) {
+      const bool is_gone = slots_->is_gone(source.slot);
+      facts.gone += is_gone;
+      facts.given_up +=
+          !is_gone && !may_still_answer(context_.peers, view_, source, last_answered_);
+    }
+    switch (verdict_on(facts)) {
+      case EndVerdict::kKeepTrying:
+        return;
+      case EndVerdict::kLost:
+        return end(lost_end());
+      case EndVerdict::kUnsealed:
+        return end(unsealed_end());
+      case EndVerdict::kUnrecovered:
+        return end(unrecovered_end());
+      case EndVerdict::kSilent:
+        context_.got_a_verdict_at = now();
+        return end(silent_end());
+    }
   }
 
   // A process that hears few nodes takes 6 s over each round, and the verdict must not wait for
@@ -237,8 +256,8 @@ class FindLogEnd : public Operation {
     if (has_turn) context_.asked_for_a_verdict_at = now();
     if (follows) polled_at_ = now();
     count("mark.verdict_polls");
-    reload([this](const auto&) {
-      if (poll_ && is_long_unanswered() && most_have_failed()) end_as_silent();
+    reload([this](const wire::SessionView& latest) {
+      if (poll_) conclude(latest, is_long_unanswered());
     });
     is_polling_ = true;
   }
@@ -251,27 +270,8 @@ class FindLogEnd : public Operation {
     return present < majority_of(slots_->extent());
   }
 
-  void end_as_silent() {
-    context_.got_a_verdict_at = now();
-    end(silent_end());
-  }
-
-  // A roll may have been chosen before the votes were lost, and its seal may be on its way.
-  // Stewards and deletions do not wait for that, because nothing of theirs rests on the end staying
-  // lost.
-  bool may_be_sealed_late() const { return is_for_an_application() && has_successors_; }
-
   bool is_for_an_application() const {
     return context_.trusts_marks && is<Observe, Touch, Claim, Retake>() && !recovers();
-  }
-
-  bool most_have_failed() {
-    int present = 0;
-    for (const Source& source : sources_of(view_, slots_->extent())) {
-      present += !slots_->is_gone(source.slot) &&
-                 may_still_answer(context_.peers, view_, source, last_answered_);
-    }
-    return present < majority_of(slots_->extent());
   }
 
   Time now() const { return context_.runtime.clock.now(); }
