@@ -85,6 +85,33 @@ TEST_F(HalfOfTheVotes, CannotCompleteAMajorityAfterTheyHaveTestified) {
   EXPECT_NE(appended.outcome(), "ok");
 }
 
+// The resumer reaches no slot, and the answer to its look at the manifest is held up. Meanwhile the
+// session rolls, and the empty extent is freed.
+TEST(Session, IsNotLostForSlotsThatWereFreedAfterItsManifestWasRead) {
+  Scenario s({.nodes_per_rack = 2});
+  s.create("a").close();
+  const std::vector<Node*> first = s.holders();
+  Host& resumer = s.client("b").host();
+  GatePtr apart = s.hold(requests(Request::kPromise) & from(resumer));
+  const GatePtr deaf = s.hold(requests(Request::kPing) & from(resumer) & to(hosts_of(first)));
+  GatePtr late = s.hold(replies(Request::kLookup) & to(resumer) & [](const Packet& packet) {
+    return packet.request->lookup().linearizable();
+  });
+  const Future<ScriptedSession> resumed = s.resume("b");
+  ASSERT_TRUE(s.until_held(late));
+  const GatePtr no_copies = s.hold(requests(Request::kLookup) & from(resumer));
+  ASSERT_TRUE(ask(s.client("a"), *first[0], prepare_successor(s, first)).has_view());
+  ASSERT_TRUE(s.world().run_until([&] {
+    return std::ranges::count_if(
+               first, [](Node* node) { return node->server().store().sessions().empty(); }) >= 8;
+  }));
+  apart.reset();
+  s.wait(1s);
+  late.reset();
+  s.wait(1s);
+  EXPECT_FALSE(resumed.is_ready() && resumed.wait().is(ErrorCode::kLost));
+}
+
 TEST(Recover, FinishesADeletionThatWasDecided) {
   Scenario s;
   ASSERT_TRUE(s.create("a").append("a0").ok());

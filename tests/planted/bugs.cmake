@@ -167,6 +167,8 @@ plant(ARetirementOutlivesARecovery AHolderIsNotRetiredForACopyThatWasMadeBeforeA
   core/repair/rebuild/manifest_changes.cc [[latest.recoveries() != before.recoveries()]] [[false]])
 plant(AReleaseOutlivesARecovery campaign
   core/holder/holder.cc [[request.recoveries() < vote_of(request.slot()).recoveries()]] [[false]])
+plant(SlotsThatWereFreedAfterTheReadCountAsGone IsNotLostForSlotsThatWereFreedAfterItsManifestWasRead
+  core/session/log/log_end.cc [[is_gone && gone_before[source.slot];]] [[is_gone && (gone_before.any() || true);]])
 plant(ASlotVotesAfterItHasTestified CannotCompleteAMajorityAfterTheyHaveTestified
   core/holder/holder.cc [[vote.set_ended(true);]] [[]])
 plant(ADeletionWithoutAMarkFencesNobody FencesAnOwnerInASuccessorThatEtcdHasOnlyReserved
@@ -232,7 +234,7 @@ plant(AHoldersSilencesAddUp AHolderThatAnswersNowAndThenIsNotGivenUpThoughTheOth
   core/flow/peers.cc [[ignored_ = ignored_while_others_answered_ = {};
   waiting_since_ =]] [[waiting_since_ =]])
 plant(FailedRoundsMeanALostEnd AResumerThatIsPausedAgainAndAgainDoesNotCallTheSessionLost
-  core/session/log/log_end.cc [[if (most_have_failed())]] [[if (true)]])
+  core/session/log/log_end.cc [[!may_still_answer(context_.peers, view_, source, last_answered_)]] [[true]])
 plant(FalseAlarmsTeachNothing NoSilentHolderIsGivenUpWhileSuspicionsOfOthersKeepProvingWrong
   core/catalog/member_list.cc [[last_false_alarm_ = clock_.now();]] [[{}]])
 plant(AVouchIgnoresEarlierPauses AHolderWhosePausesGrowIsNotGivenUp

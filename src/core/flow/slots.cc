@@ -75,7 +75,7 @@ bool Slots::is_any_late() {
 
 SlotMask Slots::failed(Duration silence) {
   const Time now = peers_.runtime().clock.now();
-  SlotMask mask = gone_ | forgotten_ | denied_;
+  SlotMask mask = gone() | denied_;
   for (int slot = 0; slot < size(); ++slot) {
     if (peer(slot).is_silent_for(silence, now)) mask.set(slot);
   }

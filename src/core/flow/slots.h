@@ -35,9 +35,10 @@ class Slots {
 
   // The one meaning of *gone* (R8): the slot will never vote again, because its node has said so
   // or was forgotten. Silence never makes a slot gone, however long it lasts.
-  bool is_gone(int slot) const { return gone_[slot] || forgotten_[slot]; }
+  SlotMask gone() const { return gone_ | forgotten_; }
+  bool is_gone(int slot) const { return gone()[slot]; }
   bool has_lost_its_majority() const {
-    return size() - static_cast<int>((gone_ | forgotten_).count()) < majority_of(extent_);
+    return size() - static_cast<int>(gone().count()) < majority_of(extent_);
   }
   bool is_full(int slot, Time now) const { return now < full_until_[slot]; }
   // What the slots that were full have lately said about it. Only a quota gives a reason.

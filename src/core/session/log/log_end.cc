@@ -204,13 +204,16 @@ class FindLogEnd : public Operation {
     last_failed_ = now();
     after_backoff([this] { begin(); });
     if (reload_ && !is_polling_) return;
-    reload([this, tally, was_long = is_long_unanswered()](const wire::SessionView& latest) {
+    reload([this, tally, gone = slots_->gone(),
+            was_long = is_long_unanswered()](const wire::SessionView& latest) {
       if (is<Salvage>()) return settle_for(tally.remembered);
-      conclude(latest, was_long && is_long_unanswered());
+      conclude(latest, gone, was_long && is_long_unanswered());
     });
   }
 
-  void conclude(const wire::SessionView& latest, bool has_waited) {
+  // Only slots that were gone before the read count. The others may be gone because the session has
+  // moved on since, so they need another read.
+  void conclude(const wire::SessionView& latest, SlotMask gone_before, bool has_waited) {
     EndFacts facts{.slots = slots_->size(),
                    .has_waited = has_waited,
                    .is_for_an_application = is_for_an_application(),
@@ -218,7 +221,7 @@ class FindLogEnd : public Operation {
                    .awaits_recovery = awaits_recovery(latest.manifest())};
     for (const Source& source : sources_of(view_, slots_->extent())) {
       const bool is_gone = slots_->is_gone(source.slot);
-      facts.gone += is_gone;
+      facts.gone += is_gone && gone_before[source.slot];
       facts.given_up +=
           !is_gone && !may_still_answer(context_.peers, view_, source, last_answered_);
     }
@@ -256,8 +259,8 @@ class FindLogEnd : public Operation {
     if (has_turn) context_.asked_for_a_verdict_at = now();
     if (follows) polled_at_ = now();
     count("mark.verdict_polls");
-    reload([this](const wire::SessionView& latest) {
-      if (poll_) conclude(latest, is_long_unanswered());
+    reload([this, gone = slots_->gone()](const wire::SessionView& latest) {
+      if (poll_) conclude(latest, gone, is_long_unanswered());
     });
     is_polling_ = true;
   }
