@@ -1,4 +1,5 @@
 // What a recovery needs to hear from the slots, and what it can then prove (R8).
+#include "core/store/storage.h"
 #include "tests/bugs/procedures.h"
 
 namespace shardkeep::sim {

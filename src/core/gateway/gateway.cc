@@ -512,7 +512,10 @@ wire::SessionView Gateway::view_of(const wire::Manifest& manifest,
     contact.set_forgotten(has_left);
     if (!peer) continue;
     contact.set_address(peer->member().address());
-    if (!peer->up) contact.set_name_if_down(peer->member().name());
+    // A lone survivor hardly dares to call the others down.
+    if (!peer->up || membership_.has_lately_missed_most()) {
+      contact.set_name_if_down(peer->member().name());
+    }
     contact.set_presumed_dead(membership_.is_given_up(*peer));
   }
   return view;
