@@ -280,12 +280,17 @@ class FullCache : public testing::Test {
     }
     for (int i = 0; removes_them && i < capacity; ++i) {
       const std::string name = "old" + std::to_string(i);
-      std::ignore = ScriptedSession::remove(open->client(), name).wait();
+      const Status removed = ScriptedSession::remove(open->client(), name).wait();
+      EXPECT_TRUE(removed || removed.is(ErrorCode::kNotFound)) << removed.error().message;
     }
     s->wait(5min);
+    const auto has_fragments = [](Node& node) {
+      return node.is_up() && node.server().report().memory().fragment_bytes() > 0;
+    };
+    if (removes_them && std::ranges::any_of(s->nodes(), has_fragments)) return false;
     const int stored = store_sessions("new", capacity);
     if (stored == capacity) return true;
-    if (removes_them || stored < capacity * 3 / 4) return false;
+    if (stored < capacity * 3 / 4) return false;
     // Sessions that outrun the eviction get narrower codes, so fewer of them fill the cluster. It
     // may then refuse, but only once all old ones are gone, and only until a new one is idle.
     for (int i = 0; i < capacity; ++i) {
