@@ -6,6 +6,19 @@
 #include "core/stripe/scatter.h"
 
 namespace shardkeep::repair {
+namespace {
+
+// Whether a node of the slot has not been heard, and is still a member.
+bool may_return(const Health& health, const wire::Slot& slot, const SlotInventory& answers) {
+  return std::ranges::any_of(named_in(slot), [&](const wire::Holder* named) {
+    const NodeId node{named->node()};
+    const auto is_heard = [&](const NodeInventory& a) { return a.node == node && !a.is_silent(); };
+    return !is_heard(answers.holder) && !(answers.incoming && is_heard(*answers.incoming)) &&
+           !health.is_forgotten(node);
+  });
+}
+
+}  // namespace
 
 ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
                          const wire::Mark& mark, const BlockTable& blocks)
@@ -23,13 +36,7 @@ ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
     unheard.incoming[slot] = incoming && incoming->is_silent();
     unheard.parked[slot] = !extent.slots(slot).parked().empty();
     silent = unheard.slots();
-    const auto may_return = [&](const wire::Holder* named) {
-      const NodeId node{named->node()};
-      const bool is_heard = (node == holder.node && !holder.is_silent()) ||
-                            (incoming && node == incoming->node && !incoming->is_silent());
-      return !is_heard && !health.is_forgotten(node);
-    };
-    returning[slot] = silent[slot] && std::ranges::any_of(named_in(extent.slots(slot)), may_return);
+    returning[slot] = silent[slot] && may_return(health, extent.slots(slot), contents.slots[slot]);
     drained[slot] = !incoming && health.is_drained(holder.node);
     moving[slot] = incoming.has_value();
     vacant[slot] = is_vacant(extent.slots(slot));
