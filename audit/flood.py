@@ -67,4 +67,4 @@ async def flood(cluster: Cluster) -> None:
 
     cluster.declare_damage(3)
     cluster.send([slow], SIGSTOP)
-    await read_all(readers, "lost", "ok", "lost")
+    await read_all(readers, "lost", "ok", "lost_for_now")

@@ -33,13 +33,15 @@ async def beyond(cluster: Cluster) -> None:
     handle = await fill(cluster, client, "doomed")
     reader = await client.acquire("open", "doomed")
     half = cluster.rng.sample(cluster.nodes, 7)  # That leaves fewer than k.
-    lost = ["lost", ["lost"]]
+    for_now, lost = ["lost", ["lost_for_now"]], ["lost", ["lost"]]
 
     damage = cluster.declare_damage(7)
     cluster.send(half, SIGSTOP)
-    reads = [who.read(i, lost, into=True) for who in (handle, reader) for i in range(BLOCKS)]
-    await asyncio.gather(*reads, client.acquire("open", "doomed", lost))
-    await handle.put(cluster.rng, 1000, expect=["racks", ["unavailable", "lost"]], timeout=5)
+    reads = [who.read(i, for_now, into=True) for who in (handle, reader) for i in range(BLOCKS)]
+    await asyncio.gather(*reads, client.acquire("open", "doomed", for_now))
+    await handle.put(
+        cluster.rng, 1000, expect=["racks", ["unavailable", "lost_for_now"]], timeout=5
+    )
     cluster.send(half, SIGCONT)
     await asyncio.sleep(8)
     cluster.record.end(damage)
@@ -71,6 +73,9 @@ async def beyond(cluster: Cluster) -> None:
     cluster.start(half)
     await asyncio.gather(*(handle.read(i, lost, into=True) for i in range(BLOCKS)))
     await client.acquire("resume", "wiped", lost)
+    if salvaged := await client.acquire("open", "wiped", ok("salvage"), salvage=True):
+        for _ in range(2):
+            await asyncio.gather(*(salvaged.read(i, lost, into=True) for i in range(BLOCKS)))
     await client.delete("wiped", ok("lost"))
 
 

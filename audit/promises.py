@@ -17,9 +17,10 @@ PROMISES = {
     "tolerance": "Bulk blocks survive 2 racks, and critical blocks 3",
     "racks": "With too few racks, no write is acknowledged",
     "lost": "Beyond the tolerance it says lost, serves nothing, and recovers if holders return",
+    "final": "A block that was called lost, and not just lost for now, does not come back",
     "no-wait-for-repair": "With 3 racks gone and repair paused, sessions resume and read",
     "slow-link": "With a node that crawls, sessions resume and read",
-    "flooded-link": "With 2 racks dead and the link of a third flooded, no block is called lost",
+    "flooded-link": "With 2 racks dead and the link of a third flooded, no block is called lost for good",
     "partition": "With 2 racks cut off and a third crawling, sessions resume and read",
     "access": "Under TLS, a session opens to no forged or other tenant's token",
     "quota": "A tenant is stopped at about its quota, keeps its data, and stops nobody else",
@@ -89,6 +90,7 @@ def judge(calls: list[dict], findings: Findings) -> None:
             judge_pipelines(session, findings)
             judge_fencing(session, findings)
             judge_losses(session, findings)
+            judge_finality(session, findings)
             judge_order(session, findings)
 
 
@@ -191,12 +193,31 @@ def blocks_in(call: dict) -> list:
 def judge_losses(calls: list[dict], findings: Findings) -> None:
     """Whether a block that was lost with three racks was bulk is for the search to say."""
     for call in calls:
-        if call["outcome"] == "lost" and not call["lost"]:
+        if call["outcome"] in ("lost", "lost_for_now") and not call["lost"]:
             findings.check("tolerance", call["racks"] > 3, call, "the end of the log is lost")
         for index, digest in blocks_in(call):
             if digest is None or call["racks"]:
                 is_excused = digest is not None or call["racks"] > 2
                 findings.check("tolerance", is_excused, call, f"block {index} is lost")
+
+
+def judge_finality(calls: list[dict], findings: Findings) -> None:
+    """After *lost*, a block has only bytes that some write could have put there since."""
+    writes = [call for call in calls if "digest" in call and call["op"] in WRITES]
+    for verdict in (call for call in calls if call["outcome"] == "lost" and call["lost"]):
+        later = {
+            write["digest"]
+            for write in writes
+            if write["outcome"] != "ok" or write["end"] > verdict["start"]
+        }
+        found = [
+            digest
+            for call in calls
+            if call["start"] > verdict["end"]
+            for index, digest in blocks_in(call)
+            if index in verdict["lost"] and digest is not None
+        ]
+        findings.check("final", later.issuperset(found), verdict, "the block came back")
 
 
 def judge_order(calls: list[dict], findings: Findings) -> None:

@@ -10,7 +10,11 @@ import shardkeep.aio
 
 from .record import Recorder
 
-OUTCOMES = {shardkeep.InDoubt: "in_doubt", shardkeep.NotFound: "not_found"}
+OUTCOMES = {
+    shardkeep.InDoubt: "in_doubt",
+    shardkeep.NotFound: "not_found",
+    shardkeep.LostForNow: "lost_for_now",
+}
 LARGEST_BLOCK_BYTES = 2 << 20
 LATE_WRITES_AWAITED_S = 0.03
 

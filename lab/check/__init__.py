@@ -14,7 +14,7 @@ from .ledger import load_records
 from .linearizable import NoPorcupine
 from .log import Log
 from .log_ends import check_lost_ends, lost_ends
-from .losses import check_lost_blocks, lost_reads
+from .losses import check_finality, check_lost_blocks, lost_reads
 from .reads import check_reads, check_sizes, check_streams
 
 __all__ = ["BadHistory", "NoPorcupine", "check"]
@@ -38,6 +38,7 @@ def check(run_dir: str | Path, porcupine: bool = True) -> dict:
             violations += check_log(log)
         if any(check_placement(name, observed[name], faults)):
             misplaced.append(name)
+        violations += check_finality(log, faults)
         ends += lost_ends(log, faults)
         reads |= lost_reads(log, observed[name], faults)
     observations = (observation for seen in observed.values() for observation in seen.observations)

@@ -70,6 +70,14 @@ class Faults:
         has_lost = any(fault.start <= end and fault.silent_until >= since for fault in wipes)
         return has_lost or self.silences(node, start, end)
 
+    def rolls_back(self, start: float, end: float) -> bool:
+        """Whether some node may have been given an old copy of its arena in that time."""
+        return any(
+            fault.kind == "rollback" and fault.start <= end and fault.silent_until >= start
+            for faults in self._by_node.values()
+            for fault in faults
+        )
+
     def is_cut(self, host: str, start: float, end: float) -> bool:
         return any(
             fault.kind == "cut" and fault.start <= end and fault.silent_until >= start

@@ -56,6 +56,10 @@ class Call:
         return self.end != NEVER and not self.error
 
     @property
+    def is_loss(self) -> bool:
+        return self.error in ("lost", "lost_for_now")
+
+    @property
     def in_doubt(self) -> bool:
         """Only for a write does `unavailable` promise that nothing happened."""
         if self.end == NEVER or self.error == "in_doubt":

@@ -1,8 +1,10 @@
-"""Checks that a block was reported *lost* only after more failures than it tolerates.
+"""Checks that a loss was reported only after more failures than the block tolerates, and that
+*lost*, unlike *lost for now*, was final.
 
 The failures are counted among the holders of the version that was asked for.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 
@@ -47,10 +49,27 @@ def check_lost_blocks(
 
 
 def lost_calls(log: Log, faults: Faults) -> Iterator[Call]:
-    """To a client that is itself cut off, every holder is."""
+    """To a client that is itself cut off, every holder is. But that proves nothing."""
     for call in log.calls:
-        if call.error == "lost" and not faults.is_cut(call.source.host, call.start, call.end):
+        is_cut = call.is_loss and faults.is_cut(call.source.host, call.start, call.end)
+        if call.is_loss and (call.error == "lost" or not is_cut):
             yield call
+
+
+def check_finality(log: Log, faults: Faults) -> Iterator[Violation]:
+    """No read that begins after *lost* finds the version that was meant, but from an old arena."""
+    verdicts = defaultdict(list)
+    for call in log.calls:
+        if call.kind == "read" and call.error == "lost":
+            meant = _versions_asked_for(call, log)
+            if len(meant) == 1:
+                verdicts[meant[0]].append(call)
+    for read in log.reads if verdicts else ():
+        for verdict in verdicts.get(log.versions.get(read.content), ()):
+            if before(verdict, read) and not faults.rolls_back(verdict.start, read.end):
+                message = f"{verdict} was answered lost, and {read} then found the block"
+                yield Violation("final", log.session, message)
+                return
 
 
 def _nearest(lines: list[dict], call: Call) -> dict:

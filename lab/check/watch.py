@@ -124,7 +124,7 @@ class Follower:
             if call.handle is None and call.ok:
                 last = self._last_about.get(call.session, call)
                 self._last_about[call.session] = max(last, call, key=lambda c: c.start)
-            elif call.error == "lost" and (call.session, call.index) not in self._verdicts:
+            elif call.is_loss and (call.session, call.index) not in self._verdicts:
                 self._verdicts.add((call.session, call.index))
                 self._suspects.add(call.session)
         self._unanswered = [call for call in self._unanswered if not call.ok and not call.error]

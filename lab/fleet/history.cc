@@ -21,9 +21,9 @@ void History::answer(Time time, uint64_t call, std::string_view keys) {
   text_ += fmt::format("{{\"t\":{},\"id\":{}{}}}\n", to_ns(time), call, keys);
 }
 
-void History::lost_block(Time time, uint64_t stream, uint32_t index) {
-  text_ += fmt::format("{{\"t\":{},\"of\":{},\"index\":{},\"error\":\"lost\"}}\n", to_ns(time),
-                       stream, index);
+void History::lost_block(Time time, uint64_t stream, const Block& block) {
+  text_ += fmt::format("{{\"t\":{},\"of\":{},\"index\":{},\"error\":\"{}\"}}\n", to_ns(time),
+                       stream, block.info.index, block.lost_for_now ? "lost_for_now" : "lost");
 }
 
 void History::counters(Time time, const std::map<std::string_view, uint64_t>& values) {

@@ -20,7 +20,7 @@ class History {
 
   uint64_t call(Time time, std::string_view kind, std::string_view session, std::string_view keys);
   void answer(Time time, uint64_t call, std::string_view keys);
-  void lost_block(Time time, uint64_t stream, uint32_t index);
+  void lost_block(Time time, uint64_t stream, const Block& block);
   void counters(Time time, const std::map<std::string_view, uint64_t>& values);
   void write_into(const std::filesystem::path& folder) const;
 

@@ -80,7 +80,7 @@ void SimulatedSession::read_to_end(StreamId stream, uint64_t call, std::function
     }
     const Block& block = **next;
     if (block.lost) {
-      client_.history.lost_block(client_.now(), call, block.info.index);
+      client_.history.lost_block(client_.now(), call, block);
       note_lost(block.info.index);
     }
     client_.count_read(block.data.size());

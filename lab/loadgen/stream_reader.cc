@@ -45,7 +45,7 @@ void StreamReader::ask() {
 void StreamReader::record(const Block& block, Time time) {
   boost::json::object line{{"of", call_}, {"index", block.info.index}, {"bytes", block.info.size}};
   if (block.lost) {
-    line["error"] = "lost";
+    line["error"] = block.lost_for_now ? "lost_for_now" : "lost";
   } else {
     line["content"] = identify(block.data);
     backend_.bytes_read += block.data.size();

@@ -25,6 +25,10 @@ class Call:
         return "unfinished" if self.ended_ns == NEVER else self.answer.get("error")
 
     @property
+    def is_loss(self) -> bool:
+        return self.error in ("lost", "lost_for_now")
+
+    @property
     def is_load(self) -> bool:
         return self.keys.get("for") == "load"
 

@@ -46,9 +46,9 @@ def sort_outcomes(records) -> dict[str, Outcomes]:
 
 def _add_call(outcomes, records, plan, call):
     taken_ms = (call.ended_ns - call.due_ns) / 1e6
-    if call.error == "lost" and call.kind == "read":
+    if call.is_loss and call.kind == "read":
         return outcomes.lost_verdicts_ms.append(taken_ms)
-    if call.error and call.error != "lost":
+    if call.error and not call.is_loss:
         outcomes.errors[call.error] += 1
     if call.is_load and call.kind != "truncate" and plan.name not in records.resumed:
         size = call.keys.get("bytes") or call.answer.get("bytes")
@@ -59,11 +59,11 @@ def _add_call(outcomes, records, plan, call):
 def _add_read_back(outcomes, records, plan, call):
     if call.error or call.lost_blocks():
         outcomes.not_whole.add(plan.name)
-    if call.error and call.error != "lost":
+    if call.error and not call.is_loss:
         outcomes.errors[call.error] += 1
     if call.kind == "stream":
         outcomes.blocks_lost[call.keys["which"]] += call.lost_blocks()
-    elif call.error == "lost":
+    elif call.is_loss:
         outcomes.blocks_lost += _all_blocks(records, plan, call.session)
 
 

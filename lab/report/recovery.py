@@ -25,7 +25,7 @@ def recovery_figures(records) -> dict:
             key = math.floor(records.seconds(call.due_ns) - max(ends_s)), rack_of.get(history.host)
             due[key] += 1
             timely[key] += not call.error and call.ended_ns - call.due_ns < TIMELY_S * 1e9
-            failed += call.error not in (None, "lost")
+            failed += call.error is not None and not call.is_loss
     late = [key[0] for key in due if timely[key] < TIMELY_SHARE * due[key]]
     again_s = max(0, max(late, default=-1) + 1)
     is_proven = again_s + SECONDS_OF_PROOF <= max((second for second, _ in due), default=-1) + 1

@@ -3,6 +3,7 @@
 
 #include "core/placement/code.h"
 #include "sim/campaign/contents.h"
+#include "sim/campaign/finality.h"
 #include "sim/campaign/limits.h"
 #include "sim/campaign/oracle_call.h"
 #include "sim/cluster/arena_snapshot.h"
@@ -185,7 +186,23 @@ bool Oracle::has_critical_parity(const BlockState& block, const Call& call) cons
          (block.brought_back_by == 0 || (said != protected_.end() && said->second < call.number));
 }
 
+// The write whose bytes the block had throughout the call, if there is no doubt about that.
+std::optional<CallNumber> Oracle::only_write_seen(const Call& call, uint32_t index) {
+  std::set<CallNumber> writes;
+  model_.could_see(call.number, [&](const State& state) {
+    if (index < state.blocks.size()) writes.insert(state.blocks[index].bytes);
+    return false;
+  });
+  return writes.size() == 1 ? std::optional(*writes.begin()) : std::nullopt;
+}
+
 void Oracle::check_block(const Call& call, uint32_t index, const Block& block) {
+  if (const auto write = called_lost_at_.empty() ? std::nullopt : only_write_seen(call, index)) {
+    const auto lost = called_lost_at_.find(*write);
+    require(lost == called_lost_at_.end() || call.since <= lost->second ||
+                was_rolled_back(ctx_.cluster, lost->second - 1s),
+            call, fmt::format("block {} was called lost, and is back", index));
+  }
   const bool right = sees(call, [&](const State& state) {
     if (index >= state.blocks.size()) return false;
     const BlockState& expected = state.blocks[index];
@@ -212,7 +229,8 @@ void Oracle::check_error(const Call& call, const Error& error, std::optional<uin
   } else if (is_lost_end(error)) {
     check_lost_end(call, error);
   } else if (error.is_loss()) {
-    for (const uint32_t lost : error.lost_blocks) check_lost_block(call, lost);
+    for (const uint32_t lost : error.lost_blocks)
+      check_lost_block(call, lost, error.code == ErrorCode::kLost);
   }
 }
 
@@ -241,7 +259,17 @@ void Oracle::check_timeout(const Call& call) {
           fmt::format("it timed out, with only {} racks out", racks.size()));
 }
 
-void Oracle::check_lost_block(const Call& call, uint32_t index) {
+void Oracle::check_finality(const Call& call, uint32_t index) {
+  const std::optional<CallNumber> write = only_write_seen(call, index);
+  const auto handle = call.tracked ? call.tracked->handle.lock() : nullptr;
+  if (!write || !handle) return;
+  called_lost_at_[*write] = ctx_.cluster.world().now();
+  const std::string way_back = find_way_back(ctx_.cluster, handle->log(), index, call.since);
+  require(way_back.empty(), call, way_back);
+}
+
+void Oracle::check_lost_block(const Call& call, uint32_t index, bool is_final) {
+  if (is_final) check_finality(call, index);
   const bool critical = !model_.could_see(call.number, [&](const State& state) {
     return index < state.blocks.size() && !has_critical_parity(state.blocks[index], call);
   });

@@ -237,7 +237,8 @@ void Oracle::pull(const CallPtr& call, const std::shared_ptr<Streaming>& streami
       require(streaming->indexes.empty() || streaming->indexes.back() < index, *call,
               "its blocks came out of order");
       streaming->indexes.push_back(index);
-      (*next)->lost ? check_lost_block(*call, index) : check_block(*call, index, **next);
+      (*next)->lost ? check_lost_block(*call, index, !(*next)->lost_for_now)
+                    : check_block(*call, index, **next);
       if (!(*next)->lost) streaming->blocks[index] = **next;
       return pull(call, streaming);
     }

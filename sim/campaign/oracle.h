@@ -104,11 +104,13 @@ class Oracle {
   void check_placement(const Call& call, uint32_t index, ByteView bytes);
   void check_protection(const Call& call);
   bool has_critical_parity(const BlockState& block, const Call& call) const;
+  std::optional<CallNumber> only_write_seen(const Call& call, uint32_t index);
   void check_block(const Call& call, uint32_t index, const Block& block);
   void check_error(const Call& call, const Error& error, std::optional<uint32_t> index = {});
   void check_lost_end(const Call& call, const Error& error);
   void check_timeout(const Call& call);
-  void check_lost_block(const Call& call, uint32_t index);
+  void check_lost_block(const Call& call, uint32_t index, bool is_final);
+  void check_finality(const Call& call, uint32_t index);
   void check_fenced(const Call& call);
   void check_stream_error(const Call& call, const Error& error);
   void check_one_version(const Call& call, const Streaming& streaming);
@@ -126,6 +128,7 @@ class Oracle {
   std::map<CallNumber, CallNumber> protected_;
   bool keeps_losses_ = false;         // During `find_lost_blocks`.
   std::set<CallNumber> lost_writes_;  // Those whose bytes it has found lost.
+  std::map<CallNumber, Duration> called_lost_at_;  // For good, by the write of the bytes.
   std::multimap<size_t, CallNumber> writes_by_size_;
   // For each resume and removal, the latest call when it was answered. One that failed may still
   // fence any handle.

@@ -67,6 +67,7 @@ inline constexpr std::array kRareBranches{
     "read.checksum_mismatches",
     "read.hedges",
     "read.lost",
+    "read.lost_for_now",
     "read.searches",
     "read.versions_moved",
     "repair.alerts",

@@ -73,9 +73,13 @@ void Node::power_on() {
   start();
 }
 
-void Node::wipe() { set_memory(Memory(memory_.size())); }
+void Node::wipe() {
+  check(!is_up(), "memory is wiped while the node is down");
+  memory_ = Memory(memory_.size());
+}
 
 void Node::set_memory(Memory memory) {
+  rolled_back_at_ = world_.now();
   check(!is_up(), "memory is exchanged while the node is down");
   memory_ = std::move(memory);
 }

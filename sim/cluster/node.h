@@ -42,6 +42,7 @@ class Node {
   // A new name for the host means a new address.
   void change_host(const std::string& name, const std::string& rack);
 
+  Duration rolled_back_at() const { return rolled_back_at_; }  // By `set_memory`.
   ByteSpan memory() { return memory_; }
   Memory copy_memory() const { return memory_; }
 
@@ -70,6 +71,7 @@ class Node {
   ServerSettings settings_;
   IdentityStore disk_;
   Memory memory_;
+  Duration rolled_back_at_ = -1h;
   Witness witness_;
   Memory other_memory_;
   Witness other_witness_;

@@ -25,9 +25,9 @@ class History {
 
  private:
   struct Block {
-    std::set<std::string> texts;  // More than one after a write in doubt.
-    bool excused = false;         // A fault has left it fewer than k fragments.
-    bool called_lost_for_good = false;
+    std::set<std::string> texts;                  // More than one after a write in doubt.
+    bool excused = false;                         // A fault has left it fewer than k fragments.
+    std::optional<Duration> called_lost_at = {};  // For good. It is when that call began.
     bool is_pinned = false;
   };
   struct Session {

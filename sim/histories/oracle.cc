@@ -90,8 +90,7 @@ void History::judge_error(Session& session, const char* call, const Error& error
   session.end_called_lost = is_lost && is_end;
   if (is_final) {
     if (is_end) session.end_called_lost_for_good = true;
-    if (!is_end && index)
-      session.blocks[*index].called_lost_for_good = !std::ranges::count(faults_, kOldMemory);
+    if (!is_end && index) session.blocks[*index].called_lost_at = began;
     if (is_end && !session.end_excused) fail("lost", "{}", what);
     if (!is_end && index && !session.blocks[*index].excused &&
         session.blocks[*index].texts.size() == 1)

@@ -86,7 +86,7 @@ void History::find_in_the_snapshot(Session& session) {
   session.is_restored = session.manifest.has_value();
   session.used_at = {};
   session.end_called_lost_for_good = false;
-  for (Block& block : session.blocks) block.called_lost_for_good = false;
+  for (Block& block : session.blocks) block.called_lost_at.reset();
   excuse(session);
   session.calls_left = std::max(session.calls_left, 30);
   work(session);

@@ -1,4 +1,5 @@
 // The calls of a history. Each session makes one at a time, so its state is nearly always known.
+#include "sim/campaign/finality.h"
 #include "sim/campaign/redundancy.h"
 #include "sim/histories/history.h"
 
@@ -156,7 +157,7 @@ void History::write(Session& session, Change::Kind kind, uint32_t index) {
       if (kind == Change::Kind::kTruncate) session.blocks.resize(index);
       session.shortest = session.blocks.size();
     } else if (result.is(ErrorCode::kInDoubt)) {
-      if (has_data) session.blocks[index].called_lost_for_good = false;
+      if (has_data) session.blocks[index].called_lost_at.reset();
       drop_handle(session);
     } else {
       if (has_data && index < before.size()) session.blocks[index].texts = before[index].texts;
@@ -188,6 +189,13 @@ void History::read(Session& session, uint32_t index, std::function<void()> then,
   const auto done = [=, this, &session, began = now(), life = session.life](const auto& got) {
     say("{} read {}{}: {}", session.name, index, elsewhere ? " elsewhere" : "", outcome(got));
     if (life != session.life) return drop_handle(session), then();
+    const auto handle = (elsewhere ? session.reader : session.handle).lock();
+    // A restored etcd names holders that may have been replaced since.
+    if (got.is(ErrorCode::kLost) && !got.error().lost_blocks.empty() && handle &&
+        !session.is_restored) {
+      const std::string way_back = find_way_back(cluster_, handle->log(), index, began);
+      if (!way_back.empty()) fail("returned", "{}: {}", session.name, way_back);
+    }
     if (!got) return judge_error(session, "a read", got.error(), began, index), then();
     const std::string text(reinterpret_cast<const char*>(got->data.data()), got->data.size());
     Block& block = session.blocks[index];
@@ -195,7 +203,8 @@ void History::read(Session& session, uint32_t index, std::function<void()> then,
       fail("wrong", "block {} of {} is '{:.8}'", index, session.name, text);
     if (block.is_pinned && !got->info.critical)
       fail("wrong", "block {} of {} has become bulk", index, session.name);
-    if (std::exchange(block.called_lost_for_good, false))
+    const auto lost_at = std::exchange(block.called_lost_at, {});
+    if (lost_at && !was_rolled_back(cluster_, *lost_at))
       fail("returned", "block {} of {} was lost for good, and is back", index, session.name);
     if (!elsewhere) block.texts = {text};
     if (block.excused) excuse(session);

@@ -34,8 +34,9 @@ bool has_distinct_racks(const wire::Extent& extent) {
 
 bool parks_few_enough(const wire::Extent& extent) {
   const int most = extent.mark().closed() ? kMaxParked : 0;
-  return std::ranges::all_of(extent.slots(),
-                             [&](const wire::Slot& slot) { return slot.parked_size() <= most; });
+  return std::ranges::all_of(extent.slots(), [&](const wire::Slot& slot) {
+    return slot.parked_size() <= most && slot.former_size() <= kMaxFormer;
+  });
 }
 
 // Every slot of an open extent votes, so each needs a rack of its own.
@@ -86,6 +87,11 @@ bool may_be_alive(const wire::SessionView& view, NodeId node) {
 bool was_forgotten(const wire::SessionView& view, NodeId node) {
   const auto found = std::ranges::find(view.contacts(), raw(node), &wire::Contact::node);
   return found != view.contacts().end() && found->forgotten();
+}
+
+bool has_no_fragments(const wire::SessionView& view, NodeId node) {
+  const auto found = std::ranges::find(view.contacts(), raw(node), &wire::Contact::node);
+  return found != view.contacts().end() && found->forgotten() && !found->keeps_fragments();
 }
 
 wire::SlotRef slot_ref(const wire::Extent& extent, int slot) {

@@ -20,6 +20,8 @@ inline constexpr int kMaxSlots = 64;
 inline constexpr int kMaxSuccessors = 4;
 // The most silent nodes that one slot keeps beside its holder and the incoming one.
 inline constexpr int kMaxParked = 4;
+// The most former holders that one slot remembers.
+inline constexpr int kMaxFormer = 4;
 // The most records in one extent, which bounds what a steward must list at once. Owners roll far
 // sooner, so only an extent that cannot be rolled gets near it.
 inline constexpr uint32_t kMaxExtentRecords = 1 << 16;
@@ -96,6 +98,9 @@ bool may_be_alive(const wire::SessionView& view, NodeId node);
 // are gone (R8). Only a view that was read linearizably is sure to say so. A missing address proves
 // nothing, since the gateway may not have heard of the node yet.
 bool was_forgotten(const wire::SessionView& view, NodeId node);
+
+// Whether it was forgotten in a way that ends its fragments too, and not only its votes (R11).
+bool has_no_fragments(const wire::SessionView& view, NodeId node);
 
 wire::SlotRef slot_ref(const wire::Extent& extent, int slot);
 wire::RecordRef record_ref(RecordId id);

@@ -104,6 +104,8 @@ DOCTORED = {
     "bulk lost to two racks": ("disaster", {"racks": 2}, "tolerance"),
     "critical lost to three": ("loss", {"index": 2, "lost": [2]}, "tolerance"),
     "the end lost to three": ("loss", {"lost": []}, "tolerance"),
+    "the end lost for now to three": ("loss", {"outcome": "lost_for_now", "lost": []}, "tolerance"),
+    "a lost block returns": ("kill", read("b", 0, digest="z"), "final"),
     "bytes of a lost block": ("loss", {"left_bytes": True}, "lost"),
     "a quota is exceeded": ("scales", {"between": [0, 2]}, "quota"),
     "a quota bites early": ("scales", {"between": [4, 9]}, "quota"),

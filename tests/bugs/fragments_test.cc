@@ -54,7 +54,7 @@ TEST_F(EarlierLoss, ProcessCrashesDoNotDestroyABulkBlockThatSurvivedIt) {
   lose_for_good({3});
   ASSERT_THAT((*s.open("before")).blocks(), ElementsAre("critical", "<lost_for_now>", "survivor"));
   crash_for_half_a_minute(4);
-  EXPECT_THAT((*s.open("after")).blocks(), ElementsAre("critical", "<lost>", "survivor"));
+  EXPECT_THAT((*s.open("after")).blocks(), ElementsAre("critical", "<lost_for_now>", "survivor"));
 }
 
 // An empty block always counts as readable, so repair then drops any number of replacements.
@@ -66,7 +66,8 @@ TEST_F(EarlierLoss, NorACriticalOne) {
   ASSERT_THAT((*s.open("before")).blocks(),
               ElementsAre("critical", "<lost_for_now>", "survivor", ""));
   crash_for_half_a_minute(5);
-  EXPECT_THAT((*s.open("after")).blocks(), ElementsAre("critical", "<lost>", "survivor", ""));
+  EXPECT_THAT((*s.open("after")).blocks(),
+              ElementsAre("critical", "<lost_for_now>", "survivor", ""));
 }
 
 TEST_F(EarlierLoss, ControlWithoutOneTheSameCrashesLoseNothing) {

@@ -1,5 +1,4 @@
-// How long *lost* takes when most racks are out, and several are left.
-#include "tests/bugs/known_bug.h"
+// How long *lost for now* takes when most racks are out, and several are left.
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -16,10 +15,10 @@ Duration time_to_a_verdict(int racks_left, uint64_t seed) {
   return s.world().now() - began;
 }
 
-TEST(SeveralSurvivors, AlwaysReportALossWithinFifteenSeconds) {
+TEST(SeveralSurvivors, AlwaysReportALossWithinElevenSeconds) {
   for (const int racks_left : {3, 4, 5, 6}) {
     for (uint64_t seed = 1; seed <= 100; ++seed) {
-      EXPECT_LE(time_to_a_verdict(racks_left, seed) / 1ms, 15'000) << racks_left << " " << seed;
+      EXPECT_LE(time_to_a_verdict(racks_left, seed) / 1ms, 11'000) << racks_left << " " << seed;
     }
   }
 }
@@ -47,13 +46,12 @@ Duration time_to_a_verdict_beside_stewards(int racks, int racks_left, uint64_t s
 TEST(SeveralSurvivors, ReportItInTimeThoughTheyBlameThemselves) {
   for (const auto& [racks, left] : {std::pair(18, 4), {18, 8}, {40, 8}, {40, 15}}) {
     for (uint64_t seed = 1; seed <= 8; ++seed) {
-      EXPECT_LE(time_to_a_verdict_beside_stewards(racks, left, seed) / 1ms, 15'000)
+      EXPECT_LE(time_to_a_verdict_beside_stewards(racks, left, seed) / 1ms, 11'000)
           << racks << " " << left << " " << seed;
     }
   }
 }
 
-// The first stage has the roll called again and again, and most racks sign.
 TEST(SeveralSurvivors, ReportItInTimeIfTheOthersFailInTwoStages) {
   for (Duration pause = 2s; pause < 20s; pause += 500ms) {
     Scenario s;
@@ -64,17 +62,16 @@ TEST(SeveralSurvivors, ReportItInTimeIfTheOthersFailInTwoStages) {
     for (int rack = 2; rack < 12; ++rack) s.nodes()[rack].process().pause();
     const Duration began = s.world().now();
     EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
-    EXPECT_LE((s.world().now() - began) / 1ms, 15'000) << pause / 1ms;
+    EXPECT_LE((s.world().now() - began) / 1ms, 11'000) << pause / 1ms;
   }
 }
 
-TEST(SixteenSurvivors, ReportALossWithinFifteenSeconds) {
-  KNOWN_BUG_MAY_PASS("H105", R"(vs 15000|observer.read.*"unavailable")");
-  EXPECT_LE(time_to_a_verdict_beside_stewards(100, 16, 1) / 1ms, 15'000);
+TEST(SixteenSurvivors, ReportALossWithinElevenSeconds) {
+  EXPECT_LE(time_to_a_verdict_beside_stewards(100, 16, 1) / 1ms, 11'000);
 }
 
 TEST(SixteenSurvivors, ControlWithFifteen) {
-  EXPECT_LE(time_to_a_verdict_beside_stewards(100, 15, 1) / 1ms, 15'000);
+  EXPECT_LE(time_to_a_verdict_beside_stewards(100, 15, 1) / 1ms, 11'000);
 }
 
 // Most of these sessions never get a turn at asking for the verdict.

@@ -55,7 +55,7 @@ TEST_P(SilentGateways, DoNotKeepAnIdleOwnerFromTheNewNodes) {
 INSTANTIATE_TEST_SUITE_P(EachSurvivor, SilentGateways, testing::Range(0, 4));
 
 // A node that hears no other rack takes two minutes to accuse each few of the others, so the
-// verdict has to come from its roll call.
+// verdict cannot wait for its word.
 TEST(LoneSurvivor, LetsAReadComeToItsVerdict) {
   Scenario s;
   ScriptedSession a = s.create("a");

@@ -1,5 +1,4 @@
 // Repair has moved a slot away from a silent node, which later returns with its memory.
-#include "tests/bugs/known_bug.h"
 #include "tests/core/repair/rig.h"
 
 namespace shardkeep::sim {
@@ -126,10 +125,7 @@ class FormerHolder : public RepairTest {
     const auto session = ScriptedSession::resume(cluster().client("reader"), "s");
     if (!session.ok()) return session.outcome();
     ScriptedSession resumed = *session;
-    const auto block = resumed.read(0);
-    if (block.ok()) return "readable";
-    return block.outcome() +
-           (block.wait().is(ErrorCode::kLostForNow) ? ", may return" : " for good");
+    return resumed.read(0).outcome();
   }
 
   void drain_its_successor() {
@@ -153,26 +149,23 @@ class FormerHolder : public RepairTest {
   Node* successor = nullptr;
 };
 
-TEST_F(FormerHolder, BringsBackNoBlockThatWasLostForGood) {
-  KNOWN_BUG("W198", "verdict.*readable");
-  const std::string before = verdict();
+TEST_F(FormerHolder, KeepsABlockFromBeingCalledLostWhileItCanBringItBack) {
+  EXPECT_EQ(verdict(), "lost_for_now");
   let_it_return_without_etcd();
   drain_its_successor();
   outage = nullptr;
   run_for(1min);
   ASSERT_TRUE(names("s", *former));
-  if (before != "lost, may return") {
-    EXPECT_EQ(verdict(), "lost for good");
-  }
+  EXPECT_EQ(verdict(), "ok");
 }
 
 TEST_F(FormerHolder, ControlHasFreedItsFragmentsBeforeItGetsTheSlotAgain) {
   outage = nullptr;
   run_for(1min);
-  EXPECT_EQ(verdict(), "lost for good");
+  EXPECT_EQ(verdict(), "lost");
   drain_its_successor();
   ASSERT_TRUE(names("s", *former));
-  EXPECT_EQ(verdict(), "lost for good");
+  EXPECT_EQ(verdict(), "lost");
 }
 
 // The block lacks a fragment, and the only free node is a former holder that is cut off from etcd.

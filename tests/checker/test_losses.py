@@ -29,7 +29,7 @@ def flagged(run) -> int:
 
 
 def lose(run, owner, index=0) -> int:
-    run.read(owner, index, error="lost")
+    run.read(owner, index, error="lost_for_now")
     return flagged(run)
 
 
@@ -46,6 +46,26 @@ def test_a_loss_is_excused_only_beyond_the_tolerance(
     arenas.store(range(slots))
     arenas.strike(kind, *range(failed))
     assert lose(run, owner) == within
+
+
+@pytest.mark.parametrize("error", ["lost", "lost_for_now"])
+def test_both_errors_are_judged(run, owner, error):
+    run.fault("kill", 0, 1)
+    run.read(owner, 0, error=error)
+    assert flagged(run) == 1
+
+
+@pytest.mark.parametrize(
+    "error, kind, broken",
+    [("lost", "pause", ["final"]), ("lost_for_now", "pause", []), ("lost", "rollback", [])],
+)
+def test_a_block_that_was_called_lost_comes_back_only_from_an_old_arena(
+    run, arenas, owner, error, kind, broken
+):
+    arenas.strike(kind, 0, 1, 2)
+    run.read(owner, 0, error=error)
+    run.read(owner, 0, content=1)
+    assert run.broken() == broken
 
 
 def test_a_loss_is_not_excused_while_enough_fragments_are_in_reach(run, arenas, owner):
@@ -264,6 +284,8 @@ def test_a_client_that_is_cut_off_may_lose_everything(run, owner):
     run.note(host="n13")
     run.fault("cut", 13)
     assert lose(run, owner) == 0
+    run.read(owner, 0, error="lost")  # But not for good.
+    assert flagged(run) == 1
 
 
 @pytest.mark.parametrize("slots, within", [(BULK, 0), (range(1, 11), 1), ([], 1)])

@@ -230,8 +230,8 @@ TEST(AfterALoss, NoNameIsGivenUntilTheHiddenOnesAreBack) {
   seal_two_names(life);
   GatePtr unlisted = hide_headers(life.s, "a");
   life.resume_in_a_new_process();
-  EXPECT_EQ(life.a.append("new", {.name = "plan"}).outcome(), "lost_for_now");
-  EXPECT_EQ(life.a.write(1, "new", {.critical = true, .name = "plan"}).outcome(), "lost_for_now");
+  EXPECT_EQ(life.a.append("new", {.name = "plan"}).outcome(), "lost");
+  EXPECT_EQ(life.a.write(1, "new", {.critical = true, .name = "plan"}).outcome(), "lost");
   EXPECT_EQ(*life.a.append("unnamed"), 2);
 
   unlisted.reset();
@@ -245,12 +245,12 @@ TEST(AfterALoss, NamesAreGivenAgainOnceTheHiddenBlocksAreOverwrittenOrTruncated)
   life.erase(0, true);
   life.resume_in_a_new_process();
   const Result<uint32_t> refused = life.a.append("new", {.name = "plan"}).wait();
-  ASSERT_TRUE(refused.is(ErrorCode::kLostForNow));
+  ASSERT_TRUE(refused.is(ErrorCode::kLost));
   EXPECT_THAT(refused.error().lost_blocks, ElementsAre(0, 1));
-  EXPECT_EQ(life.a.write(1, "new", {.critical = true, .name = "plan"}).outcome(), "lost_for_now");
+  EXPECT_EQ(life.a.write(1, "new", {.critical = true, .name = "plan"}).outcome(), "lost");
 
   ASSERT_TRUE(life.a.truncate(1).ok());
-  EXPECT_EQ(life.a.append("new", {.name = "notes"}).outcome(), "lost_for_now");
+  EXPECT_EQ(life.a.append("new", {.name = "notes"}).outcome(), "lost");
   EXPECT_TRUE(life.a.write(0, "new", {.critical = true, .name = "plan"}).ok());
   EXPECT_EQ(*life.a.append("new", {.name = "notes"}), 1);
   EXPECT_EQ(life.a.append("new", {.name = "plan"}).outcome(), "exists");

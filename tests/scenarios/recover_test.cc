@@ -398,7 +398,7 @@ TEST(Recover, LeavesASalvagedHandleSayingWhichBlocksAreLost) {
   s.wait(5s);
   ScriptedSession salvaged = *ScriptedSession::open(s.client("r"), kName, {.salvage = true});
   ASSERT_TRUE((*recover(s)).was_lost);
-  EXPECT_EQ(salvaged.read(0).outcome(), "lost_for_now");
+  EXPECT_EQ(salvaged.read(0).outcome(), "lost");
 }
 
 TEST(Recover, EndsEveryHandleThatMayHaveSeenAMissingWrite) {

@@ -188,7 +188,7 @@ TEST(Regression, AnOverwriteDoesNotGuessTheClassOfABlockBehindAGap) {
   ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
   GatePtr headers = hide_headers(s, "b");
   ScriptedSession b = *s.resume("b");
-  EXPECT_EQ(b.write(0, "b0").outcome(), "lost_for_now");
+  EXPECT_EQ(b.write(0, "b0").outcome(), "lost");
   EXPECT_EQ(b.write(0, "b0", kCritical).outcome(), "ok");
   EXPECT_THAT(b.blocks(), ElementsAre("b0"));
 }
@@ -532,7 +532,7 @@ TEST(Regression, AReaderWithAGapReachesAVerdictAfterAnExtentIsDropped) {
   ScriptedSession reader = *s.open("r");
   drop.reset();
   s.wait(1s);
-  EXPECT_EQ(reader.read(0).outcome(), "lost_for_now");
+  EXPECT_EQ(reader.read(0).outcome(), "lost");
   headers.reset();
   EXPECT_THAT(reader.blocks(), ElementsAre("new", "a1"));
 }

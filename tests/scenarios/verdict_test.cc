@@ -3,7 +3,6 @@
 #include <deque>
 
 #include "core/catalog/announcer.h"
-#include "core/catalog/tuning.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -60,10 +59,6 @@ TEST_F(Verdict, AHolderThatHasJustAnsweredIsNotCountedAsSilent) {
 TEST_F(Verdict, AHolderThatAnswersNowAndThenIsNotGivenUpThoughTheOthersPresumeItDead) {
   Host& holder = holders[2]->host();
   const GatePtr apart = s.hold((from(holder) & ~to(a.host())) | (to(holder) & ~from(a.host())));
-  // Otherwise the reader would tell the others, and they would not presume it dead.
-  const GatePtr no_vouches = s.hold(requests(Request::kPing) & [](const Packet& packet) {
-    return !packet.request->ping().vouches_for().empty();
-  });
   s.wait(20s);
   GatePtr slow = s.hold(from(holder) & to(a.host()));
   const Future<std::string> read = a.read(0);
@@ -75,26 +70,54 @@ TEST_F(Verdict, AHolderThatAnswersNowAndThenIsNotGivenUpThoughTheOthersPresumeIt
   EXPECT_EQ(read.outcome(), "ok");
 }
 
-TEST_F(Verdict, NoSilentHolderIsGivenUpWhileSuspicionsOfOthersKeepProvingWrong) {
+TEST_F(Verdict, NoSilentHolderIsGivenUpEarlyWhileSuspicionsOfOthersKeepProvingWrong) {
   GatePtr starved = s.network().isolate({&holders[2]->host()});
   const Future<std::string> read = a.read(0);
-  stall_others_for(15s);
+  stall_others_for(9s);
   starved.reset();
   EXPECT_EQ(read.outcome(), "ok");
 }
 
-TEST_F(Verdict, ADeadHolderIsGivenUpOnceTheOthersAreCalmAgain) {
+TEST_F(Verdict, ADeadHolderIsGivenUpAfterThreeSecondsIfTheOthersAgree) {
+  holders[2]->power_off();
+  s.wait(15s);
+  const Duration began = s.world().now();
+  const Result<std::string> read = a.read(0).wait();
+  ASSERT_TRUE(read.is(ErrorCode::kLostForNow));
+  EXPECT_THAT(read.error().lost_blocks, ElementsAre(0));
+  EXPECT_THAT((s.world().now() - began) / 1ms,
+              testing::AllOf(testing::Ge(2750), testing::Le(4000)));
+}
+
+TEST_F(Verdict, ADeadHolderIsGivenUpAfterTenSecondsThoughTheOthersAreNeverCalm) {
   holders[2]->power_off();
   const Future<std::string> read = a.read(0);
-  stall_others_for(10s);
+  stall_others_for(11s);
+  ASSERT_TRUE(read.is_ready());
   EXPECT_EQ(read.outcome(), "lost_for_now");
 }
 
-TEST_F(Verdict, ADeadHolderIsGivenUpWithinTheTimeoutThoughTheOthersAreNeverCalm) {
-  holders[2]->power_off();
+TEST_F(Verdict, AHolderThatOnlyThisClientCannotReachIsGivenUpAfterTenSeconds) {
+  GatePtr cut = s.network().cut({&a.host()}, {&holders[2]->host()});
+  const Duration began = s.world().now();
+  EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
+  EXPECT_THAT((s.world().now() - began) / 1ms,
+              testing::AllOf(testing::Ge(9750), testing::Le(11'000)));
+  cut.reset();
+  s.wait(1s);
+  EXPECT_EQ(a.read(0).outcome(), "ok");
+}
+
+TEST_F(Verdict, APauseOfTheClientIsNotTheHoldersSilence) {
+  GatePtr cut = s.network().cut({&a.host()}, {&holders[2]->host()});
   const Future<std::string> read = a.read(0);
-  stall_others_for(35s);
-  EXPECT_EQ(read.outcome(), "lost_for_now");
+  s.wait(4s);
+  s.client("a").process().pause();
+  s.wait(15s);
+  s.client("a").process().resume();
+  s.wait(3s);
+  cut.reset();
+  EXPECT_EQ(read.outcome(), "ok");
 }
 
 // Its link delivers one reply every two seconds, all of them to another client.
@@ -122,87 +145,51 @@ class FloodedLink : public Verdict {
   GatePtr queue;
 };
 
-TEST_F(FloodedLink, AHolderThatAnswersOnlyAnotherClientIsNotGivenUp) {
-  const Future<std::string> read = a.read(0);
-  serve_the_other_client_for(25s);
+TEST_F(FloodedLink, AClientThatGetsItsBytesNeverHearsOfALoss) {
+  std::vector<Future<std::string>> reads;
+  for (int i = 0; i < 12; ++i) {
+    reads.push_back(other.read(0));
+    s.wait(2s);
+    queue->release(to(other.host()));
+  }
   queue.reset();
-  EXPECT_EQ(read.outcome(), "ok");
+  for (const Future<std::string>& read : reads) EXPECT_EQ(read.outcome(), "ok");
+}
+
+TEST_F(FloodedLink, AClientThatGetsNoneIsToldNothingFinalAndReadsAfterwards) {
+  std::vector<Future<std::string>> reads;
+  for (const Duration pause : {2s, 2s, 2s, 7s, 14s, 2s}) {
+    reads.push_back(a.read(0));
+    serve_the_other_client_after(pause);
+  }
+  queue.reset();
+  EXPECT_EQ(reads.front().outcome(), "lost_for_now");
+  for (const auto& read : reads) EXPECT_THAT(read.outcome(), testing::AnyOf("ok", "lost_for_now"));
+  EXPECT_EQ(a.read(0).outcome(), "ok");
 }
 
 TEST_F(FloodedLink, AHolderThatThenDiesIsGivenUpAsSoonAsAnyOther) {
-  const Future<std::string> read = a.read(0);
-  serve_the_other_client_for(10s);
-  ASSERT_FALSE(read.is_ready());
-  const Duration last_answer = s.world().now();
-  EXPECT_EQ(read.outcome(), "lost_for_now");
-  EXPECT_LT(s.world().now() - last_answer, 10s);
-}
-
-// The link may spend seconds on packets that it has sent before, or whose connection has ended.
-TEST_F(FloodedLink, AHolderWhosePausesGrowIsNotGivenUp) {
-  const Future<std::string> read = a.read(0);
-  serve_the_other_client_for(6s);
-  serve_the_other_client_after(7s);
-  serve_the_other_client_after(14s);
-  queue.reset();
-  EXPECT_EQ(read.outcome(), "ok");
-}
-
-TEST_F(FloodedLink, AHolderThatDiesAfterLongPausesIsGivenUpInTime) {
   serve_the_other_client_for(6s);
   serve_the_other_client_after(14s);
   const Duration last_answer = s.world().now();
   EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
-  EXPECT_LT(s.world().now() - last_answer, 24s);
-}
-
-TEST_F(FloodedLink, TheLongPausesOfAnEarlierFloodDoNotDelayAVerdict) {
-  serve_the_other_client_for(6s);
-  serve_the_other_client_after(14s);
-  queue.reset();
-  s.wait(30s);
-  queue = s.hold(from(holders[2]->host()));
-  serve_the_other_client_for(4s);
-  const Duration last_answer = s.world().now();
-  EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
   EXPECT_LT(s.world().now() - last_answer, 10s);
-}
-
-TEST_F(FloodedLink, BytesThatCameJustBeforeTheSuspicionCountToo) {
-  const Future<std::string> read = a.read(0);
-  serve_the_other_client_after(1100ms);
-  s.wait(4900ms);
-  queue.reset();
-  EXPECT_EQ(read.outcome(), "ok");
 }
 
 // Its many reads keep asking the other holders, whose slow answers do not refill its budget.
-TEST_F(FloodedLink, AClientWhoseBudgetIsSpentStillVouches) {
-  const Future<std::string> read = a.read(0);
+TEST_F(FloodedLink, AClientWhoseBudgetIsSpentStillCountsItsBytes) {
   GatePtr busy = s.hold(to(other.host()) & ~from(holders[2]->host()));
   std::vector<Future<std::string>> reads;
   for (int tick = 1; tick <= 100; ++tick) {
     for (int i = 0; i < 10; ++i) reads.push_back(other.read(0));
     s.wait(200ms);
-    if (tick % 10 == 0) queue->release(to(other.host()) & replies(Request::kPing));
+    if (tick % 10 == 0) queue->release(to(other.host()));
     s.wait(1ms);
     busy->release();
   }
   busy.reset();
   queue.reset();
-  EXPECT_EQ(read.outcome(), "ok");
-}
-
-TEST_F(FloodedLink, AClientThatLiesKeepsADeadHolderFromBeingGivenUpForOnlyTwoMinutes) {
-  Request ping;
-  ping.mutable_ping()->set_vouches_for(holders[2]->host().address);
-  const auto lie_for = [&](Duration span) {
-    for (; span > 0s; span -= 1s, s.wait(1s)) ask(s.client("liar"), *holders[3], ping);
-  };
-  lie_for(kLongestVouching);
-  const Future<std::string> read = a.read(0);
-  lie_for(kScriptTimeout);
-  EXPECT_EQ(read.outcome(), "lost_for_now");
+  for (const Future<std::string>& read : reads) EXPECT_FALSE(read.wait().is_loss());
 }
 
 }  // namespace

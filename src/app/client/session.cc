@@ -166,10 +166,8 @@ Results<T> wait_for_batch(const Shared& session, size_t blocks, Start start) {
 
 Error report_hidden(Handle& handle, const std::vector<uint32_t>& blocks) {
   handle.seek_missing_headers();
-  return {ErrorCode::kLostForNow,
-          fmt::format("block {} is lost together with its size, class and name: a read of it or a "
-                      "new handle shows whether its nodes are back",
-                      blocks.front()),
+  return {handle.log().loss_of(blocks),
+          fmt::format("block {} is lost together with its size, class and name", blocks.front()),
           blocks};
 }
 

@@ -372,26 +372,14 @@ Pending Catalog::in_turn(Urgency urgency, std::function<Pending()> begin) {
   return client_.pacer().in_turn(urgency, std::move(begin));
 }
 
-Pending Catalog::try_a_write(Callback<Ok> done) {
-  return try_a_write({}, [done = std::move(done)](const Result<Item>& item) {
-    done(item ? Status(Ok{}) : item.error());
-  });
-}
-
 // No revision is below 0, so the put is never made. etcd still treats the request as a write.
-Pending Catalog::try_a_write(std::string_view key_to_read, Callback<Item> done) {
+Pending Catalog::try_a_write(Callback<Ok> done) {
   const std::string key = key_prefix(name_, stamp_.cluster) + "probe";
-  KvTxn txn{.conditions = {{key, KvCondition::Is::kBelow, 0}}, .writes = {{key, "1"}}};
-  if (!key_to_read.empty())
-    txn.reads.push_back({key_prefix(name_, stamp_.cluster).append(key_to_read)});
+  const KvTxn txn{.conditions = {{key, KvCondition::Is::kBelow, 0}}, .writes = {{key, "1"}}};
   return in_turn(Urgency::kForeground, [this, txn, done = std::move(done)] {
     return client_.txn(txn, Urgency::kForeground, [this, done](const Result<KvReply>& reply) {
       if (reply.is(ErrorCode::kFull)) compact("catalog.compacted");
-      if (!reply) return done(reply.error());
-      if (reply->pages.empty()) return done(Item{});
-      wire::Stored stored;
-      const Result<Item> item = item_in(reply->pages[0], reply->revision, stored);
-      done(item ? *item : Item{});
+      done(reply ? Status(Ok{}) : reply.error());
     });
   });
 }

@@ -132,8 +132,6 @@ class Catalog {
   // Finds out whether etcd takes writes, and changes nothing. The error is kFull if etcd is full.
   // Its history is then compacted, so that an operator can release that space.
   [[nodiscard]] Pending try_a_write(Callback<Ok> done);
-  // The same, and also reads a key, for use as a hint. A damaged value counts as none.
-  [[nodiscard]] Pending try_a_write(std::string_view key_to_read, Callback<Item> done);
 
  private:
   class Accepting;

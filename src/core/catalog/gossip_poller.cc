@@ -56,7 +56,6 @@ void GossipPoller::tick() {
   const size_t missed = std::ranges::count_if(
       sources_, [](const auto& entry) { return entry.second.missed_ticks == kTicksCutOff; });
   if (is_cut_off() || 2 * missed > sources_.size()) doubts_until_tick_ = ticks_ + kTicksDoubtLasts;
-  misses_half_ = missed > 0 && 2 * missed >= sources_.size();
   if (ticks_ % kTicksPerDownProbe == 0) probe_down_member();
 }
 
@@ -97,7 +96,6 @@ void GossipPoller::watch(Source& source) {
     source.silent_ticks = 0;
     wire::Rumour accusation = peer->rumour;
     accusation.set_accused(true);
-    accusation.clear_vouches();  // They would count as news.
     node_.hear(accusation);
     accused_.insert(source.node);
   }

@@ -30,7 +30,6 @@ class GossipPoller {
   void note_from_poller(const wire::Rumour& rumour, NodeId poller);
   // Whether most of its sources are silent, or were a moment ago.
   bool has_lately_missed_most() const { return ticks_ < doubts_until_tick_; }
-  bool misses_half() const { return misses_half_; }
 
  private:
   // Silence is counted in ticks rather than read from the clock, so that a pause of this node does
@@ -71,7 +70,6 @@ class GossipPoller {
   bool sources_stale_ = true;
   uint64_t ticks_ = 0;
   uint64_t doubts_until_tick_ = 0;
-  bool misses_half_ = false;
   int ticks_since_heard_ = 0;
   Pending ticker_;
   Pending choosing_;

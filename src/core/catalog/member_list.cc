@@ -1,7 +1,6 @@
 #include "core/catalog/member_list.h"
 
 #include <algorithm>
-#include <set>
 #include <tuple>
 
 #include "base/hash.h"
@@ -17,13 +16,13 @@ bool fits(const std::string& label) { return !label.empty() && label.size() <= k
 // tie.
 auto rank_of(const wire::Rumour& r) {
   return std::tuple(r.registered_at(), r.epoch(), r.accused(), r.member().incarnation(),
-                    std::string_view(r.member().address()), r.moved(), r.handicap(), r.vouches());
+                    std::string_view(r.member().address()), r.moved(), r.handicap());
 }
 
 uint64_t digest_of(const wire::Rumour& r) {
   if (r.registered_at() == 0) return 0;
   const uint64_t run = mix(mix(r.member().node(), r.member().incarnation()), r.registered_at());
-  return mix(mix(run + r.handicap(), r.vouches()), 2 * r.epoch() + (r.accused() ? 1 : 0));
+  return mix(run + r.handicap(), 2 * r.epoch() + (r.accused() ? 1 : 0));
 }
 
 bool is_same_run(const wire::Rumour& a, const wire::Rumour& b) {
@@ -39,17 +38,6 @@ bool replaces(const wire::Rumour& a, const wire::Rumour& b) {
 }
 
 }  // namespace
-
-void Vouches::note(Time now) {
-  const bool goes_on = last > now - kLongestVouchLifetime;
-  longest_pause = goes_on ? std::max(longest_pause, now - last) : Duration{};
-  last = now;
-}
-
-bool Vouches::have_run_out(Time now) const {
-  const Duration lifetime = kVouchLifetimeInPauses * longest_pause;
-  return last <= now - std::clamp(lifetime, kVouchLifetime, kLongestVouchLifetime);
-}
 
 bool is_well_formed(const wire::Member& member) {
   return member.node() != 0 && fits(member.name()) && fits(member.address()) &&
@@ -89,15 +77,11 @@ bool MemberList::merge(const wire::Rumour& rumour) {
   by_sequence_.emplace_hint(by_sequence_.end(), peer.sequence, &peer);
 
   bool changed = !is_same_run(rumour, peer.rumour);
-  if (rumour.vouches() > 0) peer.gossiped.note(clock_.now());
   if (!changed && rumour.epoch() == peer.rumour.epoch() && peer.rumour.accused()) {
-    peer.rumour.set_vouches(rumour.vouches());  // The suspicion takes its course.
-    peer.rumour.set_handicap(rumour.handicap());
+    peer.rumour.set_handicap(rumour.handicap());  // The suspicion takes its course.
     *peer.rumour.mutable_missed() = rumour.missed();
     return true;
   }
-  peer.accused_at = clock_.now();
-  if (peer.rumour.accused() && !rumour.accused()) peer.alive_at = clock_.now();
   if (changed) {
     take_over(peer, rumour);
   } else {
@@ -111,7 +95,6 @@ bool MemberList::merge(const wire::Rumour& rumour) {
     peer.rumour.set_accused(rumour.accused());
     peer.rumour.set_handicap(rumour.handicap());
     *peer.rumour.mutable_missed() = rumour.missed();
-    peer.rumour.set_vouches(rumour.vouches());
   }
   if (peer.replaced) return true;
   if (rumour.accused()) {
@@ -147,35 +130,6 @@ const std::vector<KnownMember*>& MemberList::all_at(const Address& address) cons
   static const std::vector<KnownMember*> kNone;
   const auto found = by_address_.find(address);
   return found == by_address_.end() ? kNone : found->second;
-}
-
-bool MemberList::is_given_up(const KnownMember& peer) const {
-  const Time now = clock_.now();
-  return peer.presumed_dead &&
-         (peer.gossiped.have_run_out(now) || peer.accused_at <= now - kLongestVouching);
-}
-
-bool MemberList::is_quiet(const KnownMember& peer) const {
-  const Time now = clock_.now();
-  return peer.gossiped.have_run_out(now) && peer.direct.have_run_out(now) &&
-         peer.alive_at <= now - kSilenceOfTheAbsent &&
-         last_false_alarm_ <= now - 2 * kCalmBeforePresumedDead;
-}
-
-void MemberList::note_alive(NodeId node) {
-  if (const auto found = by_id_.find(node); found != by_id_.end())
-    found->second->alive_at = clock_.now();
-}
-
-void MemberList::note_direct_vouch(NodeId node) {
-  if (const auto found = by_id_.find(node); found != by_id_.end())
-    found->second->direct.note(clock_.now());
-}
-
-bool MemberList::needs_a_vouch(const KnownMember& peer, bool is_awaited) const {
-  const Time now = clock_.now();
-  return peer.gossiped.last <= now - kVouchPeriod &&
-         (peer.rumour.accused() ? peer.accused_at > now - kLongestVouching : is_awaited);
 }
 
 uint64_t MemberList::collect(uint64_t sequence, int limit, wire::News& news) const {
@@ -234,32 +188,12 @@ void MemberList::unindex(const KnownMember& peer) {
   suspicion_timers_.erase(&peer);
 }
 
-bool MemberList::has_lately_been_wrong() const {
-  return last_false_alarm_ > clock_.now() - kCalmBeforePresumedDead;
-}
-
 bool MemberList::doubts_silence() const {
-  return has_lately_been_wrong() || verdicts_.blames_itself();
-}
-
-bool MemberList::has_lately_suspected() const {
-  return last_suspicion_ > clock_.now() - kLongestPauseInSuspicions;
-}
-
-bool MemberList::are_many_racks_suspected() const {
-  if (!has_lately_suspected() || suspicion_timers_.size() * kManySuspectedFromOneIn < size())
-    return false;
-  std::set<std::string_view> racks;
-  for (const auto& [peer, timer] : suspicion_timers_) {
-    racks.insert(peer->member().rack());
-    if (racks.size() == kManySuspectedRacks) return true;
-  }
-  return false;
+  return last_false_alarm_ > clock_.now() - kCalmBeforePresumedDead || verdicts_.blames_itself();
 }
 
 void MemberList::suspect(KnownMember& peer, Duration waited) {
   if (!peer.up) return;
-  if (waited == Duration{}) last_suspicion_ = clock_.now();
   suspicion_timers_[&peer] = clock_.after(kSuspicionTimeout, [this, &peer, waited] {
     if (doubts_silence() && waited < flow::kPatience) {
       return suspect(peer, waited + kSuspicionTimeout);

@@ -15,14 +15,6 @@
 
 namespace shardkeep {
 
-// News that somebody gets a member's bytes, though late.
-struct Vouches {
-  Time last = Time::min();
-  Duration longest_pause{};  // Between such news, since that last ended for good.
-
-  void note(Time now);
-  bool have_run_out(Time now) const;
-};
 
 struct KnownMember {
   wire::Rumour rumour;
@@ -31,10 +23,6 @@ struct KnownMember {
   bool replaced = false;          // It is forgotten, or a new member has its address, id or name.
   uint64_t sequence = 0;          // When this copy last changed it.
   Time emptied_at = Time::min();  // When this copy saw its incarnation change.
-  Time accused_at = Time::min();  // When this copy heard of the present suspicion.
-  Vouches gossiped;               // What all nodes were told.
-  Vouches direct;                 // What this node was told itself, with or without a suspicion.
-  Time alive_at = Time::min();    // Its last refutation, or poll of or vouch to this node.
 
   const wire::Member& member() const { return rumour.member(); }
   NodeId id() const { return NodeId{member().node()}; }
@@ -71,22 +59,6 @@ class MemberList {
   // lately proved wrong. Accusations and suspicions then take longer.
   bool doubts_silence() const;
 
-  bool has_lately_suspected() const;
-  bool has_lately_been_wrong() const;  // A suspicion has just been refuted.
-  // Whether more racks are suspected or down than any block tolerates, and gossip is still at work.
-  bool are_many_racks_suspected() const;
-
-  // Whether a block may be called lost for want of this member (R11).
-  bool is_given_up(const KnownMember& peer) const;
-  // Whether nothing speaks against giving it up: it has given no sign of life for a while, and no
-  // suspicion of any member has lately proved wrong.
-  bool is_quiet(const KnownMember& peer) const;
-  void note_alive(NodeId node);
-  void note_direct_vouch(NodeId node);
-  // Whether the others need to be told that this member has been heard from. `is_awaited` says that
-  // a roll call may give it up without a suspicion.
-  bool needs_a_vouch(const KnownMember& peer, bool is_awaited) const;
-
   uint64_t sequence() const { return sequence_; }
   uint64_t digest() const { return digest_; }                    // Equal in copies that agree.
   uint64_t members_version() const { return members_version_; }  // Ignores up and down.
@@ -110,7 +82,6 @@ class MemberList {
   std::map<uint64_t, const KnownMember*> by_sequence_;
   std::unordered_map<const KnownMember*, Pending> suspicion_timers_;
   Time last_false_alarm_ = Time::min();  // When a suspicion of any member proved wrong.
-  Time last_suspicion_ = Time::min();
   uint64_t sequence_ = 0;
   uint64_t digest_ = 0;
   uint64_t members_version_ = 0;

@@ -105,6 +105,9 @@ inline constexpr int kTicksToSuspect = 9;
 // slowly.
 inline constexpr int kTicksJustHeard = 2;
 inline constexpr int kTicksCutOff = 6;
+// A node goes on doubting its own links for this many ticks after it has last missed most of its
+// sources. Those change as they go down, and the new ones are not missed at once.
+inline constexpr uint64_t kTicksDoubtLasts = 2 * uint64_t{kTicksCutOff};
 // How often a node contacts one member that it has as down, so that a healed partition is noticed.
 inline constexpr uint64_t kTicksPerDownProbe = 8;
 // How long a node goes on polling the member that told it of a suspicion. Pollers that cannot reach
@@ -113,26 +116,11 @@ inline constexpr uint64_t kTicksLifelineKept = 240;
 // How long a suspected member has to hear of the suspicion and refute it, before it counts as down.
 inline constexpr Duration kSuspicionTimeout = 1250ms;
 // A member that is down is presumed dead after this much longer, in which no suspicion of any
-// member has been refuted. Only then may a block be called lost for want of it (R11).
+// member has been refuted. Clients then stop waiting for it sooner (R11).
 inline constexpr Duration kCalmBeforePresumedDead = 2s;
 // Thousands of busy machines may never be calm. So a member that has not refuted a suspicion in
-// this long is presumed dead anyway, in time for a call with the default timeout to hear of it.
+// this long is presumed dead anyway.
 inline constexpr Duration kLongestDoubt = 15s;
-// A suspected member is not presumed dead for this long after somebody has heard from it. Such news
-// spreads at most this often, which bounds the gossip that it causes.
-inline constexpr Duration kVouchLifetime = 5s;
-inline constexpr Duration kVouchPeriod = 500ms;
-// A flooded link also carries what nobody gets to read, such as packets that are sent twice, and
-// several of those may follow each other. So such news lasts this many times the longest pause that
-// it has lately had, up to a limit that leaves a call with the default timeout time for a verdict.
-inline constexpr int kVouchLifetimeInPauses = 4;
-inline constexpr Duration kLongestVouchLifetime = 20s;
-// Such news may come just before the suspicion, so a node keeps it for this long. A suspicion that
-// begins later takes long enough by itself.
-inline constexpr Duration kEarlyVouchKept = 3s;
-// Any tenant can vouch, so that counts for only this long after the suspicion began. A member that
-// is alive gets its own refutation through long before, and a new suspicion counts anew.
-inline constexpr Duration kLongestVouching = 2min;
 // How long a node keeps its alarm after another process has claimed its id. While both run, they
 // contradict each other much more often than this.
 inline constexpr Duration kTwinAlarmDuration = 10s;
@@ -147,43 +135,6 @@ inline constexpr uint32_t kRecordsPerLargePage = 1024;
 // The pause after a failure to register or to read those records. All nodes fail together when etcd
 // does, so it starts long.
 inline constexpr Backoff kRegistrarBackoff{.first = 1s, .longest = 8s};
-
-// The roll call (roll_call.cc).
-
-// A node calls the roll until this many ticks after it has last missed most of its sources. Those
-// change as they go down, and the new ones are not missed at once.
-inline constexpr uint64_t kTicksDoubtLasts = 2 * uint64_t{kTicksCutOff};
-// It reads the signatures this often. A slower read shows that etcd may have kept others from
-// signing.
-inline constexpr Duration kRollCallPause = 1s;
-inline constexpr Duration kPromptRollCallRead = 1s;
-// The others get this long to sign. Each node of a small cluster has probed etcd by then, and in a
-// large one many more have than can sign.
-inline constexpr Duration kRollCallDuration = 9s;
-// A rack behind a flooded link cannot sign, so any other sign of life spares a member for this
-// long. The verdict on a dead one takes about as long anyway, and is due within 15 s.
-inline constexpr Duration kSilenceOfTheAbsent = 12s;
-// The rounds that a node may begin while it waits for an earlier one.
-inline constexpr size_t kMaxLaterRounds = 3;
-// A round takes this many signatures, which bounds the writes. So many racks keep gossip going.
-inline constexpr int kMaxSignatures = 16;
-
-// The sample of racks (rack_sample.cc).
-
-// A node samples if at least so many racks have suspects, and these are such a part of the members.
-// Failures within the tolerance, or scattered over a fleet, then do not make all nodes dial others.
-inline constexpr size_t kManySuspectedRacks = 4;
-inline constexpr size_t kManySuspectedFromOneIn = 8;
-// Gossip finds dead members in waves, and a node that blames itself can take 16 s for each.
-inline constexpr Duration kLongestPauseInSuspicions = 20s;
-// The racks in a sample, how often it pings them, and how long the first answers may take.
-inline constexpr size_t kSampledRacks = 16;
-inline constexpr uint64_t kTicksPerSamplePing = 4;
-inline constexpr uint64_t kTicksPerPingOfTheSilent = 12;
-inline constexpr uint64_t kTicksToAnswerASample = 2;
-// A node calls the roll if more than this part of its sample is silent. That is well below a half,
-// because a sample can mislead, and above what three racks of 14 make.
-inline constexpr size_t kManySilentAboveOneIn = 4;
 
 // Forgetting nodes (forget.cc, core/server/admission.cc).
 

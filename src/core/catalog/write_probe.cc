@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "core/catalog/fleet_pace.h"
-#include "core/catalog/roll_call.h"
 #include "core/catalog/tuning.h"
 
 namespace shardkeep {
@@ -16,9 +15,7 @@ constexpr const char* kConsequence =
 
 }  // namespace
 
-WriteProbe::WriteProbe(Runtime runtime, Catalog& catalog,
-                       std::function<void(const Catalog::Item&)> on_roll_call)
-    : runtime_(runtime), catalog_(catalog), on_roll_call_(std::move(on_roll_call)) {
+WriteProbe::WriteProbe(Runtime runtime, Catalog& catalog) : runtime_(runtime), catalog_(catalog) {
   probe_later();
 }
 
@@ -31,9 +28,8 @@ void WriteProbe::probe_later() {
 }
 
 void WriteProbe::probe(bool has_just_read) {
-  step_ = catalog_.try_a_write(kRollCallKey, [this, has_just_read](const auto& item) {
-    if (!item) return on_failure(item.error(), has_just_read);
-    on_roll_call_(*item);
+  step_ = catalog_.try_a_write([this, has_just_read](const Status& status) {
+    if (!status) return on_failure(status.error(), has_just_read);
     alarm_.clear();
     unanswered_probes_ = 0;
     probe_later();

@@ -10,9 +10,7 @@ namespace shardkeep {
 
 class WriteProbe {
  public:
-  // Each probe also reads the roll call (roll_call.h), which saves a request of its own.
-  WriteProbe(Runtime runtime, Catalog& catalog,
-             std::function<void(const Catalog::Item&)> on_roll_call);
+  WriteProbe(Runtime runtime, Catalog& catalog);
 
   // Empty, or what is wrong and what to do. It stays as it is while etcd does not answer at all.
   const std::string& alarm() const { return alarm_; }
@@ -26,7 +24,6 @@ class WriteProbe {
 
   Runtime runtime_;
   Catalog& catalog_;
-  std::function<void(const Catalog::Item&)> on_roll_call_;
   std::string alarm_;
   int unanswered_probes_ = 0;
   Pending step_;

@@ -59,8 +59,10 @@ class Peer {
   bool is_silent_for(Duration least, Time now) {
     return health(now) == PeerHealth::kSilent && silence(now) >= least;
   }
-  // Whether a caller that has needed it since `since` may do without it for good (R11).
+  // Whether a caller that has needed it since `since` has waited enough, if others agree (R11).
   bool has_failed(Time since, Time now);
+  // Whether it has owed an answer, and sent no byte, for so long that they need not agree.
+  bool is_long_unheard() const { return unheard_ >= flow::kSilenceInAnyCase; }
 
   // For how long it has owed us an answer without giving any.
   Duration silence(Time now) const { return waiting_since_ ? now - *waiting_since_ : Duration{}; }
@@ -91,9 +93,8 @@ class Peer {
   void begin_waiting(Time now);
   void on_call_withdrawn();
   void on_reply(const wire::Reply& reply, Time sent);
-  void on_prompt_reply(Time sent);
   void note_partial_reply(Time now);
-  void vouch(Time now);
+  void forget_silence();
   void keep(Pending call);
   void send_ping(wire::Priority priority);
   OrderedCall* find_lost_call(Time at, std::optional<wire::Priority> priority = {});
@@ -111,12 +112,12 @@ class Peer {
   std::optional<Time> probed_at_;  // Of the first probe since it was last heard.
   Time last_heard_ = Time::min();
   Time last_arrival_ = Time::min();
-  Time next_vouch_ = Time::min();
   Time last_wanted_{};
   Time next_ping_{};
   Time nudged_at_ = Time::min();
   // For a call that may be slow, and that a ping has overtaken. It doubles with each such loss.
   Duration lost_after_ = flow::kSilenceBeforeLost;
+  Duration unheard_{};  // As `ignored_`, but with the time before a probe went out.
   Duration ignored_{};
   Duration ignored_while_others_answered_{};
   bool answered_late_ = false;
@@ -193,7 +194,6 @@ class Peers {
   };
 
   void add_witness(Peer& peer, Time now);
-  void note_timely(Peer& peer);
   bool spend(int messages, double keep);
   void watch_waiting_peers();
 
@@ -207,8 +207,7 @@ class Peers {
   bool are_most_late_ = false;
   Time blamed_until_ = Time::min();
   Peer* last_heard_peer_ = nullptr;
-  std::vector<Peer*> timely_;  // Some that have lately answered in good time, the newest last.
-  Time newest_answered_{};     // When the newest request that has been answered was sent.
+  Time newest_answered_{};            // When the newest request that has been answered was sent.
   Time newest_prompt_ = Time::min();  // The same, of those that were answered promptly.
   ClusterId cluster_{};
   std::unordered_map<Address, std::map<NodeId, Peer>> peers_;

@@ -135,6 +135,18 @@ EditAction drop_from(wire::Manifest& manifest, const wire::Drop& drop) {
   return extents.size() < before ? EditAction::kSwap : EditAction::kLeave;
 }
 
+// The nodes that a client may have to ask: the holders, and the former ones (R11).
+std::set<NodeId> contacts_of(const wire::Manifest& manifest) {
+  std::set<NodeId> nodes = nodes_of(manifest);
+  for (const wire::Extent& extent : manifest.extents()) {
+    for (const wire::Slot& slot : extent.slots()) {
+      for (const uint64_t node : slot.former()) nodes.insert(NodeId{node});
+    }
+  }
+  nodes.erase(NodeId{});  // Of a vacant slot.
+  return nodes;
+}
+
 }  // namespace
 
 Gateway::Gateway(Peers& peers, Manifests& manifests, const Membership& membership,
@@ -226,7 +238,7 @@ void Gateway::lookup(Job& job, Consistency consistency) {
 // A caller that needs a linearizable read may be about to decide that slots are gone.
 void Gateway::answer_with_departures(Job& job, const ManifestRead& read) {
   job.step = manifests_.departures().catch_up_with(
-      nodes_of(*read.manifest), read.changed_at,
+      contacts_of(*read.manifest), read.changed_at,
       [this, &job, read] { answer(job, with_view(Reply::OK, read)); });
 }
 
@@ -503,10 +515,10 @@ wire::SessionView Gateway::view_of(const wire::Manifest& manifest,
   wire::SessionView view;
   *view.mutable_manifest() = manifest;
   view.set_fleet_size(membership_.member_list().by_name().size());
-  for (const NodeId node : nodes_of(manifest)) {
+  for (const NodeId node : contacts_of(manifest)) {
     const KnownMember* peer = membership_.find(node);
     const bool has_left = changed_at && manifests_.departures().has_left(node, *changed_at);
-    if (node == NodeId{} || (!peer && !has_left)) continue;
+    if (!peer && !has_left) continue;
     wire::Contact& contact = *view.add_contacts();
     contact.set_node(raw(node));
     contact.set_forgotten(has_left);
@@ -516,7 +528,7 @@ wire::SessionView Gateway::view_of(const wire::Manifest& manifest,
     if (!peer->up || membership_.has_lately_missed_most()) {
       contact.set_name_if_down(peer->member().name());
     }
-    contact.set_presumed_dead(membership_.is_given_up(*peer));
+    contact.set_presumed_dead(peer->presumed_dead);
   }
   return view;
 }

@@ -1,6 +1,7 @@
 #include "core/holder/holder.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/check.h"
 #include "coding/checksum.h"
@@ -219,6 +220,11 @@ Answer Holder::put(const wire::Put& request, const Bytes& payload) {
   if (!takes_records(vote_of(request.slot()), id.ballot)) {
     return with_vote(Reply::REFUSED, request.slot());
   }
+  if (const auto last = testified_.find(key); last != testified_.end() &&
+                                              id.number <= last->second.number &&
+                                              id.ballot <= last->second.ballot) {
+    return plain(Reply::UNAVAILABLE, "that record is in the log already");
+  }
   if (const auto known = store_.header(key, id)) {
     if (known->SerializeAsString() != header.SerializeAsString()) {
       return plain(Reply::INVALID, "another record has this number and ballot");
@@ -274,6 +280,7 @@ Answer Holder::get(const wire::Get& request, wire::Priority priority) {
   const HoldingKey key = key_of(request.slot());
   const RecordId id{request.number(), Ballot{request.ballot()}};
   if (!store_.find(key)) return plain(Reply::NO_SLOT);
+  if (request.for_verdict()) note_testimony(key, id);
   if (request.verify() && !store_.verify(key, id)) return plain(Reply::NO_FRAGMENT);
   auto fragment = store_.fragment(key, id);
   // Repair must not count on what is only held.
@@ -283,6 +290,14 @@ Answer Holder::get(const wire::Get& request, wire::Priority priority) {
   runtime_.counters.add("holder.served_bytes", answer.payload.size());
   tell_of_rivals(priority, answer.reply);
   return answer;
+}
+
+// The record is in the log, and so are all before it. A Put of them can only be a straggler.
+void Holder::note_testimony(HoldingKey key, RecordId id) {
+  const auto [last, is_new] = testified_.emplace(key, id);
+  last->second = std::max(last->second, id);
+  if (!is_new || !std::has_single_bit(testified_.size())) return;
+  std::erase_if(testified_, [this](const auto& entry) { return !store_.find(entry.first); });
 }
 
 void Holder::tell_of_rivals(wire::Priority priority, Reply& reply) {

@@ -53,6 +53,7 @@ class Holder {
   void tell_of_rivals(wire::Priority priority, wire::Reply& reply);
   Answer list(const wire::List& request);
   Answer release(const wire::Release& request);
+  void note_testimony(HoldingKey key, RecordId id);
   Answer take_note(const wire::NoteDrops& request);
 
   // The refusal for a slot that is not here, or in which this incarnation has no vote (R3).
@@ -68,6 +69,8 @@ class Holder {
   std::function<bool()> may_vote_ = [] { return true; };
   PartialFragments partials_;
   HeldFragments held_{runtime_, store_};
+  // The last record of which each slot has testified (R11). No Put outlives this process.
+  std::map<HoldingKey, RecordId> testified_;
   const Time started_ = runtime_.clock.now();
   Time served_read_at_ = Time::min();
   Time served_critical_at_ = Time::min();

@@ -3,6 +3,7 @@
 #include "core/repair/context/stewardship.h"
 #include "core/repair/steward/safety.h"
 #include "core/repair/tuning.h"
+#include "wire/reply.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -180,6 +181,8 @@ bool Repair::handle(const wire::Request& request, Responder& respond) {
     respond(evictor_.answer(request.make_room()), {});
   } else if (request.has_evict()) {
     respond(evictor_.answer(request.evict()), {});
+  } else if (request.get().for_verdict() && rebuilder_.is_rebuilding(request.get())) {
+    respond(reply_of(wire::Reply::UNAVAILABLE), {});
   } else if (request.has_get() && is_background(request.priority())) {
     std::optional<Answer> answer = rebuilder_.answer(request.get());
     if (!answer) return false;

@@ -46,7 +46,6 @@ wire::Member member_of(const NodeIdentity& identity, size_t capacity_bytes) {
   member.set_rack(identity.rack);
   member.set_zone(identity.zone);
   member.set_capacity_bytes(capacity_bytes);
-  member.set_signs_roll_calls(true);
   return member;
 }
 
@@ -114,8 +113,7 @@ struct Server::Roles {
             [this](const auto& prefix, bool at_quota, auto done) {
               return repair.make_room(prefix, at_quota, std::move(done));
             }),
-        write_probe(runtime, catalog,
-                    [this](const Catalog::Item& item) { membership.answer_roll_call(item); }),
+        write_probe(runtime, catalog),
         holder(runtime, store, as_holder(self)),
         cache(runtime, store, manifests, membership),
         admission(client.peers, catalog, membership, disk),
@@ -418,8 +416,6 @@ void Server::route(const wire::Request& request, const Bytes& payload, Responder
 
   wire::Reply reply;
   if (request.has_ping()) {
-    const Address& heard = request.ping().vouches_for();
-    if (!heard.empty()) roles_->membership.hear_vouch(heard);
     reply.set_free_bytes(store_->free_bytes());
     reply.set_largest_free_bytes(store_->largest_free_bytes());
   } else if (request.has_find_slots()) {

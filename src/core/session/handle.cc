@@ -215,8 +215,9 @@ Result<uint32_t> Handle::find(const std::string& name) {
     return Error{ErrorCode::kNotFound, fmt::format("no block is named '{}'", name)};
   }
   seek_missing_headers();
-  return Error{.code = ErrorCode::kLostForNow,
-               .message = "a part of the session is lost, and the name may be in it"};
+  const std::vector<uint32_t> hidden = log_.shown_hidden();
+  return Error{log_.loss_of(hidden), "a part of the session is lost, and the name may be in it",
+               hidden};
 }
 
 void Handle::seek_missing_headers() {

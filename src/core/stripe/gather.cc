@@ -34,7 +34,7 @@ class Gather : public Fetch, Flow::Consumer {
         k_(plan_.k),
         fragment_bytes_(fragment_size(plan_.into.size(), plan_.k)),
         ticket_(flow.ticket(plan_.priority, plan_.waiting_since)),
-        sources_(flow.peers(), plan_.sources, plan_.likely, get_request(plan_),
+        sources_(flow.peers(), plan_.sources, plan_.likely, plan_.lacking, get_request(plan_),
                  [this] { on_news(); }),
         done_(std::move(done)) {
     if (plan_.into.empty()) {
@@ -213,8 +213,8 @@ class Gather : public Fetch, Flow::Consumer {
 
   void on_news() {
     if (sources_.possible().count() >= k_) return flow_.want(ticket_, *this);
-    const bool may_return = sources_.not_denied().count() >= k_;
-    end(Error{may_return ? ErrorCode::kLostForNow : ErrorCode::kLost, "too few fragments"});
+    const bool are_denied = sources_.not_denied().count() < k_;
+    end(Error{are_denied ? ErrorCode::kLost : ErrorCode::kLostForNow, "too few fragments"});
   }
 
   void set_timer(Time now) {

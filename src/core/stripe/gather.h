@@ -20,6 +20,8 @@ struct GatherPlan {
   wire::RecordHeader header;
   std::vector<Source> sources;
   SlotMask likely;  // These are asked first, and the others only if they do not suffice.
+  // Optional. It is kept up to date, and carries over from one gather of the record to the next.
+  LackingHolders* lacking = nullptr;
   wire::Priority priority = wire::PACED;
   // Optional. It takes the place in the queue that it would have had if it had come then.
   std::optional<Time> waiting_since;
@@ -34,9 +36,10 @@ struct GatherPlan {
   std::function<void()> on_short;
 };
 
-// Ends with the block verified against its checksum; with kLost if fewer than k of these sources
-// have good fragments and answer (the first half of R11); or with kUnavailable if fragments that
-// are sound by themselves keep making a block that is not. It has no deadline of its own.
+// Ends with the block verified against its checksum; with kLost if so many of these sources deny
+// having a fragment that fewer than k are left, and with kLostForNow if that takes silent ones too
+// (neither is a verdict yet: R11); or with kUnavailable if fragments that are sound by themselves
+// keep making a block that is not. It has no deadline of its own.
 [[nodiscard]] std::unique_ptr<Fetch> gather(Flow& flow, GatherPlan plan, Callback<Ok> done);
 
 }  // namespace shardkeep

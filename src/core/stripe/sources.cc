@@ -13,23 +13,52 @@ std::vector<Source> sources_of(const wire::SessionView& view, const wire::Extent
   return sources;
 }
 
+std::vector<Source> sources_to_ask(const wire::SessionView& view, const wire::Extent& extent,
+                                   Asking asking) {
+  std::vector<Source> sources = sources_of(view, extent);
+  for (int slot = 0; asking == Asking::kFormerHoldersToo && slot < extent.slots_size(); ++slot) {
+    for (const uint64_t node : extent.slots(slot).former()) {
+      sources.push_back({slot, address_of(view, NodeId{node}), NodeId{node}});
+    }
+  }
+  std::erase_if(sources, [&](const Source& source) { return has_no_fragments(view, source.node); });
+  return sources;
+}
+
 bool may_still_answer(Peers& peers, const wire::SessionView& view, const Source& source,
                       Time since) {
-  return !peers.at(source.address, source.node).has_failed(since, peers.runtime().clock.now()) ||
-         may_be_alive(view, source.node);
+  Peer& peer = peers.at(source.address, source.node);
+  return !peer.has_failed(since, peers.runtime().clock.now()) ||
+         (may_be_alive(view, source.node) && !peer.is_long_unheard());
+}
+
+bool lacks_the_fragment(const wire::Reply& reply) {
+  switch (reply.status()) {
+    case wire::Reply::NO_FRAGMENT:
+    case wire::Reply::NO_SLOT:
+    case wire::Reply::CORRUPT:
+    case wire::Reply::INVALID:  // Its fragment is shorter than the header says.
+      return true;
+    default:
+      return false;
+  }
 }
 
 Sources::Sources(Peers& peers, const std::vector<Source>& sources, SlotMask likely,
-                 wire::Request get, std::function<void()> on_news)
+                 LackingHolders* lacking, wire::Request get, std::function<void()> on_news)
     : peers_(peers),
       clock_(peers.runtime().clock),
       first_slot_(get.get().slot().slot()),
+      lacking_(lacking),
       get_(std::move(get)),
       on_news_(std::move(on_news)) {
   for (const Source& source : sources) {
-    const Has has = likely[source.slot] ? Has::kProbably : Has::kProbablyNot;
-    holders_.push_back(
-        {.slot = source.slot, .peer = &peers.at(source.address, source.node), .has = has});
+    Has has = likely[source.slot] ? Has::kProbably : Has::kProbablyNot;
+    if (lacking && lacking->contains({source.slot, source.node})) has = Has::kNo;
+    holders_.push_back({.slot = source.slot,
+                        .node = source.node,
+                        .peer = &peers.at(source.address, source.node),
+                        .has = has});
     likely.reset(source.slot);  // An incoming holder may not have got that far.
   }
 }
@@ -44,20 +73,15 @@ Pending Sources::get(Holder& holder, size_t offset, CallBuffers buffers, ReplyHa
 
 void Sources::note(Holder& holder, const wire::Reply& reply) {
   holder.denies = reply.status() == wire::Reply::DENIED;
-  switch (reply.status()) {
-    case wire::Reply::OK:
-      holder.has = Has::kYes;
-      break;
-    case wire::Reply::NO_FRAGMENT:
-    case wire::Reply::NO_SLOT:
-    case wire::Reply::CORRUPT:
-    case wire::Reply::INVALID:  // Its fragment is shorter than the header says.
-      holder.has = Has::kNo;
-      break;
-    default:
-      if (holder.has == Has::kYes) holder.has = Has::kProbably;
-      holder.not_before = clock_.now() + kRetryHolderAfter;
-      break;
+  if (reply.status() == wire::Reply::OK) {
+    holder.has = Has::kYes;
+    if (lacking_) lacking_->erase({holder.slot, holder.node});
+  } else if (lacks_the_fragment(reply)) {
+    holder.has = Has::kNo;
+    if (lacking_) lacking_->emplace(holder.slot, holder.node);
+  } else {
+    if (holder.has == Has::kYes) holder.has = Has::kProbably;
+    holder.not_before = clock_.now() + kRetryHolderAfter;
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "core/flow/slots.h"
@@ -19,10 +20,25 @@ struct Source {
 // Every holder of the extent, incoming and parked ones included.
 std::vector<Source> sources_of(const wire::SessionView& view, const wire::Extent& extent);
 
+// The nodes that a reader asks for the extent's fragments or headers. Those whose fragments are
+// gone for good are left out. Former holders are worth asking only once the others have lacked
+// something.
+enum class Asking : uint8_t { kHolders, kFormerHoldersToo };
+std::vector<Source> sources_to_ask(const wire::SessionView& view, const wire::Extent& extent,
+                                   Asking asking);
+
 // Whether a node is worth waiting for (R11). It is not if it has failed for a caller that has
-// needed it since `since`, and the view shows that the other nodes presume it dead as well.
+// needed it since `since`, and either the view shows that the other nodes presume it dead as well,
+// or it has been unheard for long.
 bool may_still_answer(Peers& peers, const wire::SessionView& view, const Source& source,
                       Time since);
+
+// Whether the answer to a Get says that the node has no sound fragment.
+bool lacks_the_fragment(const wire::Reply& reply);
+
+// The holders whose last answer was that they lack a record. If one of them then fails, a reader
+// has no reason to wait for it.
+using LackingHolders = std::set<std::pair<int, NodeId>>;
 
 class Sources {
  public:
@@ -30,6 +46,7 @@ class Sources {
 
   struct Holder {
     int slot = 0;
+    NodeId node{};
     Peer* peer = nullptr;
     Has has = Has::kProbably;
     bool denies = false;  // Its last answer was DENIED.
@@ -39,8 +56,8 @@ class Sources {
   };
 
   // `get` names the record. `on_news` runs when a probe is answered, and may destroy this.
-  Sources(Peers& peers, const std::vector<Source>& sources, SlotMask likely, wire::Request get,
-          std::function<void()> on_news);
+  Sources(Peers& peers, const std::vector<Source>& sources, SlotMask likely,
+          LackingHolders* lacking, wire::Request get, std::function<void()> on_news);
 
   std::vector<Holder>& holders() { return holders_; }
 
@@ -66,6 +83,7 @@ class Sources {
   Peers& peers_;
   Clock& clock_;
   const uint32_t first_slot_;
+  LackingHolders* lacking_;
   wire::Request get_;
   std::function<void()> on_news_;
   std::vector<Holder> holders_;

@@ -39,6 +39,20 @@ void unpark(wire::Slot& slot, const SlotChange& change) {
   slot.set_move(slot.has_incoming() || !slot.parked().empty() ? slot.move() + 1 : 0);
 }
 
+// Nodes that are up free what they held within moments, so they make way first.
+void note_former_holders(const Membership& membership, const wire::Slot& old, wire::Slot& slot) {
+  std::vector<uint64_t> former(old.former().begin(), old.former().end());
+  for (const wire::Holder* named : named_in(old)) former.push_back(named->node());
+  std::erase_if(former, [&](uint64_t node) { return names(slot, NodeId{node}); });
+  while (former.size() > kMaxFormer) {
+    former.erase(std::ranges::min_element(former, {}, [&](uint64_t node) {
+      const KnownMember* known = membership.find(NodeId{node});
+      return known && !known->up;
+    }));
+  }
+  slot.mutable_former()->Assign(former.begin(), former.end());
+}
+
 class ChangeSlots : public Operation {
  public:
   ChangeSlots(RepairContext& ctx, wire::Manifest manifest, std::vector<SlotChange> changes,
@@ -249,6 +263,10 @@ Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire:
       }
       if (extent->mark().closed() && !have_same_slots(*extent, after.extents(i))) {
         *extent->mutable_slots() = after.extents(i).slots();
+        for (int slot = 0; slot < before.extents(i).slots_size(); ++slot) {
+          note_former_holders(ctx.membership, before.extents(i).slots(slot),
+                              *extent->mutable_slots(slot));
+        }
         *extent->mutable_code() = after.extents(i).code();  // It counts the guests too.
         has_changed = true;
       }

@@ -278,6 +278,14 @@ std::optional<Answer> Rebuilder::answer(const wire::Get& get) const {
   return std::nullopt;
 }
 
+bool Rebuilder::is_rebuilding(const wire::Get& get) const {
+  const ExtentId extent{get.slot().extent()};
+  const RecordId id{get.number(), Ballot{get.ballot()}};
+  return std::any_of(by_name_.lower_bound({id, {extent, 0}}),
+                     by_name_.upper_bound({id, {extent, kNoSlotOfItsOwn}}),
+                     [](const auto& entry) { return entry.second->stage != Stage::kQueued; });
+}
+
 uint64_t Rebuilder::stamp_of(const Job& job) const {
   const HoldingView* holding = ctx_.store.find(job.name().second);
   return holding ? holding->stamp : job.stamp;

@@ -22,6 +22,8 @@ class Rebuilder {
   void handle(const wire::Request& request, Responder respond);
   // Serves a fragment that was rebuilt here and waits to be fetched by its holder.
   std::optional<Answer> answer(const wire::Get& get) const;
+  // Whether a job may have read the record's fragments, and so may yet store or offer some.
+  bool is_rebuilding(const wire::Get& get) const;
 
   // A node that fails or returns starts another repair, of which the earlier rate says nothing.
   void forget_rate() { recent_ = {}; }

@@ -50,6 +50,7 @@ class FillGaps : public Operation {
           (log_.is_frozen() || !may_explain_a_gap(view->manifest())) &&
           lister_.has_heard_all(asked_since)) {
         context_.runtime.counters.add("table.gaps_confirmed");
+        log_.note_gaps_final();
         end(GapsFilled{.complete = is_complete()});
       }
     };
@@ -73,6 +74,7 @@ class FillGaps : public Operation {
   void reload() {
     looked_up_ = true;
     scope_.reset();
+    lister_.ask_former_holders_too();
     const bool last_lookup = waited_ >= kSilenceBeforeLost;
     reload_ = context_.catalog_client.refresh(
         log_.manifest(), log_.newest_revision(), [this, last_lookup](auto refreshed) {
@@ -86,11 +88,13 @@ class FillGaps : public Operation {
           }
           const bool has_new_holders = has_changed_a_gap(view.manifest());
           last_manifest_ = view.manifest();
+          const Time asked_since = std::exchange(last_manifest_at_, now());
           const bool proves_nothing = refreshed->freshness == Freshness::kMaybeStale;
           if (last_lookup && (proves_nothing || has_new_holders || awaits_live_holder(view))) {
             waited_ = kSilenceBeforeLost / 2;
           } else if (last_lookup) {
             context_.runtime.counters.add("table.gaps_left");
+            if (lister_.has_heard_all(asked_since)) log_.note_gaps_final();
             end(GapsFilled{.complete = is_complete()});
           }
         });
@@ -146,6 +150,7 @@ class FillGaps : public Operation {
   Duration waited_{};
   bool looked_up_ = false;
   std::optional<wire::Manifest> last_manifest_;
+  Time last_manifest_at_{};
   Pending watch_;
   Pending timer_;
   Pending reload_;

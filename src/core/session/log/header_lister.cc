@@ -68,7 +68,7 @@ std::vector<Source> HeaderLister::awaited(Time since) {
   for (const wire::Extent& extent : log_.manifest().extents()) {
     const RangeSet unseen = log_.unseen(ExtentId{extent.id()});
     if (unseen.empty()) continue;
-    for (const Source& source : sources_of(log_.view(), extent)) {
+    for (const Source& source : sources_to_ask(log_.view(), extent, asking_)) {
       Holder& holder = extents_[ExtentId{extent.id()}].holders[source];
       holder.note_if_exhausted(unseen);
       if (holder.exhausted_as_of < since) sources.push_back(source);
@@ -82,7 +82,7 @@ bool HeaderLister::has_heard_all(Time since) {
   for (const wire::Extent& extent : log_.manifest().extents()) {
     const ExtentId id{extent.id()};
     if (log_.unseen(id).empty()) continue;
-    for (const Source& source : sources_of(log_.view(), extent)) {
+    for (const Source& source : sources_to_ask(log_.view(), extent, asking_)) {
       if (extents_[id].holders[source].has_failed) return false;
     }
   }
@@ -112,7 +112,7 @@ void HeaderLister::ask_for_outlines(const wire::SessionView& view, const wire::E
   extents_[id].last_asked = now();
   recoveries_ = view.manifest().recoveries();
   const RangeSet unseen = log_.unseen(id);
-  for (const Source& source : sources_of(view, extent)) {
+  for (const Source& source : sources_to_ask(view, extent, asking_)) {
     Holder& holder = extents_[id].holders[source];
     holder.note_if_exhausted(unseen);
     if (!holder.outline) ask_for_outline(id, source, log_.first_unseen(id), priority);

@@ -4,7 +4,9 @@
 
 #include <memory>
 
+#include "base/check.h"
 #include "core/session/read/hold.h"
+#include "core/session/read/loss_proof.h"
 #include "core/stripe/gather.h"
 
 namespace shardkeep {
@@ -112,14 +114,14 @@ class Reader::Read : public Fetch, Backlog::Call {
     });
   }
 
-  std::vector<Source> sources_for(const Version& version) const {
+  std::vector<Source> sources_for(const Version& version, Asking asking) const {
     const wire::Extent* extent = find_extent(log_.manifest(), version.extent);
-    return extent ? sources_of(log_.view(), *extent) : std::vector<Source>{};
+    return extent ? sources_to_ask(log_.view(), *extent, asking) : std::vector<Source>{};
   }
 
   bool is_under_way(const Version& version) const {
     if (!version_ || version_->place != version.place) return false;
-    return (fetched_ && fetched_->ok()) || sources_ == sources_for(version);
+    return (fetched_ && fetched_->ok()) || sources_ == sources_for(version, asking_);
   }
 
   // Such a fetch is not restarted just because repair has named other holders.
@@ -133,11 +135,18 @@ class Reader::Read : public Fetch, Backlog::Call {
     gather_ = nullptr;
     reload_ = nullptr;
     fetched_.reset();
+    is_proven_ = false;
+    if (!version_ || version_->place != version.place) {
+      wanted_since_ = fetching_since_;
+      lacking_.clear();
+    }
     version_ = version;
-    sources_ = sources_for(version);
+    sources_ = sources_for(version, asking_);
     const wire::Extent* extent = find_extent(log_.manifest(), version.extent);
     if (!extent) {
       fetched_ = Error{ErrorCode::kLost, "its extent is gone"};
+      is_proven_ = true;
+      witnesses_.clear();
     } else if (const Status placed = place(); !placed) {
       fetched_ = placed;
     } else {
@@ -161,6 +170,7 @@ class Reader::Read : public Fetch, Backlog::Call {
                     .header = version.header(),
                     .sources = sources_,
                     .likely = log_.likely_holders(version),
+                    .lacking = &lacking_,
                     .priority = request_.priority,
                     .waiting_since = waiting_since_,
                     .into = block_.data,
@@ -187,13 +197,14 @@ class Reader::Read : public Fetch, Backlog::Call {
   }
 
   void on_fetched() {
+    check(confirmed_, "a read ends only under a confirmed mark");
     if (fetched_->ok()) return end(std::move(block_));
     if (!fetched_->is_loss()) return end(fetched_->error());
     // Check the mark first, because that needs no catalog and usually explains the failure.
     confirm([this] { is_still_wanted() ? make_sure_it_is_lost() : try_again(); });
   }
 
-  // The block is lost only if the manifest and the mark, read again, name the same record and
+  // Either verdict needs the manifest and the mark, read again, to name the same record and
   // holders (R11).
   void make_sure_it_is_lost() {
     step_ = reader_.holders_.join([this](const Result<Freshness>& reloaded) {
@@ -201,13 +212,47 @@ class Reader::Read : public Fetch, Backlog::Call {
         if (!reloaded) return end(reloaded.error());
         if (!is_still_wanted()) return try_again();
         if (*reloaded == Freshness::kMaybeStale) return make_sure_it_is_lost();
-        const bool may_return = fetched_->is(ErrorCode::kLostForNow);
-        if (!may_return || !has_doubts()) return end(lost(may_return));
+        if (is_proven_ || fetched_->is(ErrorCode::kLost) || !has_doubts()) return judge();
         reader_.context_.runtime.counters.add("read.verdicts_doubted");
-        version_.reset();
-        try_again();
+        fetch_again();
       });
     });
+  }
+
+  // What the gather has heard may be out of date, so all are asked once more. That stands between
+  // two reads of the manifest, so that no slot can have moved to a node that was not asked.
+  void judge() {
+    std::vector<Source> witnesses = sources_for(*version_, Asking::kFormerHoldersToo);
+    if (is_proven_ && witnesses == witnesses_) return end(lost());
+    witnesses_ = std::move(witnesses);
+    const wire::Extent* extent = find_extent(log_.manifest(), version_->extent);
+    if (!extent) return fetch_again();
+    step_ = prove_loss(reader_.context_.peers, log_.view(), *extent, version_->header(), witnesses_,
+                       wanted_since_, [this](Finding finding) { on_finding(finding); });
+  }
+
+  void on_finding(Finding finding) {
+    is_proven_ = finding == Finding::kLost;
+    if (is_proven_) return make_sure_it_is_lost();
+    if (finding == Finding::kUnproven) {
+      // It may have been superseded meanwhile, and freed.
+      return confirm([this] {
+        is_still_wanted()
+            ? end(lost_for_now(
+                  "too few of the nodes that hold or held it answer (see `shardkeep status`)"))
+            : try_again();
+      });
+    }
+    reader_.context_.runtime.counters.add("read.verdicts_disproved");
+    asking_ = Asking::kFormerHoldersToo;
+    lacking_.clear();
+    step_ = reader_.context_.runtime.clock.after(kRetryHolderAfter, [this] { fetch_again(); });
+  }
+
+  void fetch_again() {
+    const Version* version = log_.certain_version(request_.index);
+    if (version) fetch(*version);
+    try_again();
   }
 
   // Whether a holder that timed out has answered since, or answers other nodes. Then it was only
@@ -249,23 +294,35 @@ class Reader::Read : public Fetch, Backlog::Call {
         if (filled->newer_view) reader_.log_.forget_dropped(*filled->newer_view);
         const bool settled = !filled->newer_view && log_.last_gap() == gap;
         const bool exists = request_.index < log_.table().size();
-        if (settled && exists && !log_.certain_version(request_.index)) return end(lost(true));
-        on_confirmed();
+        if (!settled || !exists || log_.certain_version(request_.index)) return on_confirmed();
+        if (log_.loss_of({request_.index}) == ErrorCode::kLost) return end(lost());
+        end(lost_for_now(log_.are_gaps_final()
+                             ? "a lost record may have replaced it, which only an older handle "
+                               "could rule out"
+                             : "too few nodes answer to tell its latest version"));
       });
     });
   }
 
-  Error lost(bool may_return) {
-    reader_.context_.runtime.counters.add("read.lost");
-    const char* planner = may_return ? "; it comes back if enough of its silent holders do" : "";
-    return {may_return ? ErrorCode::kLostForNow : ErrorCode::kLost,
-            fmt::format("block {} is lost: more of its holders have failed than its class "
-                        "tolerates{}",
-                        request_.index, planner),
-            {request_.index}};
+  Error lost() {
+    check(!log_.certain_version(request_.index) || is_proven_,
+          "a block is called lost only with proof");
+    return loss(ErrorCode::kLost,
+                "is lost: more of its holders have failed than its class tolerates");
+  }
+
+  Error lost_for_now(std::string_view why) {
+    return loss(ErrorCode::kLostForNow, fmt::format("is lost for now: {}", why));
+  }
+
+  Error loss(ErrorCode code, std::string_view what) {
+    reader_.context_.runtime.counters.add(code == ErrorCode::kLost ? "read.lost"
+                                                                   : "read.lost_for_now");
+    return {code, fmt::format("block {} {}", request_.index, what), {request_.index}};
   }
 
   void end(Result<Block> result) {
+    check(!result || (fetched_ && fetched_->ok()), "only a block that was verified is served");
     gather_ = nullptr;
     reload_ = nullptr;
     step_ = nullptr;
@@ -291,10 +348,15 @@ class Reader::Read : public Fetch, Backlog::Call {
   bool was_overtaken_ = false;
   bool is_short_ = false;  // The gather has lacked holders.
   std::optional<Version> version_;
+  Asking asking_ = Asking::kHolders;
   std::vector<Source> sources_;
+  LackingHolders lacking_;
   Block block_;
   std::optional<Status> fetched_;
   std::vector<Source> failed_holders_;  // As of the gather's end.
+  std::vector<Source> witnesses_;
+  bool is_proven_ = false;  // By those witnesses.
+  Time wanted_since_;       // The first fetch of this version.
   Time fetching_since_;
   std::optional<Hold> hold_;
   std::unique_ptr<Fetch> gather_;

@@ -84,11 +84,11 @@ void Log::update_holders(const wire::SessionView& newer) {
   for (wire::Extent& extent : *view_.mutable_manifest()->mutable_extents()) {
     const wire::Extent* same = find_extent(newer.manifest(), ExtentId{extent.id()});
     // The slots of the extent that this log takes as open are its voters, so they must not change.
-    if (!same || !extent.mark().closed()) continue;
+    if (!same || (!extent.mark().closed() && !is_frozen_)) continue;
     *extent.mutable_slots() = same->slots();
     *extent.mutable_code() = same->code();  // It counts the guests too.
   }
-  // A view has no contact for a holder that is no longer a member. Nobody vouches for such a node.
+  // A view has no contact for a holder that is no longer a member.
   const std::set<uint64_t> gone = named_without_contact(newer);
   for (wire::Contact& contact : *view_.mutable_contacts()) {
     if (!gone.contains(contact.node())) continue;
@@ -243,6 +243,18 @@ const Version* Log::certain_version(uint32_t index) const {
     if (last_gap_in(extent) >= version->place) return nullptr;
   }
   return version;
+}
+
+ErrorCode Log::loss_of(const std::vector<uint32_t>& blocks) const {
+  std::set<uint32_t> unplaced;
+  for (const auto& [extent, seen] : seen_) {
+    for (const auto& [id, found] : seen.unplaced) {
+      if (found.first.has_block()) unplaced.insert(found.first.block().index());
+    }
+  }
+  const bool has_a_record = std::ranges::any_of(
+      blocks, [&](uint32_t index) { return table_.version(index) || unplaced.contains(index); });
+  return are_gaps_final() && !has_a_record ? ErrorCode::kLost : ErrorCode::kLostForNow;
 }
 
 uint32_t Log::certain_below() const {

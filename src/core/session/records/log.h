@@ -8,6 +8,7 @@
 
 #include "core/paxos/runs.h"
 #include "core/session/records/table.h"
+#include "shardkeep/result.h"
 
 namespace shardkeep {
 
@@ -85,6 +86,13 @@ class Log {
   std::vector<uint32_t> hidden_blocks() const;
   // The block's version, unless a gap could have overwritten or demoted it.
   const Version* certain_version(uint32_t index) const;
+  // Every node that has ever held a missing header has answered without it (R11).
+  void note_gaps_final() { final_gap_ = last_gap(); }
+  bool are_gaps_final() const { return last_gap() <= final_gap_; }
+  // For blocks without a certain version. They are kLost only if no record of them is left at all,
+  // because a handle that has seen the missing headers may know that one which is left still
+  // counts.
+  ErrorCode loss_of(const std::vector<uint32_t>& blocks) const;
   // No gap can have changed a block below this index.
   uint32_t certain_below() const;
   // The blocks that the extent's records were seen to write, superseded or not.
@@ -130,6 +138,7 @@ class Log {
   wire::Mark mark_;
   Table table_;
   std::optional<Shown> shown_;
+  std::optional<LogPlace> final_gap_;
   std::map<ExtentId, Seen> seen_;
 };
 

@@ -12,9 +12,9 @@ namespace {
 using Kind = Change::Kind;
 using Header = wire::RecordHeader;
 
-Error nothing_to_inherit(uint32_t index) {
+Error nothing_to_inherit(const Log& log, uint32_t index) {
   return {
-      ErrorCode::kLostForNow,
+      log.loss_of({index}),
       fmt::format("block {} is lost together with its class and its name: to write it anew, say "
                   "whether it is critical",
                   index),
@@ -94,7 +94,7 @@ Status WritePlanner::check_name(const std::string& name, uint32_t index) const {
     return block == index || block >= size() || written_in_flight(block);
   });
   if (hidden.empty()) return Ok{};
-  return Error{ErrorCode::kLostForNow,
+  return Error{log_.loss_of(hidden),
                fmt::format("the name '{}' may belong to a block that is lost together with its "
                            "name, such as block {}: wait for its nodes, or first truncate those "
                            "blocks or overwrite them without a name",
@@ -112,7 +112,7 @@ Result<std::optional<Plan>> WritePlanner::plan(const Change& change) const {
     case Kind::kOverwrite:
       if (index >= size()) return no_such_block(index, size());
       if (const Status valid = check(change, index); !valid) return valid.error();
-      if (!is_certain(index) && !change.critical) return nothing_to_inherit(index);
+      if (!is_certain(index) && !change.critical) return nothing_to_inherit(log_, index);
       return {plan_block(change, index, change.critical.value_or(is_pinned(index)))};
     case Kind::kTruncate:
       if (index > size()) {

@@ -1,0 +1,125 @@
+#include "core/session/read/loss_proof.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "coding/reed_solomon.h"
+
+namespace shardkeep {
+namespace {
+
+bool is_definite(const Testimony& one) { return one.says >= Testimony::kHas; }
+
+class LossProof : public Operation {
+ public:
+  LossProof(Peers& peers, const wire::SessionView& view, const wire::Extent& extent,
+            const wire::RecordHeader& header, std::vector<Source> witnesses, Time since,
+            std::function<void(Finding)> done)
+      : peers_(peers),
+        clock_(peers.runtime().clock),
+        view_(view),
+        k_(extent.code().k()),
+        witnesses_(std::move(witnesses)),
+        calls_(witnesses_.size()),
+        since_(since),
+        done_(std::move(done)) {
+    wire::Get& get = *request_.mutable_get();
+    get.mutable_slot()->set_extent(extent.id());
+    get.set_number(header.number());
+    get.set_ballot(header.ballot());
+    // Asking for the very end also shows a fragment that is too short.
+    get.set_offset(fragment_size(header.block().size(), static_cast<int>(k_)));
+    get.set_verify(true);
+    get.set_for_verdict(true);
+    for (const Source& witness : witnesses_) testimonies_.push_back({witness.slot});
+    tick_after({});
+  }
+
+ private:
+  void tick_after(Duration pause) {
+    timer_ = clock_.after(pause, [this, pause] {
+      waited_ += pause;
+      for (size_t i = 0; i < witnesses_.size(); ++i) {
+        if (!is_definite(testimonies_[i]) && !calls_[i]) ask(i);
+      }
+      tick_after(flow::kPingPeriod);
+      end_if_decided();
+    });
+  }
+
+  void ask(size_t i) {
+    const Source& witness = witnesses_[i];
+    request_.mutable_get()->mutable_slot()->set_slot(witness.slot);
+    Peer& peer = peers_.at(witness.address, witness.node);
+    calls_[i] = peer.call(request_, [this, i](const wire::Reply& reply) {
+      const Pending finished = std::move(calls_[i]);
+      testimonies_[i].says = Testimony::kNothing;
+      if (reply.status() == wire::Reply::UNAVAILABLE) testimonies_[i].says = Testimony::kBusy;
+      if (reply.status() == wire::Reply::OK) testimonies_[i].says = Testimony::kHas;
+      if (lacks_the_fragment(reply)) testimonies_[i].says = Testimony::kLacks;
+      end_if_decided();
+    });
+  }
+
+  // For a proof, or for the block. A rebuild may bring back any number of slots.
+  bool is_worth_waiting() const {
+    if (waited_ >= flow::kSilenceInAnyCase) return false;
+    SlotMask possible;
+    bool awaits_one = false, lacks_one = false;
+    for (size_t i = 0; i < witnesses_.size(); ++i) {
+      const Testimony& one = testimonies_[i];
+      if (one.says == Testimony::kHas) possible.set(one.slot);
+      if (is_definite(one)) continue;
+      const bool is_awaited = may_still_answer(peers_, view_, witnesses_[i], since_);
+      if (one.says == Testimony::kBusy) {
+        if (is_awaited && clock_.now() - since_ < flow::kSilenceInAnyCase) return true;
+        lacks_one = true;
+        continue;
+      }
+      if (is_awaited) possible.set(one.slot);
+      (is_awaited ? awaits_one : lacks_one) = true;
+    }
+    return awaits_one && (!lacks_one || possible.count() >= k_ || waited_ < flow::kPingPeriod);
+  }
+
+  void end_if_decided() {
+    const Finding finding = weigh(testimonies_, k_);
+    if (finding == Finding::kUnproven && is_worth_waiting()) return;
+    calls_.clear();
+    timer_ = nullptr;
+    finish(done_, finding);
+  }
+
+  Peers& peers_;
+  Clock& clock_;
+  const wire::SessionView& view_;
+  const size_t k_;
+  const std::vector<Source> witnesses_;
+  std::vector<Testimony> testimonies_;  // By witness, as are the calls.
+  std::vector<Pending> calls_;
+  const Time since_;
+  wire::Request request_;
+  std::function<void(Finding)> done_;
+  Duration waited_{};  // In ticks, so that a pause of this process does not count.
+  Pending timer_;
+};
+
+}  // namespace
+
+Finding weigh(const std::vector<Testimony>& testimonies, size_t k) {
+  SlotMask held;
+  for (const Testimony& one : testimonies) {
+    if (one.says == Testimony::kHas) held.set(one.slot);
+  }
+  if (held.count() >= k) return Finding::kReadable;
+  return std::ranges::all_of(testimonies, is_definite) ? Finding::kLost : Finding::kUnproven;
+}
+
+Pending prove_loss(Peers& peers, const wire::SessionView& view, const wire::Extent& extent,
+                   const wire::RecordHeader& header, const std::vector<Source>& witnesses,
+                   Time since, std::function<void(Finding)> done) {
+  return std::make_unique<LossProof>(peers, view, extent, header, witnesses, since,
+                                     std::move(done));
+}
+
+}  // namespace shardkeep
