@@ -126,8 +126,8 @@ class Oracle {
   CallNumber latest_write_ = 0;
   // For each truncation whose window was called protected, the latest call at that time.
   std::map<CallNumber, CallNumber> protected_;
-  bool keeps_losses_ = false;         // During `find_lost_blocks`.
-  std::set<CallNumber> lost_writes_;  // Those whose bytes it has found lost.
+  bool keeps_losses_ = false;                      // During `find_lost_blocks`.
+  std::set<CallNumber> lost_writes_;               // Those whose bytes it has found lost.
   std::map<CallNumber, Duration> called_lost_at_;  // For good, by the write of the bytes.
   std::multimap<size_t, CallNumber> writes_by_size_;
   // For each resume and removal, the latest call when it was answered. One that failed may still

@@ -26,8 +26,13 @@ TEST(SlowLink, AHolderThatIsBusySendingIsNotGivenUpForDead) {
   for (ScriptedSession& reader : readers) {
     for (int i = 0; i < 8; ++i) reads.push_back(reader.read(i));
   }
-  const auto is_lost = [](const auto& read) { return read.wait().is_loss(); };
-  EXPECT_EQ(std::ranges::count_if(reads, is_lost), 0) << "of " << reads.size() << " reads";
+  // The queue holds over 30 s. A reader at its end gets no byte in time, and may be told so early.
+  std::map<std::string, int> outcomes;
+  for (const auto& read : reads) ++outcomes[read.outcome()];
+  EXPECT_EQ(outcomes["lost"], 0);
+  EXPECT_GE(outcomes["ok"], 176) << "which is how many succeed if no reader ever gives up";
+  s.wait(2min);
+  for (ScriptedSession& reader : readers) EXPECT_EQ(reader.read(0).outcome(), "ok");
 }
 
 // Two racks are dead, and a third holder's link delivers nothing to anybody for a while.

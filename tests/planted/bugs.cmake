@@ -224,30 +224,38 @@ plant(ReadersDoNotWriteTheMarkBack AWriteThatAReaderFoundOnOneSlotOutlivesThatSl
   [[tally.holding_highest >= majority_of(slots_->extent())]] [[true]])
 
 # R11
-plant(ARackWithoutEtcdIsAbsent GivesUpNoRackThatOnlyLacksEtcd core/catalog/roll_call.cc
-  [[sample_.is_silent_except(*present_)]] [[true]])
-plant(OnlySuspectsAreVouchedFor SparesMembersThatAnotherSurvivorHasNewsOf core/catalog/roll_call.cc
-  [[return round_ && member.rack() != rack_]] [[return false]])
+plant(FormerHoldersAreNotAsked KeepsABlockFromBeingCalledLostWhileItCanBringItBack
+  core/stripe/sources.cc [[asking == Asking::kFormerHoldersToo &&]] [[false &&]])
+plant(SilenceIsProof ASilentNodeSpoilsTheProofThoughItsSlotWouldNotHelp core/session/read/loss_proof.cc
+  [[std::ranges::all_of(testimonies, is_definite)]] [[true]])
+plant(ARebuildIsOverlooked ARebuildThatHasReadTheBlockKeepsItFromBeingCalledLost core/repair/repair.cc
+  [[request.get().for_verdict() &&]] [[false &&]])
+plant(AStragglerIsStored APutThatArrivesAfterTheVerdictBringsNothingBack core/holder/holder.cc
+  [[if (request.for_verdict()) note_testimony(key, id);]] [[]])
+plant(OnlyGossipEndsAWait AHolderThatOnlyThisClientCannotReachIsGivenUpAfterTenSeconds
+  core/stripe/sources.cc [[!peer.is_long_unheard()]] [[true]])
 plant(AGatherGivesUpAHolderByItsOwnClock AHolderThatHasJustAnsweredIsNotCountedAsSilent core/stripe/sources.cc
   [[holder.peer->has_failed(*searching_since_, clock_.now())]] [[holder.has != Has::kYes && clock_.now() - *searching_since_ >= 2s]])
 plant(AHoldersSilencesAddUp AHolderThatAnswersNowAndThenIsNotGivenUpThoughTheOthersPresumeItDead
-  core/flow/peers.cc [[ignored_ = ignored_while_others_answered_ = {};
+  core/flow/peers.cc [[forget_silence();
   waiting_since_ =]] [[waiting_since_ =]])
 plant(FailedRoundsMeanALostEnd AResumerThatIsPausedAgainAndAgainDoesNotCallTheSessionLost
+<<<<<<< HEAD
   core/session/log/log_end.cc [[!may_still_answer(context_.peers, view_, source, last_answered_)]] [[true]])
 plant(FalseAlarmsTeachNothing NoSilentHolderIsGivenUpWhileSuspicionsOfOthersKeepProvingWrong
+=======
+  core/session/log/log_end.cc [[if (most_have_failed())]] [[if (true)]])
+plant(FalseAlarmsTeachNothing NoSilentHolderIsGivenUpEarlyWhileSuspicionsOfOthersKeepProvingWrong
+>>>>>>> 436cace3 (Keep vouching, which real flooded links need, but only as far as ten seconds)
   core/catalog/member_list.cc [[last_false_alarm_ = clock_.now();]] [[{}]])
-plant(AVouchIgnoresEarlierPauses AHolderWhosePausesGrowIsNotGivenUp
-  core/catalog/member_list.cc [[kVouchLifetimeInPauses * longest_pause]] [[Duration{}]])
-plant(TheRollCallIgnoresEarlierPauses IsNotGivenUpWhenItsPausesGrow
-  core/catalog/member_list.cc
-  [[peer.gossiped.have_run_out(now) && peer.direct.have_run_out(now) &&]] [[]])
+plant(AVouchCountsForNothing AHolderThatAnswersOnlyAnotherClientIsGivenItsTenSeconds
+  core/catalog/member_list.cc [[if (rumour.vouches() > 0) peer.vouched_at = clock_.now();]] [[]])
 plant(AVouchBeforeTheSuspicionIsDropped BytesThatCameJustBeforeTheSuspicionCountToo
   core/catalog/membership.cc [[if (rumour.accused()) repeat_early_vouch(rumour.member());]] [[]])
 plant(VouchingNeedsTheBudget AClientWhoseBudgetIsSpentStillVouches
   core/flow/peers.cc [[if (!listener) return;]] [[if (!listener || !peers_.may_react(1, {})) return;]])
 plant(AFreedVersionReadsLost campaign core/session/read/reader.cc
-  [[is_still_wanted() ? make_sure_it_is_lost() : try_again();]] [[end(lost(false));]])
+  [[is_still_wanted() ? make_sure_it_is_lost() : try_again();]] [[end(lost_for_now(""));]])
 
 # R12
 plant(EverySessionIsEvictable campaign core/repair/eviction/idle_sessions.cc

@@ -59,6 +59,10 @@ TEST_F(Verdict, AHolderThatHasJustAnsweredIsNotCountedAsSilent) {
 TEST_F(Verdict, AHolderThatAnswersNowAndThenIsNotGivenUpThoughTheOthersPresumeItDead) {
   Host& holder = holders[2]->host();
   const GatePtr apart = s.hold((from(holder) & ~to(a.host())) | (to(holder) & ~from(a.host())));
+  // Otherwise the reader would tell the others, and they would not presume it dead.
+  const GatePtr no_vouches = s.hold(requests(Request::kPing) & [](const Packet& packet) {
+    return !packet.request->ping().vouches_for().empty();
+  });
   s.wait(20s);
   GatePtr slow = s.hold(from(holder) & to(a.host()));
   const Future<std::string> read = a.read(0);
@@ -102,7 +106,7 @@ TEST_F(Verdict, AHolderThatOnlyThisClientCannotReachIsGivenUpAfterTenSeconds) {
   const Duration began = s.world().now();
   EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
   EXPECT_THAT((s.world().now() - began) / 1ms,
-              testing::AllOf(testing::Ge(9750), testing::Le(11'000)));
+              testing::AllOf(testing::Ge(9250), testing::Le(11'000)));
   cut.reset();
   s.wait(1s);
   EXPECT_EQ(a.read(0).outcome(), "ok");
@@ -156,40 +160,84 @@ TEST_F(FloodedLink, AClientThatGetsItsBytesNeverHearsOfALoss) {
   for (const Future<std::string>& read : reads) EXPECT_EQ(read.outcome(), "ok");
 }
 
-TEST_F(FloodedLink, AClientThatGetsNoneIsToldNothingFinalAndReadsAfterwards) {
-  std::vector<Future<std::string>> reads;
-  for (const Duration pause : {2s, 2s, 2s, 7s, 14s, 2s}) {
-    reads.push_back(a.read(0));
-    serve_the_other_client_after(pause);
-  }
+TEST_F(FloodedLink, AHolderThatAnswersOnlyAnotherClientIsGivenItsTenSeconds) {
+  serve_the_other_client_for(10s);
+  const Future<std::string> read = a.read(0);
+  serve_the_other_client_for(8s);
   queue.reset();
-  EXPECT_EQ(reads.front().outcome(), "lost_for_now");
-  for (const auto& read : reads) EXPECT_THAT(read.outcome(), testing::AnyOf("ok", "lost_for_now"));
+  EXPECT_EQ(read.outcome(), "ok");
+}
+
+TEST_F(FloodedLink, AClientThatGetsNoByteForLongerIsToldNothingFinalAndReadsAfterwards) {
+  const Future<std::string> read = a.read(0);
+  serve_the_other_client_for(25s);
+  queue.reset();
+  EXPECT_EQ(read.outcome(), "lost_for_now");
   EXPECT_EQ(a.read(0).outcome(), "ok");
 }
 
-TEST_F(FloodedLink, AHolderThatThenDiesIsGivenUpAsSoonAsAnyOther) {
+// The link may spend seconds on packets that it has sent before, or whose connection has ended.
+TEST_F(FloodedLink, AHolderWhosePausesGrowIsGivenItsTenSeconds) {
+  serve_the_other_client_for(6s);
+  const Future<std::string> read = a.read(0);
+  serve_the_other_client_after(9s);
+  queue.reset();
+  EXPECT_EQ(read.outcome(), "ok");
+}
+
+TEST_F(FloodedLink, AHolderThatThenDiesIsGivenUpInTime) {
   serve_the_other_client_for(6s);
   serve_the_other_client_after(14s);
+  const Duration last_answer = s.world().now();
+  EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
+  EXPECT_LT(s.world().now() - last_answer, 11s);
+}
+
+TEST_F(FloodedLink, AnEarlierFloodDoesNotDelayAVerdict) {
+  no_repair = s.hold(requests(Request::kRestore));
+  serve_the_other_client_for(6s);
+  serve_the_other_client_after(14s);
+  queue.reset();
+  s.wait(30s);
+  queue = s.hold(from(holders[2]->host()));
   const Duration last_answer = s.world().now();
   EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
   EXPECT_LT(s.world().now() - last_answer, 10s);
 }
 
+TEST_F(FloodedLink, BytesThatCameJustBeforeTheSuspicionCountToo) {
+  const Future<std::string> read = a.read(0);
+  serve_the_other_client_after(1100ms);
+  s.wait(7900ms);
+  queue.reset();
+  EXPECT_EQ(read.outcome(), "ok");
+}
+
 // Its many reads keep asking the other holders, whose slow answers do not refill its budget.
-TEST_F(FloodedLink, AClientWhoseBudgetIsSpentStillCountsItsBytes) {
+TEST_F(FloodedLink, AClientWhoseBudgetIsSpentStillVouches) {
+  std::optional<Future<std::string>> read;
   GatePtr busy = s.hold(to(other.host()) & ~from(holders[2]->host()));
   std::vector<Future<std::string>> reads;
   for (int tick = 1; tick <= 100; ++tick) {
     for (int i = 0; i < 10; ++i) reads.push_back(other.read(0));
+    if (tick == 55) read = a.read(0);
     s.wait(200ms);
-    if (tick % 10 == 0) queue->release(to(other.host()));
+    if (tick % 10 == 0) queue->release(to(other.host()) & replies(Request::kPing));
     s.wait(1ms);
     busy->release();
   }
   busy.reset();
   queue.reset();
-  for (const Future<std::string>& read : reads) EXPECT_FALSE(read.wait().is_loss());
+  EXPECT_EQ(read->outcome(), "ok");
+}
+
+TEST_F(FloodedLink, AClientThatLiesDelaysAVerdictOnlyToTenSeconds) {
+  Request ping;
+  ping.mutable_ping()->set_vouches_for(holders[2]->host().address);
+  const Future<std::string> read = a.read(0);
+  for (int second = 0; second < 11; ++second, s.wait(1s)) ask(s.client("liar"), *holders[3], ping);
+  ASSERT_TRUE(read.is_ready());
+  EXPECT_EQ(read.outcome(), "lost_for_now");
 }
 
 }  // namespace

@@ -16,13 +16,13 @@ bool fits(const std::string& label) { return !label.empty() && label.size() <= k
 // tie.
 auto rank_of(const wire::Rumour& r) {
   return std::tuple(r.registered_at(), r.epoch(), r.accused(), r.member().incarnation(),
-                    std::string_view(r.member().address()), r.moved(), r.handicap());
+                    std::string_view(r.member().address()), r.moved(), r.handicap(), r.vouches());
 }
 
 uint64_t digest_of(const wire::Rumour& r) {
   if (r.registered_at() == 0) return 0;
   const uint64_t run = mix(mix(r.member().node(), r.member().incarnation()), r.registered_at());
-  return mix(run + r.handicap(), 2 * r.epoch() + (r.accused() ? 1 : 0));
+  return mix(mix(run + r.handicap(), r.vouches()), 2 * r.epoch() + (r.accused() ? 1 : 0));
 }
 
 bool is_same_run(const wire::Rumour& a, const wire::Rumour& b) {
@@ -77,11 +77,14 @@ bool MemberList::merge(const wire::Rumour& rumour) {
   by_sequence_.emplace_hint(by_sequence_.end(), peer.sequence, &peer);
 
   bool changed = !is_same_run(rumour, peer.rumour);
+  if (rumour.vouches() > 0) peer.vouched_at = clock_.now();
   if (!changed && rumour.epoch() == peer.rumour.epoch() && peer.rumour.accused()) {
-    peer.rumour.set_handicap(rumour.handicap());  // The suspicion takes its course.
+    peer.rumour.set_vouches(rumour.vouches());  // The suspicion takes its course.
+    peer.rumour.set_handicap(rumour.handicap());
     *peer.rumour.mutable_missed() = rumour.missed();
     return true;
   }
+  peer.accused_at = clock_.now();
   if (changed) {
     take_over(peer, rumour);
   } else {
@@ -95,6 +98,7 @@ bool MemberList::merge(const wire::Rumour& rumour) {
     peer.rumour.set_accused(rumour.accused());
     peer.rumour.set_handicap(rumour.handicap());
     *peer.rumour.mutable_missed() = rumour.missed();
+    peer.rumour.set_vouches(rumour.vouches());
   }
   if (peer.replaced) return true;
   if (rumour.accused()) {
@@ -130,6 +134,16 @@ const std::vector<KnownMember*>& MemberList::all_at(const Address& address) cons
   static const std::vector<KnownMember*> kNone;
   const auto found = by_address_.find(address);
   return found == by_address_.end() ? kNone : found->second;
+}
+
+bool MemberList::is_given_up(const KnownMember& peer) const {
+  return peer.presumed_dead && peer.vouched_at <= clock_.now() - flow::kSilenceInAnyCase;
+}
+
+bool MemberList::needs_a_vouch(const KnownMember& peer) const {
+  const Time now = clock_.now();
+  return peer.rumour.accused() && peer.accused_at > now - kLongestVouching &&
+         peer.vouched_at <= now - kVouchPeriod;
 }
 
 uint64_t MemberList::collect(uint64_t sequence, int limit, wire::News& news) const {

@@ -23,6 +23,8 @@ struct KnownMember {
   bool replaced = false;          // It is forgotten, or a new member has its address, id or name.
   uint64_t sequence = 0;          // When this copy last changed it.
   Time emptied_at = Time::min();  // When this copy saw its incarnation change.
+  Time accused_at = Time::min();  // When this copy heard of the present suspicion.
+  Time vouched_at = Time::min();  // When it last heard that somebody gets the member's bytes.
 
   const wire::Member& member() const { return rumour.member(); }
   NodeId id() const { return NodeId{member().node()}; }
@@ -58,6 +60,11 @@ class MemberList {
   // Whether a member's silence may well mean overload: this node blames itself, or a suspicion has
   // lately proved wrong. Accusations and suspicions then take longer.
   bool doubts_silence() const;
+
+  // Whether clients may stop waiting for this member early (R11).
+  bool is_given_up(const KnownMember& peer) const;
+  // Whether the others need to be told that this member has been heard from.
+  bool needs_a_vouch(const KnownMember& peer) const;
 
   uint64_t sequence() const { return sequence_; }
   uint64_t digest() const { return digest_; }                    // Equal in copies that agree.

@@ -53,6 +53,7 @@ void Membership::hear(const wire::Rumour& rumour) {
     const Address& address = rumour.member().address();
     may_have_predecessor_ |= address == self().address() || vacated_at(address) > 0;
     send_updates();
+    if (rumour.accused()) repeat_early_vouch(rumour.member());
   } else if (supersedes(rumour, own_)) {
     // This is a suspicion, or a record from an earlier run of this node. Refute it.
     if (rumour.accused()) {
@@ -104,6 +105,8 @@ void Membership::handle(const wire::Gossip& gossip, Responder respond) {
   for (const wire::Rumour* rumour : {&gossip.sender(), &gossip.about_you()})
     poller_->note_from_poller(*rumour, NodeId{gossip.sender().member().node()});
   hear(gossip.sender());
+  // Its refutation may be far behind this poll in the queue of a flooded link.
+  vouch_for(gossip.sender().member().address());
   if (gossip.has_about_you()) hear(gossip.about_you());
   forget_a_predecessor();
   accuse_the_displaced();
@@ -117,6 +120,29 @@ void Membership::handle(const wire::Gossip& gossip, Responder respond) {
   waiting.timer =
       runtime_.clock.after(has_updates_for(waiting) ? kGossipBatchDelay : kGossipHeartbeat,
                            [this, number] { answer(number); });
+}
+
+void Membership::hear_vouch(const Address& address) {
+  const KnownMember* peer = member_list_.find_address(address);
+  if (peer && !peer->rumour.accused()) early_vouches_[peer->id()] = runtime_.clock.now();
+  vouch_for(address);
+}
+
+// Only a suspicion can carry a vouch to the others, and the next bytes may be seconds away.
+void Membership::repeat_early_vouch(const wire::Member& suspect) {
+  const auto early = early_vouches_.extract(NodeId{suspect.node()});
+  if (early && early.mapped() > runtime_.clock.now() - kEarlyVouchKept) {
+    vouch_for(suspect.address());
+  }
+}
+
+void Membership::vouch_for(const Address& address) {
+  const KnownMember* peer = member_list_.find_address(address);
+  if (!peer || !member_list_.needs_a_vouch(*peer)) return;
+  runtime_.counters.add("membership.vouched");
+  wire::Rumour rumour = peer->rumour;
+  rumour.set_vouches(rumour.vouches() + 1);
+  hear(rumour);
 }
 
 void Membership::announce_self(Revision registered_at, uint64_t epoch, Revision replaces_before) {
@@ -167,6 +193,7 @@ void Membership::accuse_the_displaced() {
     }
     wire::Rumour accusation = known->rumour;
     accusation.set_accused(true);
+    accusation.clear_vouches();
     return hear(accusation);
   }
 }

@@ -1,6 +1,7 @@
 #include "core/flow/peers.h"
 
 #include <memory>
+#include <tuple>
 
 #include "wire/reply.h"
 
@@ -70,6 +71,7 @@ class Peer::Call : public Operation, public OrderedCall {
       if (attended) caller->call->end_answered();
       peer.on_reply(reply, sent);
       if (timed && !peer.unreachable_) peer.peers_.rtt_.add(peer.last_heard_ - sent);
+      if (timed) peer.on_prompt_reply(sent);
       if (!attended) return peer.on_unattended_reply();
       if (caller->on_reply) finish(caller->on_reply, reply);
     };
@@ -175,6 +177,7 @@ void Peer::send_ping(wire::Priority priority) {
     next_ping_ = now + kPingPeriod;
     on_reply(reply, now);
     if (!unreachable_ && !is_background(priority)) peers_.rtt_.add(last_heard_ - now);
+    if (!is_background(priority)) on_prompt_reply(now);
     if (!unreachable_) fail_lost_calls(priority, now);
     on_unattended_reply();
   }));
@@ -236,7 +239,8 @@ void Peer::on_reply(const wire::Reply& reply, Time sent) {
   }
   const double earned = now - sent <= kLongestQueueing ? 1 : 1.0 / kStrainFactor;
   peers_.budget_ = std::min<double>(peers_.budget_ + earned, kBudgetMessages);
-  answered_late_ = silence(now) > peers_.silence_timeout();
+  const Duration was_silent = silence(now);
+  answered_late_ = was_silent > peers_.silence_timeout();
   last_heard_ = now;
   peers_.last_heard_peer_ = this;
   if (const auto probed = std::exchange(probed_at_, {})) peers_.probe_rtt_.add(now - *probed);
@@ -246,9 +250,16 @@ void Peer::on_reply(const wire::Reply& reply, Time sent) {
   }
   forget_silence();
   waiting_since_ = prompt_calls_ > 0 ? std::optional(now) : std::nullopt;
+  // Even if this answer was quick, as that to a ping may be that had to wait for the budget.
+  if (was_silent >= kVouchAfter) vouch(now);
 }
 
-void Peer::forget_silence() { unheard_ = ignored_ = ignored_while_others_answered_ = {}; }
+void Peer::on_prompt_reply(Time sent) {
+  if (unreachable_) return;
+  if (last_heard_ - sent < kVouchAfter) return peers_.note_timely(*this);
+  std::erase(peers_.timely_, this);
+  vouch(last_heard_);
+}
 
 // On a slow link one reply can take longer than a peer may be silent, and the answer to a ping
 // waits behind it. So any bytes count as life, though not as an answer.
@@ -257,6 +268,28 @@ void Peer::note_partial_reply(Time now) {
   if (std::exchange(last_arrival_, arrived) >= arrived || arrived <= last_heard_) return;
   if (unreachable_ || now - arrived > kPingPeriod) return;
   forget_silence();
+  if (silence(now) >= kVouchAfter) vouch(now);
+}
+
+// A flooded link serves its callers in turn, so the others and the gossip may hear nothing for many
+// seconds. Only whoever is getting the bytes can tell them that the peer is alive. The budget has
+// no say, because reads that wait for such a link drain it. A process whose answers are all late
+// has nobody to tell.
+void Peer::vouch(Time now) {
+  if (now < next_vouch_) return;
+  Peer* listener = nullptr;
+  for (Peer* other : peers_.timely_) {
+    // Not by `health`, which would keep that peer watched, and a witness against this process.
+    if (other == this || other->unreachable_ || other->silence(now) >= kVouchAfter) continue;
+    if (!listener || listener->is_late(now) || !other->is_late(now)) listener = other;
+  }
+  if (!listener) return;
+  next_vouch_ = now + kVouchAfter;
+  peers_.runtime_.counters.add("peer.vouches");
+  wire::Request request = ping_request(wire::CONTROL);
+  request.mutable_ping()->set_vouches_for(address_);
+  // The call stays out although it is dropped, and shows it if that peer has failed since.
+  std::ignore = listener->call(request, nullptr);
 }
 
 // A probe has drawn no sign of life, although another peer has answered a later request.
@@ -355,6 +388,12 @@ void Peers::add_witness(Peer& peer, Time now) {
   if (std::ranges::find(witnesses_, &peer, &Witness::peer) != witnesses_.end()) return;
   if (witnesses_.size() == kWitnesses) witnesses_.erase(witnesses_.begin());
   witnesses_.push_back({&peer, now});
+}
+
+void Peers::note_timely(Peer& peer) {
+  if (std::ranges::find(timely_, &peer) != timely_.end()) return;
+  if (timely_.size() == kTimelyPeers) timely_.erase(timely_.begin());
+  timely_.push_back(&peer);
 }
 
 // A witness that has only just been asked counts for the present verdict, whichever that is.

@@ -93,8 +93,10 @@ class Peer {
   void begin_waiting(Time now);
   void on_call_withdrawn();
   void on_reply(const wire::Reply& reply, Time sent);
+  void on_prompt_reply(Time sent);
   void note_partial_reply(Time now);
-  void forget_silence();
+  void forget_silence() { unheard_ = ignored_ = ignored_while_others_answered_ = {}; }
+  void vouch(Time now);
   void keep(Pending call);
   void send_ping(wire::Priority priority);
   OrderedCall* find_lost_call(Time at, std::optional<wire::Priority> priority = {});
@@ -112,6 +114,7 @@ class Peer {
   std::optional<Time> probed_at_;  // Of the first probe since it was last heard.
   Time last_heard_ = Time::min();
   Time last_arrival_ = Time::min();
+  Time next_vouch_ = Time::min();
   Time last_wanted_{};
   Time next_ping_{};
   Time nudged_at_ = Time::min();
@@ -194,6 +197,7 @@ class Peers {
   };
 
   void add_witness(Peer& peer, Time now);
+  void note_timely(Peer& peer);
   bool spend(int messages, double keep);
   void watch_waiting_peers();
 
@@ -207,7 +211,8 @@ class Peers {
   bool are_most_late_ = false;
   Time blamed_until_ = Time::min();
   Peer* last_heard_peer_ = nullptr;
-  Time newest_answered_{};            // When the newest request that has been answered was sent.
+  std::vector<Peer*> timely_;  // Some that have lately answered in good time, the newest last.
+  Time newest_answered_{};     // When the newest request that has been answered was sent.
   Time newest_prompt_ = Time::min();  // The same, of those that were answered promptly.
   ClusterId cluster_{};
   std::unordered_map<Address, std::map<NodeId, Peer>> peers_;

@@ -106,13 +106,18 @@ inline constexpr Duration kMostSilence = 1s;
 // A peer that has ignored this process for this long has failed (R11).
 inline constexpr Duration kSilenceBeforeLost = 3s;
 // After this long without a byte, a caller stops waiting for it whatever the other nodes think.
-// That leaves a call with the default timeout time to check the manifest, and to say why it fails.
-inline constexpr Duration kSilenceInAnyCase = 10s;
+// With the check of the manifest that follows, a call ends as lost for now after about 10 s.
+inline constexpr Duration kSilenceInAnyCase = 9500ms;
 // What the budget or the verdict on itself puts off, a process does after this long anyway.
 inline constexpr Duration kPatience = 2 * kSilenceBeforeLost;
 // A peer that refuses connections, or lacks a fragment, is asked again this often. A peer must also
 // be silent for this long before a round or a repair pass goes on without it.
 inline constexpr Duration kPingPeriod = 500ms;
+// A peer whose answers take this long may seem dead to others, so a process that gets them vouches
+// for it, at most this often (R11).
+inline constexpr Duration kVouchAfter = 1s;
+// It does so to one of this many peers that have lately answered in good time.
+inline constexpr size_t kTimelyPeers = 5;
 // A peer that nobody has wanted for this long is no longer pinged, avoided as slow, or a witness.
 inline constexpr Duration kWatchedAfterLastUse = 10s;
 

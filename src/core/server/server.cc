@@ -416,6 +416,8 @@ void Server::route(const wire::Request& request, const Bytes& payload, Responder
 
   wire::Reply reply;
   if (request.has_ping()) {
+    const Address& heard = request.ping().vouches_for();
+    if (!heard.empty()) roles_->membership.hear_vouch(heard);
     reply.set_free_bytes(store_->free_bytes());
     reply.set_largest_free_bytes(store_->largest_free_bytes());
   } else if (request.has_find_slots()) {
