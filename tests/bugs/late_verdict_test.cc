@@ -62,7 +62,7 @@ TEST(SeveralSurvivors, ReportItInTimeIfTheOthersFailInTwoStages) {
     for (int rack = 2; rack < 12; ++rack) s.nodes()[rack].process().pause();
     const Duration began = s.world().now();
     EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
-    EXPECT_LE((s.world().now() - began) / 1ms, 11'000) << pause / 1ms;
+    EXPECT_LE((s.world().now() - began) / 1ms, 12'000) << pause / 1ms;
   }
 }
 

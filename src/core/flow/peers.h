@@ -184,6 +184,8 @@ class Peers {
   // Nodes fail together, by rack or by power feed. So when one has gone quiet, the others are asked
   // at once, and later calls need not find them dead one by one.
   void ping_peers_in_use(Time unless_heard_since);
+  // Empty if none has answered yet.
+  Address last_heard_address() const { return last_heard_peer_ ? last_heard_peer_->address_ : ""; }
   // Pings the peer that is likeliest to answer, which shows that others' silence is not our fault.
   void ping_last_heard() {
     if (last_heard_peer_) last_heard_peer_->ping_if_affordable({});

@@ -51,6 +51,7 @@ class CatalogClient::HedgedRequest : public Operation {
         followed_(catalog_client.preferred_),
         next_(followed_) {
     const Time now = clock_.now();
+    prefer_the_last_heard();
     const size_t first = next_gateway(now);
     ask(first, now);
     catalog_client.poll_.begin();
@@ -81,6 +82,15 @@ class CatalogClient::HedgedRequest : public Operation {
   Peer& peer(size_t gateway) {
     const Gateway& known = catalog_client_.gateways_[gateway];
     return catalog_client_.peers_.at(known.address, known.node);
+  }
+
+  // If most nodes are out, so are most gateways, and trying them in turn would delay a verdict.
+  void prefer_the_last_heard() {
+    Peers& peers = catalog_client_.peers_;
+    if (peer(next_).last_heard() >= began_ - kGatewaySearchAfter || !peers.blames_itself()) return;
+    const auto& gateways = catalog_client_.gateways_;
+    const auto found = std::ranges::find(gateways, peers.last_heard_address(), &Gateway::address);
+    if (found != gateways.end()) next_ = found - gateways.begin();
   }
 
   // Skips the silent ones. If all are silent, it takes them in turn.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <utility>
 
 #include "coding/reed_solomon.h"
 
@@ -57,6 +58,7 @@ class LossProof : public Operation {
       if (reply.status() == wire::Reply::UNAVAILABLE) testimonies_[i].says = Testimony::kBusy;
       if (reply.status() == wire::Reply::OK) testimonies_[i].says = Testimony::kHas;
       if (lacks_the_fragment(reply)) testimonies_[i].says = Testimony::kLacks;
+      has_met_a_rebuild_ |= testimonies_[i].says == Testimony::kBusy;
       end_if_decided();
     });
   }
@@ -72,22 +74,40 @@ class LossProof : public Operation {
       if (is_definite(one)) continue;
       const bool is_awaited = may_still_answer(peers_, view_, witnesses_[i], since_);
       if (one.says == Testimony::kBusy) {
-        if (is_awaited && clock_.now() - since_ < flow::kSilenceInAnyCase) return true;
+        if (is_awaited && awaits_rebuilds()) return true;
         lacks_one = true;
         continue;
       }
       if (is_awaited) possible.set(one.slot);
       (is_awaited ? awaits_one : lacks_one) = true;
     }
-    return awaits_one && (!lacks_one || possible.count() >= k_ || waited_ < flow::kPingPeriod);
+    return awaits_one &&
+           (!lacks_one || possible.count() >= k_ || waited_ - round_began_ < flow::kPingPeriod);
   }
 
   void end_if_decided() {
     const Finding finding = weigh(testimonies_, k_);
     if (finding == Finding::kUnproven && is_worth_waiting()) return;
+    // A rebuild that has ended before its node answered may have served a node that answered
+    // earlier. So a proof takes a second round, which meets no rebuild.
+    const bool is_sure = finding == Finding::kReadable ||
+                         (!has_met_a_rebuild_ && (finding == Finding::kUnproven || is_repeated_));
+    if (!is_sure && (!has_met_a_rebuild_ || awaits_rebuilds())) return repeat();
     calls_.clear();
     timer_ = nullptr;
-    finish(done_, finding);
+    finish(done_, is_sure ? finding : Finding::kUnproven);
+  }
+
+  bool awaits_rebuilds() const { return clock_.now() - since_ < flow::kSilenceInAnyCase; }
+
+  void repeat() {
+    is_repeated_ = true;
+    for (size_t i = 0; i < witnesses_.size(); ++i) {
+      testimonies_[i].says = Testimony::kNothing;
+      calls_[i] = nullptr;
+    }
+    round_began_ = waited_;
+    tick_after(std::exchange(has_met_a_rebuild_, false) ? kRetryHolderAfter : Duration{});
   }
 
   Peers& peers_;
@@ -101,6 +121,9 @@ class LossProof : public Operation {
   wire::Request request_;
   std::function<void(Finding)> done_;
   Duration waited_{};  // In ticks, so that a pause of this process does not count.
+  Duration round_began_{};
+  bool is_repeated_ = false;
+  bool has_met_a_rebuild_ = false;  // In this round.
   Pending timer_;
 };
 
