@@ -102,6 +102,66 @@ TEST_F(FinalLoss, APutThatArrivesAfterTheVerdictBringsNothingBack) {
   EXPECT_EQ(read(), "lost");
 }
 
+TEST_F(FinalLoss, ForgottenNodesThatStartAgainBringNothingBack) {
+  write();
+  const std::vector<Node*> three(holders.begin(), holders.begin() + 3);
+  for (Node* node : three) node->crash();
+  s.wait(10s);
+  ASSERT_EQ(read(), "lost_for_now");
+  ASSERT_TRUE(forget(s, three));
+  s.wait(2s);
+  ASSERT_EQ(read(), "lost");
+
+  // The owner still has their addresses, and at first they hear of nobody else.
+  GatePtr no_news = s.hold((from(hosts_of(three)) & ~to(owner.host())) |
+                           (to(hosts_of(three)) & ~from(owner.host())));
+  for (Node* node : three) node->start();
+  s.wait(2s);
+  EXPECT_EQ(owner.read(0).outcome(), "lost");
+  no_news.reset();
+  s.wait(1min);
+  EXPECT_EQ(owner.read(0).outcome(), "lost");
+  EXPECT_EQ(read(), "lost");
+}
+
+// New machines have taken the addresses of three holders, which no operator has given up.
+class DisplacedHolders : public FinalLoss {
+ protected:
+  void SetUp() override {
+    write();
+    for (Node* node : three) node->crash();
+    for (Node* node : three) {
+      const std::string address = node->host().name;
+      node->change_host("elsewhere-" + node->name(), node->rack());
+      Node& fresh = s.add_node(node->rack());
+      fresh.crash();
+      fresh.replace_identity();
+      fresh.change_host(address, fresh.rack());
+      fresh.start();
+    }
+    s.wait(1min);
+    for (Node* node : three) ASSERT_TRUE(s.member(node->name())->forgotten());
+    ASSERT_EQ(read(), "lost_for_now");
+  }
+
+  const std::vector<Node*> three{holders.begin(), holders.begin() + 3};
+};
+
+TEST_F(DisplacedHolders, KeepTheirFragmentsAndBringTheBlockBack) {
+  for (Node* node : three) node->start();
+  s.wait(1min);
+  EXPECT_EQ(read(), "ok");
+}
+
+TEST_F(DisplacedHolders, AreGoneForGoodOnceAnOperatorForgetsThem) {
+  ASSERT_TRUE(forget(s, three));
+  s.wait(2s);
+  EXPECT_EQ(read(), "lost");
+  for (Node* node : three) node->start();
+  s.wait(1min);
+  EXPECT_EQ(read(), "lost");
+}
+
 // Each change of the holders has the read begin again.
 TEST_F(FinalLoss, AReadDoesNotWaitAnewForAHolderThatDiesAfterSayingNo) {
   write();

@@ -232,6 +232,8 @@ plant(ARebuildIsOverlooked ARebuildThatHasReadTheBlockKeepsItFromBeingCalledLost
   [[request.get().for_verdict() &&]] [[false &&]])
 plant(AStragglerIsStored APutThatArrivesAfterTheVerdictBringsNothingBack core/holder/holder.cc
   [[if (request.for_verdict()) note_testimony(key, id);]] [[]])
+plant(AForgottenNodeKeepsItsFragments ForgottenNodesThatStartAgainBringNothingBack core/server/server.cc
+  [[if (by_an_operator)]] [[if (false)]])
 plant(OnlyGossipEndsAWait AHolderThatOnlyThisClientCannotReachIsGivenUpAfterTenSeconds
   core/stripe/sources.cc [[!peer.is_long_unheard()]] [[true]])
 plant(AGatherGivesUpAHolderByItsOwnClock AHolderThatHasJustAnsweredIsNotCountedAsSilent core/stripe/sources.cc

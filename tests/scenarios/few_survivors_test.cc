@@ -88,6 +88,17 @@ TEST_P(LoneRack, HasNoVerdictWithoutEtcd) {
   EXPECT_EQ(s.open("inside").outcome(), "unavailable");
 }
 
+TEST_P(LoneRack, DeletesOnceTheOthersHaveReallyFailedAndAreForgotten) {
+  s.wait(20s);
+  for (Node& node : s.nodes()) {
+    if (std::ranges::count(others, &node.host()) > 0) node.power_off();
+  }
+  EXPECT_EQ(ScriptedSession::remove(s.client("inside"), kName).outcome(), "lost_for_now");
+  ASSERT_TRUE(forget_all_that_are_down(s));
+  EXPECT_EQ(ScriptedSession::remove(s.client("inside"), kName).outcome(), "ok");
+  EXPECT_FALSE(s.manifest(kName));
+}
+
 INSTANTIATE_TEST_SUITE_P(Racks, LoneRack, testing::Values(3, 5, 18, 40));
 
 // One of three racks is dead. The link of another delivers only replies to one client. The third

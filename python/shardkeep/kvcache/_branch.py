@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from .. import aio
 from .._arguments import Buffer, writable
-from .._errors import Error, Invalid, Lost, LostForNow
+from .._errors import Error, Invalid, Lost
 from .._handles import BlockInfo
 from .._native import USUAL_BLOCK_BYTES
 from ._outcomes import Outcomes
@@ -108,7 +108,7 @@ class Branch:
             read = results[number * parts : (number + 1) * parts]
             if errors := [result for result in read if isinstance(result, Error)]:
                 self._outcomes.add_failure("load", errors[0])
-                if any(isinstance(error, (Lost, LostForNow)) for error in errors):
+                if any(isinstance(error, Lost) for error in errors):
                     lost.add(chunk.key)
             elif self._rows.key_of([b for b in read if not isinstance(b, Error)]) != chunk.key:
                 # Blocks are read by index, and an owner has put another chunk there meanwhile.

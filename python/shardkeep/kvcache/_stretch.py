@@ -22,7 +22,7 @@ from itertools import takewhile
 from typing import Any, NamedTuple
 
 from .. import aio
-from .._errors import Exists, Fenced, InDoubt, Lost, LostForNow, NotFound
+from .._errors import Exists, Fenced, InDoubt, Lost, NotFound
 from .._handles import BlockInfo
 from ._branch import Branch, Chunk, Key, Rows, seconds_until
 from ._outcomes import Outcomes
@@ -45,7 +45,7 @@ async def _describe_blocks(session: aio.Session, deadline: float) -> Sequence[Bl
     """A block whose name is lost is given none, so that its chunk is cut off and stored again."""
     try:
         return await session.list(timeout=seconds_until(deadline))
-    except (Lost, LostForNow) as lost:
+    except Lost as lost:
         if not (hidden := set(lost.blocks)):
             raise
     return [

@@ -51,11 +51,17 @@ bool is_to_be_forgotten(const wire::Member& member, const wire::Steer& steer) {
          std::ranges::count(steer.forget_too(), member.name()) > 0;
 }
 
+std::vector<wire::Members::Entry> forgettable(const wire::Members& members) {
+  std::vector<wire::Members::Entry> entries(members.entries().begin(), members.entries().end());
+  entries.insert(entries.end(), members.displaced().begin(), members.displaced().end());
+  return entries;
+}
+
 // The revision of what the command would change. Nothing if its members are off the list already.
 std::optional<int64_t> revision_for(const wire::Steer& steer, const wire::Members& members) {
   if (!steer.has_forget()) return members.settings_revision();
   std::optional<int64_t> latest;
-  for (const auto& entry : members.entries()) {
+  for (const auto& entry : forgettable(members)) {
     if (!is_to_be_forgotten(entry.member(), steer)) continue;
     latest = std::max(latest.value_or(0), entry.registered_at());
   }
@@ -180,7 +186,7 @@ void run_forget(const ClientOptions& cluster, const std::vector<std::string>& na
   std::set<std::string> nodes;
   for (const std::string& name : names) {
     bool is_known = false;
-    for (const auto& entry : members.entries()) {
+    for (const auto& entry : forgettable(members)) {
       if (!is_called(entry.member(), name)) continue;
       nodes.insert(entry.member().name());
       is_known = true;
@@ -193,6 +199,7 @@ void run_forget(const ClientOptions& cluster, const std::vector<std::string>& na
   check_that_none_answers(loop, members, steer);
   send(loop, cluster, members, steer);
   for (const std::string& node : nodes) fmt::print("{} is forgotten\n", node);
+  fmt::print(stderr, "Their data is given up for good: they erase it if they start again.\n");
 }
 
 void run_ok_to_stop(const ClientOptions& cluster, const std::string& name) {

@@ -350,7 +350,7 @@ void add_commands_about_nodes(CLI::App& app, Invocation& in) {
     run_ok_to_stop(named(in.client), in.node_or_rack);
   });
   CLI::App& forget = add_client_command(
-      app, in, "forget", "Declare nodes or racks switched off for good, which cannot be undone");
+      app, in, "forget", "Give up nodes or racks that are off, and their data, for good");
   forget.add_option("NODE|RACK", in.nodes_or_racks)->required();
   forget.callback([&in] { run_forget(named(in.client), in.nodes_or_racks); });
 }

@@ -10,12 +10,18 @@ bool Departures::has_left(NodeId node, Revision named_at) const {
   return as_of_ > 0 && as_of_ >= named_at && !registered_.contains(node) && !membership_.find(node);
 }
 
+const std::string* Departures::name_if_displaced(NodeId node) const {
+  const auto found = displaced_.find(node);
+  return found == displaced_.end() ? nullptr : &found->second;
+}
+
 bool Departures::is_behind(const std::set<NodeId>& nodes, Revision named_at) const {
   if (as_of_ >= named_at && members_version_ == membership_.member_list().members_version()) {
     return false;
   }
   return std::ranges::any_of(nodes, [&](NodeId node) {
-    return node != NodeId{} && !membership_.find(node) && !has_left(node, named_at);
+    return node != NodeId{} && !membership_.find(node) &&
+           (!has_left(node, named_at) || displaced_.contains(node));
   });
 }
 
@@ -43,8 +49,10 @@ void Departures::read() {
       const Pending finished = std::move(reading_);
       if (all) {
         registered_.clear();
+        displaced_.clear();
         for (const wire::Member& member : all->members) {
           if (!member.forgotten()) registered_.insert(NodeId{member.node()});
+          if (member.displaced()) displaced_.emplace(NodeId{member.node()}, member.name());
         }
         as_of_ = all->as_of;
         members_version_ = version;

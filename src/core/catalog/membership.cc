@@ -85,7 +85,9 @@ void Membership::before_replacing(const wire::Rumour& record) {
   renewed_for_ = record.registered_at();
   excluded_at_ = std::max(excluded_at_, renewed_for_);
   runtime_.counters.add("membership.renewed");
-  if (renew_) own_.mutable_member()->set_incarnation(raw(renew_()));
+  const wire::Member& member = record.member();
+  const bool by_an_operator = member.node() == self().node() && !member.displaced();
+  if (renew_) own_.mutable_member()->set_incarnation(raw(renew_(by_an_operator)));
 }
 
 void Membership::hear(const wire::ClusterSettings& settings, Revision revision) {
@@ -223,8 +225,8 @@ void Membership::forget_a_predecessor() {
       forgetting_predecessor_ = runtime_.clock.after(is_settled ? 0s : kEtcdDeadline,
                                                      [this] { forgetting_predecessor_ = nullptr; });
     };
-    forgetting_predecessor_ =
-        forget_if(member, has_stayed, on_done, is_here ? std::nullopt : std::optional(taken_at));
+    forgetting_predecessor_ = forget_if(member, /*is_displaced=*/true, has_stayed, on_done,
+                                        is_here ? std::nullopt : std::optional(taken_at));
     return;
   }
   may_have_predecessor_ = false;
@@ -293,8 +295,8 @@ wire::Members Membership::list() const {
   members.set_settings_revision(settings_revision_);
   members.set_racks_ever(racks_ever());
   for (const auto& [name, peer] : member_list().by_name()) {
-    if (peer.replaced) continue;
-    wire::Members::Entry& entry = *members.add_entries();
+    if (peer.replaced && !peer.member().displaced()) continue;
+    wire::Members::Entry& entry = peer.replaced ? *members.add_displaced() : *members.add_entries();
     *entry.mutable_member() = peer.member();
     entry.set_up(peer.up);
     entry.set_registered_at(peer.rumour.registered_at());
@@ -365,13 +367,14 @@ Pending Membership::change_settings(std::function<void(wire::ClusterSettings&)> 
 Pending Membership::forget(const wire::Member& member, Callback<Ok> done,
                            std::optional<Revision> unless_changed_after) {
   return forget_if(
-      member, [](const wire::Member&) { return true; }, std::move(done), unless_changed_after);
+      member, /*is_displaced=*/false, [](const wire::Member&) { return true; }, std::move(done),
+      unless_changed_after);
 }
 
-Pending Membership::forget_if(const wire::Member& member,
+Pending Membership::forget_if(const wire::Member& member, bool is_displaced,
                               std::function<bool(const wire::Member&)> still_applies,
                               Callback<Ok> done, std::optional<Revision> unless_changed_after) {
-  auto mark = [member, still_applies = std::move(still_applies),
+  auto mark = [member, is_displaced, still_applies = std::move(still_applies),
                unless_changed_after](const Catalog::Item& item) -> std::optional<Catalog::Change> {
     if (is_newer(item, unless_changed_after)) return std::nullopt;
     wire::Member registered = member;
@@ -380,7 +383,9 @@ Pending Membership::forget_if(const wire::Member& member,
       return std::nullopt;  // A new node has taken the name, which has the same effect.
     }
     if (!still_applies(registered)) return std::nullopt;
+    if (registered.forgotten() && is_displaced) return std::nullopt;
     registered.set_forgotten(true);
+    registered.set_displaced(is_displaced);
     // If it returns, it must not pass for a machine that was new at this write.
     registered.set_replaces_before(replaces_before(registered, item.changed_at));
     return Catalog::Change{registered.SerializeAsString()};

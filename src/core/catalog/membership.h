@@ -70,7 +70,9 @@ class Membership : LocalMember {
   bool is_excluded() const { return excluded_at_ > own_.registered_at(); }
   // Runs when etcd has confirmed that. It must end this node's votes, and return its new
   // incarnation.
-  void on_exclusion(std::function<Incarnation()> renew) { renew_ = std::move(renew); }
+  // If an operator has forgotten it, it must end its fragments too (R11).
+  using Renew = std::function<Incarnation(bool by_an_operator)>;
+  void on_exclusion(Renew renew) { renew_ = std::move(renew); }
   // Registers again, unless this node's record is later than that revision.
   void register_after(Revision revision);
 
@@ -109,7 +111,7 @@ class Membership : LocalMember {
   void forget_a_predecessor();
   Revision vacated_at(const Address& address) const;
   void on_change(const KnownMember& peer);
-  Pending forget_if(const wire::Member& member,
+  Pending forget_if(const wire::Member& member, bool is_displaced,
                     std::function<bool(const wire::Member&)> still_applies, Callback<Ok> done,
                     std::optional<Revision> unless_changed_after = {});
   bool has_updates_for(const Waiting& waiting) const;
@@ -125,7 +127,7 @@ class Membership : LocalMember {
   Revision settings_revision_ = 0;
   Revision excluded_at_ = 0;
   Revision renewed_for_ = 0;
-  std::function<Incarnation()> renew_;
+  Renew renew_;
   Subscribers<const KnownMember&> member_subscribers_;
   Subscribers<> settings_subscribers_;
   MemberList member_list_;

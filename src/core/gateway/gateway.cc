@@ -522,6 +522,10 @@ wire::SessionView Gateway::view_of(const wire::Manifest& manifest,
     wire::Contact& contact = *view.add_contacts();
     contact.set_node(raw(node));
     contact.set_forgotten(has_left);
+    if (const std::string* name = manifests_.departures().name_if_displaced(node); name && !peer) {
+      contact.set_keeps_fragments(true);
+      contact.set_name_if_down(*name);
+    }
     if (!peer) continue;
     contact.set_address(peer->member().address());
     // A lone survivor hardly dares to call the others down.

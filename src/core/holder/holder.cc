@@ -74,6 +74,11 @@ Answer piece_of(const Bytes& fragment, const wire::Get& request) {
 Holder::Holder(Runtime runtime, Storage& store, wire::Holder self)
     : runtime_(runtime), store_(store), self_(std::move(self)), partials_(runtime.clock, store) {}
 
+void Holder::erase_all() {
+  runtime_.counters.add("holder.erased_as_forgotten");
+  while (const std::optional<HoldingKey> key = store_.holding_from({})) store_.erase(*key);
+}
+
 Bytes Holder::receive_buffer_for(const wire::Request& request, size_t size) {
   if (!request.has_put() || !store_.find(key_of(request.put().slot()))) return {};
   held_.make_room_for(std::max<size_t>(size, request.put().fragment_bytes()));
@@ -280,6 +285,7 @@ Answer Holder::get(const wire::Get& request, wire::Priority priority) {
   const HoldingKey key = key_of(request.slot());
   const RecordId id{request.number(), Ballot{request.ballot()}};
   if (!store_.find(key)) return plain(Reply::NO_SLOT);
+  if (!may_vote_()) return not_admitted();  // It would then have to erase the fragment.
   if (request.for_verdict()) note_testimony(key, id);
   if (request.verify() && !store_.verify(key, id)) return plain(Reply::NO_FRAGMENT);
   auto fragment = store_.fragment(key, id);

@@ -30,6 +30,7 @@ class Holder {
   void vote_only_if(std::function<bool()> may_vote) { may_vote_ = std::move(may_vote); }
   // Gives up all votes.
   void renew(Incarnation fresh) { self_.set_incarnation(raw(fresh)); }
+  void erase_all();
 
   Bytes receive_buffer_for(const wire::Request& request, size_t size);
 

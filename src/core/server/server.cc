@@ -194,7 +194,8 @@ void Server::serve() {
   roles_ = std::make_unique<Roles>(runtime_, transport_, catalog_, *store_, disk_, self_,
                                    repair_batch_records_);
   // A forget is final: sessions may have been recovered or deleted on the strength of it (R8).
-  roles_->membership.on_exclusion([this] {
+  roles_->membership.on_exclusion([this](bool by_an_operator) {
+    if (by_an_operator) roles_->holder.erase_all();  // Blocks may have been called lost (R11).
     witness_.renew(runtime_.random.id<Incarnation>());
     self_.set_incarnation(raw(witness_.incarnation()));
     roles_->holder.renew(witness_.incarnation());

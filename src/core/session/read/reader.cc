@@ -1,8 +1,9 @@
 #include "core/session/read/reader.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <memory>
+#include <set>
 
 #include "base/check.h"
 #include "core/session/read/hold.h"
@@ -236,17 +237,26 @@ class Reader::Read : public Fetch, Backlog::Call {
     if (is_proven_) return make_sure_it_is_lost();
     if (finding == Finding::kUnproven) {
       // It may have been superseded meanwhile, and freed.
-      return confirm([this] {
-        is_still_wanted()
-            ? end(lost_for_now(
-                  "too few of the nodes that hold or held it answer (see `shardkeep status`)"))
-            : try_again();
-      });
+      return confirm(
+          [this] { is_still_wanted() ? end(lost_for_now(why_unproven())) : try_again(); });
     }
     reader_.context_.runtime.counters.add("read.verdicts_disproved");
     asking_ = Asking::kFormerHoldersToo;
     lacking_.clear();
     step_ = reader_.context_.runtime.clock.after(kRetryHolderAfter, [this] { fetch_again(); });
+  }
+
+  std::string why_unproven() const {
+    std::set<std::string_view> down;
+    for (const wire::Contact& contact : log_.view().contacts()) {
+      if (!contact.name_if_down().empty() &&
+          std::ranges::count(witnesses_, NodeId{contact.node()}, &Source::node) > 0) {
+        down.insert(contact.name_if_down());
+      }
+    }
+    const std::string why = "too few of the nodes that hold or held it answer";
+    return down.empty() ? why
+                        : fmt::format("{}, and these are down: {}", why, fmt::join(down, " "));
   }
 
   void fetch_again() {
