@@ -5,7 +5,7 @@
 The model is small, has random weights and runs on the CPU. Block 0 of its session holds the tokens
 and is critical. Block n holds the keys and values of pass n, and all but the newest few are bulk.
 
-If a bulk block is lost: its pass is run again, from the tokens and the cache before it, and stored
+If a bulk block is lost, even just for now: its pass is run again, from the tokens and the cache before it, and stored
 again. That costs time, and changes no token. The example says how many were lost.
 """
 

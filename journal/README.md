@@ -12,6 +12,7 @@ finished experiments that have been removed since.
 - [takeover](takeover.md): three round trips until the first read, which waits for the headers of two extents.
 - [code-width](code-width.md): eight data fragments, four parities for critical blocks, and a fifteenth slot.
 - [placement](placement.md): a session keeps to one set of racks, so that losses fall together.
+- [two-errors](two-errors.md): *lost* needs proof, and *lost for now* needs only a clock.
 - [lost-verdicts](lost-verdicts.md): when a silent holder may be given up for dead.
 - [class](class.md): a block's class is a function of its pin and its position, and only the steward changes parity (L132, H301).
 - [one-version](one-version.md): a stream keeps what the log replaces, and nodes hold its fragments.
@@ -219,8 +220,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W60](bug-W60-deletion-across-a-partition.md): a session that was deleted by force could be resumed behind a partition.
 - [W61](bug-W61-recovery-across-a-partition.md): a session that was recovered by force could be resumed as it was behind a partition.
 - [W62](bug-W62-roll-call-behind-a-flood.md): the roll call gave up a rack whose link was flooded.
-- [W63](bug-W63-first-long-pause.md): a link's first pause of over 5 s gives a false *lost*. **Open, at least in part.**
-- [W64](bug-W64-cut-off-with-etcd.md): a rack that is cut off with etcd's majority takes the others for dead. **Open, at least in part.**
+- [W63](bug-W63-first-long-pause.md): a link's first pause of over 5 s gives a false *lost*.
+- [W64](bug-W64-cut-off-with-etcd.md): a rack that is cut off with etcd's majority takes the others for dead.
 - [W50](bug-W50-chains-of-callbacks.md): in C++, a chain of writes that went on in callbacks could leave a hole.
 - [W185](bug-W185-thread-copied-anew.md): a run was not fenced if its thread was copied anew from the same source.
 - [W105](bug-W105-chain-handed-over.md): in C++, a chain that is handed to another thread could leave a hole, so a pipeline is now a value.
@@ -247,8 +248,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W165](bug-W165-stray-founder-behind-silent-seeds.md): a stray founder answered a command while the first seeds were silent.
 - [W166](bug-W166-stream-of-a-closed-client.md): a stream gave further blocks after its client was closed.
 - [W194](bug-W194-command-taken-by-a-stray.md): a stray founder answered and took commands if the poll of the seeds was undecided.
-- [W198](bug-W198-former-holder.md): a block that was lost for good comes back from a former holder. **Open, at least in part.**
-- [W241](bug-W241-lost-beside-unfinished-moves.md): a block is called lost although nodes that are up have enough of it. **Open, at least in part.**
+- [W198](bug-W198-former-holder.md): a block that was lost for good comes back from a former holder.
+- [W241](bug-W241-lost-beside-unfinished-moves.md): a block is called lost although nodes that are up have enough of it.
 - [W242](bug-W242-fenced-after-failed-recoveries.md): an owner is fenced after recoveries that failed.
 - [W225](bug-W225-lead-by-the-shuffle.md): a command could go to the cluster with fewer seeds.
 - [W168](bug-W168-writes-left-by-a-repeated-erasure.md): a repeated `delete_for_runs` left writes on the erased checkpoints.
@@ -329,12 +330,12 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H195](bug-H195-bare-oserror.md): without a free descriptor, a Python call raised a bare `OSError`.
 - [H186](bug-H186-one-live-seed.md): a new client misses the only live seed of a long list.
 - [H307, H308, H309, T301](bug-H307-others-etcd-and-tls.md): other people's etcd, authorities, hosts and editors.
-- [H240](bug-H240-no-verdict-on-a-damaged-block.md): a read of a damaged block can time out in place of a verdict. **Open, at least in part.**
+- [H240](bug-H240-no-verdict-on-a-damaged-block.md): a read of a damaged block can time out in place of a verdict.
 - [H159](bug-H159-own-eviction.md): a promotion rolled without end while it awaited its own session's eviction.
 - [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks took no large ones.
 - [H49](bug-H49-full-after-a-reboot.md): after one reboot, a full cluster could not resume or delete some sessions.
 - [H87](bug-H87-late-verdict.md): with most racks out, *lost* sometimes took over 15 s.
-- [H105](bug-H105-sixteen-survivors.md): with most racks out and 16 or more left, *lost* can take over 15 s. **Open, at least in part.**
+- [H105](bug-H105-sixteen-survivors.md): with most racks out and 16 or more left, *lost* can take over 15 s.
 - [H85](bug-H85-gaps-in-a-busy-session.md): in a busy session, a block without a header was *unavailable* and not *lost*.
 - [H220](bug-H220-parked-beside-an-open-move.md): a drain never ended if its node was parked beside a move that stayed open.
 

@@ -1,4 +1,6 @@
-# H105: with most racks out and 16 or more left, *lost* can take over 15 s (open)
+# H105: with most racks out and 16 or more left, *lost* can take over 15 s
+
+**Closed by [the two errors](two-errors.md).** A client now gives a holder up after 10 s by itself. The test is `SixteenSurvivors.ReportALossWithinElevenSeconds`. The rest is the entry from when it was open.
 
 **How it shows.** It needs a cluster of at least 33 racks. In the simulator, with 16 of 100 racks left, the verdict took 19 to 22 s, and once more than the
 call's 30 s. With 25 of 100 or 16 of 40 left it was now and then a second late. No answer is wrong. It was found while [H87](bug-H87-late-verdict.md) was fixed.

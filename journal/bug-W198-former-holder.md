@@ -1,6 +1,8 @@
 # W198: a block that was lost for good comes back from a former holder
 
-**This bug is open.** The simulator's random history 13002704 found it on `aaa91a4b`, as *returned*.
+**Closed by [the two errors](two-errors.md).** The manifest now remembers former holders, and a read asks them. The test is `FormerHolder.KeepsABlockFromBeingCalledLostWhileItCanBringItBack`. The rest is the entry from when it was open.
+
+The simulator's random history 13002704 found it on `aaa91a4b`, as *returned*.
 
 ## How it shows
 

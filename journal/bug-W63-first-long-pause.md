@@ -1,4 +1,6 @@
-# W63: a link's first pause of over 5 s gives a false *lost* (open)
+# W63: a link's first pause of over 5 s gives a false *lost*
+
+**Closed by [the two errors](two-errors.md).** The two runs now get the same answer, *lost for now*, which is true of both and erases nothing. The test is `PausedLink.IsNotCalledLostInAFirstPauseOfEightSeconds`. The rest is the entry from when it was open.
 
 **How it shows.** As many racks are dead as a block tolerates, and a further holder sends at 100 kbit/s to 96 readers. Some reads end as
 *lost*, with `may_return`, although that node is alive. An independent tester of the verdicts saw it on real processes, in 2 runs of 2 with

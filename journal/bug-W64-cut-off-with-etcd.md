@@ -1,4 +1,6 @@
-# W64: a rack that is cut off with etcd's majority takes the others for dead (open)
+# W64: a rack that is cut off with etcd's majority takes the others for dead
+
+**Closed by [the two errors](two-errors.md).** The rack is now told *lost for now*, which is true whether the others are dead or cut off. The test is `RackWithoutUplink.ReportsNoFinalLossThoughItHoldsEtcd`. The rest is the entry from when it was open.
 
 **How it shows.** One rack loses its uplink. It holds a node, a client, and a majority of etcd's members. All other racks are alive, yet
 that client's resumes end as *lost*, with `may_return`, where a client that is cut off should hear *unavailable*. An independent tester of the

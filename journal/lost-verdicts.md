@@ -1,5 +1,7 @@
 # When a silent holder may be given up for dead
 
+[The two errors](two-errors.md) have since replaced the roll call, the sample and most of vouching.
+
 **A read says *lost* only about holders that are *presumed dead*: down while no suspicion of any member is being refuted, or suspected
 for 15 s.** An overloaded cluster therefore takes about 20 s over a verdict that a calm one gives in 6.
 

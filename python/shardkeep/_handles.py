@@ -186,7 +186,7 @@ class SessionBase(Generic[B]):
     ) -> B:
         """Yields `(index, bytes)` for every block, in order, and reads ahead.
 
-        It raises Lost at the first lost block; with `skip_lost` it yields None for it and goes on.
+        A block that cannot be read raises Lost or LostForNow; with `skip_lost` it yields None.
         With `copy=False` the blocks are as from `view`, which saves a copy. `timeout` is per block.
         """
         return self._iterator(self, _native.Blocks.ALL, skip_lost, copy, timeout)

@@ -6,7 +6,7 @@
 namespace shardkeep::sim {
 namespace {
 
-using enum Testimony::Says;
+using enum FragmentReport::Says;
 
 TEST(Weigh, CallsARecordLostOnlyIfAllHaveSpokenAndFewerThanKSlotsHaveIt) {
   EXPECT_EQ(weigh({{0, kHas}, {1, kHas}, {2, kNothing}}, 2), Finding::kReadable);

@@ -225,9 +225,9 @@ plant(ReadersDoNotWriteTheMarkBack AWriteThatAReaderFoundOnOneSlotOutlivesThatSl
 
 # R11
 plant(FormerHoldersAreNotAsked KeepsABlockFromBeingCalledLostWhileItCanBringItBack
-  core/stripe/sources.cc [[asking == Asking::kFormerHoldersToo &&]] [[false &&]])
+  core/stripe/sources.cc [[asking == WhomToAsk::kFormerHoldersToo &&]] [[false &&]])
 plant(SilenceIsProof ASilentNodeSpoilsTheProofThoughItsSlotWouldNotHelp core/session/read/loss_proof.cc
-  [[std::ranges::all_of(testimonies, is_definite)]] [[true]])
+  [[std::ranges::all_of(reports, is_definite)]] [[true]])
 plant(ARebuildIsOverlooked ARebuildThatHasReadTheBlockKeepsItFromBeingCalledLost core/repair/repair.cc
   [[request.get().for_verdict() &&]] [[false &&]])
 plant(AStragglerIsStored APutThatArrivesAfterTheVerdictBringsNothingBack core/holder/holder.cc

@@ -212,16 +212,22 @@ void print_sessions(Client& client, const std::vector<std::string>& names) {
 }
 
 // Reads every block, because nothing else proves that it is readable.
-Result<std::vector<uint32_t>> find_lost_blocks(Client& client, const std::string& name) {
+struct LostBlocks {
+  std::vector<uint32_t> for_good;
+  std::vector<uint32_t> for_now;
+};
+
+Result<LostBlocks> find_lost_blocks(Client& client, const std::string& name) {
   auto session = client.open(name);
   if (!session) return session.error();
-  std::vector<uint32_t> lost;
+  LostBlocks lost;
   BlockStream blocks = session->blocks({.skip_lost = true});
   while (true) {
     const auto next = blocks.next();
     if (!next) return next.error();
     if (!next->has_value()) return lost;
-    if ((*next)->lost) lost.push_back((*next)->info.index);
+    const Block& block = **next;
+    if (block.lost) (block.lost_for_now ? lost.for_now : lost.for_good).push_back(block.info.index);
   }
 }
 
@@ -356,10 +362,16 @@ void run_recover(const ClientOptions& cluster, const std::string& name) {
     throw FatalError(lost.error().code, "it is recovered, but its blocks could not be checked: " +
                                             lost.error().message);
   }
-  if (lost->empty()) {
+  if (lost->for_good.empty() && lost->for_now.empty()) {
     fmt::print("Every block that it has can be read.\n");
-  } else {
-    fmt::print("These blocks are lost, so overwrite or truncate them: {}\n", format_ranges(*lost));
+  }
+  if (!lost->for_good.empty()) {
+    fmt::print("These blocks are lost, so overwrite or truncate them: {}\n",
+               format_ranges(lost->for_good));
+  }
+  if (!lost->for_now.empty()) {
+    fmt::print("These blocks are lost for now, and a read of one says why: {}\n",
+               format_ranges(lost->for_now));
   }
 }
 

@@ -14,9 +14,9 @@ std::vector<Source> sources_of(const wire::SessionView& view, const wire::Extent
 }
 
 std::vector<Source> sources_to_ask(const wire::SessionView& view, const wire::Extent& extent,
-                                   Asking asking) {
+                                   WhomToAsk asking) {
   std::vector<Source> sources = sources_of(view, extent);
-  for (int slot = 0; asking == Asking::kFormerHoldersToo && slot < extent.slots_size(); ++slot) {
+  for (int slot = 0; asking == WhomToAsk::kFormerHoldersToo && slot < extent.slots_size(); ++slot) {
     for (const uint64_t node : extent.slots(slot).former()) {
       sources.push_back({slot, address_of(view, NodeId{node}), NodeId{node}});
     }

@@ -23,9 +23,9 @@ std::vector<Source> sources_of(const wire::SessionView& view, const wire::Extent
 // The nodes that a reader asks for the extent's fragments or headers. Those whose fragments are
 // gone for good are left out. Former holders are worth asking only once the others have lacked
 // something.
-enum class Asking : uint8_t { kHolders, kFormerHoldersToo };
+enum class WhomToAsk : uint8_t { kHolders, kFormerHoldersToo };
 std::vector<Source> sources_to_ask(const wire::SessionView& view, const wire::Extent& extent,
-                                   Asking asking);
+                                   WhomToAsk asking);
 
 // Whether a node is worth waiting for (R11). It is not if it has failed for a caller that has
 // needed it since `since`, and either the view shows that the other nodes presume it dead as well,

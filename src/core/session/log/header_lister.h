@@ -37,7 +37,7 @@ class HeaderLister {
   // Asks about the records that the log has not seen, except where answers are on their way.
   void ask_for_gaps(const ListingScope& scope);
   // Former holders too are asked, and awaited, from now on.
-  void ask_former_holders_too() { asking_ = Asking::kFormerHoldersToo; }
+  void ask_former_holders_too() { asking_ = WhomToAsk::kFormerHoldersToo; }
   // The holders that may yet close a gap: they have not outlined their records since `since`, or
   // have yet to send a missing one that they offered.
   std::vector<Source> awaited(Time since);
@@ -89,7 +89,7 @@ class HeaderLister {
   Context& context_;
   Log& log_;
   std::map<ExtentId, ExtentState> extents_;
-  Asking asking_ = Asking::kHolders;
+  WhomToAsk asking_ = WhomToAsk::kHolders;
   uint32_t recoveries_ = 0;  // Of the manifest for which outlines were last asked for.
   // When a page last brought news. While pages keep doing so, the others are only queued.
   Time last_progress_{};

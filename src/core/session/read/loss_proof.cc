@@ -9,7 +9,7 @@
 namespace shardkeep {
 namespace {
 
-bool is_definite(const Testimony& one) { return one.says >= Testimony::kHas; }
+bool is_definite(const FragmentReport& one) { return one.says >= FragmentReport::kHas; }
 
 class LossProof : public Operation {
  public:
@@ -32,7 +32,7 @@ class LossProof : public Operation {
     get.set_offset(fragment_size(header.block().size(), static_cast<int>(k_)));
     get.set_verify(true);
     get.set_for_verdict(true);
-    for (const Source& witness : witnesses_) testimonies_.push_back({witness.slot});
+    for (const Source& witness : witnesses_) reports_.push_back({witness.slot});
     tick_after({});
   }
 
@@ -41,7 +41,7 @@ class LossProof : public Operation {
     timer_ = clock_.after(pause, [this, pause] {
       waited_ += pause;
       for (size_t i = 0; i < witnesses_.size(); ++i) {
-        if (!is_definite(testimonies_[i]) && !calls_[i]) ask(i);
+        if (!is_definite(reports_[i]) && !calls_[i]) ask(i);
       }
       tick_after(flow::kPingPeriod);
       end_if_decided();
@@ -54,11 +54,11 @@ class LossProof : public Operation {
     Peer& peer = peers_.at(witness.address, witness.node);
     calls_[i] = peer.call(request_, [this, i](const wire::Reply& reply) {
       const Pending finished = std::move(calls_[i]);
-      testimonies_[i].says = Testimony::kNothing;
-      if (reply.status() == wire::Reply::UNAVAILABLE) testimonies_[i].says = Testimony::kBusy;
-      if (reply.status() == wire::Reply::OK) testimonies_[i].says = Testimony::kHas;
-      if (lacks_the_fragment(reply)) testimonies_[i].says = Testimony::kLacks;
-      has_met_a_rebuild_ |= testimonies_[i].says == Testimony::kBusy;
+      reports_[i].says = FragmentReport::kNothing;
+      if (reply.status() == wire::Reply::UNAVAILABLE) reports_[i].says = FragmentReport::kBusy;
+      if (reply.status() == wire::Reply::OK) reports_[i].says = FragmentReport::kHas;
+      if (lacks_the_fragment(reply)) reports_[i].says = FragmentReport::kLacks;
+      has_met_a_rebuild_ |= reports_[i].says == FragmentReport::kBusy;
       end_if_decided();
     });
   }
@@ -69,11 +69,11 @@ class LossProof : public Operation {
     SlotMask possible;
     bool awaits_one = false, lacks_one = false;
     for (size_t i = 0; i < witnesses_.size(); ++i) {
-      const Testimony& one = testimonies_[i];
-      if (one.says == Testimony::kHas) possible.set(one.slot);
+      const FragmentReport& one = reports_[i];
+      if (one.says == FragmentReport::kHas) possible.set(one.slot);
       if (is_definite(one)) continue;
       const bool is_awaited = may_still_answer(peers_, view_, witnesses_[i], since_);
-      if (one.says == Testimony::kBusy) {
+      if (one.says == FragmentReport::kBusy) {
         if (is_awaited && awaits_rebuilds()) return true;
         lacks_one = true;
         continue;
@@ -86,7 +86,7 @@ class LossProof : public Operation {
   }
 
   void end_if_decided() {
-    const Finding finding = weigh(testimonies_, k_);
+    const Finding finding = weigh(reports_, k_);
     if (finding == Finding::kUnproven && is_worth_waiting()) return;
     // A rebuild that has ended before its node answered may have served a node that answered
     // earlier. So a proof takes a second round, which meets no rebuild.
@@ -103,7 +103,7 @@ class LossProof : public Operation {
   void repeat() {
     is_repeated_ = true;
     for (size_t i = 0; i < witnesses_.size(); ++i) {
-      testimonies_[i].says = Testimony::kNothing;
+      reports_[i].says = FragmentReport::kNothing;
       calls_[i] = nullptr;
     }
     round_began_ = waited_;
@@ -115,7 +115,7 @@ class LossProof : public Operation {
   const wire::SessionView& view_;
   const size_t k_;
   const std::vector<Source> witnesses_;
-  std::vector<Testimony> testimonies_;  // By witness, as are the calls.
+  std::vector<FragmentReport> reports_;  // By witness, as are the calls.
   std::vector<Pending> calls_;
   const Time since_;
   wire::Request request_;
@@ -129,13 +129,13 @@ class LossProof : public Operation {
 
 }  // namespace
 
-Finding weigh(const std::vector<Testimony>& testimonies, size_t k) {
+Finding weigh(const std::vector<FragmentReport>& reports, size_t k) {
   SlotMask held;
-  for (const Testimony& one : testimonies) {
-    if (one.says == Testimony::kHas) held.set(one.slot);
+  for (const FragmentReport& one : reports) {
+    if (one.says == FragmentReport::kHas) held.set(one.slot);
   }
   if (held.count() >= k) return Finding::kReadable;
-  return std::ranges::all_of(testimonies, is_definite) ? Finding::kLost : Finding::kUnproven;
+  return std::ranges::all_of(reports, is_definite) ? Finding::kLost : Finding::kUnproven;
 }
 
 Pending prove_loss(Peers& peers, const wire::SessionView& view, const wire::Extent& extent,

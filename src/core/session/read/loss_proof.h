@@ -11,7 +11,7 @@
 
 namespace shardkeep {
 
-struct Testimony {
+struct FragmentReport {
   enum Says : uint8_t { kNothing, kBusy, kHas, kLacks };
   int slot = 0;
   Says says = kNothing;
@@ -19,7 +19,7 @@ struct Testimony {
 
 enum class Finding : uint8_t { kReadable, kUnproven, kLost };
 
-Finding weigh(const std::vector<Testimony>& testimonies, size_t k);
+Finding weigh(const std::vector<FragmentReport>& reports, size_t k);
 
 // Asks the witnesses about the record, until each has answered or is no longer worth waiting for to
 // a caller that has needed it since `since`. kLost holds only if a later read of the manifest has

@@ -115,7 +115,7 @@ class Reader::Read : public Fetch, Backlog::Call {
     });
   }
 
-  std::vector<Source> sources_for(const Version& version, Asking asking) const {
+  std::vector<Source> sources_for(const Version& version, WhomToAsk asking) const {
     const wire::Extent* extent = find_extent(log_.manifest(), version.extent);
     return extent ? sources_to_ask(log_.view(), *extent, asking) : std::vector<Source>{};
   }
@@ -223,7 +223,7 @@ class Reader::Read : public Fetch, Backlog::Call {
   // What the gather has heard may be out of date, so all are asked once more. That stands between
   // two reads of the manifest, so that no slot can have moved to a node that was not asked.
   void judge() {
-    std::vector<Source> witnesses = sources_for(*version_, Asking::kFormerHoldersToo);
+    std::vector<Source> witnesses = sources_for(*version_, WhomToAsk::kFormerHoldersToo);
     if (is_proven_ && witnesses == witnesses_) return end(lost());
     witnesses_ = std::move(witnesses);
     const wire::Extent* extent = find_extent(log_.manifest(), version_->extent);
@@ -241,7 +241,7 @@ class Reader::Read : public Fetch, Backlog::Call {
           [this] { is_still_wanted() ? end(lost_for_now(why_unproven())) : try_again(); });
     }
     reader_.context_.runtime.counters.add("read.verdicts_disproved");
-    asking_ = Asking::kFormerHoldersToo;
+    asking_ = WhomToAsk::kFormerHoldersToo;
     lacking_.clear();
     step_ = reader_.context_.runtime.clock.after(kRetryHolderAfter, [this] { fetch_again(); });
   }
@@ -358,7 +358,7 @@ class Reader::Read : public Fetch, Backlog::Call {
   bool was_overtaken_ = false;
   bool is_short_ = false;  // The gather has lacked holders.
   std::optional<Version> version_;
-  Asking asking_ = Asking::kHolders;
+  WhomToAsk asking_ = WhomToAsk::kHolders;
   std::vector<Source> sources_;
   LackingHolders lacking_;
   Block block_;
