@@ -8,15 +8,12 @@
 #include "wire/extent.h"
 
 namespace shardkeep::sim {
-namespace {
 
-bool will_erase_its_arena(Cluster& cluster, const Node& node) {
+bool is_given_up(Cluster& cluster, const Node& node) {
   const std::optional<wire::Member> member = cluster.member(node.name());
   return member &&
          (member->node() != raw(node.id()) || (member->forgotten() && !member->displaced()));
 }
-
-}  // namespace
 
 std::string find_way_back(Cluster& cluster, const Log& log, uint32_t index, Duration since) {
   const Version* version = log.certain_version(index);
@@ -25,7 +22,7 @@ std::string find_way_back(Cluster& cluster, const Log& log, uint32_t index, Dura
   SlotMask slots;
   std::string holders;
   for (Node& node : cluster.nodes()) {
-    if (will_erase_its_arena(cluster, node) || !check_label(node.memory())) continue;
+    if (is_given_up(cluster, node) || !check_label(node.memory())) continue;
     scan_entries(node.memory(), [&](auto, const wire::StoredEntry& entry) {
       const wire::StoredFragment& stored = entry.fragment();
       if (entry.extent() != extent->id() || !entry.has_fragment() ||

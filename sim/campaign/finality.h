@@ -10,6 +10,9 @@
 
 namespace shardkeep::sim {
 
+// Whether an operator has forgotten it, or another node has its name.
+bool is_given_up(Cluster& cluster, const Node& node);
+
 // For a block that a call which began at `since` has just called lost. Empty if that is final.
 std::string find_way_back(Cluster& cluster, const Log& log, uint32_t index, Duration since);
 

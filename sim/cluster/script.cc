@@ -116,7 +116,8 @@ wire::Reply ask(Client& client, Node& node, const wire::Request& request) {
 bool forget(Cluster& cluster, const std::vector<Node*>& nodes) {
   wire::Request request;
   for (Node* node : nodes) {
-    if (cluster.member(node->name()).value_or(wire::Member()).forgotten()) continue;
+    const wire::Member member = cluster.member(node->name()).value_or(wire::Member());
+    if (member.forgotten() && !member.displaced()) continue;
     wire::Steer& steer = *request.mutable_steer();
     steer.has_forget() ? steer.add_forget_too(node->name()) : steer.set_forget(node->name());
   }

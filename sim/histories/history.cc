@@ -86,7 +86,7 @@ void History::begin() {
   cluster_.etcd().tap([this](const KvTxn& txn) {
     for (const KvWrite& write : txn.writes) {
       if (write.key.find("/members/") != std::string::npos) {
-        cluster_.world().scheduler().post(0s, [this] { excuse_forgotten_votes(); });
+        cluster_.world().scheduler().post(0s, [this] { excuse_the_forgotten(); });
       }
       for (Session& session : sessions_) {
         if (!write.value && write.key.ends_with("/sessions/" + session.name)) on_deleted(session);

@@ -96,7 +96,7 @@ class History {
 
   // Just after a destructive fault. Whatever can still be read must stay so.
   void excuse(Session& session);
-  void excuse_forgotten_votes();  // After a member's record has changed.
+  void excuse_the_forgotten();  // After a member's record has changed.
   void check_that_nothing_is_destroyed();
   void judge_error(Session& session, const char* call, const Error& error, Duration began,
                    std::optional<uint32_t> index);

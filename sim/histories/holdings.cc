@@ -6,6 +6,7 @@
 #include "coding/checksum.h"
 #include "core/paxos/mark.h"
 #include "core/store/format.h"
+#include "sim/campaign/finality.h"
 #include "wire/extent.h"
 
 namespace shardkeep::sim::histories {
@@ -19,7 +20,7 @@ Holdings::Holdings(Cluster& cluster, const wire::Manifest& manifest,
   std::map<uint64_t, wire::Mark> marks;
   std::map<uint64_t, int> voters;
   for (Node& node : cluster.nodes()) {
-    if (!counts(node) || !check_label(node.memory())) continue;
+    if (!counts(node) || is_given_up(cluster, node) || !check_label(node.memory())) continue;
     const bool is_forgotten = cluster.member(node.name()).value_or(wire::Member()).forgotten();
     scan_entries(node.memory(), [&](auto, const wire::StoredEntry& entry) {
       if (!extents.contains(entry.extent())) return;

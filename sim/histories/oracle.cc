@@ -51,14 +51,18 @@ void History::excuse(Session& session) {
     session.blocks[i].excused = margin_of(held, session, i) < 0;
 }
 
-void History::excuse_forgotten_votes() {
+void History::excuse_the_forgotten() {
   const auto is_forgotten = [&](const Node& node) {
     return cluster_.member(node.name()).value_or(wire::Member()).forgotten();
   };
   const auto forgotten = std::ranges::count_if(cluster_.nodes(), is_forgotten);
   if (std::exchange(forgotten_, forgotten) >= forgotten) return;
   for (Session& session : sessions_) {
-    if (session.manifest) session.end_excused |= on_all_nodes(session).least_spare_votes < 0;
+    if (!session.manifest) continue;
+    const Holdings held = on_all_nodes(session);
+    session.end_excused |= held.least_spare_votes < 0;
+    for (uint32_t i = 0; i < session.blocks.size(); ++i)
+      session.blocks[i].excused |= margin_of(held, session, i) < 0;
   }
 }
 

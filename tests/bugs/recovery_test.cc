@@ -91,6 +91,8 @@ TEST(EndedSuccessor, LosesNoWriteIfItIsSealedAfterAll) {
   ASSERT_TRUE(s.until_rolled_to(1));
 
   // Nobody has taken over, so the owner is not told that (W242), and no restore is blamed.
+  // It reads first. A write might reserve a successor, and the end would then be lost only for now.
+  EXPECT_EQ(a.read(1).outcome(), "lost");
   EXPECT_EQ(a.append("a2").outcome(), "lost");
   const Result<ScriptedSession> resumed = s.resume("b").wait();
   ASSERT_TRUE(resumed.is(ErrorCode::kLost));

@@ -38,7 +38,7 @@ TEST_F(Deletion, FencesTheOwnerIfHalfOfItsNodesWereSilentAndReturn) {
 
 TEST_F(Deletion, WaitsWhileOnlyItsCallerCannotReachTheNodes) {
   GatePtr apart = s.network().cut({&s.client("operator").host()}, hosts_of(holders));
-  EXPECT_EQ(remove().outcome(), "in_doubt");
+  EXPECT_EQ(remove().outcome(), "lost_for_now");
   EXPECT_TRUE(s.manifest(kName));
   apart->drop();
   apart.reset();

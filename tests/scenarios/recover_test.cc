@@ -433,7 +433,7 @@ TEST(Recover, WaitsUntilSilentNodesAreForgottenAndLostBlocksCanThenBeOverwritten
   ASSERT_TRUE(forget_all_that_are_down(s));
   EXPECT_TRUE((*recover(s)).was_lost);
   ScriptedSession b = *s.resume("b");
-  EXPECT_THAT(b.blocks(), ElementsAre("<lost_for_now>"));
+  EXPECT_THAT(b.blocks(), ElementsAre("<lost>"));
   EXPECT_TRUE(b.write(0, "again").ok());
   EXPECT_THAT(b.blocks(), ElementsAre("again"));
 }
