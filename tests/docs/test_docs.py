@@ -121,7 +121,7 @@ def test_the_reference_has_every_error_with_its_names_and_its_exit_code():
     expected = {
         (re.sub(r"\B([A-Z])", r"_\1", name).lower(), f"k{name}", name, number)
         for name, number in exit_codes
-        if f"class {name}(Error" in python
+        if re.search(rf"^class {name}\((Error|_Loss)", python, re.MULTILINE)
     }
     page = (DOCS / "reference/errors.md").read_text()
     assert (

@@ -256,7 +256,7 @@ class Reader::Read : public Fetch, Backlog::Call {
     }
     const std::string why = "too few of the nodes that hold or held it answer";
     return down.empty() ? why
-                        : fmt::format("{}, and these are down: {}", why, fmt::join(down, " "));
+                        : fmt::format("{}, and these seem down: {}", why, fmt::join(down, " "));
   }
 
   void fetch_again() {
