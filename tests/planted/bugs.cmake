@@ -242,13 +242,8 @@ plant(AHoldersSilencesAddUp AHolderThatAnswersNowAndThenIsNotGivenUpThoughTheOth
   core/flow/peers.cc [[forget_silence();
   waiting_since_ =]] [[waiting_since_ =]])
 plant(FailedRoundsMeanALostEnd AResumerThatIsPausedAgainAndAgainDoesNotCallTheSessionLost
-<<<<<<< HEAD
   core/session/log/log_end.cc [[!may_still_answer(context_.peers, view_, source, last_answered_)]] [[true]])
-plant(FalseAlarmsTeachNothing NoSilentHolderIsGivenUpWhileSuspicionsOfOthersKeepProvingWrong
-=======
-  core/session/log/log_end.cc [[if (most_have_failed())]] [[if (true)]])
 plant(FalseAlarmsTeachNothing NoSilentHolderIsGivenUpEarlyWhileSuspicionsOfOthersKeepProvingWrong
->>>>>>> 436cace3 (Keep vouching, which real flooded links need, but only as far as ten seconds)
   core/catalog/member_list.cc [[last_false_alarm_ = clock_.now();]] [[{}]])
 plant(AVouchCountsForNothing AHolderThatAnswersOnlyAnotherClientIsGivenItsTenSeconds
   core/catalog/member_list.cc [[if (rumour.vouches() > 0) peer.vouched_at = clock_.now();]] [[]])
