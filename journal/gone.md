@@ -50,6 +50,10 @@ other seven, and the mark then reaches an eighth. Its write was acknowledged aft
 session. So it ends the votes only on proof: no majority can form, or a ballot cannot be outbid. With seven of 14 slots silent it could
 fence safely, but a deletion that then died would leave the session lost, so it names the nodes instead.
 
+**A mistake on the way.** The first version counted the slots that were gone when the manifest's read came back, although rounds go on
+meanwhile. Slots that were freed after a roll could then make a session pass for *lost*. It was found by listing the facts for the pure
+function of the verdict, and not by 2,000 seeds. Only slots that were gone before the read count now.
+
 ## For disks
 
 Revival can call the same hearing and ruling. `Testimony::ended` is the set of slots whose memory is known to be whole, so a disk with a

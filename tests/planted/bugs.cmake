@@ -56,7 +56,8 @@ plant(ANodeAnswersInAnothersPlace histories core/server/server.cc
 plant(AnyIncarnationVotes campaign core/holder/holder.cc
   [[  if (holding->state.incarnation() != self_.incarnation() ||]] [[  if (false &&]])
 plant(AVoteOutlivesARestore RecoversASessionWithTheWritesAfterTheSnapshotAndRestartsNoProcess
-  core/server/server.cc [[witness_.renew(runtime_.random.id<Incarnation>());]] [[]])
+  core/server/server.cc [[roles_.reset();
+  witness_.renew(runtime_.random.id<Incarnation>());]] [[roles_.reset();]])
 plant(AManifestFromASnapshotIsServed NamesTheNodesForWhichASessionWaitsAndGoesOnOnceTheyStartOrAreForgotten
   core/catalog/manifests.cc
   [[epoch_of(*read->manifest) != epoch) return]] [[epoch_of(*read->manifest) > epoch) return]])
@@ -115,7 +116,7 @@ plant(ASealTakesAnySuccessor ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsP
   [[std::ranges::find(successors, roll.successor(), &wire::Extent::id)]] [[successors.begin()]])
 plant(AResumerWaitsForTheSeal EverybodyGoesOnInTheSuccessorWhileEtcdCannotRecordTheRoll
   core/session/log/log_end.cc
-  [[context_.trusts_marks && ]] [[false && ]])
+  [[if (context_.trusts_marks && ]] [[if (false && ]])
 plant(AWriteWaitsForTheReservation campaign core/session/write/roller.cc
   [[[this] { is_checking_ = false; });]] [[nullptr);]])
 plant(TheOwnerRollsWithoutClosing campaign core/session/write/owner.cc
@@ -173,13 +174,13 @@ plant(ASlotVotesAfterItHasTestified CannotCompleteAMajorityAfterTheyHaveTestifie
   core/holder/holder.cc [[vote.set_ended(true);]] [[]])
 plant(ADeletionWithoutAMarkFencesNobody FencesAnOwnerInASuccessorThatEtcdHasOnlyReserved
   core/session/delete.cc [[return end_votes();]] [[return erase();]])
-plant(ARecoveryDoesNotWaitForSilentSlots AreWaitedForByARecovery core/paxos/testimony.cc
+plant(ARecoveryDoesNotWaitForSilentSlots DecidesARecovery core/paxos/testimony.cc
   [[if (open.silent.any()) return {Kind::kAwait, 0};]] [[]])
 plant(AForgottenNodeKeepsItsVotes JoinAgainButNeverVoteInTheirOldSlots core/catalog/membership.cc
   [[if (renew_) own_]] [[if (false) own_]])
 plant(ANodeVotesBeforeItKnowsThatItWasNotForgotten AreNotVouchedForByMembersThatHaveOnlyHailedThem
-  core/server/admission.cc [[(membership_.has_registered() || is_vouched_for_) &&]] [[]])
-plant(ANodeThatOnlyEtcdHearsIsForgotten DoNotIncludeOneThatOnlyEtcdHears core/server/admission.cc
+  core/server/admission.cc [[return !is_waiting() &&]] [[return]])
+plant(ANodeThatOnlyEtcdHearsIsForgotten DoNotIncludeOneThatOnlyEtcdHears core/catalog/forget.cc
   [[if (items && items->front().value)]] [[if (false)]])
 
 # R9
@@ -379,7 +380,7 @@ plant(AnyChangeOfTheManifestEndsALook IsRepairedWhileItsOwnerKeepsChangingTheMan
 # Sessions with no holder
 plant(NobodyReportsASessionWithNoHolder campaign core/repair/repair.cc [[orphans_.report(report);]] [[]])
 plant(ASessionWithNoHolderNeverExpires campaign core/repair/detect/orphan_sweeper.cc
-  [[met_a_ttl_ |= ttl.has_value();]] [[]])
+  [[if (!ttl || (suspect]] [[if (true || (suspect]])
 plant(AStewardTakesTheTtlFromItsManifest AStewardWhoseManifestIsStaleGoesByTheMark
   core/repair/steward/repair_pass.cc [[ttl = time_to_live(scan_->view().manifest(), scan_->mark());]]
   [[ttl = time_to_live(scan_->view().manifest());]])

@@ -38,7 +38,7 @@ Ruling rule_on_recovery(const Testimonies& all) {
   if (next != 0 && continues(all[next].highest, mark)) return {Kind::kFollow, next, true};
 
   if (open.silent.any()) return {Kind::kAwait, 0};
-  if (all[next].silent.any()) return {Kind::kAwait, next};
+  if (next != 0 && all[next].silent.any()) return {Kind::kAwait, next};
   if (const size_t other = beyond_fencing(all)) return {Kind::kAwait, other};
 
   // A deletion that fewer slots remember may have failed, and the session been used since.
