@@ -40,3 +40,13 @@ They were reasoned, except where a figure is given.
 ## Tests
 
 `OneVersion`, `Holds`, tests/bugs/processes/test_reads_beside_a_busy_owner.py, and the oracle, which demands one state for all blocks of each stream.
+
+## An owner's stream that is opened before it is read
+
+The audit found a hole in the first version. An owner's stream chose its blocks when it was opened, and took its snapshot at the
+first confirmation. With an append and an overwrite in between, it gave the old length with the new bytes, and after a truncation
+it said *not found*. The simulator missed it, since its workload asks for the first block at once.
+
+The stream now takes the snapshot where it chooses. An owner's table has only acknowledged records, so that is a state which
+existed, and the confirmation still shows that the owner was not fenced. Choosing again after the confirmation would have
+wasted the reads that start beside it. `OneVersion.IsOneThatExistedIfWritesComeBeforeTheFirstBlockIsAskedFor` failed before.

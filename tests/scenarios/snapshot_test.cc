@@ -89,6 +89,26 @@ TEST_P(OneVersion, OutlastsATruncationAndNewBlocksInItsPlace) {
   EXPECT_EQ(stream.rest(), kRest);
 }
 
+TEST_P(OneVersion, IsOneThatExistedIfWritesComeBeforeTheFirstBlockIsAskedFor) {
+  Scenario s;
+  ScriptedSession owner = with_six_blocks(s);
+  const ScriptedSession reader = reader_of(s, owner);
+  TextStream before_an_append(s, reader);
+  ASSERT_TRUE(owner.append("6").ok());
+  ASSERT_TRUE(owner.write(0, "new").ok());
+  s.wait(5s);
+  EXPECT_THAT(before_an_append.rest(),
+              testing::AnyOf(ElementsAre("0", "1", "2", "3", "4", "5", "<end>"),
+                             ElementsAre("new", "1", "2", "3", "4", "5", "6", "<end>")));
+
+  TextStream before_a_truncation(s, reader);
+  ASSERT_TRUE(owner.truncate(1).ok());
+  s.wait(5s);
+  EXPECT_THAT(before_a_truncation.rest(),
+              testing::AnyOf(ElementsAre("new", "1", "2", "3", "4", "5", "6", "<end>"),
+                             ElementsAre("new", "<end>")));
+}
+
 TEST_P(OneVersion, IsRefusedAndNotCalledLostIfNoNodeHasHeldIt) {
   Scenario s;
   ScriptedSession owner = with_six_blocks(s);

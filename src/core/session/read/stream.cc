@@ -17,6 +17,8 @@ Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions opt
       on_version_(std::move(on_version)),
       snapshot_(context, reader),
       chosen_below_(options_.first) {
+  // The version must be the one from which the blocks are chosen.
+  if (table_ == TableState::kCurrent) snapshot_.take();
   if (table_ != TableState::kStale) choose();
 }
 
@@ -52,7 +54,7 @@ void Stream::on_headers() {
 void Stream::on_listing_ended(const Status& outcome) {
   if (!outcome) return fail(outcome.error());
   // No write has come between, so this is the same version, now without the listing's gaps.
-  if (table_ == TableState::kListing && snapshot_.log_end() && !error_) snapshot_.take();
+  if (table_ == TableState::kListing && !error_) snapshot_.take();
   table_ = TableState::kCurrent;
   on_headers();
 }
