@@ -127,6 +127,7 @@ TEST_F(Restore, LeavesASessionLostOfWhichNothingIsLeft) {
   s.wait(1min);
   EXPECT_THAT(restore_etcd(s, backup).lost, ElementsAre(kName));
   EXPECT_TRUE(s.resume("b").wait().is(ErrorCode::kLost));
+  EXPECT_THAT((*accept_restore(s)).lost, ElementsAre(kName));
 }
 
 TEST_F(Restore, NamesTheNodesForWhichASessionWaitsAndGoesOnOnceTheyStartOrAreForgotten) {
@@ -250,6 +251,25 @@ TEST_F(RestoreAfterRolls, FollowsEveryRollThatEtcdHasForgotten) {
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
+// Its application might erase a session that it is told is lost.
+TEST_F(RestoreAfterRolls, FencesHandlesThatAreFurtherOnThanWhatWasFound) {
+  ScriptedSession a = s.create("a");
+  append(a, 3);
+  backup = s.etcd().keys().revision();
+  const ExtentId open{open_extent(*s.manifest(kName)).id()};
+  for (int i = 0; i < 12; ++i, s.wait(1s)) ASSERT_TRUE(a.write(2, "again").ok());
+  s.wait(1min);
+  ASSERT_FALSE(find_extent(*s.manifest(kName), open));
+  ScriptedSession reader = *s.open("r");
+  const uint64_t position = s.position();
+  roll_etcd_back(s, backup);
+  ASSERT_THAT((*accept_restore(s)).cut_short, ElementsAre(kName));
+  ASSERT_LT(s.position(), position);
+  EXPECT_EQ(a.append("late").outcome(), "fenced");
+  EXPECT_THAT(reader.blocks(), ElementsAre("<fenced>"));
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "a1"));
+}
+
 // A tenant can write any mark.
 TEST_F(RestoreAfterRolls, FollowsNoMarkIntoAnotherSessionsExtent) {
   create_and_back_up().close();
@@ -304,6 +324,7 @@ TEST_F(RestoreWithoutNewerNodes, FindsTheirWritesOnceTheyHaveStarted) {
 TEST_F(RestoreWithoutNewerNodes, GivesThoseUpOnlyOnTheOperatorsWordAndSaysSo) {
   EXPECT_THAT((*accept_restore(s, {.without_newer_nodes = true})).cut_short, ElementsAre(kName));
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0"));
+  EXPECT_THAT((*accept_restore(s)).cut_short, ElementsAre(kName)) << "a later run lists it too";
 }
 
 // What release 0.2.0 left in the arenas when it was told to trust a restored etcd.

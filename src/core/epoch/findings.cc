@@ -1,5 +1,7 @@
 #include "core/epoch/findings.h"
 
+#include <utility>
+
 #include "core/holder/drop_notes.h"
 #include "core/paxos/mark.h"
 #include "core/paxos/roll.h"
@@ -64,5 +66,10 @@ std::optional<wire::Manifest> Findings::rolled() const {
 }
 
 bool Findings::is_certain() const { return witnesses_ >= majority_of(open_extent(manifest_)); }
+
+bool Findings::is_within_tolerance() const {
+  const wire::Extent& open = open_extent(manifest_);
+  return is_certain() && std::cmp_less_equal(open.slots_size() - witnesses_, open.code().bulk_parity());
+}
 
 }  // namespace shardkeep::epoch

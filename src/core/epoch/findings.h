@@ -30,6 +30,8 @@ class Findings {
   bool has_records() const { return has_records_; }
   // Whether a majority of the slots remember the extent, so that no chosen mark is above this one.
   bool is_certain() const;
+  // Whether so few of them do not that no block can be lost for that.
+  bool is_within_tolerance() const;
 
  private:
   wire::Manifest manifest_;

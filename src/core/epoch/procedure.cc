@@ -132,10 +132,8 @@ class Procedure : public Operation {
     if (found.is(ErrorCode::kInvalid)) result_.unreadable[name] = found.error().message;
     if (found.is(ErrorCode::kInvalid) || found.is(ErrorCode::kNotFound)) return settle(name);
     if (!found) return put_off(name, found.error().message);
-    if (found->state() == Retraced::AWAITS_RECOVERY) {
-      if (found->is_cut_short()) result_.cut_short.insert(name);
-      return recover(name);
-    }
+    if (found->is_cut_short()) result_.cut_short.insert(name);
+    if (found->state() == Retraced::AWAITS_RECOVERY) return recover(name);
     if (found->state() == Retraced::NOTHING_LEFT) result_.lost.insert(name);
     if (found->state() != Retraced::AWAITS_NODES) return settle(name);
     result_.silent_members.insert(found->silent_members().begin(), found->silent_members().end());

@@ -23,6 +23,7 @@ struct Acceptance {
   uint64_t epoch = 0;
   bool has_begun_it = false;
   uint64_t recovered = 0;
+  // These three include what earlier runs have found in this epoch.
   std::set<std::string> cut_short;  // Recovered sessions whose end could not be confirmed.
   std::set<std::string> lost;       // Nothing is left of these.
   std::map<std::string, std::string> unreadable;  // With why. Their manifests are damaged, say.

@@ -14,9 +14,16 @@ namespace {
 
 using wire::Retraced;
 
-Retraced in_state(Retraced::State state) {
+// Of a manifest in the present epoch.
+Retraced state_of(const wire::Manifest& manifest) {
   Retraced retraced;
-  retraced.set_state(state);
+  if (manifest.retraced_in() == 0) return retraced;
+  if (manifest.vanished_at() == manifest.recoveries()) {
+    retraced.set_state(Retraced::NOTHING_LEFT);
+    return retraced;
+  }
+  retraced.set_state(awaits_recovery(manifest) ? Retraced::AWAITS_RECOVERY : Retraced::USABLE);
+  retraced.set_is_cut_short(manifest.was_cut_short());
   return retraced;
 }
 
@@ -89,9 +96,9 @@ class Retracing : public Operation {
   }
 
   // A node that joined after the snapshot is no member until it has started, so nobody can forget
-  // it. It may have the only trace of the session's later records.
+  // it. The session's later blocks may need it.
   bool lacks_newer_nodes() const {
-    if (!found_ || asked_->is_certain() || request_.without_newer_nodes()) return false;
+    if (!found_ || asked_->is_within_tolerance() || request_.without_newer_nodes()) return false;
     std::set<NodeId> unknown;
     for (const wire::Slot& slot : found_->mark().successor().extent().slots()) {
       unknown.insert(NodeId{slot.holder().node()});
@@ -101,7 +108,8 @@ class Retracing : public Operation {
   }
 
   void put_off() {
-    Retraced retraced = in_state(Retraced::AWAITS_NODES);
+    Retraced retraced;
+    retraced.set_state(Retraced::AWAITS_NODES);
     for (const auto& [name, known] : membership_.member_list().by_name()) {
       if (unheard_.contains(known.id())) retraced.add_silent_members(name);
     }
@@ -120,18 +128,16 @@ class Retracing : public Operation {
     manifest.set_recoveries(std::max(manifest.recoveries() + 1, least_recoveries_in(epoch)));
     manifest.clear_recoveries_were_exact();
     manifest.mutable_extents()->rbegin()->set_epoch(is_anything_left ? 0 : epoch);
-    Retraced retraced =
-        in_state(is_anything_left ? Retraced::AWAITS_RECOVERY : Retraced::NOTHING_LEFT);
-    retraced.set_is_cut_short(!is_the_end || !found_->is_certain());
-    step_ = manifests_.carry_over(read_, std::move(manifest), [=, this](const auto& outcome) {
-      if (!outcome) return end(outcome.error());
-      outcome->applied ? end(retraced) : end_as_found(outcome->now);
+    manifest.set_was_cut_short(!is_the_end || !found_->is_certain());
+    manifest.set_vanished_at(is_anything_left ? 0 : manifest.recoveries());
+    step_ = manifests_.carry_over(read_, std::move(manifest), [this](const auto& outcome) {
+      outcome ? end_as_found(outcome->now) : end(outcome.error());
     });
   }
 
   void end_as_found(const ManifestRead& read) {
     if (!read.manifest) return end(Error{ErrorCode::kNotFound, "there is no session of that name"});
-    end(in_state(awaits_recovery(*read.manifest) ? Retraced::AWAITS_RECOVERY : Retraced::USABLE));
+    end(state_of(*read.manifest));
   }
 
   void end(Result<Retraced> result) {
