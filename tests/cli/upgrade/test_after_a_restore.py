@@ -1,0 +1,60 @@
+"""The last release has been through a restore of etcd by its own procedure, and is then upgraded."""
+
+import shutil
+import signal
+import subprocess
+
+from test_upgrade import OLD, program_of, upgrade
+
+
+def restore_etcd(shell, member, snapshot, token):
+    shell.stop(member, signal.SIGKILL)
+    flags = {word.split("=")[0]: word for word in member["command"]}
+    shutil.rmtree(flags["--data-dir"].split("=", 1)[1])
+    same = ("--name", "--data-dir", "--initial-cluster", "--initial-advertise-peer-urls")
+    words = ["snapshot", "restore", snapshot, f"--initial-cluster-token={token}"]
+    tool = shutil.which("etcdutl") or "etcdctl"
+    subprocess.run([tool, *words, *(flags[f] for f in same)], check=True, capture_output=True)
+    member["pid"] = shell.start_other(*member["command"]).pid
+
+
+def take_snapshot(shell, member, name):
+    command = ["etcdctl", f"--endpoints={member['address']}", "snapshot", "save", shell.home / name]
+    subprocess.run(command, check=True, capture_output=True)
+    return shell.home / name
+
+
+def roll(shell, node):
+    """It comes back as a new incarnation, and is ready once its sessions have rolled."""
+    shell.power_off([node])
+    shell.start_nodes([node])
+
+
+def test_sessions_stay_as_that_restore_left_them_and_outlast_the_next(shell):
+    shell.program = program_of(OLD)
+    cluster = shell.up_small()
+    nodes, (member,) = cluster["nodes"], cluster["etcd"]
+    shell.run("put", "rolled", "-", "--critical", stdin=b"a")
+    first = take_snapshot(shell, member, "first")
+    roll(shell, nodes[0])
+    shell.run("put", "rolled", "-", "--critical", stdin=b"b")
+    restore_etcd(shell, member, first, "first")
+    shell.stop_all(nodes)
+    shell.launch(nodes, "--trust-catalog")
+    shell.until_ready(nodes)
+    shell.run("put", "later", "-", "--critical", stdin=b"c")
+    shell.run("get", "rolled", code=5)
+
+    upgrade(shell, nodes)
+    shell.env["SHARDKEEP_CLUSTER"] = "shardkeep"
+    shell.run("get", "rolled", code=5)
+    shell.run("recover", "rolled")
+    assert shell.run("get", "rolled") == b"a"
+    assert shell.run("get", "later") == b"c"
+
+    second = take_snapshot(shell, member, "second")
+    roll(shell, nodes[1])
+    shell.run("put", "later", "-", "--critical", stdin=b"d")
+    restore_etcd(shell, member, second, "second")
+    assert b"Sessions recovered: 2. Lost: 0." in shell.run("accept-restore")
+    assert shell.run("get", "later") == b"cd"
