@@ -100,6 +100,7 @@ async def open_whole_unless_listed(
         return
     for op in ("open", "resume"):
         if handle := await client.acquire(op, name, ok("restore")):
+            assert handle.session.recovered.writes_may_be_missing
             await handle.scan(expect=ok("restore"))
     if handle:
         await handle.put(cluster.rng, 1000, expect=ok("restore"))

@@ -51,9 +51,18 @@ a tenant's quota counts slots.
 It now stays until its note is taken (`ForgottenDrop.NorIfTheSessionRolledBeforeTheyHeardOfIt`). A stub can then outlive a restore that has undone its history, so it passes
 on only positions that the present manifest lacks.
 
+## Two holes in the first version
+
+Both were found by reading it again.
+
+- A handle that was further on than the recovered session took etcd for lagging, and answered *lost* for a session that was usable. It is
+  now fenced (`RestoreAfterRolls.FencesHandlesThatAreFurtherOnThanWhatWasFound`).
+- Only the reply to the request that had retraced a session said that it was cut short. A hedged request or an interrupted command lost that
+  news, so the manifest now keeps it.
+
 ## What 0.2.0 left behind
 
-Its files `forced` and `members` are ignored. A vote that it had marked as closed before a restore counts as ended, which is read from the vote and rewrites nothing
+Its file `forced` is ignored. A vote that it had marked as closed before a restore counts as ended, which is read from the vote and rewrites nothing
 ([L27](bug-L27-restore-of-full-nodes.md)). A node that was still waiting for its survey starts with the alarm. `RestoredByTheLastRelease.*` has the three cases.
 
 ## Costs

@@ -69,7 +69,8 @@ bool Findings::is_certain() const { return witnesses_ >= majority_of(open_extent
 
 bool Findings::is_within_tolerance() const {
   const wire::Extent& open = open_extent(manifest_);
-  return is_certain() && std::cmp_less_equal(open.slots_size() - witnesses_, open.code().bulk_parity());
+  return is_certain() &&
+         std::cmp_less_equal(open.slots_size() - witnesses_, open.code().bulk_parity());
 }
 
 }  // namespace shardkeep::epoch

@@ -23,4 +23,6 @@ def test_a_drain_ends_after_a_restore_and_a_recovery(rolls):
         site.start(3)
         site.run("drain", "node-1")
         until(lambda: "node-1: empty" in site.status() or time.sleep(2), 200)
-        assert site.connect().resume("s").read(0) == b"a"
+        session = site.connect().resume("s")
+        assert session.read(0) == b"a"
+        assert session.recovered.writes_may_be_missing

@@ -343,8 +343,10 @@ class FindLogEnd : public Operation {
           if (!refreshed) return end(refreshed.error());
           wire::SessionView& view = refreshed->view;
           const wire::Extent& open = open_extent(view.manifest());
-          // etcd may not have recorded yet the roll that led to this extent.
-          const bool is_behind = open.position() < slots_->extent().position();
+          // etcd may not have recorded yet the roll that led to this extent. But it never will if
+          // it has been restored, and has recovered the session at an earlier one.
+          const bool is_behind = open.position() < slots_->extent().position() &&
+                                 view.manifest().recoveries() <= view_.manifest().recoveries();
           if (!is_behind && open.id() != slots_->extent().id()) return move_to(std::move(view));
           if (refreshed->freshness == Freshness::kMaybeStale) {
             return reload(if_same, view.revision());
