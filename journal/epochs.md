@@ -51,14 +51,15 @@ a tenant's quota counts slots.
 It now stays until its note is taken (`ForgottenDrop.NorIfTheSessionRolledBeforeTheyHeardOfIt`). A stub can then outlive a restore that has undone its history, so it passes
 on only positions that the present manifest lacks.
 
-## Two holes in the first version
+## Holes in the first version
 
-Both were found by reading it again.
+The first two were found by reading it again, and the last by random history 2011.
 
 - A handle that was further on than the recovered session took etcd for lagging, and answered *lost* for a session that was usable. It is
   now fenced (`RestoreAfterRolls.FencesHandlesThatAreFurtherOnThanWhatWasFound`).
 - Only the reply to the request that had retraced a session said that it was cut short. A hedged request or an interrupted command lost that
   news, so the manifest now keeps it.
+- The retracing waited for ever for the holder of a vacant slot (`RestoreAfterADrain.*`).
 
 ## What 0.2.0 left behind
 

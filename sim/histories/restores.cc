@@ -99,7 +99,9 @@ void History::accept_restore(int era, uint64_t epoch_of_the_snapshot, Duration t
                                .without_newer_nodes = last_destruction_ >= taken_at};
   for (Node& node : cluster_.nodes()) options.seeds.push_back(node.host().address);
   cluster_.client("restorer").accept_restore(options, [=, this](const auto& accepted) {
-    say("accept-restore: {}, {} left", outcome(accepted), accepted ? accepted->left.size() : 0);
+    say("accept-restore: {}", outcome(accepted));
+    for (const auto& [name, why] : accepted ? accepted->left : epoch::Acceptance().left)
+      say("{} is left: {}", name, why);
     if (accepted && accepted->left.empty() && accepted->epoch != epoch_of_the_snapshot) {
       for (const Session& session : sessions_) {
         if (session.is_restored) fail("wrong", "{} is left out of the procedure", session.name);

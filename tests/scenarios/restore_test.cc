@@ -236,6 +236,22 @@ TEST_F(Restore, CreatesNoSessionOnSlotsThatAgreedBeforeIt) {
   EXPECT_EQ(s.resume("b").outcome(), created.ok() ? "ok" : "not_found");
 }
 
+// A drain of one rack in four leaves a slot of the sealed extent without a holder.
+TEST(RestoreAfterADrain, WaitsForNoNodeInAVacantSlot) {
+  Shape shape{.racks = 4};
+  shape.server.founding.set_tolerance(1);
+  Scenario s(shape);
+  ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
+  Request request;
+  request.mutable_steer()->set_drain(s.nodes()[1].name());
+  ASSERT_EQ(ask(s.client("operator"), s.nodes()[0], request).status(), wire::Reply::OK);
+  s.wait(10min);
+  const wire::Extent sealed = s.manifest(kName)->extents(0);
+  ASSERT_TRUE(std::ranges::any_of(sealed.slots(), is_vacant));
+  EXPECT_EQ(restore_etcd(s, s.etcd().keys().revision()).recovered, 1);
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("a0"));
+}
+
 class RestoreAfterRolls : public Restore {
  protected:
   RestoreAfterRolls() : Restore(with_extents_of(2)) {}

@@ -49,9 +49,8 @@ class Retracing : public Operation {
  private:
   void ask_about(const wire::Manifest& manifest) {
     asked_.emplace(manifest);
-    Departures& departures = manifests_.departures();
-    if (!departures.is_behind(nodes_of(manifest), read_.changed_at)) return ask_its_nodes(manifest);
-    step_ = departures.catch_up([this, manifest] { ask_its_nodes(manifest); });
+    step_ = manifests_.departures().catch_up_with(nodes_of(manifest), read_.changed_at,
+                                                  [this, manifest] { ask_its_nodes(manifest); });
   }
 
   // All that it names, since those of a dropped extent may have the only notes of that.
@@ -61,7 +60,8 @@ class Retracing : public Operation {
     request.mutable_testify()->set_session_id(manifest.id());
     request.mutable_testify()->set_extent(open_extent(manifest).id());
     for (const NodeId node : nodes_of(manifest)) {
-      if (manifests_.departures().has_left(node, read_.changed_at)) continue;
+      const bool is_a_vacancy = node == NodeId{};
+      if (is_a_vacancy || manifests_.departures().has_left(node, read_.changed_at)) continue;
       unheard_.insert(node);
       const KnownMember* known = membership_.find(node);
       if (!known || !known->up) continue;
