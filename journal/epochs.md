@@ -53,13 +53,15 @@ on only positions that the present manifest lacks.
 
 ## Holes in the first version
 
-The first two were found by reading it again, and the last by random history 2011.
+The first two were found by reading it again, and the others by the random histories 2011 and 2575.
 
 - A handle that was further on than the recovered session took etcd for lagging, and answered *lost* for a session that was usable. It is
   now fenced (`RestoreAfterRolls.FencesHandlesThatAreFurtherOnThanWhatWasFound`).
 - Only the reply to the request that had retraced a session said that it was cut short. A hedged request or an interrupted command lost that
   news, so the manifest now keeps it.
 - The retracing waited for ever for the holder of a vacant slot (`RestoreAfterADrain.*`).
+- A look-up that was already waiting for etcd when its gateway noticed the restore returned the manifest of the snapshot
+  (`Restore.AnswersNoLookUpThatWasWaitingWhenItWasNoticed`).
 
 ## What 0.2.0 left behind
 

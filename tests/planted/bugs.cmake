@@ -60,7 +60,7 @@ plant(AVoteOutlivesARestore RecoversASessionWithTheWritesAfterTheSnapshotAndRest
   witness_.renew(runtime_.random.id<Incarnation>());]] [[roles_.reset();]])
 plant(AManifestFromASnapshotIsServed NamesTheNodesForWhichASessionWaitsAndGoesOnOnceTheyStartOrAreForgotten
   core/catalog/manifests.cc
-  [[epoch_of(*read->manifest) != epoch) return]] [[epoch_of(*read->manifest) > epoch) return]])
+  [[ || epoch_of(*read->manifest) != stamp.epoch]] [[]])
 plant(ASessionIsRetracedWithoutItsSilentNodes NamesTheNodesForWhichASessionWaitsAndGoesOnOnceTheyStartOrAreForgotten
   core/epoch/retrace.cc
   [[!unheard_.empty() || lacks_newer_nodes()]] [[lacks_newer_nodes()]])

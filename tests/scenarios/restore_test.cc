@@ -112,6 +112,25 @@ TEST_F(Restore, ServesAndFreesNothingUntilItIsAcceptedSoThatANewerSnapshotCanFol
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
+// The gateway has taken both look-ups before the first answer of etcd tells it of the restore. The
+// slots have yet to notice.
+TEST_F(Restore, AnswersNoLookUpThatWasWaitingWhenItWasNoticed) {
+  create_and_back_up();
+  s.stop_etcd();
+  roll_etcd_back(s, backup);
+  Request request;
+  request.mutable_lookup()->set_session(kName);
+  std::vector<wire::Reply::Status> answers;
+  for (int i = 0; i < 2; ++i) {
+    s.nodes()[0].server().handle(request, {}, [&](const wire::Reply& reply, const Bytes&) {
+      answers.push_back(reply.status());
+    });
+  }
+  s.thaw_etcd();
+  s.wait(10s);
+  EXPECT_THAT(answers, ElementsAre(wire::Reply::UNAVAILABLE, wire::Reply::UNAVAILABLE));
+}
+
 TEST_F(Restore, FreesTheSessionsThatWereCreatedAfterTheSnapshot) {
   backup = s.etcd().keys().revision();
   ASSERT_TRUE(s.create("a").append("a0").ok());

@@ -53,16 +53,19 @@ Error not_recovered_yet() {
           "etcd was restored, and `shardkeep accept-restore` has yet to recover the session"};
 }
 
-Result<ManifestRead> parse(const Catalog::Item& item, uint64_t epoch,
+// A read that was under way when the restore was noticed must not return the snapshot either.
+Result<ManifestRead> parse(const Catalog::Item& item, const CatalogStamp& stamp,
                            ErrorCode if_damaged = ErrorCode::kUnavailable) {
   Result<ManifestRead> read = parse_any(item, if_damaged);
-  if (read && read->manifest && epoch_of(*read->manifest) != epoch) return not_recovered_yet();
+  if (!read || !read->manifest) return read;
+  if (stamp.went_back || epoch_of(*read->manifest) != stamp.epoch) return not_recovered_yet();
   return read;
 }
 
-Result<ManifestRead> parse_one_of_many(const Result<Catalog::Item>& item, uint64_t epoch) {
+Result<ManifestRead> parse_one_of_many(const Result<Catalog::Item>& item,
+                                       const CatalogStamp& stamp) {
   if (!item) return Error{ErrorCode::kLost, item.error().message};
-  return parse(*item, epoch, ErrorCode::kLost);
+  return parse(*item, stamp, ErrorCode::kLost);
 }
 
 }  // namespace
@@ -105,7 +108,7 @@ Manifests::Manifests(Runtime runtime, Transport& transport, Catalog& catalog,
 Pending Manifests::get(std::string_view name, Consistency consistency,
                        Callback<ManifestRead> done) {
   return catalog_.get({key_of(name)}, consistency, [this, done](const auto& items) {
-    done(items ? parse(items->front(), epoch()) : items.error());
+    done(items ? parse(items->front(), catalog_.stamp()) : items.error());
   });
 }
 
@@ -139,7 +142,7 @@ Pending Manifests::get_many(const std::vector<std::string>& names, Consistency c
     if (!items) return done(items.error());
     ManifestReads reads;
     for (const auto& item : *items) {
-      Result<ManifestRead>& read = reads.emplace_back(parse_one_of_many(item, epoch()));
+      Result<ManifestRead>& read = reads.emplace_back(parse_one_of_many(item, catalog_.stamp()));
       if (read && read->manifest && awaits_recovery(*read->manifest)) read = not_recovered_yet();
     }
     done(std::move(reads));
@@ -159,7 +162,7 @@ Pending Manifests::prove(const std::vector<std::string>& names, std::vector<Revi
           const Result<Catalog::Item>& latest =
               !manifest || manifest->value ? manifest : (*items)[2 * i + 1];
           if (latest && latest->changed_at < seen[i]) return done(lost_change(seen[i]));
-          reads.push_back(parse_one_of_many(latest ? manifest : latest, epoch()));
+          reads.push_back(parse_one_of_many(latest ? manifest : latest, catalog_.stamp()));
         }
         done(std::move(reads));
       });
@@ -240,7 +243,7 @@ Pending Manifests::swap(std::string name, std::shared_ptr<Attempt> attempt, Cata
   auto on_outcome = [this, name, attempt, done](const Result<Catalog::Outcome>& outcome) {
     if (!outcome) return done(outcome.error());
     if (attempt->error) return done(*attempt->error);
-    auto now = parse(outcome->item, epoch());
+    auto now = parse(outcome->item, catalog_.stamp());
     if (!now) return done(now.error());
     if (outcome->applied && attempt->is_announced) {
       std::set<NodeId>& nodes = attempt->old_holders;
