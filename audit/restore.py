@@ -121,7 +121,7 @@ async def restore(cluster: Cluster, snapshot: str, *options: str) -> dict[str, s
     kept = ("--name", "--data-dir", "--initial-cluster", "--initial-advertise-peer-urls")
     tool = shutil.which("etcdutl") or "etcdctl"
     words = ["snapshot", "restore", snapshot, *(flags[flag] for flag in kept), *options]
-    subprocess.run([tool, *words], check=True, capture_output=True, timeout=60)
+    await asyncio.to_thread(subprocess.run, [tool, *words], check=True, capture_output=True)
     cluster.start([member])
     printed = await asyncio.to_thread(cluster.ask, "accept-restore")
     return dict(line.split(": ", 1) for line in printed.splitlines() if ": " in line)
