@@ -8,6 +8,7 @@ import asyncio
 import collections
 import contextlib
 import operator
+import threading
 import time
 from typing import Annotated, TypedDict
 
@@ -137,6 +138,34 @@ def test_an_early_answer_goes_to_its_question_or_is_refused(durability, how):
             )
             chat(graph, thread) if how == "stream" else asyncio.run(async_chat(graph, thread))
             assert (shape, graph.get_state(thread).values["log"]) == (shape, ["a=A", "b=B", "c=C"])
+
+
+@pytest.mark.known_bug("W460", "AssertionError.*'b' == 'c'")
+@pytest.mark.parametrize("early", [True, False], ids=["early", "control drained"])
+def test_another_workers_early_answer_goes_to_its_question(early):
+    may_store = threading.Event()
+
+    class Stalled(ShardkeepSaver):
+        def put_writes(self, *arguments, **options):
+            assert may_store.wait(120)
+            super().put_writes(*arguments, **options)
+
+    with Site(racks=9) as site:
+        first = form(Stalled(site.connect(30)), "node")
+        second = form(ShardkeepSaver(site.connect(30)), "node")
+        second.invoke({"log": []}, THREAD)
+        stream = first.stream(Command(resume="A"), THREAD)
+        assert next(stream)["__interrupt__"][0].value == "b"
+        if not early:
+            may_store.set()
+            list(stream)
+        try:
+            (asked,) = second.invoke(Command(resume="B"), THREAD)["__interrupt__"]
+        finally:
+            may_store.set()
+            with contextlib.suppress(shardkeep.Fenced):
+                list(stream)
+        assert asked.value == "c"
 
 
 def test_a_run_does_not_return_a_question_that_its_subgraph_failed_to_store(monkeypatch):
