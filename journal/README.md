@@ -77,6 +77,7 @@ finished experiments that have been removed since.
 ## Testing and measuring
 
 - [bugs](bugs.md): what the fault tests found, each with its regression test.
+- [ci](ci.md): stages side by side, with priorities in place of fixed cores.
 - [campaigns](campaigns.md): what a million seeds, the soaks and the audits showed.
 - [simulated-operator](simulated-operator.md): maintenance in the simulator, and the defects that it finds.
 - [model](model.md): what model checking found.
