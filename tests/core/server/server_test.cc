@@ -19,6 +19,9 @@ using wire::Request;
 
 constexpr ClusterId kCluster{0xc1};
 
+// A node that has started serves no slot until it has learned that it was not forgotten (R8).
+constexpr Duration kTimeToBeAdmitted = 20ms;
+
 // What outlives a node's process, and the process if there is one.
 struct Machine {
   NodeIdentity identity;
@@ -188,6 +191,7 @@ TEST_F(ServerTest, WithoutItsWitnessItServesItsFragmentsAndHasNoVote) {
   crash();
   first().witness = {};
   start();
+  world_.run_for(kTimeToBeAdmitted);
   EXPECT_TRUE(serves_the_fragment());
   EXPECT_EQ(vote(), Reply::WRONG_INCARNATION);
 }
@@ -245,6 +249,7 @@ TEST_F(ServerTest, WithoutAQuorumItStopsStartsAndKeepsItsVote) {
   for (const bool cleanly : {true, false}) {
     cleanly ? stop() : crash();
     start();
+    world_.run_for(kTimeToBeAdmitted);
     EXPECT_TRUE(serves_the_fragment());
     EXPECT_EQ(vote(), Reply::OK);
   }

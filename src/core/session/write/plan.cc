@@ -99,7 +99,7 @@ Status WritePlanner::check_name(const std::string& name, uint32_t index) const {
                            "name, such as block {}: wait for its nodes, or first truncate those "
                            "blocks or overwrite them without a name",
                            name, hidden.front()),
-               hidden, true};
+               hidden};
 }
 
 Result<std::optional<Plan>> WritePlanner::plan(const Change& change) const {
