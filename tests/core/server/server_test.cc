@@ -19,9 +19,6 @@ using wire::Request;
 
 constexpr ClusterId kCluster{0xc1};
 
-// A node that has started serves no slot until it has learned that it was not forgotten (R8).
-constexpr Duration kTimeToBeAdmitted = 20ms;
-
 // What outlives a node's process, and the process if there is one.
 struct Machine {
   NodeIdentity identity;
@@ -139,23 +136,27 @@ class ServerTest : public testing::Test {
       ASSERT_EQ(ask(request, {}, extent.slots(slot).holder().node() - 1).status(), Reply::OK);
     }
   }
+  // A node that has just started first makes sure that it was not forgotten.
+  Reply ask_once_admitted(const Request& request, const CallBuffers& buffers = {}) {
+    const Duration deadline = world_.now() + 500ms;
+    Reply reply = ask(request, buffers);
+    while (reply.detail().ends_with("not forgotten") && world_.now() < deadline)
+      reply = ask(request, buffers);
+    return reply;
+  }
   bool serves_the_fragment() {
     Request request;
     *request.mutable_get()->mutable_slot() = slot_;
     request.mutable_get()->set_length(fragment_.size());
     std::vector<std::byte> bytes(fragment_.size());
-    return ask(request, {.receive_buffer = bytes}).status() == Reply::OK && bytes == fragment_;
+    return ask_once_admitted(request, {.receive_buffer = bytes}).status() == Reply::OK &&
+           bytes == fragment_;
   }
   Reply::Status vote() {
     Request request;
     *request.mutable_promise()->mutable_slot() = slot_;
     request.mutable_promise()->set_ballot(++ballot_);
-    // A node that has just started first makes sure that it was not forgotten.
-    const Duration deadline = world_.now() + 500ms;
-    Reply reply = ask(request);
-    while (reply.detail().ends_with("not forgotten") && world_.now() < deadline)
-      reply = ask(request);
-    return reply.status();
+    return ask_once_admitted(request).status();
   }
 
   sim::World world_;
@@ -191,7 +192,6 @@ TEST_F(ServerTest, WithoutItsWitnessItServesItsFragmentsAndHasNoVote) {
   crash();
   first().witness = {};
   start();
-  world_.run_for(kTimeToBeAdmitted);
   EXPECT_TRUE(serves_the_fragment());
   EXPECT_EQ(vote(), Reply::WRONG_INCARNATION);
 }
@@ -249,7 +249,6 @@ TEST_F(ServerTest, WithoutAQuorumItStopsStartsAndKeepsItsVote) {
   for (const bool cleanly : {true, false}) {
     cleanly ? stop() : crash();
     start();
-    world_.run_for(kTimeToBeAdmitted);
     EXPECT_TRUE(serves_the_fragment());
     EXPECT_EQ(vote(), Reply::OK);
   }
