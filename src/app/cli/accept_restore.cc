@@ -1,7 +1,5 @@
 #include <fmt/format.h>
 
-#include <ranges>
-
 #include "app/cli/ask.h"
 #include "app/cli/commands.h"
 #include "app/client/settings.h"
@@ -24,7 +22,9 @@ void print_outcome(const epoch::Acceptance& outcome) {
     fmt::print("{}: lost, as nothing is left of it; `shardkeep rm` removes it\n", printable(name));
   }
   for (const auto& [name, why] : outcome.unreadable) fmt::print("{}: {}\n", printable(name), why);
-  for (const auto& [name, why] : outcome.left | std::views::take(kSessionsExplained)) {
+  size_t explained = 0;
+  for (const auto& [name, why] : outcome.left) {
+    if (++explained > kSessionsExplained) break;
     fmt::print("{}: not recovered yet: {}\n", printable(name), why);
   }
   fmt::print("Sessions recovered: {}. Lost: {}. Still to recover: {}.\n", outcome.recovered,
