@@ -339,9 +339,10 @@ bool GarbageCollector::is_garbage(const HoldingSnapshot& snapshot, const Manifes
   if (snapshot.used && is_forgotten(snapshot.key.extent, state, *read.manifest)) return true;
   // The extent was dropped, or another took its position. While the position is free, the extent
   // may still be published, however late, and without its slots the end of the log would be
-  // unknown.
+  // unknown. No drain waits for a reader.
   return state.position() <= open_extent(*read.manifest).position() &&
-         !(snapshot.used && held_.needs(*store_.find(snapshot.key)));
+         !(snapshot.used && !membership_.is_drained(self_) &&
+           held_.needs(*store_.find(snapshot.key)));
 }
 
 }  // namespace shardkeep

@@ -12,7 +12,11 @@ uint64_t charge_for(const Bytes& fragment) { return std::max(fragment.size(), kL
 }  // namespace
 
 HeldFragments::HeldFragments(Runtime runtime, Storage& store)
-    : runtime_(runtime), store_(store), capacity_bytes_(store.memory_use().capacity_bytes()) {}
+    : runtime_(runtime), store_(store), capacity_bytes_(store.memory_use().capacity_bytes()) {
+  reclaimer_ = std::make_shared<UnlistedBytes::Reclaimer>(
+      [this](const std::string& prefix) { make_room_in_quota(prefix); });
+  store.unlisted().set_reclaimer(reclaimer_);
+}
 
 bool HeldFragments::Session::holds_any(Place from, Place end) const {
   return std::ranges::any_of(readers, [&](const auto& reader) {
@@ -73,7 +77,7 @@ bool HeldFragments::needs(const HoldingView& holding) const {
   const Session* session = session_of(holding);
   const uint64_t position = holding.state.position();
   return session && session->holds_any({position, 0}, {position, UINT32_MAX}) &&
-         can_spare(bytes_ + holding.usage().bytes, 0);
+         !session->has_met_its_quota && can_spare(bytes_ + holding.usage().bytes, 0);
 }
 
 bool HeldFragments::can_spare(uint64_t held_bytes, uint64_t wanted_bytes) const {
@@ -96,6 +100,15 @@ bool HeldFragments::let_go_of_all() {
   runtime_.counters.add("holder.holds_given_up");
   for (auto& [key, session] : sessions_) let_go_of(session);
   return true;
+}
+
+void HeldFragments::make_room_in_quota(const std::string& prefix) {
+  for (auto at = sessions_.lower_bound({prefix, 0});
+       at != sessions_.end() && at->first.first.starts_with(prefix); ++at) {
+    if (at->second.bytes > 0) runtime_.counters.add("holder.holds_given_up");
+    let_go_of(at->second);
+    at->second.has_met_its_quota = true;
+  }
 }
 
 void HeldFragments::let_go_of(Session& session) {

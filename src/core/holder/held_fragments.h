@@ -1,9 +1,10 @@
 // Fragments that have been released, and that a reader has asked this node to hold for a while
-// (R13). They have left the store, so no listing, quota or restart knows of them. Only their bytes
-// stay in the arena, and only for as long as nothing else needs the memory.
+// (R13). They have left the store, so no listing or restart knows of them. Only their bytes stay in
+// the arena, and only for as long as nothing else needs the memory or their tenant's quota.
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -48,13 +49,15 @@ class HeldFragments {
     std::map<uint64_t, Range> readers;
     std::map<Name, Fragment> fragments;
     uint64_t bytes = 0;
-    bool has_shrunk = false;  // Some range has, since the last sweep.
+    bool has_shrunk = false;         // Some range has, since the last sweep.
+    bool has_met_its_quota = false;  // Its dropped extents are then held no longer.
   };
 
   const Session* session_of(const HoldingView& holding) const;
   bool can_spare(uint64_t held_bytes, uint64_t wanted_bytes) const;
   void let_go_of_unheld(Session& session);
   void let_go_of(Session& session);
+  void make_room_in_quota(const std::string& prefix);
   void sweep();
 
   Runtime runtime_;
@@ -63,6 +66,7 @@ class HeldFragments {
   std::map<SessionKey, Session> sessions_;
   uint64_t bytes_ = 0;
   Pending sweep_;
+  std::shared_ptr<UnlistedBytes::Reclaimer> reclaimer_;
 };
 
 }  // namespace shardkeep

@@ -24,4 +24,8 @@ uint64_t UnlistedBytes::with_prefix(const std::string& prefix) const {
   return bytes;
 }
 
+void UnlistedBytes::reclaim(const std::string& prefix) const {
+  if (const auto reclaimer = reclaimer_.lock()) (*reclaimer)(prefix);
+}
+
 }  // namespace shardkeep

@@ -100,12 +100,15 @@ void Quotas::charge_slot(const wire::SlotLimit& limit) {
 bool Quotas::fits(const Claims& claims, uint64_t bytes, uint64_t slack_bytes) {
   Account& account = accounts_[claims.tenant];
   if (!std::exchange(account.counts_bytes, true)) account.counted_at = Time::min();
-  const uint64_t unlisted_bytes = store_.unlisted().with_prefix(claims.prefix());
+  uint64_t unlisted_bytes = store_.unlisted().with_prefix(claims.prefix());
   const auto within = [&] {
     const uint64_t total = account.held_bytes + account.arriving_bytes + unlisted_bytes + bytes;
     return total - std::min(total, slack_bytes) <= share_of(claims.quota_bytes);
   };
   recount_if_due(claims.tenant, !within());
+  if (within()) return true;
+  store_.unlisted().reclaim(claims.prefix());  // No write is refused for a reader's sake (R13).
+  unlisted_bytes = store_.unlisted().with_prefix(claims.prefix());
   return within();
 }
 
