@@ -331,6 +331,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H195](bug-H195-bare-oserror.md): without a free descriptor, a Python call raised a bare `OSError`.
 - [H186](bug-H186-one-live-seed.md): a new client misses the only live seed of a long list.
 - [H307, H308, H309, T301](bug-H307-others-etcd-and-tls.md): other people's etcd, authorities, hosts and editors.
+- [H420, H421](bug-H420-holds-under-a-quota.md): a reader's hold kept its tenant full, and a drain from ending.
 - [H240](bug-H240-no-verdict-on-a-damaged-block.md): a read of a damaged block can time out in place of a verdict.
 - [H159](bug-H159-own-eviction.md): a promotion rolled without end while it awaited its own session's eviction.
 - [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks took no large ones.
