@@ -56,5 +56,5 @@ holder checksum every affected extent in each pass, and before any rebuild.
 
 ## Tests
 
-`SilentSpare.*` and `SilentSpareOfFewRacks.*` in [silent_holders_test.cc](../tests/bugs/silent_holders_test.cc) cover the move of a silent node, the
+`SilentSpare.*` and `SilentSpareOfFewRacks.*` in [silent_holders_test.cc](../tests/core/repair/silent_holders_test.cc) cover the move of a silent node, the
 move of a live one, and the vacated slot. `DeadSpare.*` counts the verifications after a loss. No test shows the bug for a parked or an incoming node.

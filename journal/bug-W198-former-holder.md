@@ -37,6 +37,6 @@ only fragments go that could have brought it back. So it was not kept.
 
 ## Tests
 
-`FormerHolder.BringsBackNoBlockThatWasLostForGood` in [silent_holders_test.cc](../tests/bugs/silent_holders_test.cc) is
+`FormerHolder.BringsBackNoBlockThatWasLostForGood` in [silent_holders_test.cc](../tests/core/repair/silent_holders_test.cc) is
 an expected failure. In its control, the node has freed its fragments before it gets the slot.
 `RepairTest.AFormerHolderWithoutEtcdTakesItsSlotAgain` passes, and fails with the attempt above.

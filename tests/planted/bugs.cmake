@@ -235,6 +235,8 @@ plant(AStragglerIsStored APutThatArrivesAfterTheVerdictBringsNothingBack core/ho
   [[if (request.for_verdict()) note_testimony(key, id);]] [[]])
 plant(AForgottenNodeKeepsItsFragments ForgottenNodesThatStartAgainBringNothingBack core/server/server.cc
   [[if (by_an_operator)]] [[if (false)]])
+plant(AReadForgetsWhoSaidNo AReadDoesNotWaitAnewForAHolderThatDiesAfterSayingNo
+  core/session/read/reader.cc [[.lacking = &lacking_,]] [[]])
 plant(OnlyGossipEndsAWait AHolderThatOnlyThisClientCannotReachIsGivenUpAfterTenSeconds
   core/stripe/sources.cc [[!peer.is_long_unheard()]] [[true]])
 plant(AGatherGivesUpAHolderByItsOwnClock AHolderThatHasJustAnsweredIsNotCountedAsSilent core/stripe/sources.cc

@@ -247,6 +247,7 @@ TEST(AfterALoss, NamesAreGivenAgainOnceTheHiddenBlocksAreOverwrittenOrTruncated)
   const Result<uint32_t> refused = life.a.append("new", {.name = "plan"}).wait();
   ASSERT_TRUE(refused.is(ErrorCode::kLost));
   EXPECT_THAT(refused.error().lost_blocks, ElementsAre(0, 1));
+  EXPECT_FALSE(refused.error().overloaded);
   EXPECT_EQ(life.a.write(1, "new", {.critical = true, .name = "plan"}).outcome(), "lost");
 
   ASSERT_TRUE(life.a.truncate(1).ok());
