@@ -36,7 +36,8 @@ Two racks are dead in each test, and reads need a third. These are the outcomes 
 | Real, 1 Mbit/s, 192 reads | 152 ok, 40 lost for now | 176 ok, 16 timed out | 136 ok, 56 timed out |
 | Simulated, one queue of over 30 s, 512 reads | 176 ok, 336 lost for now | 176 ok, 329 lost for now, 7 timed out | 176 ok, 336 timed out |
 
-On real links every reader gets a byte within 10 s, but not within 3, and gossip presumes the holder dead. So something must veto the early verdict.
+On real links readers mostly get a byte within 10 s, but not within 3, and gossip presumes the holder dead. So something must veto the early verdict.
+Even with vouching, 7 of 17 later runs at 200 kbit/s had *lost for now*. The two that I timed had it after 27 s, when the client was dialing the holder anew.
 A flat 10 s would need neither vouching nor gossip, but every real failure would take 4 s longer to report, and power.toml allows 8 s.
 Vouching now only selects the longer wait, so its learned pauses have gone. In the simulated test waiting helps nobody: the same reads succeed under every rule.
 

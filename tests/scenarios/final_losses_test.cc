@@ -169,11 +169,13 @@ TEST_F(FinalLoss, AReadDoesNotWaitAnewForAHolderThatDiesAfterSayingNo) {
   power_cycle({holders[1], holders[2]});
   s.wait(20s);
   const Future<std::string> waiting = owner.read(0);
-  for (int slot = 10; slot < 14 && !waiting.is_ready(); ++slot) {
+  for (int slot = 10; slot < 13; ++slot) {
     s.wait(2s);
-    holders[slot]->crash();
-    holders[slot]->change_host("moved-" + std::to_string(slot), holders[slot]->rack());
-    holders[slot]->start();
+    holders[slot]->power_off();
+    holders[13]->crash();
+    holders[13]->change_host("moved-" + std::to_string(slot), holders[13]->rack());
+    holders[13]->start();
+    s.wait(2500ms);
   }
   ASSERT_TRUE(waiting.is_ready());
   EXPECT_EQ(waiting.outcome(), "lost_for_now");

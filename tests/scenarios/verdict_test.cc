@@ -206,6 +206,7 @@ TEST_F(FloodedLink, AnEarlierFloodDoesNotDelayAVerdict) {
 }
 
 TEST_F(FloodedLink, BytesThatCameJustBeforeTheSuspicionCountToo) {
+  no_repair = s.hold(requests(Request::kRestore));
   const Future<std::string> read = a.read(0);
   serve_the_other_client_after(1100ms);
   s.wait(7900ms);
