@@ -62,6 +62,8 @@ that saw the headers knows that and reads it. So only blocks with no record left
 My first proof asked each node once. A node said no, then fetched a fragment from a rebuild, and that rebuild had ended when its own node was asked again.
 The new test showed it. So a proof takes two rounds, the second without any rebuild.
 
+My first test of H240 passed without the fix. A sharper one showed that the last round of questions waited for the same nodes all over again.
+
 ## What is left
 
 [R11](../docs/internals/protocol.md#r11) lists the exceptions to finality. Each needs the recorded verdict of the first option.

@@ -207,9 +207,12 @@ TEST_F(FloodedLink, AnEarlierFloodDoesNotDelayAVerdict) {
 
 TEST_F(FloodedLink, BytesThatCameJustBeforeTheSuspicionCountToo) {
   no_repair = s.hold(requests(Request::kRestore));
+  queue = s.hold(from(holders[2]->host()) & (to(a.host()) | to(other.host())));
   const Future<std::string> read = a.read(0);
   serve_the_other_client_after(1100ms);
+  GatePtr rest = s.hold(from(holders[2]->host()));  // Nobody has suspected it so far.
   s.wait(7900ms);
+  rest.reset();
   queue.reset();
   EXPECT_EQ(read.outcome(), "ok");
 }

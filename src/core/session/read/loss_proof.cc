@@ -14,14 +14,15 @@ bool is_definite(const FragmentReport& one) { return one.says >= FragmentReport:
 class LossProof : public Operation {
  public:
   LossProof(Peers& peers, const wire::SessionView& view, const wire::Extent& extent,
-            const wire::RecordHeader& header, std::vector<Source> witnesses, Time since,
-            std::function<void(Finding)> done)
+            const wire::RecordHeader& header, std::vector<Source> witnesses,
+            const LackingHolders& lacking, Time since, std::function<void(Finding)> done)
       : peers_(peers),
         clock_(peers.runtime().clock),
         view_(view),
         k_(extent.code().k()),
         witnesses_(std::move(witnesses)),
         calls_(witnesses_.size()),
+        lacking_(lacking),
         since_(since),
         done_(std::move(done)) {
     wire::Get& get = *request_.mutable_get();
@@ -78,7 +79,7 @@ class LossProof : public Operation {
         lacks_one = true;
         continue;
       }
-      if (is_awaited) possible.set(one.slot);
+      if (is_awaited && !lacking_.contains({one.slot, witnesses_[i].node})) possible.set(one.slot);
       (is_awaited ? awaits_one : lacks_one) = true;
     }
     return awaits_one &&
@@ -117,6 +118,7 @@ class LossProof : public Operation {
   const std::vector<Source> witnesses_;
   std::vector<FragmentReport> reports_;  // By witness, as are the calls.
   std::vector<Pending> calls_;
+  const LackingHolders lacking_;
   const Time since_;
   wire::Request request_;
   std::function<void(Finding)> done_;
@@ -140,8 +142,8 @@ Finding weigh(const std::vector<FragmentReport>& reports, size_t k) {
 
 Pending prove_loss(Peers& peers, const wire::SessionView& view, const wire::Extent& extent,
                    const wire::RecordHeader& header, const std::vector<Source>& witnesses,
-                   Time since, std::function<void(Finding)> done) {
-  return std::make_unique<LossProof>(peers, view, extent, header, witnesses, since,
+                   const LackingHolders& lacking, Time since, std::function<void(Finding)> done) {
+  return std::make_unique<LossProof>(peers, view, extent, header, witnesses, lacking, since,
                                      std::move(done));
 }
 

@@ -23,10 +23,12 @@ Finding weigh(const std::vector<FragmentReport>& reports, size_t k);
 
 // Asks the witnesses about the record, until each has answered or is no longer worth waiting for to
 // a caller that has needed it since `since`. kLost holds only if a later read of the manifest has
-// the same witnesses. The view must outlive the operation.
+// the same witnesses. Those in `lacking` are awaited only for a proof, and not for the block. The
+// view must outlive the operation.
 [[nodiscard]] Pending prove_loss(Peers& peers, const wire::SessionView& view,
                                  const wire::Extent& extent, const wire::RecordHeader& header,
-                                 const std::vector<Source>& witnesses, Time since,
+                                 const std::vector<Source>& witnesses,
+                                 const LackingHolders& lacking, Time since,
                                  std::function<void(Finding)> done);
 
 }  // namespace shardkeep

@@ -229,7 +229,7 @@ class Reader::Read : public Fetch, Backlog::Call {
     const wire::Extent* extent = find_extent(log_.manifest(), version_->extent);
     if (!extent) return fetch_again();
     step_ = prove_loss(reader_.context_.peers, log_.view(), *extent, version_->header(), witnesses_,
-                       wanted_since_, [this](Finding finding) { on_finding(finding); });
+                       lacking_, wanted_since_, [this](Finding finding) { on_finding(finding); });
   }
 
   void on_finding(Finding finding) {
@@ -277,6 +277,7 @@ class Reader::Read : public Fetch, Backlog::Call {
     Context& context = reader_.context_;
     failed_holders_.clear();
     for (const Source& source : sources_) {
+      if (lacking_.contains({source.slot, source.node})) continue;
       Peer& peer = context.peers.at(source.address, source.node);
       if (peer.has_failed(fetching_since_, context.runtime.clock.now())) {
         failed_holders_.push_back(source);
