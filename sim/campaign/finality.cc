@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "coding/checksum.h"
+#include "core/catalog/member_list.h"
 #include "core/flow/slots.h"
 #include "core/store/format.h"
 #include "wire/extent.h"
@@ -11,8 +12,8 @@ namespace shardkeep::sim {
 
 bool is_given_up(Cluster& cluster, const Node& node) {
   const std::optional<wire::Member> member = cluster.member(node.name());
-  return member &&
-         (member->node() != raw(node.id()) || (member->forgotten() && !member->displaced()));
+  return member && (member->node() != raw(node.id()) ||
+                    (member->forgotten() && !keeps_its_fragments(*member, cluster.epoch())));
 }
 
 std::string find_way_back(Cluster& cluster, const Log& log, uint32_t index, Duration since) {

@@ -53,7 +53,7 @@ bool is_to_be_forgotten(const wire::Member& member, const wire::Steer& steer) {
 
 std::vector<wire::Members::Entry> forgettable(const wire::Members& members) {
   std::vector<wire::Members::Entry> entries(members.entries().begin(), members.entries().end());
-  entries.insert(entries.end(), members.displaced().begin(), members.displaced().end());
+  entries.insert(entries.end(), members.former().begin(), members.former().end());
   return entries;
 }
 

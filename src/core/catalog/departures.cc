@@ -10,9 +10,9 @@ bool Departures::has_left(NodeId node, Revision named_at) const {
   return as_of_ > 0 && as_of_ >= named_at && !registered_.contains(node) && !membership_.find(node);
 }
 
-const std::string* Departures::name_if_displaced(NodeId node) const {
-  const auto found = displaced_.find(node);
-  return found == displaced_.end() ? nullptr : &found->second;
+const std::string* Departures::name_if_it_keeps(NodeId node) const {
+  const auto found = keepers_.find(node);
+  return found == keepers_.end() ? nullptr : &found->second;
 }
 
 bool Departures::is_behind(const std::set<NodeId>& nodes, Revision named_at) const {
@@ -21,7 +21,7 @@ bool Departures::is_behind(const std::set<NodeId>& nodes, Revision named_at) con
   }
   return std::ranges::any_of(nodes, [&](NodeId node) {
     return node != NodeId{} && !membership_.find(node) &&
-           (!has_left(node, named_at) || displaced_.contains(node));
+           (!has_left(node, named_at) || keepers_.contains(node));
   });
 }
 
@@ -49,10 +49,11 @@ void Departures::read() {
       const Pending finished = std::move(reading_);
       if (all) {
         registered_.clear();
-        displaced_.clear();
+        keepers_.clear();
         for (const wire::Member& member : all->members) {
           if (!member.forgotten()) registered_.insert(NodeId{member.node()});
-          if (member.displaced()) displaced_.emplace(NodeId{member.node()}, member.name());
+          if (keeps_its_fragments(member, membership_.epoch()))
+            keepers_.emplace(NodeId{member.node()}, member.name());
         }
         as_of_ = all->as_of;
         members_version_ = version;

@@ -21,8 +21,8 @@ class Departures {
   // For a node that a manifest of this revision names. Only records that are no older than the
   // manifest count, since the node may have got its slot after an earlier departure.
   bool has_left(NodeId node, Revision named_at) const;
-  // The name of one that has left, if it was only displaced, and so keeps its fragments (R11).
-  const std::string* name_if_displaced(NodeId node) const;
+  // The name of one that has left, if it would return with its fragments (R11).
+  const std::string* name_if_it_keeps(NodeId node) const;
 
   // Whether reading the records again could prove more about these nodes.
   bool is_behind(const std::set<NodeId>& nodes, Revision named_at) const;
@@ -39,7 +39,7 @@ class Departures {
   Catalog& catalog_;
   const Membership& membership_;
   std::set<NodeId> registered_;  // Without those that are forgotten.
-  std::map<NodeId, std::string> displaced_;
+  std::map<NodeId, std::string> keepers_;
   Revision as_of_ = 0;
   uint64_t members_version_ = 0;  // Of the member list, before that read.
   Time next_read_at_ = Time::min();

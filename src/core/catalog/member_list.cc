@@ -44,6 +44,10 @@ bool is_well_formed(const wire::Member& member) {
          fits(member.rack()) && member.zone().size() <= kMaxNameBytes;
 }
 
+bool keeps_its_fragments(const wire::Member& member, uint64_t epoch) {
+  return member.forgotten() && !(member.has_given_up_in() && member.given_up_in() == epoch);
+}
+
 bool supersedes(const wire::Rumour& a, const wire::Rumour& b) { return rank_of(a) > rank_of(b); }
 
 // A record that a node remembers from before a restore of etcd may name a later revision.

@@ -15,7 +15,6 @@
 
 namespace shardkeep {
 
-
 struct KnownMember {
   wire::Rumour rumour;
   bool up = true;                 // A hint. Confirm it with a probe before acting on it.
@@ -31,6 +30,10 @@ struct KnownMember {
 };
 
 bool is_well_formed(const wire::Member& member);
+
+// Whether it is forgotten, but would return with its fragments (R11). An operator's word holds only
+// in its own epoch: one from a snapshot may have been carried out, and new data stored since.
+bool keeps_its_fragments(const wire::Member& member, uint64_t epoch);
 bool supersedes(const wire::Rumour& a, const wire::Rumour& b);
 
 // The record replaces the members that registered at its address before this revision (R15).

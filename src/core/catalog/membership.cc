@@ -86,7 +86,8 @@ void Membership::before_replacing(const wire::Rumour& record) {
   excluded_at_ = std::max(excluded_at_, renewed_for_);
   runtime_.counters.add("membership.renewed");
   const wire::Member& member = record.member();
-  const bool by_an_operator = member.node() == self().node() && !member.displaced();
+  const bool by_an_operator =
+      member.node() == self().node() && !keeps_its_fragments(member, epoch());
   if (renew_) own_.mutable_member()->set_incarnation(raw(renew_(by_an_operator)));
 }
 
@@ -295,8 +296,8 @@ wire::Members Membership::list() const {
   members.set_settings_revision(settings_revision_);
   members.set_racks_ever(racks_ever());
   for (const auto& [name, peer] : member_list().by_name()) {
-    if (peer.replaced && !peer.member().displaced()) continue;
-    wire::Members::Entry& entry = peer.replaced ? *members.add_displaced() : *members.add_entries();
+    if (peer.replaced && !keeps_its_fragments(peer.member(), epoch())) continue;
+    wire::Members::Entry& entry = peer.replaced ? *members.add_former() : *members.add_entries();
     *entry.mutable_member() = peer.member();
     entry.set_up(peer.up);
     entry.set_registered_at(peer.rumour.registered_at());
@@ -374,7 +375,7 @@ Pending Membership::forget(const wire::Member& member, Callback<Ok> done,
 Pending Membership::forget_if(const wire::Member& member, bool is_displaced,
                               std::function<bool(const wire::Member&)> still_applies,
                               Callback<Ok> done, std::optional<Revision> unless_changed_after) {
-  auto mark = [member, is_displaced, still_applies = std::move(still_applies),
+  auto mark = [member, is_displaced, epoch = epoch(), still_applies = std::move(still_applies),
                unless_changed_after](const Catalog::Item& item) -> std::optional<Catalog::Change> {
     if (is_newer(item, unless_changed_after)) return std::nullopt;
     wire::Member registered = member;
@@ -385,7 +386,7 @@ Pending Membership::forget_if(const wire::Member& member, bool is_displaced,
     if (!still_applies(registered)) return std::nullopt;
     if (registered.forgotten() && is_displaced) return std::nullopt;
     registered.set_forgotten(true);
-    registered.set_displaced(is_displaced);
+    if (!is_displaced) registered.set_given_up_in(epoch);
     // If it returns, it must not pass for a machine that was new at this write.
     registered.set_replaces_before(replaces_before(registered, item.changed_at));
     return Catalog::Change{registered.SerializeAsString()};

@@ -96,14 +96,21 @@ class Retracing : public Operation {
   }
 
   // A node that joined after the snapshot is no member until it has started, so nobody can forget
-  // it. The session's later blocks may need it.
+  // it. The session's later blocks may need it. The same goes for one that the snapshot has as
+  // forgotten, if it has got a slot since.
   bool lacks_newer_nodes() const {
     if (!found_ || asked_->is_within_tolerance() || request_.without_newer_nodes()) return false;
     std::set<NodeId> unknown;
     for (const wire::Slot& slot : found_->mark().successor().extent().slots()) {
       unknown.insert(NodeId{slot.holder().node()});
     }
-    for (const auto& [name, known] : membership_.member_list().by_name()) unknown.erase(known.id());
+    const bool is_newer =
+        std::ranges::count(read_.manifest->successors(), found_->mark().successor().extent().id(),
+                           &wire::Extent::id) == 0;
+    for (const auto& [name, known] : membership_.member_list().by_name()) {
+      if (!is_newer || !keeps_its_fragments(known.member(), membership_.epoch()))
+        unknown.erase(known.id());
+    }
     return !unknown.empty();
   }
 

@@ -522,7 +522,7 @@ wire::SessionView Gateway::view_of(const wire::Manifest& manifest,
     wire::Contact& contact = *view.add_contacts();
     contact.set_node(raw(node));
     contact.set_forgotten(has_left);
-    if (const std::string* name = manifests_.departures().name_if_displaced(node); name && !peer) {
+    if (const std::string* name = manifests_.departures().name_if_it_keeps(node); name && !peer) {
       contact.set_keeps_fragments(true);
       contact.set_name_if_down(*name);
     }
