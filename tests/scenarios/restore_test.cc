@@ -286,6 +286,17 @@ TEST_F(RestoreAfterRolls, FollowsEveryRollThatEtcdHasForgotten) {
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
+TEST_F(Restore, KeepsATimeToLiveThatWasChangedInAnExtentWithoutRecords) {
+  ScriptedSession a = create_and_back_up({.ttl = 10min});
+  ASSERT_EQ(ask(s.client("a"), s.nodes()[0], prepare_successor(s, s.holders())).status(),
+            wire::Reply::OK);
+  ASSERT_TRUE(s.until_rolled_to(1));
+  ASSERT_TRUE(a.set_ttl(24h).ok());
+  restore_etcd(s, backup);
+  s.wait(30min);
+  EXPECT_EQ(recovered_blocks(s), written);
+}
+
 // Its application might erase a session that it is told is lost.
 TEST_F(RestoreAfterRolls, FencesHandlesThatAreFurtherOnThanWhatWasFound) {
   ScriptedSession a = s.create("a");

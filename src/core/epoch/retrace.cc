@@ -7,6 +7,7 @@
 #include "core/epoch/tuning.h"
 #include "core/paxos/mark.h"
 #include "core/paxos/roll.h"
+#include "core/paxos/ttl.h"
 #include "wire/extent.h"
 
 namespace shardkeep::epoch {
@@ -88,7 +89,8 @@ class Retracing : public Operation {
     // The roll was chosen only if the successor's records come straight after its mark.
     if (found_ && !continues(asked_->mark(), found_->mark())) {
       const bool is_unused = length_of(asked_->mark()) == 0 && !asked_->mark().closed();
-      return carry_over(/*is_the_end=*/is_unused && asked_->is_certain());
+      // An owner may have changed the time to live there without writing anything (R12).
+      return carry_over(/*is_the_end=*/is_unused && asked_->is_certain(), asked_->mark().ttl());
     }
     found_ = std::move(asked_);
     if (const auto rolled = found_->rolled()) return ask_about(*rolled);
@@ -127,10 +129,11 @@ class Retracing : public Operation {
   // The count of recoveries rises at once, which fences the handles and the drops of earlier
   // epochs. A session of which nothing is left stays lost: it may have been deleted since the
   // snapshot.
-  void carry_over(bool is_the_end) {
+  void carry_over(bool is_the_end, const wire::TimeToLive& later_ttl = {}) {
     const uint64_t epoch = membership_.epoch();
     const bool is_anything_left = found_->has_records() || found_->is_certain();
     wire::Manifest manifest = found_->manifest();
+    adopt_ttl(manifest, later_ttl);
     manifest.set_retraced_in(epoch);
     manifest.set_recoveries(std::max(manifest.recoveries() + 1, least_recoveries_in(epoch)));
     manifest.clear_recoveries_were_exact();
