@@ -1,5 +1,6 @@
 #include "sim/cluster/script.h"
 
+#include "core/catalog/member_list.h"
 #include "wire/extent.h"
 
 namespace shardkeep::sim {

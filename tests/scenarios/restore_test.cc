@@ -288,8 +288,7 @@ TEST_F(RestoreAfterRolls, FollowsEveryRollThatEtcdHasForgotten) {
 
 TEST_F(Restore, KeepsATimeToLiveThatWasChangedInAnExtentWithoutRecords) {
   ScriptedSession a = create_and_back_up({.ttl = 10min});
-  ASSERT_EQ(ask(s.client("a"), s.nodes()[0], prepare_successor(s, s.holders())).status(),
-            wire::Reply::OK);
+  ASSERT_EQ(ask(s.client("a"), s.nodes()[0], prepare_successor(s, {})).status(), wire::Reply::OK);
   ASSERT_TRUE(s.until_rolled_to(1));
   ASSERT_TRUE(a.set_ttl(24h).ok());
   restore_etcd(s, backup);
