@@ -210,6 +210,7 @@ TEST_F(FloodedLink, BytesThatCameJustBeforeTheSuspicionCountToo) {
   queue = s.hold(from(holders[2]->host()) & (to(a.host()) | to(other.host())));
   const Future<std::string> read = a.read(0);
   serve_the_other_client_after(1100ms);
+  s.wait(5ms);
   GatePtr rest = s.hold(from(holders[2]->host()));  // Nobody has suspected it so far.
   s.wait(7900ms);
   rest.reset();
