@@ -206,6 +206,9 @@ void ConvergenceCheck::recover(Session& session, uint32_t salvaged_blocks) {
   };
   Future<Recovery> recovery = try_to_recover();
   if (recovery.wait().is(ErrorCode::kLostForNow) && forget_the_dead()) recovery = try_to_recover();
+  // It finishes a deletion that was in doubt. The oracle's open objects if there was none.
+  const auto is_gone = [](const auto& result) { return result.is(ErrorCode::kNotFound); };
+  if (is_gone(recovery.wait()) && is_gone(get_handle(session, false))) return;
   if (!recovery.ok()) return ctx_.verdict.violation("a recovery ends " + recovery.outcome());
   if ((*recovery).was_lost) cluster_.world().counters().add("audit.recoveries");
 
