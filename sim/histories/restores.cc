@@ -13,6 +13,15 @@ bool goes_on_from(const wire::Manifest& latest, const wire::Extent& extent) {
   return count == open_extent(latest).position() - extent.position() + 1;
 }
 
+// A node that fails between a session's retracing and its recovery is named in that one's error.
+bool is_named(const epoch::Acceptance& acceptance, const std::string& node) {
+  return acceptance.silent_members.contains(node) ||
+         std::ranges::any_of(acceptance.left, [&](const auto& entry) {
+           const std::string& why = entry.second;
+           return why.find(node + " ") != why.npos || why.find(node + "`") != why.npos;
+         });
+}
+
 }  // namespace
 
 void History::restore_etcd() {
@@ -109,8 +118,7 @@ void History::accept_restore(int era, uint64_t epoch_of_the_snapshot, Duration t
       return;
     }
     for (Node& node : cluster_.nodes()) {
-      if (accepted && accepted->silent_members.contains(node.name()) &&
-          health_[&node.host()].is_dead) {
+      if (accepted && is_named(*accepted, node.name()) && health_[&node.host()].is_dead) {
         steer([&](auto& to) { to.set_forget(node.name()); });
       }
     }
