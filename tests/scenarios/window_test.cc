@@ -109,6 +109,26 @@ TEST_F(TruncatedWindow, FindsTheNewStewardAfterARollThatItsOwnerHasNotNoticed) {
   EXPECT_TRUE(awaited.ok());
 }
 
+TEST_F(TruncatedWindow, FindsAStewardThatHasRestartedAtAnotherAddress) {
+  Node* steward = nullptr;
+  s.network().tap([&](const Packet& packet) {
+    if (!packet.reply || !packet.request->has_protect()) return;
+    if (packet.reply->status() == wire::Reply::NOT_FOUND) return;
+    for (Node& node : s.nodes()) {
+      if (&node.host() == packet.from) steward = &node;
+    }
+  });
+  ASSERT_EQ(*truncation(a, 4), "protected");
+  ASSERT_NE(steward, nullptr);
+  steward->crash();
+  steward->change_host("moved", steward->rack());
+  steward->start();
+  s.wait(100ms);
+  const Duration began = s.world().now();
+  EXPECT_EQ(*truncation(a, 2), "protected");
+  EXPECT_LT(since(began), 5s);
+}
+
 TEST_F(TruncatedWindow, SaysAtOnceThatRepairIsPausedAndCanBeWaitedFor) {
   pause_repair(true);
   const Duration began = s.world().now();

@@ -50,6 +50,7 @@ void Protection::cancel(CallRange calls, const Error& error) {
 
 void Protection::start_asking() {
   as_of_ = log_.end();
+  confirmation_ = nullptr;  // It would go on to ask the earlier question.
   questions_.clear();
   why_not_.clear();
   rounds_ = 0;
@@ -70,17 +71,35 @@ void Protection::ask() {
     return now - asked.second.sent >= kProtectionAskedAgainAfter;
   });
   const std::optional<NodeId> steward = std::exchange(steward_, std::nullopt);
-  // Repair may have rolled the session, which an idle owner notices only in a round of its own.
+  const auto ask_holders_in = [this, request](const wire::SessionView& view,
+                                              std::optional<NodeId> only) {
+    for (const Source& source : sources_of(view, open_extent(log_.manifest()))) {
+      const NodeId node = source.node;
+      if (only.value_or(node) != node || questions_.contains(node)) continue;
+      const auto on_answer = [this, node](const wire::Reply& reply) { on_reply(node, reply); };
+      questions_[node] = {context_.runtime.clock.now(),
+                          context_.peers.at(source.address, node).call(request, on_answer)};
+    }
+  };
+  // Repair may have rolled the session, which an idle owner notices only in a round of its own. Or
+  // the steward may have restarted at another address, which only a gateway can tell.
   if (!steward && rounds_ > 0 && !confirmation_) {
-    confirmation_ = owner_.confirm(
-        [this](const Status&) { const Pending finished = std::move(confirmation_); });
+    const bool is_overdue = kProtectionPolls.delay(rounds_) >= kProtectionPolls.longest;
+    confirmation_ = owner_.confirm([=, this](const Status&) {
+      const Pending finished = std::move(confirmation_);
+      if (!is_overdue) return;
+      confirmation_ = context_.catalog_client.reload(
+          log_.manifest(), Freshness::kMaybeStale, [=, this](const auto& view) {
+            const Pending read = std::move(confirmation_);
+            if (!view) return;
+            std::erase_if(questions_, [&](const auto& asked) {
+              return address_of(*view, asked.first) != address_of(log_.view(), asked.first);
+            });
+            ask_holders_in(*view, std::nullopt);
+          });
+    });
   }
-  for (const Source& source : sources_of(log_.view(), open_extent(log_.manifest()))) {
-    const NodeId node = source.node;
-    if (steward.value_or(node) != node || questions_.contains(node)) continue;
-    const auto on_answer = [this, node](const wire::Reply& reply) { on_reply(node, reply); };
-    questions_[node] = {now, context_.peers.at(source.address, node).call(request, on_answer)};
-  }
+  ask_holders_in(log_.view(), steward);
   next_round_ = context_.runtime.clock.after(kProtectionPolls.delay(rounds_++), [this] { ask(); });
 }
 
