@@ -43,10 +43,11 @@ class History {
     size_t shortest = 0;  // Less than blocks.size() after a write in doubt.
     bool may_be_deleted = false, end_called_lost = false, recovered = false, end_excused = false,
          end_called_lost_for_good = false;
-    bool is_restored = false;    // It has come from a snapshot, and is not recovered yet.
-    bool must_be_whole = false;  // Its slots have every write for that recovery to find.
-    Duration reshaped_at = -1h;  // By a recovery, or by a move of one of its slots.
-    int life = 0;                // Rises when it expires or is recovered.
+    bool knows_only_its_seeds = false;  // Its client has restarted, and has had no answer since.
+    bool is_restored = false;           // It has come from a snapshot, and is not recovered yet.
+    bool must_be_whole = false;         // Its slots have every write for that recovery to find.
+    Duration reshaped_at = -1h;         // By a recovery, or by a move of one of its slots.
+    int life = 0;                       // Rises when it expires or is recovered.
     int calls_left = 0;
     Duration used_at{};
     Duration rescued_at = -1h;  // By a roll out of an extent that had no majority on calm nodes.
@@ -104,6 +105,7 @@ class History {
 
   // Once nothing has changed for a while, every call gets its answer, even if that is *lost*.
   bool is_a_hang(Session& session, const Error& error, Duration began, bool needs_room);
+  bool has_a_calm_seed(Duration since);
   std::set<std::string> calm_racks(Duration since);
   static bool is_calm(const Health& of, Duration since);
 

@@ -115,6 +115,7 @@ void History::judge_error(Session& session, const char* call, const Error& error
   if (!is_calm(session.client->host(), since) || !is_calm(cluster_.etcd().host(0), since) ||
       !session.manifest)
     return;
+  if (session.knows_only_its_seeds && !has_a_calm_seed(since)) return;
   // The calm nodes of a new extent could not serve a call that had all but timed out by then.
   if (session.rescued_at > std::max(began, now() - 5s)) return;
   const Holdings held = on_calm_nodes(session, since);
@@ -140,6 +141,18 @@ bool History::needs_a_node_that_has_moved(Session& session, uint32_t index, Dura
   return margin_of(Holdings(cluster_, *session.manifest, can_be_found), session, index) < 0;
 }
 
+bool History::has_a_calm_seed(Duration since) {
+  const auto seeds =
+      cluster_.nodes().begin() + cluster_.shape().racks * cluster_.shape().nodes_per_rack;
+  // A client's seeds are the first nodes' original addresses, which may have changed hands.
+  const auto is_a_calm_seed = [&](Node& node) {
+    return is_calm(node.host(), since) && node.is_up() &&
+           std::any_of(cluster_.nodes().begin(), seeds,
+                       [&](Node& first) { return first.name() == node.host().name; });
+  };
+  return std::ranges::any_of(cluster_.nodes(), is_a_calm_seed);
+}
+
 bool History::is_a_hang(Session& session, const Error& error, Duration began, bool needs_room) {
   const Duration since = began - 30s;
   if (error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kInDoubt) return false;
@@ -149,15 +162,7 @@ bool History::is_a_hang(Session& session, const Error& error, Duration began, bo
   for (int member = 0; member < cluster_.etcd().size(); ++member) {
     if (!is_calm(cluster_.etcd().host(member), since)) return false;
   }
-  const auto seeds =
-      cluster_.nodes().begin() + cluster_.shape().racks * cluster_.shape().nodes_per_rack;
-  // A client's seeds are the first nodes' original addresses, which may have changed hands.
-  const auto is_a_calm_seed = [&](Node& node) {
-    return is_calm(node.host(), since) && node.is_up() &&
-           std::any_of(cluster_.nodes().begin(), seeds,
-                       [&](Node& first) { return first.name() == node.host().name; });
-  };
-  if (std::ranges::none_of(cluster_.nodes(), is_a_calm_seed)) return false;
+  if (!has_a_calm_seed(since)) return false;
   const int racks = calm_racks(since).size();
   return needs_room ? !fills_up_ && racks >= fewest_racks(cluster_.settings()) : racks > 1;
 }

@@ -90,11 +90,12 @@ void History::resume(Session& session, std::function<void()> then) {
   if (!session.handle.expired() && session.deposed.expired() && chance(random_, 0.5))
     session.deposed = std::exchange(session.handle, {}), session.is_deposed = false;
   drop_handle(session);
-  if (chance(random_, 0.15)) session.client->restart();
+  if (chance(random_, 0.15)) session.client->restart(), session.knows_only_its_seeds = true;
   const auto on_listed = [=, this, &session, began = now(), life = session.life,
                           began_in = era_](const Status& status) {
     if (began_in != era_) return;
     say("{} resume: {}", session.name, outcome(status));
+    session.knows_only_its_seeds &= status.is(ErrorCode::kUnavailable);
     if (life == session.life && !status)
       judge_error(session, "a resume", status.error(), began, {});
     if (life != session.life || !status) return drop_handle(session), then();
