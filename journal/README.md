@@ -257,6 +257,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W225](bug-W225-lead-by-the-shuffle.md): a command could go to the cluster with fewer seeds.
 - [W168](bug-W168-writes-left-by-a-repeated-erasure.md): a repeated `delete_for_runs` left writes on the erased checkpoints.
 - [W169](bug-W169-new-thread-of-the-same-length.md): a run on a deleted thread wrote into the new thread of that name.
+- [W440](bug-W440-slots-that-moved-since-the-snapshot.md): after a restore of etcd, *lost* overlooks slots that moved since the snapshot. **Open.**
 
 ### Security
 
