@@ -44,7 +44,7 @@ With four passes, the search ran out of its 2 GB.
 
 The end of a move also frees surplus fragments. So a moving slot counts for the verdict only if the node that is to keep it has the fragment. One case is left,
 as it is for any rebuilt fragment: a steward that has not heard of moves which a rival has begun may count the old holders. Two such moves must end before a block on
-twelve slots falls below the promise, and the change of the manifest then brings a pass.
+twelve slots falls below the promise, and the change of the manifest then brings a pass. That is [W420](bug-W420-rival-steward.md).
 
 ## What the simulator found
 

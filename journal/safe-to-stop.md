@@ -79,6 +79,8 @@ The survey said yes on four inferences. Each has a test in `evidence_test.cc` or
 The links were first tried in an empty cluster too. That proves nothing of any block, and it shifted the random numbers of every simulated test from its start.
 Several tests then failed on other luck, and two of them showed faults: one in the test, and one that [freeing](freeing.md) describes. Another
 left a block of a full cluster short of a fragment, because the only racks with room already had their own fragments of it.
+That is the limit of one fragment to a rack, and no fault. On real processes `status` calls it stuck, `ok-to-stop` refuses, and repair ends once other racks
+have room (`test_room_in_one_rack.py`). It does not make room by moving other sessions away.
 
 The padding was first a field of the message. A trace of the simulator then had 64 KB in each such line, so it became a payload.
 

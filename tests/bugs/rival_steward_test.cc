@@ -1,0 +1,94 @@
+// A steward that was paused has not heard of the moves that its successor is about to end.
+#include "tests/bugs/known_bug.h"
+#include "tests/core/repair/rig.h"
+#include "tests/scenarios/window.h"
+
+namespace shardkeep::sim {
+namespace {
+
+constexpr int kFirstSpareSlot = 10;  // A bulk block has no fragment from here on.
+
+// Six blocks under a window of two. They are in a sealed extent, whose spare slots are on nodes
+// that the open extent does not use.
+class RivalSteward : public RepairTest {
+ protected:
+  void SetUp() override {
+    start();
+    owner.emplace(fill("s", 0, 6, {.critical_last = 2}));
+    run_for(1min);
+    old = holders("s");
+    steer([](wire::Steer& s) { s.set_paused(true); });
+    for_spare_nodes([](wire::Steer& s, const Node& node) { s.set_drain(node.name()); });
+    ASSERT_TRUE(within(1min, [&] { return manifest("s").extents_size() == 2; }));
+    for_spare_nodes([](wire::Steer& s, const Node& node) { s.set_undrain(node.name()); });
+    steer([](wire::Steer& s) { s.set_paused(false); });
+    ASSERT_TRUE(owner->write(5, written_["s"][5]).ok());
+    run_for(1min);
+    ASSERT_EQ(moves(), 0);
+  }
+
+  void for_spare_nodes(const std::function<void(wire::Steer&, const Node&)>& set) {
+    for (size_t slot = kFirstSpareSlot; slot < old.size(); ++slot)
+      steer([&](wire::Steer& s) { set(s, *old[slot]); });
+  }
+
+  ptrdiff_t moves() {
+    const wire::Manifest now = manifest("s");
+    return std::ranges::count_if(now.extents(0).slots(), &wire::Slot::has_incoming);
+  }
+
+  GatePtr hold(Match match) { return cluster().network().hold(std::move(match)); }
+
+  // The steward is paused, so it is not told that another node begins the moves. When it is back,
+  // the swap that ends them is still on its way to etcd.
+  void truncate_beside_a_late_swap(bool reaches_etcd) {
+    Node& first = steward("s");
+    steer([](wire::Steer& s) { s.set_paused(true); });  // So that all moves begin together.
+    for_spare_nodes([](wire::Steer& s, const Node& node) { s.set_drain(node.name()); });
+    GatePtr verifying = hold(
+        [](const Packet& packet) { return packet.request && packet.request->list().verify(); });
+    first.process().pause();
+    steer([](wire::Steer& s) { s.set_paused(false); });
+    ASSERT_TRUE(within(1min, [&] { return moves() > 0; }));
+    ASSERT_EQ(moves(), std::ssize(old) - kFirstSpareSlot);
+
+    std::vector<Host*> delayed;
+    for (Node& node : cluster().nodes()) {
+      if (&node != &first || !reaches_etcd) delayed.push_back(&node.host());
+    }
+    GatePtr slow_etcd = hold(from(delayed) & [](const Packet& sent) { return !sent.request; });
+    verifying.reset();
+    run_for(500ms);
+    first.process().resume();
+    run_for(1s);
+    ASSERT_EQ(*truncation(*owner, 4), "protected");
+
+    GatePtr no_repair = hold(requests(Request::kRestore));
+    slow_etcd.reset();
+    run_for(500ms);
+    EXPECT_GE(racks_of_the_window(), 11) << "after the swap";
+    no_repair.reset();
+    run_for(5s);
+    EXPECT_EQ(racks_of_the_window(), 12);
+  }
+
+  int racks_of_the_window() {
+    const std::vector<int> racks = racks_of(cluster(), *owner);
+    return std::min(racks.at(2), racks.at(3));
+  }
+
+  std::optional<ScriptedSession> owner;
+  std::vector<Node*> old;
+};
+
+TEST_F(RivalSteward, CallsNoWindowProtectedOnHoldersThatAreLeaving) {
+  KNOWN_BUG("W420", "actual: 10 vs 11.*after the swap");
+  truncate_beside_a_late_swap(/*reaches_etcd=*/false);
+}
+
+TEST_F(RivalSteward, ControlReadsTheManifestInTime) {
+  truncate_beside_a_late_swap(/*reaches_etcd=*/true);
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
