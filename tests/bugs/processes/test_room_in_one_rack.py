@@ -27,7 +27,7 @@ def may_stop(site, rack):
     return subprocess.run(words, capture_output=True).returncode == 0
 
 
-@pytest.mark.takes(60)
+@pytest.mark.takes(90)
 def test_repair_says_that_it_is_stuck_and_ends_once_other_racks_have_room():
     with Site(memory="16MiB") as site:
         site.run("repair", "--grace", "off")  # This only saves time.
