@@ -178,8 +178,12 @@ def test_a_lost_block_is_a_miss_and_is_written_again(site, chat):
     # A sliding window cannot fall back to an earlier one, which vLLM has not kept.
     assert chat.turn(site.b) == (2 * CHUNK_TOKENS if site.attention == "full" else 0)
     assert chat.counted["load", "lost"] == 1
-    with site.client.open(chat.stored_name()) as session:
-        assert len(list(session.blocks())) == len(session) > 2
+    # vLLM offers the lost chunk after later ones, so it may get a branch of its own.
+    names = []
+    for session in map(site.client.open, chat.stored_names()):
+        assert len(list(session.blocks())) == len(session)
+        names += [block.name for block in session.list()]
+    assert len(set(names)) == len(names) > 2
     chat.resume_on(site.a)
 
 
