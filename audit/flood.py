@@ -14,8 +14,10 @@ from .storm import is_repaired
 
 FLAGS = ["--racks=14", "--memory=64MiB"]
 SESSIONS, BLOCKS, BLOCK_BYTES = 24, 4, 1 << 20
-# A rate, and the size of the link's queue, which then holds 8 or 16 s.
-LINKS = [("1mbit", "1mb"), ("500kbit", "500kb"), ("100kbit", "200kb")]
+# A rate, and the size of the link's queue, which then holds 8 s.
+LINKS = [("1mbit", "1mb"), ("500kbit", "500kb")]
+# Its queue holds 16 s, so a reader may get no byte for ten. The rack then counts as failed.
+CHOKED = ("100kbit", "200kb")
 FAST = ("10gbit", "10mb")
 MARKS = "interactive=63,write=63,critical=63,bulk=63,background=63"
 
@@ -41,6 +43,16 @@ async def read_all(readers: list[Handle], promise: str, *outcomes: str) -> None:
     await asyncio.gather(*(reader.read(i, expect) for reader in readers for i in range(BLOCKS)))
 
 
+async def flood_and_relieve(
+    cluster: Cluster, readers: list[Handle], link: tuple[str, str], *excused: str
+) -> None:
+    shape(cluster, *link)
+    await read_all(readers, "flooded-link", "ok", "unavailable", "overloaded", *excused)
+    shape(cluster, *FAST)
+    await asyncio.sleep(10)
+    await read_all(readers, "flooded-link", "ok")
+
+
 async def flood(cluster: Cluster) -> None:
     """Most blocks need the slow node. None may be called lost, and all can be read after each flood."""
     slow, *dead = cluster.rng.sample(cluster.nodes, 3)
@@ -59,12 +71,8 @@ async def flood(cluster: Cluster) -> None:
     cluster.declare_damage(2)
     cluster.stop(dead)
     for link in LINKS:
-        shape(cluster, *link)
-        await read_all(readers, "flooded-link", "ok", "unavailable", "overloaded", "lost_for_now")
-        shape(cluster, *FAST)
-        await asyncio.sleep(10)
-        await read_all(readers, "flooded-link", "ok")
-
+        await flood_and_relieve(cluster, readers, link)
     cluster.declare_damage(3)
+    await flood_and_relieve(cluster, readers, CHOKED, "lost_for_now")
     cluster.send([slow], SIGSTOP)
     await read_all(readers, "lost", "ok", "lost_for_now")

@@ -8,6 +8,8 @@ from .latency import judge_latency
 from .linearization import first_unexplained
 from .record import UNDECIDED, WRITES
 
+SHORTEST_WAIT_FOR_A_LIVE_HOLDER_S = 9  # The promise is about ten seconds without a byte.
+
 PROMISES = {
     "exact": "A read returns exactly the latest acknowledged bytes",
     "resume": "A resume shows every acknowledged write, in order, and no write that failed",
@@ -97,6 +99,9 @@ def judge(calls: list[dict], findings: Findings) -> None:
 def judge_expectation(call: dict, findings: Findings) -> None:
     promise, outcomes, *words = call["expect"]
     findings.check(promise, call["outcome"] in outcomes, call, f"expected {outcomes}")
+    if (promise, call["outcome"]) == ("flooded-link", "lost_for_now"):
+        has_waited = call["end"] - call["start"] > SHORTEST_WAIT_FOR_A_LIVE_HOLDER_S
+        findings.check(promise, has_waited, call, "a holder that still sends was given up early")
     if words and call["outcome"] != "ok":
         says_why = any(word in call["message"] for word in words)
         findings.check(promise, says_why, call, f"the error says none of {words}")

@@ -38,6 +38,8 @@ Two racks are dead in each test, and reads need a third. These are the outcomes 
 
 On real links readers mostly get a byte within 10 s, but not within 3, and gossip presumes the holder dead. So something must veto the early verdict.
 Even with vouching, 7 of 17 later runs at 200 kbit/s had *lost for now*. The two that I timed had it after 27 s, when the client was dialing the holder anew.
+In the audit's flood, the reads that need a link of 100 kbit/s with a queue of 16 s end as *lost for now*, after 9.4 to 20 s in one timed run. The audit therefore counts that rack as
+failed, and requires a wait of 9 s. With queues of 8 s, three runs had only *unavailable*, and the audit allows no more there.
 A flat 10 s would need neither vouching nor gossip, but every real failure would take 4 s longer to report, and power.toml allows 8 s.
 Vouching now only selects the longer wait, so its learned pauses have gone. In the simulated test waiting helps nobody: the same reads succeed under every rule.
 
