@@ -27,7 +27,7 @@ def command_of(stage: Stage, jobs: int) -> list[str]:
     return [
         *(["tools/isolated"] if stage.kind != Kind.PREPARES else []),
         *(["nice", "-n", "19"] if stage.kind != Kind.TESTS else []),
-        *("make", *made, stage.target, f"JOBS={jobs}", f"TEST_JOBS={jobs}"),
+        *("make", "--keep-going", *made, stage.target, f"JOBS={jobs}", f"TEST_JOBS={jobs}"),
     ]
 
 
