@@ -81,7 +81,8 @@ void History::inject() {
       length / 1ms, victim_names);
   last_change_ = now();
   if (nodes.empty()) return;
-  if (destroys) check_that_nothing_is_destroyed();
+  // Changes that were on their way at the last such fault have yet to be excused (below).
+  if (destroys && now() - last_destruction_ > 20ms) check_that_nothing_is_destroyed();
   const bool hits_messages =
       (kind >= kPause && kind <= kLateCommits) || kind == kFlap || kind == kFilter;
   hits_messages ? disturb_messages(kind, nodes, length) : disturb_nodes(kind, nodes, length);
