@@ -50,3 +50,12 @@ it said *not found*. The simulator missed it, since its workload asks for the fi
 The stream now takes the snapshot where it chooses. An owner's table has only acknowledged records, so that is a state which
 existed, and the confirmation still shows that the owner was not fenced. Choosing again after the confirmation would have
 wasted the reads that start beside it. `OneVersion.IsOneThatExistedIfWritesComeBeforeTheFirstBlockIsAskedFor` failed before.
+
+## An owner's stream beside a write that others have read (W441)
+
+That fix caused a bug, which seed 49871946874 found. The owner's table is a state that existed, but not always the latest: a read-only
+handle had read an overwrite whose acknowledgement was still on its way to the owner, and the owner's later stream gave the older bytes.
+
+An owner whose last mark is not known to be chosen now chooses its blocks after the first confirmation, as a read-only handle does. By reasoning that costs
+such a stream one round trip. Any other owner's table is the latest, and its reads still start beside the confirmation.
+`OneVersion.IsNoOlderThanWhatAnotherHandleHasRead/Owner` failed before, as *unavailable*, since there the old version had been freed. The seed now passes.

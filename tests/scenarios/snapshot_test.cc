@@ -109,6 +109,25 @@ TEST_P(OneVersion, IsOneThatExistedIfWritesComeBeforeTheFirstBlockIsAskedFor) {
                              ElementsAre("new", "<end>")));
 }
 
+// The writes have taken effect, but the owner hears of that only after its stream has begun (W441).
+TEST_P(OneVersion, IsNoOlderThanWhatAnotherHandleHasRead) {
+  Scenario s;
+  ScriptedSession owner = with_six_blocks(s);
+  const ScriptedSession reader = reader_of(s, owner);
+  GatePtr late = s.hold(replies(Request::kAccept) & to(owner.host()));
+  const auto written = owner.write(0, "new");
+  const auto appended = owner.append("6");
+  s.wait(100ms);
+  const Texts seen = (*s.open("other")).blocks();
+  ASSERT_EQ(seen.front(), "new");
+  TextStream stream(s, reader);
+  late.reset();
+  ASSERT_TRUE(written.ok() && appended.ok());
+  const Texts streamed = stream.rest();
+  EXPECT_EQ(streamed.front(), "new");
+  EXPECT_GT(streamed.size(), seen.size());
+}
+
 TEST_P(OneVersion, IsRefusedAndNotCalledLostIfNoNodeHasHeldIt) {
   Scenario s;
   ScriptedSession owner = with_six_blocks(s);

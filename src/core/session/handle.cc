@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "core/paxos/mark.h"
 #include "core/paxos/ttl.h"
 #include "core/session/log/listing_steps.h"
 #include "core/session/read/batch_read.h"
@@ -12,6 +13,11 @@
 
 namespace shardkeep {
 namespace {
+
+// Other handles may read a write whose mark the owner does not yet know to be chosen.
+bool may_be_behind_readers(const Owner& owner, const Log& log) {
+  return !owner.is_open() || precedes(log.mark(), owner.proposed());
+}
 
 Error closed_error() { return {ErrorCode::kInvalid, "the handle is closed"}; }
 Error read_only_error() {
@@ -230,6 +236,10 @@ StreamId Handle::open_stream(Blocks which, StreamOptions options,
   if (!closed_) {
     using Table = Stream::TableState;
     const Table table = !writer_ ? Table::kStale : is_listed() ? Table::kCurrent : Table::kListing;
+    // The version is then that of the first confirmation, as on a read-only handle (R10).
+    if (table == Table::kCurrent && !on_version && may_be_behind_readers(writer_->owner(), log_)) {
+      on_version = [] { return Status(Ok{}); };
+    }
     streams_[id] = std::make_unique<Stream>(context_, reader_, which, std::move(options), table,
                                             std::move(on_version));
   }
