@@ -79,7 +79,7 @@ class Task final : public Clock, public Transport {
         return open_session(context_, kSession, {.salvage = kind == kSalvage, .touch = true},
                             kDeadline, opened);
       case kDelete:
-        return delete_session(context_, kSession, false, kDeadline, ended);
+        return delete_session(context_, kSession, kDeadline, ended);
       default:
         return list_sessions(context_, "", kDeadline, ended);
     }
