@@ -8,9 +8,7 @@
 namespace shardkeep::sim {
 namespace {
 
-TEST(DamagedBlock, GetsAVerdictInTime) {
-  EXPECT_EQ(run_seed(18020281).violation, "");
-}
+TEST(DamagedBlock, GetsAVerdictInTime) { EXPECT_EQ(run_seed(18020281).violation, ""); }
 
 TEST(DamagedBlock, IsNotCalledLostIfNodesThatAreUpHaveEnough) {
   EXPECT_EQ(histories::run_history(19004204, {}).violation, "");
