@@ -127,6 +127,9 @@ void History::judge_error(Session& session, const char* call, const Error& error
                                                         what.find("full") != std::string::npos))))
     return;
   if (writes && std::ssize(calm_racks(since)) < fewest_racks(cluster_.settings())) return;
+  // A write may need a roll, and that a majority of etcd, which two isolations can take away.
+  Etcd& etcd = cluster_.etcd();
+  if (writes && !is_lost && !is_calm(etcd.host(1), since) && !is_calm(etcd.host(2), since)) return;
   fail(is_lost ? "lost" : "hang", "{}, after {} ms", what, (now() - began) / 1ms);
 }
 
