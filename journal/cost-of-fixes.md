@@ -115,6 +115,58 @@ In storm, others' worst 5 s were worse on `1e190c58` with every seed, though `0f
 between the commits, except in storm-fast. There reads took 7.5 to 8.5 ms in place of 6.7 to 7.5, and appends 13.7 to 14.4 ms in place of 12.0 to 13.7. Memory for each byte stored is the same.
 Each of the eleven runs of `1e190c58` with figures missed at least one of its workload's aims for speed, which are stricter than the promise, and so did ten of the twelve of `0f9f5e8`.
 
+## Five mechanisms replaced after 0.2.0
+
+**The median resume, others' reads and repair cost about what they did. The slowest resume and others' appends may be slower.** None of the 18 runs had
+a violation, a failed call, a crash or a block lost within its tolerance.
+
+This compares 0.2.0 (`8134435`) with `156b6018`, which has the new [recovery](gone.md), [epochs](epochs.md), [errors for a loss](two-errors.md),
+[identity](identity-is-given.md) and [class of a block](class.md). Later fixes, some of them to streams, are not measured, and neither is any change by itself.
+The commits took turns on a quiet machine with 32 cores, each with its own lab and no warm-up. Each run was `tools/lab run workloads/NAME.toml --tls --seed N`,
+and storm-fast also had `--quick`. The seeds were 73411 to 73413. The slowest resume looked worse after those, so storm also ran with 73414 to 73416, on a second such machine.
+These are all the runs, in the order of their seeds.
+
+| storm | `8134435` | `156b6018` |
+|---|---|---|
+| Ready, p99, ms | 1,478, 1,900, 2,246, 2,562, 2,727, 2,490 | 1,606, 3,123, 2,134, 2,365, 2,731, 2,170 |
+| The same over wire time | 1.21, 1.23, 1.27, 1.19, 1.25, 1.11 | 1.44, 1.54, 1.21, 1.40, 1.25, 1.01 |
+| Ready, median, ms | 1,024, 1,184, 973, 1,074, 1,072, 1,007 | 1,045, 1,139, 996, 1,041, 1,126, 1,060 |
+| Full state, p99 over wire time | 1.00, 1.12, 1.02, 0.90, 1.16, 1.12 | 1.18, 1.10, 1.12, 1.31, 1.05, 1.13 |
+| Others' read p99 before the fault, ms | 95, 80, 90, 75, 83, 83 | 91, 82, 91, 76, 87, 79 |
+| The same during repair | 128, 119, 135, 99, 123, 114 | 123, 111, 137, 116, 119, 123 |
+| The same in the worst 5 s | 227, 443, 506, 295, 237, 225 | 253, 229, 247, 325, 294, 239 |
+| Others' append p99 before the fault, ms | 99, 122, 119, 98, 106, 94 | 113, 116, 130, 107, 146, 109 |
+| The same during repair | 299, 265, 244, 252, 266, 352 | 298, 344, 307, 348, 275, 375 |
+| Repair ends after, s | 24.3, 25.7, 27.0, 28.2, 32.0, 25.7 | 24.0, 29.5, 27.7, 27.5, 32.2, 25.0 |
+| Bulk blocks lost, all beyond their tolerance | 216, 278, 221, 92, 473, 280 | 189, 113, 96, 74, 461, 415 |
+
+| storm-fast | `8134435` | `156b6018` |
+|---|---|---|
+| Ready, p99, ms | 397, 372, 383 | 407, 377, 372 |
+| The same over wire time | 2.03, 1.89, 1.96 | 2.08, 1.92, 1.90 |
+| Ready, median, ms | 336, 326, 330 | 350, 336, 337 |
+| Full state, p99 over wire time | 1.19, no session was whole, 1.28 | 1.31, 1.23, 1.26 |
+| Others' read p99 before the fault, ms | 7.2, 7.1, 7.3 | 7.0, 7.3, 7.6 |
+| The same during repair | 8.3, 16.4, 8.5 | 9.3, 25.4, 5.8 |
+| The same in the worst 5 s | 12.3, 11.1, 11.9 | 14.4, 10.9, 11.0 |
+| Repair ends after, s | 8.2, not within the run, 10.3 | 8.2, not within the run, not within the run |
+
+In storm, the p99 is the slowest of 54 resumes. It missed the aim of 1.25 times wire time in three runs of `156b6018`, and in one of `8134435`. The ratio's median rose from
+1.22 to 1.33, but that of the time itself fell from 2,368 to 2,268 ms. A seed does not give both commits the same run: with 73414 the slowest resume was faster
+on `156b6018`, and its wire time was 1,690 ms in place of 2,146. So six pairs neither show a cost nor rule one out. The worst run, 3,123 ms, was not traced. In the last three pairs the
+median `resume` call took 76 to 83 ms on both commits, and the slowest resumes were waiting for their critical blocks.
+
+Others' append p99 in storm was higher in five pairs of six, both before the fault and during repair, where its median rose from 266 to 325 ms. In storm-fast the median resume was 7 to 14 ms later
+with every seed. Wherever repair did not end within that run, a resumed session had lost a block, and waited about 18 s for its full state. The p99 during repair leaves out that time, so it rests on few reads.
+
+Memory for each byte stored is the same. Every run of `156b6018` missed at least one of its workload's aims for speed, and so did seven of the nine of `8134435`.
+
+These suspects come from the diffs, and none has been tested:
+
+- For appends, the stewards' extra rounds share the links. A trim now finds a chosen mark before it frees, and a swap needs a clearance (`rebuild/clearance.cc`).
+- For the median resume, a stream now takes a snapshot, and a new client polls its seeds differently.
+- For the slowest resume, nothing stands out, since the pacing and hedging of a gather have not changed. A read that comes up short does more before it gives a block up (`read/loss_proof.cc`), which could take links from others.
+
 ## Overload
 
 **A machine catches up about 2 s later than it did.** For 10 s it lost most of its core, or its link was capped at 5 Mbit/s. The figures are the seconds until
