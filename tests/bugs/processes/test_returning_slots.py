@@ -8,10 +8,11 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 import shardkeep
-from rig import PROGRAM, Site
+from rig import PROGRAM, Site, until
 
 LOST_FOR_NOW = 11
 OLD = (0, 1, 2)
@@ -66,13 +67,24 @@ def test_an_owner_whose_nodes_froze_loses_no_write(case, command):
         assert session.recovered is None
 
 
+def remember_the_added_racks(site):
+    notes = [path.read_bytes() for i in OLD for path in site.dir.glob(f"node-{i}/peers")]
+    return len(notes) == len(OLD) and all(
+        b"node-%d" % i in note for note in notes for i in (3, 4, 5)
+    )
+
+
+@pytest.mark.known_bug("L461", "pytest.raises.shardkeep.Error.*DID NOT RAISE")
 @pytest.mark.takes(60)
 @pytest.mark.parametrize("command", ["recover", "rm"])
-@pytest.mark.parametrize("case", ["after_a_timeout", "at_once"])
+@pytest.mark.parametrize("case", ["control_after_a_timeout", "control_known", "at_once"])
 def test_forgotten_nodes_that_start_again_serve_no_old_handle(case, command):
+    """In the controls, the nodes have heard of the added racks before they die."""
     with Site(3) as site:
         owner, reader = open_and_add_racks(site)
-        if case == "after_a_timeout":
+        if case != "at_once":
+            until(lambda: remember_the_added_racks(site))
+        if case == "control_after_a_timeout":
             time_out_beside_a_frozen_etcd(site, reader)
         site.kill(*OLD)
         send(site, signal.SIGCONT, "etcd")
