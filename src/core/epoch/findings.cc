@@ -54,9 +54,14 @@ wire::Manifest Findings::manifest() const {
   return manifest;
 }
 
-std::optional<wire::Manifest> Findings::rolled() const {
-  const wire::Extent& successor = mark_.successor().extent();
-  if (!mark_.has_successor() || find_extent(manifest_, ExtentId{successor.id()})) return {};
+std::vector<wire::Extent> Findings::possible_successors() const {
+  if (mark_.has_successor()) return {mark_.successor().extent()};
+  if (!mark_.closed() || mark_.deletion()) return {};
+  return {manifest_.successors().begin(), manifest_.successors().end()};
+}
+
+std::optional<wire::Manifest> Findings::rolled_to(const wire::Extent& successor) const {
+  if (find_extent(manifest_, ExtentId{successor.id()})) return {};
   wire::Manifest after = manifest();
   wire::Mark final_mark = mark_;
   final_mark.clear_sequel();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "base/range_set.h"
 #include "core/store/storage.h"
@@ -24,8 +25,10 @@ class Findings {
   // needless is in this log too (R9).
   wire::Manifest manifest() const;
   const wire::Mark& mark() const { return mark_; }  // The highest that any slot remembers.
-  // The manifest after the roll that this mark names, which may never have been chosen.
-  std::optional<wire::Manifest> rolled() const;
+  // The one that this mark names, or all the reserved ones if full nodes have dropped the name.
+  std::vector<wire::Extent> possible_successors() const;
+  // The manifest after a roll to one of those, which may never have been chosen.
+  std::optional<wire::Manifest> rolled_to(const wire::Extent& successor) const;
 
   bool has_records() const { return has_records_; }
   // Whether a majority of the slots remember the extent, so that no chosen mark is above this one.

@@ -90,11 +90,26 @@ class Retracing : public Operation {
     if (found_ && !continues(asked_->mark(), found_->mark())) {
       const bool is_unused = length_of(asked_->mark()) == 0 && !asked_->mark().closed();
       // An owner may have changed the time to live there without writing anything (R12).
-      return carry_over(/*is_the_end=*/is_unused && asked_->is_certain(), asked_->mark().ttl());
+      if (!asked_->mark().has_ttl() && ask_about_a_successor()) return;
+      const bool was_named = found_->mark().has_successor();
+      return carry_over(/*is_the_end=*/was_named && is_unused && asked_->is_certain(),
+                        asked_->mark().ttl());
     }
     found_ = std::move(asked_);
-    if (const auto rolled = found_->rolled()) return ask_about(*rolled);
-    carry_over(/*is_the_end=*/!found_->mark().closed());
+    untried_ = found_->possible_successors();
+    if (!ask_about_a_successor()) carry_over(/*is_the_end=*/!found_->mark().closed());
+  }
+
+  // Returns false if there is none left.
+  bool ask_about_a_successor() {
+    while (!untried_.empty()) {
+      const auto rolled = found_->rolled_to(untried_.back());
+      untried_.pop_back();
+      if (!rolled) continue;
+      ask_about(*rolled);
+      return true;
+    }
+    return false;
   }
 
   // A node that joined after the snapshot is no member until it has started, so nobody can forget
@@ -163,6 +178,7 @@ class Retracing : public Operation {
   ManifestRead read_;
   std::optional<Findings> found_;  // Of the last extent that is known to be in the log.
   std::optional<Findings> asked_;  // Of the one after that.
+  std::vector<wire::Extent> untried_;
   std::set<NodeId> unheard_;
   std::map<NodeId, Pending> calls_;
   Pending step_;
