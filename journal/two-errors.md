@@ -69,3 +69,9 @@ My first test of H240 passed without the fix. A sharper one showed that the last
 ## What is left
 
 [R11](../docs/internals/protocol.md#r11) lists the exceptions to finality. Each needs the recorded verdict of the first option.
+
+## A verdict from an old manifest (H440)
+
+In history 23494947677 a read said *lost for now* 1.7 s after repair had named a new holder that made the block readable. The manifest had been
+read before the last round of questions, which waited seconds for a silent node. After such a round of over a second, the reader now reads the manifest again.
+`Verdict.IsNotGivenIfRepair*` failed before.

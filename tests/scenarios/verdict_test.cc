@@ -112,6 +112,24 @@ TEST_F(Verdict, AHolderThatOnlyThisClientCannotReachIsGivenUpAfterTenSeconds) {
   EXPECT_EQ(a.read(0).outcome(), "ok");
 }
 
+// The last round of questions may take seconds, and the manifest was read before it (H440).
+TEST_F(Verdict, IsNotGivenIfRepairHasMadeTheBlockReadableDuringTheLastQuestions) {
+  GatePtr cut = s.network().cut({&a.host()}, {&holders[2]->host()});
+  const GatePtr questions =
+      s.hold(requests(Request::kGet) & from(a.host()) & to(hosts_of(holders, 2, 4)) &
+             [](const Packet& packet) { return packet.request->get().for_verdict(); });
+  const Future<std::string> read = a.read(0);
+  ASSERT_TRUE(s.until_held(questions));
+  // The holder is heard once more, so it is waited for.
+  cut.reset();
+  s.wait(100ms);
+  cut = s.network().cut({&a.host()}, {&holders[2]->host()});
+  no_repair.reset();
+  s.wait(5s);
+  ASSERT_EQ((*s.open("a")).read(0).outcome(), "ok");
+  EXPECT_EQ(read.outcome(), "ok");
+}
+
 TEST_F(Verdict, APauseOfTheClientIsNotTheHoldersSilence) {
   GatePtr cut = s.network().cut({&a.host()}, {&holders[2]->host()});
   const Future<std::string> read = a.read(0);

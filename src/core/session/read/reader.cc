@@ -228,8 +228,15 @@ class Reader::Read : public Fetch, Backlog::Call {
     witnesses_ = std::move(witnesses);
     const wire::Extent* extent = find_extent(log_.manifest(), version_->extent);
     if (!extent) return fetch_again();
+    Clock& clock = reader_.context_.runtime.clock;
+    const auto on_asked = [this, &clock, began = clock.now()](Finding finding) {
+      const bool was_slow = clock.now() - began > 2 * flow::kPingPeriod;
+      if (finding != Finding::kUnproven || !was_slow) return on_finding(finding);
+      // Repair may have named new holders meanwhile.
+      step_ = reader_.holders_.join([this, finding](const auto&) { on_finding(finding); });
+    };
     step_ = prove_loss(reader_.context_.peers, log_.view(), *extent, version_->header(), witnesses_,
-                       lacking_, wanted_since_, [this](Finding finding) { on_finding(finding); });
+                       lacking_, wanted_since_, on_asked);
   }
 
   void on_finding(Finding finding) {
