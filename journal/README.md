@@ -178,6 +178,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L461](bug-L461-forgotten-nodes-admit-each-other.md): forgotten nodes that remember only each other vote again without etcd. **Open.**
 - [L400](bug-L400-restore-repeats-a-forget.md): a restore of etcd made forgotten nodes that had returned erase their fragments again.
 - [L401](bug-L401-ttl-in-an-empty-extent.md): a restore of etcd lost a time to live that was set in an extent without records.
+- [L440](bug-L440-roll-on-full-nodes.md): a restore of etcd loses the writes after a roll on full nodes. **Open.**
 - [L226](bug-L226-patience-used-up-while-cut-off.md): a process that is cut off after a cancelled check believes old slots unchecked.
 - [L140](bug-L140-absence-that-goes-unnoticed.md): nodes that did not notice their absence serve the owner after a forced change.
 - [L100](bug-L100-move-beside-a-gap.md): a drain destroyed records that a gap had left undecided.

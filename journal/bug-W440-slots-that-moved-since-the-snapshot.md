@@ -18,7 +18,7 @@ block whose moved and failed slots together exceed its parity.
 - A node empties a holding of an earlier epoch when it adopts the slot. That makes *lost* final, but by destroying the fragment that could help,
   and the node cannot tell such a holding from one that the snapshot names.
 
-The histories' check has no excuse for this, so a campaign can meet it again.
+The histories' check has no excuse for this, so a campaign can meet it again, as history 23494947892 did.
 
 **A failure of the checker, from the same campaign.** Seed 18595192189 said "a recovery ends not_found". A deletion had ended in doubt with its mark on half of the slots, and
 the recovery finished it, as it should. The checker now accepts that if an open through the oracle agrees, which it does only if the session may have been deleted.
