@@ -7,13 +7,14 @@ namespace {
 
 class RollOnFullNodes : public testing::Test {
  protected:
-  std::vector<std::string> after_a_restore(bool are_full) {
+  std::vector<std::string> after_a_restore(bool are_full, bool is_reserved_in_the_snapshot = false) {
     ScriptedSession a = s.create("a");
     EXPECT_TRUE(a.append("a0").ok());
-    const Revision backup = s.etcd().keys().revision();
+    Revision backup = s.etcd().keys().revision();
     std::vector<Bytes> taken;
     for (Node* node : are_full ? s.holders() : std::vector<Node*>()) fill(*node, taken);
     EXPECT_TRUE(ask(s.client("a"), s.nodes()[0], prepare_successor(s, {})).has_view());
+    if (is_reserved_in_the_snapshot) backup = s.etcd().keys().revision();
     EXPECT_TRUE(s.until_rolled_to(1));
     s.wait(10s);
     taken.clear();
@@ -42,6 +43,11 @@ class RollOnFullNodes : public testing::Test {
 TEST_F(RollOnFullNodes, IsFollowedAfterARestore) {
   KNOWN_BUG("L440", R"(after_a_restore.*Actual: \{ "a0" \})");
   EXPECT_THAT(after_a_restore(true), ElementsAre("a0", "a1"));
+}
+
+TEST_F(RollOnFullNodes, IsFollowedToASuccessorThatTheSnapshotReserves) {
+  EXPECT_THAT(after_a_restore(true, /*is_reserved_in_the_snapshot=*/true), ElementsAre("a0", "a1"));
+  EXPECT_GT(s.world().count("collector.votes_shrunk"), 0);
 }
 
 TEST_F(RollOnFullNodes, ControlWithRoom) {
