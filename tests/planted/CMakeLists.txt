@@ -17,6 +17,7 @@ add_library(planted_campaign OBJECT EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/sim/m
 target_link_libraries(planted_campaign PUBLIC sim_histories CLI11::CLI11)
 
 # `catcher` is "campaign", for its first 2,000 seeds, "histories", for the first 400, or the name of a scenario.
+# A sixth argument is the text of an assertion that must stop that scenario.
 function(plant name catcher file old new)
   set(bug ${CMAKE_CURRENT_BINARY_DIR}/${name})
   file(CONFIGURE OUTPUT ${bug}.old CONTENT "@old@" @ONLY)
@@ -42,6 +43,12 @@ function(plant name catcher file old new)
     add_test(NAME Planted.${name} COMMAND ${program} --histories --seeds 400 --max-failures 1
       --ignore status,stop,verdict)
     set(caught "seed [0-9]+ fails: (destroyed|lost)")
+  elseif(ARGN)
+    target_link_libraries(${program} PRIVATE planted_scenarios)
+    # Without the shell, ctest would fail the test for its abort, whatever it has printed.
+    add_test(NAME Planted.${name}
+      COMMAND sh -c [["$@" || true]] - $<TARGET_FILE:${program}> --gtest_filter=*.${catcher})
+    set(caught "and does not: ${ARGN}")
   else()
     target_link_libraries(${program} PRIVATE planted_scenarios)
     add_test(NAME Planted.${name} COMMAND ${program} --gtest_filter=*.${catcher})

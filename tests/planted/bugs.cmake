@@ -95,7 +95,7 @@ plant(TheWitnessMissesARemoval campaign core/store/format.cc
 plant(SlotsAcceptBelowTheirPromise campaign core/paxos/mark.cc
   [[if (mark.ballot() < vote.promised()) return false;]] [[]])
 plant(ALateMarkReplacesALongerOne ALateMarkDoesNotReplaceALongerOne core/paxos/mark.cc
-  [[if (!vote.has_mark() || precedes(vote.mark(), mark))]] [[]])
+  [[if (!vote.has_mark() || precedes(vote.mark(), mark))]] [[]] "a slot's mark never goes back")
 plant(AResumerDoesNotWriteTheMarkBack campaign core/session/log/log_end.cc
   [[    write(mark);]] [[    on_chosen(mark);]])
 plant(AResumerTakesAClosedExtentForOpen AResumerWithAStaleManifestFollowsTheOwnerIntoTheNextExtent

@@ -18,7 +18,6 @@ Requirement requirement_of(const wire::Request& request) {
     // A request of a later release. Its sender must hear that it is unknown, not that it is denied.
     case Request::BODY_NOT_SET:
       return {Role::kTenant};
-
     case Request::kPromise:
       return owner_of(request.promise().slot());
     case Request::kAccept:
@@ -42,7 +41,6 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kRelease:
       return request.release().surplus().empty() ? owner_of(request.release().slot())
                                                  : Requirement{Role::kNode};
-
     case Request::kProtect:
       return owner_of(request.protect().session());
     case Request::kLookup:
