@@ -87,3 +87,9 @@ tenant at its quota is told *unavailable* and not *full*, since nobody can then 
 Each of the seven fuzzers took ten million inputs under ASan and UBSan, and found no fault. `requests` and `replies` ran at 20 to 27
 inputs a second while they started a cluster for each. With replies from a tape, and one cluster for 500 requests, they run at 650 to
 1,100, but a crash may need the inputs before it. No fuzzer covers the TLS stream, the status pages or etcd's replies.
+
+## After the five mechanisms were replaced
+
+Fresh seeds ran on several commits from `156b6018` to `6642ede7`, while fixes landed: 79,219 seeds, of which 3 failed, and 10,634
+histories, of which 10 failed. They found L440, W440, W441, H440 and a truncation that kept asking a steward's old address. Five
+failures were the checkers' own. On `6642ede7` itself, 9,219 seeds passed, and 2 of 1,634 histories failed, both with W440.

@@ -62,7 +62,7 @@ The first two were found by reading it again, and the others by the random histo
 - The retracing waited for ever for the holder of a vacant slot (`RestoreAfterADrain.*`).
 - A look-up that was already waiting for etcd when its gateway noticed the restore returned the manifest of the snapshot
   (`Restore.AnswersNoLookUpThatWasWaitingWhenItWasNoticed`).
-- L440, found by `review` in history 35450842563: full nodes keep a closed mark without its successor, so the retracing stopped there and lost
+- L440, found in history 35450842563: full nodes keep a closed mark without its successor, so the retracing stopped there and lost
   an acknowledged append. It now tries each successor that the snapshot has reserved (`RollOnFullNodes.*`). One that was reserved
   after the snapshot is still not found: only the closed mark named its nodes, and keeping that kilobyte uses up the reserve for votes.
 
