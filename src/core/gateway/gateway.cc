@@ -383,7 +383,9 @@ void Gateway::create(Job& job) {
   const wire::Create& create = job.request.create();
   // Its slots have agreed before a restore of etcd, so they have no votes.
   if (open_extent(create.manifest()).epoch() != membership_.epoch()) {
-    return answer(job, reply_of(Reply::CONFLICT));
+    // An answer ends the job, which must outlast the start of its turn.
+    job.step = runtime_.clock.after({}, [this, &job] { answer(job, reply_of(Reply::CONFLICT)); });
+    return;
   }
   const auto on_outcome = [this, &job, &create](const Result<ManifestOutcome>& outcome) {
     if (!outcome || is_session(outcome->now, create.manifest().id())) {
