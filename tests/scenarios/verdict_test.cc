@@ -43,10 +43,13 @@ TEST_F(Verdict, AHolderThatHasJustAnsweredIsNotCountedAsSilent) {
   const Match from_new_holders = replies(Request::kGet) & ~from(hosts_of(holders));
   GatePtr slow = s.hold(from_slow_holder & to(a.host()));
   GatePtr incoming = s.hold(from_new_holders & to(a.host()));
+  const Duration began = s.world().now();
   const Future<std::string> read = a.read(0);
 
   // The read goes on only for the holders that repair has named, which have no fragment yet.
   ASSERT_TRUE(s.until_held(incoming));
+  // A read that had given up the slow holder would first wait for it, to prove a loss.
+  EXPECT_LT(s.world().now() - began, 5s);
   s.wait(2500ms);  // The dead are presumed dead by then, and the new holders not yet given up.
   slow->release();
   s.wait(1ms);
