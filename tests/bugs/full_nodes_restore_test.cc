@@ -7,7 +7,8 @@ namespace {
 
 class RollOnFullNodes : public testing::Test {
  protected:
-  std::vector<std::string> after_a_restore(bool are_full, bool is_reserved_in_the_snapshot = false) {
+  std::vector<std::string> after_a_restore(bool are_full,
+                                           bool is_reserved_in_the_snapshot = false) {
     ScriptedSession a = s.create("a");
     EXPECT_TRUE(a.append("a0").ok());
     Revision backup = s.etcd().keys().revision();
