@@ -21,7 +21,7 @@ inline constexpr int kMaxSuccessors = 4;
 // The most silent nodes that one slot keeps beside its holder and the incoming one.
 inline constexpr int kMaxParked = 4;
 // The most former holders that one slot remembers.
-inline constexpr int kMaxFormer = 4;
+inline constexpr int kMaxFormer = 64;
 // The most records in one extent, which bounds what a steward must list at once. Owners roll far
 // sooner, so only an extent that cannot be rolled gets near it.
 inline constexpr uint32_t kMaxExtentRecords = 1 << 16;
