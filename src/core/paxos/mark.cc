@@ -13,8 +13,8 @@ constexpr int kRandomBits = 11;
 }  // namespace
 
 bool precedes(const wire::Mark& a, const wire::Mark& b) {
-  return std::tuple(a.ballot(), length_of(a), a.closed()) <
-         std::tuple(b.ballot(), length_of(b), b.closed());
+  return std::tuple(a.ballot(), length_of(a), a.closed(), a.compacting().serial()) <
+         std::tuple(b.ballot(), length_of(b), b.closed(), b.compacting().serial());
 }
 
 bool includes(const wire::Run& run, RecordId record) {

@@ -13,7 +13,7 @@ namespace shardkeep {
 // The number of records in the log.
 inline uint32_t length_of(const wire::Mark& mark) { return mark.last_run().end(); }
 
-// Marks are ordered by (ballot, length, closed).
+// Marks are ordered by (ballot, length, closed), and then by the serial of `compacting`.
 bool precedes(const wire::Mark& a, const wire::Mark& b);
 
 // Whether the record is in that run. For records before a mark's last run, see runs.h.

@@ -17,7 +17,11 @@ void apply_roll(wire::Manifest& manifest, const wire::Mark& final_mark, wire::Ex
   if (final_mark.has_last_run()) {
     *successor.mutable_mark()->mutable_entrance() = final_mark.last_run();
   }
+  if (final_mark.compacting().end() > 0) {
+    *successor.mutable_mark()->mutable_compacting() = final_mark.compacting();
+  }
   *open.mutable_mark() = final_mark;
+  open.mutable_mark()->clear_compacting();
   open.mutable_mark()->clear_entrance();
   open.mutable_mark()->clear_ttl();
   adopt_ttl(manifest, final_mark.ttl());

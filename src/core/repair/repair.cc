@@ -194,7 +194,8 @@ bool Repair::handle(const wire::Request& request, Responder& respond) {
   return true;
 }
 
-void Repair::observe(const wire::Request& request, const Answer& answer) {
+void Repair::observe(const wire::Request& request, Answer& answer) {
+  if (request.get().for_verdict()) answer.reply.set_rebuilds(rebuilder_.rebuilds_of(request.get()));
   if (request.has_get() && is_background(request.priority())) {
     runtime_.counters.add("repair.bytes_moved", answer.payload.size());
   }

@@ -27,8 +27,9 @@ class Repair {
 
   // Handles the request if it is for repair, and returns whether it did.
   bool handle(const wire::Request& request, Responder& respond);
-  // Learns from a request that this node has answered as a holder.
-  void observe(const wire::Request& request, const Answer& answer);
+  // Learns from a request that this node has answered as a holder, and adds to the answer what
+  // a proof of loss needs.
+  void observe(const wire::Request& request, Answer& answer);
 
   // Sends a manifest to the session's steward alone.
   void tell_steward(const ManifestRead& read);

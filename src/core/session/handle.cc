@@ -303,7 +303,7 @@ void Handle::close() {
   observer_.reset();
   listing_.reset();
   listing_watch_ = nullptr;
-  if (writer_) writer_->owner().fence(closed);
+  if (writer_) writer_->owner().close(closed);
   ttl_setter_ = nullptr;
   compactor_ = nullptr;
   outbox_.flush();

@@ -106,6 +106,7 @@ class Recover : public MultiStepCall<Recovery> {
     // This owner matches no handle. The old one would otherwise follow into the next extent,
     // unaware that writes are missing (R7).
     mark.set_owner(raw(context_.runtime.random.id<HandleId>()));
+    mark.clear_compacting();
     return roll;
   }
 

@@ -25,6 +25,10 @@ std::vector<Source> sources_to_ask(const wire::SessionView& view, const wire::Ex
   return sources;
 }
 
+bool has_unlisted_holders(const wire::Extent& extent) {
+  return std::ranges::any_of(extent.slots(), &wire::Slot::has_more_former);
+}
+
 bool may_still_answer(Peers& peers, const wire::SessionView& view, const Source& source,
                       Time since) {
   Peer& peer = peers.at(source.address, source.node);

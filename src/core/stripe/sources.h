@@ -27,6 +27,9 @@ enum class WhomToAsk : uint8_t { kHolders, kFormerHoldersToo };
 std::vector<Source> sources_to_ask(const wire::SessionView& view, const wire::Extent& extent,
                                    WhomToAsk asking);
 
+// Whether some former holders are missing even from those, so that no loss can be proved.
+bool has_unlisted_holders(const wire::Extent& extent);
+
 // Whether a node is worth waiting for (R11). It is not if it has failed for a caller that has
 // needed it since `since`, and either the view shows that the other nodes presume it dead as well,
 // or it has been unheard for long.

@@ -39,17 +39,15 @@ void unpark(wire::Slot& slot, const SlotChange& change) {
   slot.set_move(slot.has_incoming() || !slot.parked().empty() ? slot.move() + 1 : 0);
 }
 
-// Nodes that are up free what they held within moments, so they make way first.
-void note_former_holders(const Membership& membership, const wire::Slot& old, wire::Slot& slot) {
+// Any of them may still have its fragments, however long ago it left. Repair must go on when there
+// is no room for more of them, so the slot then says that its list is incomplete.
+void note_former_holders(const wire::Slot& old, bool has_room, wire::Slot& slot) {
   std::vector<uint64_t> former(old.former().begin(), old.former().end());
   for (const wire::Holder* named : named_in(old)) former.push_back(named->node());
   std::erase_if(former, [&](uint64_t node) { return names(slot, NodeId{node}); });
-  while (former.size() > kMaxFormer) {
-    former.erase(std::ranges::min_element(former, {}, [&](uint64_t node) {
-      const KnownMember* known = membership.find(NodeId{node});
-      return known && !known->up;
-    }));
-  }
+  const size_t most = has_room ? kMaxFormer : old.former_size();
+  slot.set_has_more_former(old.has_more_former() || former.size() > most);
+  former.resize(std::min(former.size(), most));
   slot.mutable_former()->Assign(former.begin(), former.end());
 }
 
@@ -253,6 +251,7 @@ Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire:
     if (ctx.now() > expires) return EditAction::kLeave;
     // A copy leaves out superseded fragments, which a recovery may have made live again (R8).
     if (latest.recoveries() != before.recoveries()) return EditAction::kLeave;
+    const bool has_room = latest.ByteSizeLong() < kManifestBytesForFormerHolders;
     bool has_changed = unsealed && seal_reserved(latest, *unsealed);
     for (int i = 0; i < before.extents_size(); ++i) {
       wire::Extent* extent = extent_in(latest, before.extents(i).id());
@@ -264,7 +263,7 @@ Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire:
       if (extent->mark().closed() && !have_same_slots(*extent, after.extents(i))) {
         *extent->mutable_slots() = after.extents(i).slots();
         for (int slot = 0; slot < before.extents(i).slots_size(); ++slot) {
-          note_former_holders(ctx.membership, before.extents(i).slots(slot),
+          note_former_holders(before.extents(i).slots(slot), has_room,
                               *extent->mutable_slots(slot));
         }
         *extent->mutable_code() = after.extents(i).code();  // It counts the guests too.

@@ -24,6 +24,8 @@ bool is_sound(const wire::Restore& restore) {
     return slot < kMaxSlots && !slots[slot] && slots.set(slot).any();
   };
   if (restore.k() < 1 || restore.k() > kMaxSlots || !is_storable(restore.header())) return false;
+  const bool concerns_a_ticket = restore.announces() || restore.withdraws() || restore.ticket() != 0;
+  if (concerns_a_ticket && !is_copy(restore)) return false;
   if (!std::ranges::all_of(restore.sources(), is_new, &wire::Restore::Site::slot)) return false;
   slots.reset();
   return (restore.slot() == kNoSlotOfItsOwn ? !restore.others().empty() : is_new(restore.slot())) &&
@@ -57,6 +59,7 @@ void Rebuilder::on_settings() {
 void Rebuilder::handle(const wire::Request& request, Responder respond) {
   const wire::Restore& restore = request.restore();
   if (!is_sound(restore)) return respond(reply_of(Reply::INVALID), {});
+  if (restore.announces() || restore.withdraws()) return respond(announced_.answer(restore), {});
   if (ctx_.settings().paused() || jobs_.size() >= kMaxRebuildJobs) {
     return respond(reply_of(Reply::UNAVAILABLE), {});
   }
@@ -132,6 +135,9 @@ void Rebuilder::start(Job& job) {
   if (!only_reads && !ctx_.store.find(key)) return end(job, Reply::NO_SLOT);
   job.lacks_own = !only_reads && !ctx_.store.verify(key, id);
   if (!job.lacks_own && job.restore.others().empty()) return end(job, Reply::OK);
+  if (job.restore.ticket() != 0 && !announced_.admits(job.restore)) {
+    return end(job, Reply::UNAVAILABLE);
+  }
   const size_t size = fragment_bytes(job.restore);
   if (job.lacks_own && size > 0) {
     job.fragment = ctx_.store.receive_buffer(size, Purpose::kRepair);
@@ -145,6 +151,7 @@ void Rebuilder::start(Job& job) {
   if (gives_way(job)) gentle_.begin(time_to_move(bytes, kGentleRebuildBytesPerS), ctx_.now());
   job.began = ctx_.now();
   enter(job, Stage::kFetching);
+  if (only_reads) return announce(job);
   job.decodes() ? rebuild(job) : copy(job);
 }
 
@@ -170,6 +177,32 @@ void Rebuilder::copy(Job& job) {
     fetch(job, std::move(plan), [this, &job] { end(job, keep(job)); });
   };
   job.steps[job.restore.slot()] = ask(ctx_, source, request, flow::kSilenceBeforeLost, on_reply);
+}
+
+// Those that give no ticket are left to a later pass.
+void Rebuilder::announce(Job& job) {
+  Questions questions;
+  for (const auto& site : job.restore.others()) {
+    questions.emplace_back(NodeId{site.node()}, offer_to(job, site));
+    questions.back().second.mutable_restore()->set_announces(true);
+  }
+  const auto on_replies = [this, &job](const Replies& replies) {
+    auto& others = *job.restore.mutable_others();
+    for (int i = others.size() - 1; i >= 0; --i) {
+      if (const uint64_t ticket = replies[i].restored().ticket(); ticket != 0) {
+        job.tickets[others[i].slot()] = ticket;
+        continue;
+      }
+      if (replies[i].status() == Reply::FULL) job.result.add_full(others[i].node());
+      if (replies[i].status() == Reply::UNREACHABLE && job.restore.skips_slow()) {
+        job.result.add_slow(others[i].node());
+      }
+      job.has_served_all = false;
+      others.DeleteSubrange(i, 1);
+    }
+    others.empty() ? end(job, Reply::NO_FRAGMENT) : rebuild(job);
+  };
+  job.steps[job.restore.slot()] = ask_all(ctx_, questions, flow::kSilenceBeforeLost, on_replies);
 }
 
 void Rebuilder::rebuild(Job& job) {
@@ -238,7 +271,7 @@ Reply::Status Rebuilder::keep(Job& job) {
   return Reply::OK;
 }
 
-void Rebuilder::forward_fragment(Job& job, const wire::Restore::Site& site) {
+wire::Request Rebuilder::offer_to(const Job& job, const wire::Restore::Site& site) const {
   wire::Request request;
   request.set_priority(job.priority());
   wire::Restore& restore = *request.mutable_restore() = job.restore;
@@ -247,6 +280,12 @@ void Rebuilder::forward_fragment(Job& job, const wire::Restore::Site& site) {
   restore.clear_sources();
   restore.add_sources()->set_slot(site.slot());
   restore.mutable_sources(0)->set_node(raw(ctx_.self()));
+  if (job.tickets.contains(site.slot())) restore.set_ticket(job.tickets.at(site.slot()));
+  return request;
+}
+
+void Rebuilder::forward_fragment(Job& job, const wire::Restore::Site& site) {
+  const wire::Request request = offer_to(job, site);
   job.steps[site.slot()] =
       ctx_.peer(NodeId{site.node()}).call(request, [this, &job, &site](const Reply& reply) {
         if (reply.status() == Reply::FULL) job.result.add_full(site.node());
@@ -281,9 +320,15 @@ std::optional<Answer> Rebuilder::answer(const wire::Get& get) const {
 bool Rebuilder::is_rebuilding(const wire::Get& get) const {
   const ExtentId extent{get.slot().extent()};
   const RecordId id{get.number(), Ballot{get.ballot()}};
+  if (announced_.has_any_of(extent, id)) return true;
   return std::any_of(by_name_.lower_bound({id, {extent, 0}}),
                      by_name_.upper_bound({id, {extent, kNoSlotOfItsOwn}}),
                      [](const auto& entry) { return entry.second->stage != Stage::kQueued; });
+}
+
+uint64_t Rebuilder::rebuilds_of(const wire::Get& get) const {
+  return started_.time_since_epoch() / 1ns +
+         jobs_that_fetched_[(get.slot().extent() + get.number()) % jobs_that_fetched_.size()];
 }
 
 uint64_t Rebuilder::stamp_of(const Job& job) const {
@@ -297,6 +342,16 @@ void Rebuilder::end(Job& job, Reply::Status status) {
   if (job.has_fetched && stamp_of(job) != job.stamp) {
     ctx_.runtime.counters.add("repair.late_tasks");
     reporter_.on_late_task(ctx_.store.find(job.name().second)->state.session());
+  }
+  if (job.has_fetched) {
+    const uint64_t record = job.restore.extent() + job.restore.header().number();
+    ++jobs_that_fetched_[record % jobs_that_fetched_.size()];
+  }
+  for (const auto& site : job.restore.others()) {
+    if (!job.tickets.contains(site.slot())) continue;
+    wire::Request request = offer_to(job, site);
+    request.mutable_restore()->set_withdraws(true);
+    ctx_.peer(NodeId{site.node()}).tell(request);
   }
   by_name_.erase(job.name());
   const auto ended = jobs_.extract(job.queue_key);

@@ -3,6 +3,7 @@
 // that receives it, so all of repair is paced by the receivers' windows (core/flow/flow.h).
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <tuple>
@@ -10,6 +11,7 @@
 #include "core/holder/holder.h"
 #include "core/repair/context/repair_context.h"
 #include "core/repair/detect/damage_reporter.h"
+#include "core/repair/rebuild/announced_reads.h"
 #include "core/repair/rebuild/recent_bytes.h"
 #include "core/stripe/gather.h"
 
@@ -24,6 +26,8 @@ class Rebuilder {
   std::optional<Answer> answer(const wire::Get& get) const;
   // Whether a job may have read the record's fragments, and so may yet store or offer some.
   bool is_rebuilding(const wire::Get& get) const;
+  // It changes whenever such a job has ended that did read them, and with a restart.
+  uint64_t rebuilds_of(const wire::Get& get) const;
 
   // A node that fails or returns starts another repair, of which the earlier rate says nothing.
   void forget_rate() { recent_ = {}; }
@@ -49,6 +53,7 @@ class Rebuilder {
     Bytes fragment;
     Bytes block;
     std::map<uint32_t, Bytes> offers;  // By slot.
+    std::map<uint32_t, uint64_t> tickets;  // By slot, if this node has none.
     wire::Restored result;
     std::unique_ptr<Flows> own_flows;
     std::map<uint32_t, Pending> steps;  // By slot.
@@ -66,10 +71,12 @@ class Rebuilder {
   bool gives_way(const Job& job) const;
   void start(Job& job);
   void copy(Job& job);
+  void announce(Job& job);
   void rebuild(Job& job);
   void fetch(Job& job, GatherPlan plan, std::function<void()> then);
   void encode(Job& job);
   wire::Reply::Status keep(Job& job);
+  wire::Request offer_to(const Job& job, const wire::Restore::Site& site) const;
   void forward_fragment(Job& job, const wire::Restore::Site& site);
   void limit_wait_for_others(Job& job);
   uint64_t stamp_of(const Job& job) const;
@@ -79,6 +86,10 @@ class Rebuilder {
   DamageReporter& reporter_;
   std::map<QueueKey, Job> jobs_;
   std::map<FragmentName, Job*> by_name_;
+  AnnouncedReads announced_{ctx_};
+  // Records share these counts, which can only make a proof take another round.
+  std::array<uint32_t, 1024> jobs_that_fetched_{};
+  const Time started_ = ctx_.now();
   uint64_t jobs_taken_ = 0;
   Time next_start_ = Time::min();  // Enforces the operator's cap on the rate.
   Pacer gentle_;                   // For the jobs that give way.

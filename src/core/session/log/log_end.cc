@@ -143,7 +143,10 @@ class FindLogEnd : public Operation {
   }
 
   void apply_action(wire::Mark& mark, const Tally& promises) const {
-    if (is<Claim>()) mark.set_owner(raw(as<Claim>()->handle));
+    if (is<Claim>()) {
+      mark.set_owner(raw(as<Claim>()->handle));
+      mark.clear_compacting();
+    }
     if (is<Retake>() && as<Retake>()->ttl_ms)
       change_ttl(view_.manifest(), mark, *as<Retake>()->ttl_ms);
     if (is<Roll>()) *mark.mutable_successor() = as<Roll>()->successor;

@@ -22,6 +22,7 @@ class LossProof : public Operation {
         k_(extent.code().k()),
         witnesses_(std::move(witnesses)),
         calls_(witnesses_.size()),
+        rebuilds_(witnesses_.size()),
         lacking_(lacking),
         since_(since),
         done_(std::move(done)) {
@@ -59,6 +60,7 @@ class LossProof : public Operation {
       if (reply.status() == wire::Reply::UNAVAILABLE) reports_[i].says = FragmentReport::kBusy;
       if (reply.status() == wire::Reply::OK) reports_[i].says = FragmentReport::kHas;
       if (lacks_the_fragment(reply)) reports_[i].says = FragmentReport::kLacks;
+      rebuilds_[i] = reply.rebuilds();
       has_met_a_rebuild_ |= reports_[i].says == FragmentReport::kBusy;
       end_if_decided();
     });
@@ -90,9 +92,14 @@ class LossProof : public Operation {
     const Finding finding = weigh(reports_, k_);
     if (finding == Finding::kUnproven && is_worth_waiting()) return;
     // A rebuild that has ended before its node answered may have served a node that answered
-    // earlier. So a proof takes a second round, which meets no rebuild.
+    // earlier. So a proof takes a second round, with no rebuild in it or since the first.
+    const bool is_repeated = rebuilds_at_last_loss_.has_value();
+    if (finding == Finding::kLost) {
+      has_met_a_rebuild_ |= is_repeated && rebuilds_at_last_loss_ != rebuilds_;
+      rebuilds_at_last_loss_ = rebuilds_;
+    }
     const bool is_sure = finding == Finding::kReadable ||
-                         (!has_met_a_rebuild_ && (finding == Finding::kUnproven || is_repeated_));
+                         (!has_met_a_rebuild_ && (finding == Finding::kUnproven || is_repeated));
     if (!is_sure && (!has_met_a_rebuild_ || awaits_rebuilds())) return repeat();
     calls_.clear();
     timer_ = nullptr;
@@ -102,7 +109,6 @@ class LossProof : public Operation {
   bool awaits_rebuilds() const { return clock_.now() - since_ < flow::kSilenceInAnyCase; }
 
   void repeat() {
-    is_repeated_ = true;
     for (size_t i = 0; i < witnesses_.size(); ++i) {
       reports_[i].says = FragmentReport::kNothing;
       calls_[i] = nullptr;
@@ -118,13 +124,14 @@ class LossProof : public Operation {
   const std::vector<Source> witnesses_;
   std::vector<FragmentReport> reports_;  // By witness, as are the calls.
   std::vector<Pending> calls_;
+  std::vector<uint64_t> rebuilds_;  // As each has last stated them.
+  std::optional<std::vector<uint64_t>> rebuilds_at_last_loss_;
   const LackingHolders lacking_;
   const Time since_;
   wire::Request request_;
   std::function<void(Finding)> done_;
   Duration waited_{};  // In ticks, so that a pause of this process does not count.
   Duration round_began_{};
-  bool is_repeated_ = false;
   bool has_met_a_rebuild_ = false;  // In this round.
   Pending timer_;
 };

@@ -45,7 +45,7 @@ class Reader::Read : public Fetch, Backlog::Call {
 
   void begin() {
     const Version* version = log_.certain_version(request_.index);
-    if (version && !is_too_new()) fetch(*version);
+    if (version && !is_too_new() && !request_.is_for_a_move) fetch(*version);
     if (request_.confirmed) {
       step_ = reader_.context_.runtime.clock.after({}, [this] { on_confirmed(); });
     } else {
@@ -224,7 +224,7 @@ class Reader::Read : public Fetch, Backlog::Call {
   // two reads of the manifest, so that no slot can have moved to a node that was not asked.
   void judge() {
     std::vector<Source> witnesses = sources_for(*version_, WhomToAsk::kFormerHoldersToo);
-    if (is_proven_ && witnesses == witnesses_) return end(lost());
+    if (is_proven_ && witnesses == witnesses_) return conclude();
     witnesses_ = std::move(witnesses);
     const wire::Extent* extent = find_extent(log_.manifest(), version_->extent);
     if (!extent) return fetch_again();
@@ -237,6 +237,24 @@ class Reader::Read : public Fetch, Backlog::Call {
     };
     step_ = prove_loss(reader_.context_.peers, log_.view(), *extent, version_->header(), witnesses_,
                        lacking_, wanted_since_, on_asked);
+  }
+
+  // The witnesses cannot bring the block back, and the mark has been read since they said so.
+  void conclude() {
+    const wire::Extent* extent = find_extent(log_.manifest(), version_->extent);
+    if (extent && has_unlisted_holders(*extent)) {
+      return end(lost_for_now("its holders have changed too often to ask all the earlier ones"));
+    }
+    if (!log_.is_being_compacted(version_->place.position)) return end(lost());
+    Clock& clock = reader_.context_.runtime.clock;
+    if (request_.is_for_a_move || clock.now() - wanted_since_ >= flow::kSilenceBeforeLost) {
+      return end(lost_for_now(
+          "too few nodes have it, but the session's owner was copying it and may yet write it anew: "
+          "if that process has gone, resume the session"));
+    }
+    step_ = clock.after(kRetryHolderAfter, [this] {
+      confirm([this] { is_still_wanted() ? judge() : try_again(); });
+    });
   }
 
   void on_finding(Finding finding) {

@@ -16,6 +16,8 @@ struct ReadRequest {
   std::function<ByteSpan(const BlockInfo&)> place;
   // The log has been confirmed since the caller's own call began, so the read skips that round.
   bool confirmed = false;
+  // Nothing is fetched before the confirmation, with which the move's announcement is chosen (R11).
+  bool is_for_a_move = false;
   // If set, the read waits in its flow's backlog, and is refused shortly before this time is up.
   // An overloaded reader that began every block just before its deadline would finish none.
   std::optional<Duration> timeout;

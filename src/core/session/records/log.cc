@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "core/paxos/mark.h"
 #include "core/stripe/scatter.h"
+#include "core/stripe/sources.h"
 
 namespace shardkeep {
 namespace {
@@ -245,7 +246,15 @@ const Version* Log::certain_version(uint32_t index) const {
   return version;
 }
 
+bool Log::is_being_compacted(uint64_t position) const {
+  return mark_.compacting().from() <= position && position < mark_.compacting().end();
+}
+
 ErrorCode Log::loss_of(const std::vector<uint32_t>& blocks) const {
+  for (const wire::Extent& extent : manifest().extents()) {
+    const bool may_return = is_being_compacted(extent.position()) || has_unlisted_holders(extent);
+    if (may_return && last_gap_in(extent)) return ErrorCode::kLostForNow;
+  }
   std::set<uint32_t> unplaced;
   for (const auto& [extent, seen] : seen_) {
     for (const auto& [id, found] : seen.unplaced) {

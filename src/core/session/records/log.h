@@ -93,6 +93,8 @@ class Log {
   // because a handle that has seen the missing headers may know that one which is left still
   // counts.
   ErrorCode loss_of(const std::vector<uint32_t>& blocks) const;
+  // Whether the owner may have blocks of the extent at that position, and write them anew (R11).
+  bool is_being_compacted(uint64_t position) const;
   // No gap can have changed a block below this index.
   uint32_t certain_below() const;
   // The blocks that the extent's records were seen to write, superseded or not.

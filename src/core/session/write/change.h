@@ -48,6 +48,7 @@ struct Change {
   std::optional<Error> refusal;
   LogPlace place;
   std::shared_ptr<void> keep_alive;
+  std::shared_ptr<void> announcement;  // Of a move: see Owner::announce_compaction().
   uint64_t call = 0;  // Its number among the handle's calls, or 0 for housekeeping.
 };
 

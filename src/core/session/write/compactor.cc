@@ -11,12 +11,13 @@
 namespace shardkeep {
 namespace {
 
-Change move_of(const Block& block, LogPlace place) {
+Change move_of(const Block& block, LogPlace place, std::shared_ptr<void> announcement) {
   return {.kind = Change::Kind::kMove,
           .index = block.info.index,
           .data = block.data,
           .place = place,
-          .keep_alive = block.owner};
+          .keep_alive = block.owner,
+          .announcement = std::move(announcement)};
 }
 
 Change repeated_demotion(uint32_t index, LogPlace place) {
@@ -86,6 +87,7 @@ bool Compactor::start_batch(const UsageByPosition& usage) {
     writer_.hold_callers(true);
     step_ = context_.runtime.clock.after(kCompactionHoldTimeout, [this] { end_catching_up(); });
   }
+  announcement_ = writer_.owner().announce_compaction(*victim);
   size_t records = 0;
   size_t bytes = 0;
   const Limits& limits = context_.limits;
@@ -99,7 +101,7 @@ bool Compactor::start_batch(const UsageByPosition& usage) {
     const Version& version = *log_.table().version(index);
     bytes += version.size;
     const auto on_read = [this, index, place = version.place](const Result<Block>& block) {
-      if (block) writer_.submit(move_of(*block, place), std::nullopt, nullptr);
+      if (block) writer_.submit(move_of(*block, place, announcement_), std::nullopt, nullptr);
       if (block.is_loss()) was_readable_[place.position] = false;
       const auto finished = batch_.extract(index);
       if (!batch_.empty()) return;
@@ -107,7 +109,7 @@ bool Compactor::start_batch(const UsageByPosition& usage) {
       const bool stays = was_readable_.contains(place.position);
       if (!stays || !start_batch(usage_by_position())) end_catching_up();
     };
-    batch_[index] = reader_.read({.index = index, .confirmed = true}, on_read);
+    batch_[index] = reader_.read({.index = index, .is_for_a_move = true}, on_read);
   }
   if (batch_.empty()) end_catching_up();
   return true;
@@ -133,6 +135,7 @@ void Compactor::on_progress() {
 }
 
 void Compactor::rest(bool run_again) {
+  announcement_ = nullptr;
   busy_ = run_again;
   step_ = run_again ? context_.runtime.clock.after({}, [this] { run_round(); }) : nullptr;
 }
@@ -206,6 +209,7 @@ void Compactor::run_round() {
   if (!victim) return rest(false);
   context_.runtime.counters.add("compaction.extents_emptied");
   victim_ = *victim;
+  announcement_ = writer_.owner().announce_compaction(victim_);
   to_move_ = usage.at(victim_);
   pass_began_at_ = log_.end();
   move_next();
@@ -313,13 +317,14 @@ void Compactor::move_next() {
     if (!log_.table().demotion(index)) return end_pass();  // It has been written again since.
     return submit(repeated_demotion(index, place));
   }
+  if (place.position != victim_) return end_pass();  // It has been written again since.
   const auto on_read = [this, place](Result<Block> block) {
-    if (block) return submit(move_of(*block, place));
+    if (block) return submit(move_of(*block, place, announcement_));
     if (block.is(ErrorCode::kNotFound)) return end_pass();
     if (block.is_loss()) was_readable_[victim_] = false;
     rest(block.is_loss());
   };
-  step_ = reader_.read({.index = index, .priority = wire::RESUME_BULK}, on_read);
+  step_ = reader_.read({.index = index, .priority = wire::RESUME_BULK, .is_for_a_move = true}, on_read);
 }
 
 void Compactor::give_up() {

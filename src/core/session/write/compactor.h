@@ -70,6 +70,7 @@ class Compactor {
   uint32_t last_size_ = 0;
   uint64_t victim_ = 0;  // The position of the extent that is being emptied.
   Usage to_move_;
+  std::shared_ptr<void> announcement_;  // Of the extent that is read. Each move shares it.
   // By position: whether the extent's blocks could be read, where a read has had to decide that.
   std::map<uint64_t, bool> was_readable_;
   std::optional<uint64_t> probed_at_;  // The position of the extent that was open then.

@@ -6,6 +6,19 @@
 #include "core/session/tuning.h"
 
 namespace shardkeep {
+namespace {
+
+// Returns whether the mark said something else.
+bool change_compacting(wire::Mark& mark, uint64_t from, uint64_t end) {
+  if (mark.compacting().from() == from && mark.compacting().end() == end) return false;
+  wire::Compacting& compacting = *mark.mutable_compacting();
+  compacting.set_from(from);
+  compacting.set_end(end);
+  compacting.set_serial(compacting.serial() + 1);
+  return true;
+}
+
+}  // namespace
 
 Owner::Owner(Context& context, Log& log, HandleId handle, Listener& listener)
     : context_(context),
@@ -144,6 +157,21 @@ void Owner::propose_ttl(uint64_t ms) {
   retake();
 }
 
+std::shared_ptr<void> Owner::announce_compaction(uint64_t position) {
+  const auto entry = compacted_.insert(position);
+  update_compacting();
+  return on_destruction([this, entry] {
+    compacted_.erase(entry);
+    update_compacting();
+  });
+}
+
+void Owner::update_compacting() {
+  const uint64_t from = compacted_.empty() ? 0 : *compacted_.begin();
+  const uint64_t end = compacted_.empty() ? 0 : *compacted_.rbegin() + 1;
+  if (is_open() && change_compacting(proposed_, from, end)) rounds_.kick();
+}
+
 void Owner::take_new_ballot() {
   const log_end::Retake action{handle_, Ballot{proposed_.ballot()}, new_ttl_ms_};
   step_ = find_log_end(context_, log_.view(), action, [this](Result<LogEnd> end) {
@@ -178,8 +206,22 @@ void Owner::open() {
   proposed_ = log_.mark();
   notes_.Clear();
   state_ = State::kOpen;
+  update_compacting();
   seal();
   listener_.on_open();
+}
+
+// No record follows those that are proposed, and their callers are told that they are in doubt.
+void Owner::close(Error why) {
+  if (is_open() && change_compacting(proposed_, 0, 0)) {
+    wire::Request request;
+    *request.mutable_accept()->mutable_mark() = proposed_;
+    for (int slot = 0; slot < slots_->size(); ++slot) {
+      *request.mutable_accept()->mutable_slot() = slot_ref(slots_->extent(), slot);
+      slots_->peer(slot).tell(request);
+    }
+  }
+  fence(std::move(why));
 }
 
 void Owner::fence(Error why) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "core/paxos/rounds.h"
 #include "core/session/context/coalescer.h"
@@ -50,7 +51,14 @@ class Owner {
   // Takes a new ballot, whose mark has this time to live (R12). `confirm` tells when it is chosen.
   void propose_ttl(uint64_t ms);
 
+  // While the result lives, the mark says that this handle may write the blocks of the extent at
+  // that position anew, so nobody calls them lost (R11). `confirm` tells when that is chosen. The
+  // result must not outlive this.
+  [[nodiscard]] std::shared_ptr<void> announce_compaction(uint64_t position);
+
   void fence(Error why);
+  // Fences a handle that may still be the owner, and takes its announcements back.
+  void close(Error why);
 
   // Succeeds once a majority have accepted the latest mark since the call. A read-only handle may
   // see a mark before its owner knows that it is chosen. After this call, the owner's log is no
@@ -67,6 +75,7 @@ class Owner {
   void follow(const wire::SessionView& view);
   void seal();
   void take_new_ballot();
+  void update_compacting();
   void interrupt();
   void open();
 
@@ -80,6 +89,7 @@ class Owner {
   wire::Mark proposed_;
   wire::Accept notes_;                  // On the last records of `proposed_` that no round has had.
   std::optional<uint64_t> new_ttl_ms_;  // Until a mark that has it is chosen.
+  std::multiset<uint64_t> compacted_;   // The positions that are announced.
   Coalescer<Ok> rounds_;
   Pending step_;
   Pending reload_;

@@ -1,0 +1,36 @@
+// The blocks that nodes without a slot are reading on this node's behalf. A proof of loss does not
+// ask those nodes, so this one answers for them (R11). It takes a fragment from them only with a
+// ticket that it has held since before the read began.
+#pragma once
+
+#include <map>
+#include <tuple>
+
+#include "core/repair/context/repair_context.h"
+
+namespace shardkeep::repair {
+
+class AnnouncedReads {
+ public:
+  explicit AnnouncedReads(RepairContext& ctx) : ctx_(ctx) {}
+
+  // Each Restore has the reading node as its only source. This one announces or withdraws.
+  wire::Reply answer(const wire::Restore& notice);
+  bool admits(const wire::Restore& offer) const;
+
+  bool has_any_of(ExtentId extent, RecordId record) const;
+
+ private:
+  using Key = std::tuple<ExtentId, RecordId, NodeId>;
+  struct Read {
+    uint64_t ticket = 0;
+    Pending expiry;
+  };
+
+  static Key key_of(const wire::Restore& restore);
+
+  RepairContext& ctx_;
+  std::map<Key, Read> reads_;
+};
+
+}  // namespace shardkeep::repair
