@@ -150,8 +150,8 @@ inline constexpr size_t kMaxTasksPutOff = 256;
 // Adopting a slot moves no data, so it needs only a short timeout.
 inline constexpr Duration kAdoptTimeout = 3s;
 
-// A larger manifest takes no more former holders (manifest_changes.cc). What etcd allows beyond this
-// is needed to name incoming ones.
+// A larger manifest takes no more former holders (manifest_changes.cc). What etcd allows beyond
+// this is needed to name incoming ones.
 inline constexpr size_t kManifestBytesForFormerHolders = 900 * kKiB;
 
 // A node's rebuild jobs (rebuilder.cc).

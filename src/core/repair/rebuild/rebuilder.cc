@@ -24,7 +24,8 @@ bool is_sound(const wire::Restore& restore) {
     return slot < kMaxSlots && !slots[slot] && slots.set(slot).any();
   };
   if (restore.k() < 1 || restore.k() > kMaxSlots || !is_storable(restore.header())) return false;
-  const bool concerns_a_ticket = restore.announces() || restore.withdraws() || restore.ticket() != 0;
+  const bool concerns_a_ticket =
+      restore.announces() || restore.withdraws() || restore.ticket() != 0;
   if (concerns_a_ticket && !is_copy(restore)) return false;
   if (!std::ranges::all_of(restore.sources(), is_new, &wire::Restore::Site::slot)) return false;
   slots.reset();

@@ -52,7 +52,7 @@ class Rebuilder {
     bool has_served_all = true;  // No other node has failed to get its fragment.
     Bytes fragment;
     Bytes block;
-    std::map<uint32_t, Bytes> offers;  // By slot.
+    std::map<uint32_t, Bytes> offers;      // By slot.
     std::map<uint32_t, uint64_t> tickets;  // By slot, if this node has none.
     wire::Restored result;
     std::unique_ptr<Flows> own_flows;

@@ -248,13 +248,13 @@ class Reader::Read : public Fetch, Backlog::Call {
     if (!log_.is_being_compacted(version_->place.position)) return end(lost());
     Clock& clock = reader_.context_.runtime.clock;
     if (request_.is_for_a_move || clock.now() - wanted_since_ >= flow::kSilenceBeforeLost) {
-      return end(lost_for_now(
-          "too few nodes have it, but the session's owner was copying it and may yet write it anew: "
-          "if that process has gone, resume the session"));
+      return end(
+          lost_for_now("too few nodes have it, but the session's owner was copying it and may yet "
+                       "write it anew: "
+                       "if that process has gone, resume the session"));
     }
-    step_ = clock.after(kRetryHolderAfter, [this] {
-      confirm([this] { is_still_wanted() ? judge() : try_again(); });
-    });
+    step_ = clock.after(kRetryHolderAfter,
+                        [this] { confirm([this] { is_still_wanted() ? judge() : try_again(); }); });
   }
 
   void on_finding(Finding finding) {
@@ -437,7 +437,8 @@ Result<Block> place_block(Context& context, const ReadRequest& request, const Bl
 Error changed_error(uint32_t index) {
   return {ErrorCode::kUnavailable,
           fmt::format("block {} was changed while the session was being read, and too few nodes "
-                      "have kept its earlier version, perhaps for lack of memory: read it again",
+                      "have its earlier version, because they have failed or could not keep it: "
+                      "read the session again",
                       index)};
 }
 

@@ -71,6 +71,7 @@ void Snapshot::take() {
   log_end_ = {open_extent(log.manifest()).position(), length_of(log.mark())};
   view_ = log.view();
   gaps_ = log.gaps();
+  hidden_ = log.hidden_blocks();
   watcher_ = std::make_shared<Table::Watcher>(std::bind_front(&Snapshot::on_replacing, this));
   log.table().watch(watcher_);
   if (hold_) hold_->narrow({}, *log_end_);
@@ -111,7 +112,14 @@ void Snapshot::on_replacing(const Version& old, std::optional<LogPlace> by) {
   hold_if_taken();
 }
 
+bool Snapshot::has_missed(uint32_t index) const {
+  const Table& table = reader_.log().table();
+  return std::ranges::binary_search(hidden_, index) && !has_superseded(index) &&
+         (index >= table.size() || (table.version(index) && table.origin(index) >= *log_end_));
+}
+
 BlockInfo Snapshot::info(uint32_t index) const {
+  if (has_missed(index)) return {.index = index};
   const auto found = superseded_.find(index);
   return found == superseded_.end() ? reader_.log().table().info(index) : found->second.info;
 }

@@ -35,6 +35,8 @@ class Snapshot {
   // Reads such a version. It fails with `changed_error` if too few nodes have held it.
   [[nodiscard]] std::unique_ptr<Fetch> read_superseded(const ReadRequest& request,
                                                        Callback<Block> done) const;
+  // Whether a gap hid the block's version (R9), and it has been overwritten or truncated since.
+  bool has_missed(uint32_t index) const;
 
  private:
   struct Superseded {
@@ -52,6 +54,7 @@ class Snapshot {
   std::optional<LogPlace> log_end_;
   wire::SessionView view_;  // It has the extents that are dropped later.
   std::vector<Gap> gaps_;
+  std::vector<uint32_t> hidden_;
   std::map<uint32_t, Superseded> superseded_;
   std::shared_ptr<Table::Watcher> watcher_;
   std::optional<Hold> hold_;

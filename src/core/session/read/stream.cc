@@ -1,10 +1,25 @@
 #include "core/session/read/stream.h"
 
+#include <fmt/core.h>
+
 #include <memory>
 
 #include "core/session/tuning.h"
 
 namespace shardkeep {
+namespace {
+
+// It is never final, because a caller might then erase what the owner has just written.
+Error missed_error(uint32_t index) {
+  return {ErrorCode::kLostForNow,
+          fmt::format("block {} could not be read when the stream began, because too many of its "
+                      "holders had failed. It has been overwritten or truncated since: read the "
+                      "session again",
+                      index),
+          {index}};
+}
+
+}  // namespace
 
 Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions options,
                TableState table, OnVersion on_version)
@@ -147,9 +162,9 @@ void Stream::start_read(std::list<Read>& reads, const BlockInfo& info) {
       read.result = std::move(outcome);
       deliver_soon();
     };
-    if (block || block.is(ErrorCode::kFenced) || !snapshot_.has_superseded(read.index)) {
-      return keep(std::move(block));
-    }
+    if (block || block.is(ErrorCode::kFenced)) return keep(std::move(block));
+    if (snapshot_.has_missed(read.index)) return keep(missed_error(read.index));
+    if (!snapshot_.has_superseded(read.index)) return keep(std::move(block));
     const bool is_critical = snapshot_.info(read.index).critical;
     read.work = snapshot_.read_superseded(request_for(read, is_critical), keep);
   });

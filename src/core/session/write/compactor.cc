@@ -324,7 +324,8 @@ void Compactor::move_next() {
     if (block.is_loss()) was_readable_[victim_] = false;
     rest(block.is_loss());
   };
-  step_ = reader_.read({.index = index, .priority = wire::RESUME_BULK, .is_for_a_move = true}, on_read);
+  step_ =
+      reader_.read({.index = index, .priority = wire::RESUME_BULK, .is_for_a_move = true}, on_read);
 }
 
 void Compactor::give_up() {
