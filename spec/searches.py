@@ -122,9 +122,11 @@ DROPS = Search("extents are dropped around a gap and a recovery", "dropping.pml"
 RESTORE = Search("etcd is restored, and the cluster enters a new epoch", "restoring.pml", {})
 FORGET = Search("nodes free around a restore of etcd", "forgetting.pml", {})
 PUBLISH = Search("an extent is published while its nodes reboot", "publishing.pml", {})
+FINAL = Search("a verdict of lost races with a move and two rebuilds", "finality.pml", {})
 
 QUICK = [
     EXPIRY,
+    FINAL,
     SET_TTL,
     GONE,
     RECOVERY,
@@ -207,6 +209,9 @@ PLANTED = [
     PUBLISH.planted("BUG_PUBLISHES_WITHOUT_COMPARING", "publishing compares no registrations"),
     PUBLISH.planted("BUG_REVISION_READ_AFTER_AGREEING", "publishing compares too late a revision"),
     PUBLISH.planted("BUG_LOOKS_BEFORE_REGISTERING", "publishing follows a node's last look"),
+    FINAL.planted("BUG_READS_BEFORE_ANNOUNCING", "a verdict misses a move that is announced late"),
+    FINAL.planted("BUG_OFFER_NEEDS_NO_TICKET", "a verdict is undone by an offer without a ticket"),
+    FINAL.planted("BUG_ENDED_REBUILDS_DO_NOT_COUNT", "a verdict misses a short rebuild"),
     CLOSED_ONCE.planted("BUG_SEALS_CLOSED_MINORITY", "a closed mark on one slot is sealed"),
     ROLL.planted("BUG_RESUMER_REOPENS", "a resumer makes itself owner of a closed extent"),
     STEWARDED.planted("BUG_OWNER_IGNORES_NAME", "a refused owner ignores whom the mark names"),

@@ -231,6 +231,20 @@ plant(SilenceIsProof ASilentNodeSpoilsTheProofThoughItsSlotWouldNotHelp core/ses
   [[std::ranges::all_of(reports, is_definite)]] [[true]])
 plant(ARebuildIsOverlooked ARebuildThatHasReadTheBlockKeepsItFromBeingCalledLost core/repair/repair.cc
   [[request.get().for_verdict() &&]] [[false &&]])
+plant(AShortRebuildIsOverlooked IsNotCalledLostIfAWholeRebuildFallsBetweenTwoAnswers
+  core/session/read/loss_proof.cc [[rebuilds_[i] = reply.rebuilds();]] [[]])
+plant(ANodeWithoutASlotReadsUnannounced IsNotCalledLostWhileANodeWithoutASlotOffersFragments
+  core/repair/rebuild/rebuilder.cc [[if (only_reads) return announce(job);]] [[]])
+plant(AnOfferNeedsNoTicket StaysLostIfThoseWhoKnewOfTheOffersHaveRestarted
+  core/repair/rebuild/rebuilder.cc [[!announced_.admits(job.restore)]] [[false]])
+plant(ACompactionIsOverlooked IsNotCalledLostWhileItsOwnerMayWriteItAnew
+  core/session/records/log.cc [[return mark_.compacting().from() <= position &&]] [[return false &&]])
+plant(AMoveReadsBeforeItIsAnnounced IsNotReadBeforeAMajorityKnowOfIt
+  core/session/read/reader.cc [[ && !request_.is_for_a_move]] [[]])
+plant(ARollForgetsACompaction IsNotCalledLostAfterAStewardsRoll
+  core/paxos/roll.cc [[final_mark.compacting().end() > 0]] [[false]])
+plant(AFifthFormerHolderDisplacesOne TheFirstOfSixIsStillAsked core/repair/rebuild/manifest_changes.cc
+  [[const size_t most =]] [[if (former.size() > 4) former.erase(former.begin()); const size_t most =]])
 plant(AStragglerIsStored APutThatArrivesAfterTheVerdictBringsNothingBack core/holder/holder.cc
   [[if (request.for_verdict()) note_testimony(key, id);]] [[]])
 plant(AForgottenNodeKeepsItsFragments ForgottenNodesThatStartAgainBringNothingBack core/server/server.cc
