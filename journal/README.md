@@ -13,6 +13,7 @@ finished experiments that have been removed since.
 - [code-width](code-width.md): eight data fragments, four parities for critical blocks, and a fifteenth slot.
 - [placement](placement.md): a session keeps to one set of racks, so that losses fall together.
 - [two-errors](two-errors.md): *lost* needs proof, and *lost for now* needs only a clock.
+- [ways-back](ways-back.md): whoever copies a block says so first, so that *lost* is final.
 - [lost-verdicts](lost-verdicts.md): when a silent holder may be given up for dead.
 - [class](class.md): a block's class is a function of its pin and its position, and only the steward changes parity (L132, H301).
 - [one-version](one-version.md): a stream keeps what the log replaces, and nodes hold its fragments.

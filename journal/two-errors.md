@@ -47,7 +47,7 @@ Vouching now only selects the longer wait, so its learned pauses have gone. In t
 
 | Option | Why it lost |
 |---|---|
-| Record the verdict in the manifest, and its revision in the mark | It alone covers old arenas and an owner's move. But a read would take a ballot and write to etcd, and every later read would have to check |
+| Record the verdict in the manifest, and its revision in the mark | It alone covers old arenas. But a read would take a ballot and write to etcd, and every later read would have to check |
 | Only the owner says *lost*, by a record in the log | Readers would never hear it |
 | The reader frees what is left | A read would destroy data. Three nodes that start with a wrong `--arena` would be enough |
 | A former holder erases the slot when it gets it again | A handle with an old manifest still reads from it, and it destroys the only copy |
@@ -66,9 +66,7 @@ The new test showed it. So a proof takes two rounds, the second without any rebu
 
 My first test of H240 passed without the fix. A sharper one showed that the last round of questions waited for the same nodes all over again.
 
-## What is left
-
-[R11](../docs/internals/protocol.md#r11) lists the exceptions to finality. Each needs the recorded verdict of the first option.
+That proof still left three ways back for a lost block. [ways-back](ways-back.md) closes them.
 
 ## A verdict from an old manifest (H440)
 

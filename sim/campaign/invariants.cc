@@ -280,6 +280,8 @@ void Oracle::check_lost_block(const Call& call, uint32_t index, bool is_final) {
   const FaultLedger& ledger = ctx_.ledger;
   const auto handle = call.tracked ? call.tracked->handle.lock() : nullptr;
   const Version* version = handle ? handle->log().certain_version(index) : nullptr;
+  // A stream speaks of an earlier version, which a gap may have hidden until it was replaced.
+  if (call.is_a_stream && !is_final && version && !only_write_seen(call, index)) version = nullptr;
   // Behind a gap, what is lost is some header, and nobody knows which racks had that.
   const int out =
       version

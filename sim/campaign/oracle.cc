@@ -216,6 +216,7 @@ void Oracle::stream(const TrackedHandlePtr& tracked, Blocks which, bool skip_los
                     Then then) {
   const CallPtr call = begin(*tracked->client, tracked, model_.begin_read(),
                              fmt::format("stream by handle {}", tracked->number));
+  call->is_a_stream = true;
   const StreamId id = tracked->handle.lock()->open_stream(which, {.skip_lost = skip_lost});
   const CallNumber owed = tracked->owns ? tracked->last_acknowledged : UINT32_MAX;
   pull(call, std::make_shared<Streaming>(Streaming{id, which, timeout, std::move(then), owed}));

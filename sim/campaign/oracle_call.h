@@ -31,6 +31,7 @@ class Oracle::Call {
   TrackedHandlePtr tracked;
   const CallNumber number;
   const Duration since;
+  bool is_a_stream = false;
 
  private:
   void count(std::string_view outcome);

@@ -11,7 +11,8 @@ std::string read_block(Scenario& s) {
 }
 
 // The slot keeps its node, its vote and its other records.
-void drop_first_record(Scenario& s, const wire::Extent& extent, int slot, bool with_header = false) {
+void drop_first_record(Scenario& s, const wire::Extent& extent, int slot,
+                       bool with_header = false) {
   Request request;
   wire::Release& release = *request.mutable_release();
   *release.mutable_slot() = slot_ref(extent, slot);
@@ -87,6 +88,7 @@ TEST_F(CompactedBlock, IsNotCalledLostAfterAStewardsRoll) {
   owner.client().process().pause();
   restart_without_witness(*s.holders()[13]);
   ASSERT_TRUE(s.until_rolled_to(2));
+  owner.client().process().resume();
   expect_it_to_come_back(false);
 }
 
