@@ -45,10 +45,8 @@ An early answer (W301) needs the earlier run's queued writes, and no public call
 
 So `_queues.py` still reads LangGraph's loop, but only to delay or refuse. `test_the_rule_needs_no_look_at_the_stack` hides the loop.
 
-That leaves W460, where another process answers. The test stalls the first worker's writes, so the cluster holds exactly what it held
-before the first answer was given, while the second question has been shown. No saver can then tell which question a bare
-`Command(resume=...)` means. Refusing an answer while an earlier one is stored and unused would only narrow it, and was not built. The
-cure is for LangGraph to store before it shows.
+That left W460, where another process answers. We held that no saver could close it, because the cluster holds exactly what it held before
+the first answer while the second question has been shown. That was wrong, since [the saver can write during the run's first read](bug-W460-answer-of-another-worker.md).
 
 Two wrong guesses, both found by `test_an_early_answer_goes_to_its_question_or_is_refused`: that a run's saves end with its top graph, and
 that a subgraph's end with its loop. A `break` cancels the subgraph, whose saves go on detached. Reading that code also showed that LangGraph

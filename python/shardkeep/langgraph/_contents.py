@@ -16,12 +16,10 @@ from langgraph.checkpoint.serde.base import SerializerProtocol
 from .. import Lost
 from ._log import Log, digest
 from ._runs import Run
-from ._thread import Origin, Thread
+from ._thread import NULL_TASK, Origin, Thread
 
 # A value this small is cheaper to repeat in every checkpoint than to write, demote and read apart.
 _INLINE_BYTES = 16 * 1024
-
-_NULL_TASK = "00000000-0000-0000-0000-000000000000"
 
 _Typed = tuple[str, bytes]
 
@@ -108,7 +106,7 @@ def _counted(headers: dict[range, Any], child: Origin | None = None) -> list[_Wr
         (path, task), run = header["task"], header.get("run")
         writes, start = list(enumerate(header["writes"])), 0
         # The null task repeats its earlier writes in place.
-        is_childs = child and child.run and child.run == run and task != _NULL_TASK
+        is_childs = child and child.run and child.run == run and task != NULL_TASK
         if first_run.setdefault(task, run) != run and is_childs:
             taken = {n: it.channel for (of, n), it in found.items() if of == task and n >= 0}
             writes = [write for write in writes if write[1][0] not in taken.values()]

@@ -1,4 +1,4 @@
-"""Prunes, deletions of runs, and copies. One write commits each, so nobody sees a part of it."""
+"""Prunes, deletions of runs, copies, and the marks of streams. One write commits each."""
 
 import time
 from collections.abc import Callable, Iterable
@@ -12,6 +12,7 @@ from .. import Error, Exists, Fenced, InDoubt, Lost, LostForNow, Unavailable
 from ._contents import metadata_at
 from ._log import UnfinishedCopy
 from ._ownership import Handle, Hold
+from ._runs import Run
 from ._thread import Origin, Thread
 
 _COPY_TRIES = 3
@@ -84,6 +85,20 @@ def drop_writes_ahead(hold: Hold, run: str, space: str) -> None:
 
     with suppress(Error):
         _erase(hold, plan, lambda: None)
+
+
+def open_stream(hold: Hold, run: Run) -> None:
+    hold.write(run.condition_for_opening(), lambda it: it.log.set_stream(run.id, is_open=True))
+
+
+def close_stream(hold: Hold, run: Run) -> None:
+    """A failure leaves the stream as if its worker had died, which is safe."""
+    if run.version is not None:
+        with suppress(Error):
+            hold.write(
+                lambda it: bool(it and run.id in it.log.streams),
+                lambda it: it.log.set_stream(run.id, is_open=False),
+            )
 
 
 def copy(source: Hold, target: Hold) -> None:

@@ -7,6 +7,7 @@ come with the handle, so neither the index nor the test of a version costs a rea
     <first block>,<writer>,<"i" if inert> <key>     a record. 0.2.0 wrote "<first block> <key>"
     <first block>,<writer>,<"i" if inert> e <spans> an erasure, such as "e 0:7 ~9:10". "~" spares
     +<block> e <spans>                              more spans of the erasure that follows
+    <block>,<writer>,i s opens, or s closes         a stream of that run (_answers.py)
     <block>:<digest of a key> erased                a record that 0.2.0 has erased
     copying, copy-<random>                          a copy's first block for a while, and its last
 """
@@ -23,6 +24,8 @@ from .. import USUAL_BLOCK_BYTES, Error, InDoubt, Lost, LostForNow, NotFound, Se
 
 _INERT = "i"
 _ERASURE = "e"
+_OPENS = "s opens"
+_CLOSES = "s closes"
 _COPYING = "copying"
 _COPY = "copy-"
 _ERASED_BY_0_2 = "erased"
@@ -57,6 +60,9 @@ def digest(*parts: object) -> str:
     return hashlib.blake2b(repr(parts).encode(), digest_size=16).hexdigest()
 
 
+_TOP_CHECKPOINT = f"c {digest('')} "
+
+
 class Log:
     """A view of the session. Records may be added to it, but after an erasure take a new one."""
 
@@ -80,6 +86,7 @@ class Log:
         self._erased_keys: set[str] = set()
         self._spared_blocks: set[int] = set()
         self.key_of: dict[range, str] = {}  # Of the records that exist, in their order.
+        self.streams: dict[str, int] = {}  # Where each began that is neither closed nor overtaken.
         for index, name in enumerate(self._names):
             self._note(index, name)
         for record in list(self.key_of):
@@ -96,15 +103,21 @@ class Log:
         place, _, key = name.partition(" ")
         first, writer, flag, *_ = *place.split(","), "", ""
         if name.startswith(_COPY):
-            self._copy_name = name
+            self._copy_name, self.streams = name, {}
         elif key == _ERASED_BY_0_2:
             self._erased_keys.add(place.partition(":")[2])
         elif first.isdigit():
             self._commits.append(_Commit(name, int(first), writer, flag == _INERT))
             if key.startswith(f"{_ERASURE} "):
                 self._note_erasure(self._names[int(first) : index + 1])
+            elif key == _OPENS:
+                self.streams[writer] = index
+            elif key == _CLOSES:
+                self.streams.pop(writer, None)
             else:
                 self.key_of[range(int(first), index + 1)] = key
+                if self.streams and key.startswith(_TOP_CHECKPOINT):
+                    self.streams = {run: at for run, at in self.streams.items() if run == writer}
 
     def _note_erasure(self, names: Sequence[str]) -> None:
         for span in (span for name in names for span in name.split()[2:]):
@@ -136,6 +149,13 @@ class Log:
                 break
         return len(writers) == 1
 
+    def start_of_writer(self, record: range) -> int:
+        """The first block of the run that wrote it, or its own if its name has no writer."""
+        writer = next(it.writer for it in reversed(self._commits) if it.first == record.start)
+        return next(
+            (it.first for it in self._commits if writer and it.writer == writer), record.start
+        )
+
     def was_erased(self, key: str) -> bool:
         return digest(key) in self._erased_keys
 
@@ -158,6 +178,15 @@ class Log:
         self.headers[record] = header
         self._note(record[-1], name)
         return record
+
+    def set_stream(self, writer: str, *, is_open: bool) -> None:
+        """The record is only a name, so it fits into a full cluster and outlasts a prune."""
+        if is_open != (writer in self.streams):
+            name = _name(len(self.sizes), writer, True, _OPENS if is_open else _CLOSES)
+            self.session.append(b"", critical=True, name=name)
+            self.sizes.append(0)
+            self._names.append(name)
+            self._note(len(self.sizes) - 1, name)
 
     def read(self, record: range) -> tuple[Any, list[bytes]]:
         """The header and the blobs."""

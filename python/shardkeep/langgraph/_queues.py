@@ -4,8 +4,8 @@ LangGraph streams an interrupt without waiting until it is stored, and goes on s
 was left. Whoever begins at once would read an older state, and give its answer to an older question.
 
 LangGraph shows a saver no queue, so this file alone looks at its loop. It only delays or refuses
-runs, and the rule of _runs.py holds without it. If a later LangGraph hides the loop, runs on one
-saver are to each other as those of two processes.
+runs, and the rule of _runs.py holds without it. The loop also tells what _answers.py needs: whether
+a run is an answer or a stream, and when it ends. If a later LangGraph hides it, no answer is held back.
 """
 
 import asyncio
@@ -13,14 +13,17 @@ import inspect
 import threading
 import time
 import weakref
-from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Coroutine, Iterator, Sequence
+from concurrent.futures import Future
+from contextlib import AsyncExitStack, ExitStack, suppress
+from types import FrameType
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.serde.types import INTERRUPT
 
 from .. import Unavailable
+from ._answers import Answer
 from ._runs import Run, runtime_of
 
 _PAUSE_S = 0.002
@@ -28,15 +31,29 @@ _PAUSE_S = 0.002
 _TURNS_TO_CLOSE = 20
 
 
-def _entering_loop() -> Any:
-    """LangGraph's loop for the graph that is starting with this read, or None."""
+def _entering_loop() -> tuple[Any, bool]:
+    """LangGraph's loop for the graph that is starting with this read, and whether it streams."""
     frame = inspect.currentframe()
     while frame:
         is_entering = frame.f_code.co_name in ("__enter__", "__aenter__")
         if is_entering and hasattr(loop := frame.f_locals.get("self"), "checkpoint_config"):
-            return loop
+            return loop, not _is_read_by_invoke(frame.f_back)
         frame = frame.f_back
-    return None
+    return None, False
+
+
+def _is_read_by_invoke(stream: FrameType | None) -> bool:
+    if not (stream and (reader := stream.f_back)):
+        return False
+    return reader.f_code.co_name in ("invoke", "ainvoke") and reader.f_globals is stream.f_globals
+
+
+def _askers_in(loop: Any) -> set[str]:
+    return {
+        task
+        for task, channel, _ in list(getattr(loop, "checkpoint_pending_writes", ()))
+        if channel == INTERRUPT and task in getattr(loop, "_written_task_ids", ())
+    }
 
 
 def _unfinished_saves(loop: Any) -> list[Any]:
@@ -61,22 +78,23 @@ class _Queue:
         self.tried: set[str] = set()  # The tasks whose writes have been stored, or have failed.
         self.stored: set[str] = set()
         self.askers: set[str] = set()  # Those whose subgraphs have asked, and which will so too.
+        self.past_askers: set[str] = set()  # Those of its loops that have ended.
+        self.closing: Future[None] | None = None
         self.is_heeded = False  # Its caller has acted on a question.
         self.is_followed = False
         self._caller = weakref.ref(_caller())
-        self._events = None if is_blocking else asyncio.get_running_loop()
+        self.events = None if is_blocking else asyncio.get_running_loop()
 
     def _loops(self) -> list[Any]:
         return [loop for ref in self.loops.copy().values() if (loop := ref())]
 
     def questions(self) -> set[str]:
         """The tasks that have raised an interrupt in this run."""
-        return self.askers | {
-            task
-            for loop in self._loops()
-            for task, channel, _ in list(getattr(loop, "checkpoint_pending_writes", ()))
-            if channel == INTERRUPT and task in getattr(loop, "_written_task_ids", ())
-        }
+        return self.askers.union(*map(_askers_in, self._loops()))
+
+    async def wait_until_closed(self) -> None:
+        if self.closing:
+            await asyncio.shield(asyncio.wrap_future(self.closing))
 
     def pauses(self, *, is_blocking: bool) -> Iterator[float]:
         """Goes on until what is queued now has been saved."""
@@ -95,9 +113,9 @@ class _Queue:
     def _can_go_on(self, is_blocking: bool) -> bool:
         """Its event loop may have stopped, or be blocked by the wait."""
         with suppress(RuntimeError):  # This thread runs no event loop.
-            if is_blocking and self._events is asyncio.get_running_loop():
+            if is_blocking and self.events is asyncio.get_running_loop():
                 return False
-        return not self._events or self._events.is_running()
+        return not self.events or self.events.is_running()
 
     def is_left(self) -> bool:
         """Whether its caller has gone, or is the one that now begins another run."""
@@ -112,13 +130,19 @@ class _Queue:
 class Queues:
     """Those of one saver. It has no lock, since the collector may close a stream at any moment."""
 
-    def __init__(self, longest_wait_s: float):
+    def __init__(
+        self,
+        longest_wait_s: float,
+        close_stream: Callable[[Run], None],
+        aclose_stream: Callable[[Run], Coroutine[Any, Any, None]],
+    ):
+        self._close_stream, self._aclose_stream = close_stream, aclose_stream
         self._longest_wait_s = longest_wait_s
         self._of: dict[Run, _Queue] = {}
 
     def pauses(self, run: Run, *, is_blocking: bool) -> Iterator[float]:
         """Yields the seconds to sleep before a read."""
-        loop = _entering_loop() if run.runtime else None
+        loop, is_streaming = _entering_loop() if run.runtime else (None, False)
         if run.version is None and (loop or run.is_an_update):
             queues = self._of.copy()
             earlier = {it: queues[it] for it in queues if it.thread_id == run.thread_id}
@@ -129,17 +153,26 @@ class Queues:
                     if time.monotonic() > deadline:
                         break
                     yield pause
-            self._follow(earlier, loop)
+            resume = getattr(getattr(loop, "input", None), "resume", None)
+            self._follow(earlier, loop, is_an_answer=resume is not None)
+            if resume is not None:
+                silent = {
+                    it.id for it, of in earlier.items() if not of.questions() | of.past_askers
+                }
+                run.answer = Answer(resume, silent)
             if loop:
+                run.is_streaming = is_streaming
                 self._of[run] = _Queue(is_blocking=is_blocking)
         if loop and (own := self._of.get(run)) and id(loop) not in own.loops:
             own.loops[id(loop)] = weakref.ref(loop)
             end = weakref.finalize(loop, self._end, run, own, id(loop))
-            getattr(loop, "stack", ExitStack()).callback(end)
+            end.atexit = False  # A stream that is still open has not ended.
+            if isinstance(stack := getattr(loop, "stack", ExitStack()), AsyncExitStack):
+                stack.push_async_callback(own.wait_until_closed)
+            stack.callback(end)
 
-    def _follow(self, earlier: dict[Run, _Queue], loop: Any) -> None:
+    def _follow(self, earlier: dict[Run, _Queue], loop: Any, *, is_an_answer: bool) -> None:
         """What looks like an update may be only a read, which has no loop and ends no run."""
-        is_an_answer = getattr(getattr(loop, "input", None), "resume", None) is not None
         for queue in earlier.values() if is_an_answer else ():
             if not queue.is_followed and not queue.questions() <= queue.stored:
                 raise Unavailable(
@@ -157,9 +190,24 @@ class Queues:
         if saves := _unfinished_saves(loop):  # A loop that is cancelled leaves them running.
             saves[0].add_done_callback(lambda _, kept=loop: self._end(run, queue, loop_id))
             return
+        queue.past_askers |= _askers_in(loop)
+        if getattr(loop, "durability", None) == "exit":  # The top graph may have stored nothing.
+            queue.past_askers |= queue.askers
         del queue.loops[loop_id]
         if not queue.loops:
-            self._of.pop(run, None)
+            self.finish(run)
+
+    def finish(self, run: Run) -> None:
+        """The run will show and store nothing more."""
+        if not ((queue := self._of.pop(run, None)) and run.is_streaming):
+            return
+        run.is_streaming = False
+        if queue.past_askers and (run.failures or not queue.past_askers <= queue.stored):
+            return  # Its caller may hold a question that the thread does not ask.
+        if queue.events and queue.events.is_running():
+            queue.closing = asyncio.run_coroutine_threadsafe(self._aclose_stream(run), queue.events)
+        else:
+            self._close_stream(run)
 
     def note_writes(
         self, run: Run, config: RunnableConfig, task: str, channels: Sequence[str], is_stored: bool

@@ -9,8 +9,8 @@ A call of `update_state` is a run too. The version goes from the read to the wri
 which LangGraph hands back. A call that brings none, such as a direct call of `put`, is held to the
 only thing that it says of what it has read: its parent must be the head.
 
-Records that are inert do not count as changes: interrupts, errors, writes whose step is over, and
-erasures that leave the latest state as it is.
+Records that are inert do not count as changes: interrupts, errors, writes whose step is over, the
+start and end of a stream, and erasures that leave the latest state as it is.
 """
 
 import secrets
@@ -25,6 +25,7 @@ from langgraph.checkpoint.serde.types import ERROR, INTERRUPT
 from langgraph.runtime import Runtime
 
 from .. import Error, Fenced, InDoubt, Unavailable
+from ._answers import Answer
 from ._log import Version, digest
 from ._thread import TOP, Origin, Thread
 
@@ -65,6 +66,8 @@ class Run:
         self.id = secrets.token_hex(8) if runtime or is_an_update else ""
         self.version: Version | None = None
         self.origin_read: Origin | None = None
+        self.answer: Answer | None = None
+        self.is_streaming = False  # Its caller may see a question before it is stored.
         self.is_given_up = False  # Its caller has gone on to another run (_queues.py).
         self.failures: dict[str, Error] = {}  # By space, since its last checkpoint there.
         self._has_written = False
@@ -128,6 +131,9 @@ class Run:
         if thread is None:
             return version.commits == 0
         return thread.log.is_unchanged_since(version, but_by=self.id)
+
+    def condition_for_opening(self) -> Condition:
+        return lambda thread: self.is_streaming and self._is_current(thread, self.version)
 
     def condition_for_checkpoint(
         self, config: RunnableConfig, id_: str, source: object

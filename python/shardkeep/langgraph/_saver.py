@@ -7,6 +7,7 @@ import functools
 import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from itertools import islice
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
@@ -27,6 +28,7 @@ from .. import Client, Error, Fenced, Full, InDoubt, Invalid, Lost, LostForNow
 from .. import _arguments as check
 from .._arguments import Seconds
 from . import _contents, _edits
+from ._answers import Questions, TooEarly
 from ._contents import Loaded
 from ._log import UnfinishedCopy, Version, digest
 from ._ownership import Hold, Holds
@@ -48,6 +50,14 @@ def _tuple(thread_id: Any, loaded: Loaded) -> CheckpointTuple:
     config = _config(thread_id, loaded.namespace, loaded.checkpoint["id"])
     parent = _config(thread_id, loaded.namespace, loaded.parent) if loaded.parent else None
     return CheckpointTuple(config, loaded.checkpoint, loaded.metadata, parent, loaded.writes)
+
+
+def _start_of(run: Run, loaded: Loaded | None, questions: Questions) -> Loaded | None:
+    if run.answer:
+        questions.check(run.answer)
+    if loaded is None:
+        return None
+    return loaded._replace(writes=questions.without_old_answer(loaded.writes, run.answer))
 
 
 def _ids(given: Sequence[object], what: str) -> list[str]:
@@ -106,16 +116,47 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         self._client = client
         self._prefix = prefix
         self._skip_lost_history = skip_lost_history
-        self._holds = Holds(client, ttl, open_threads)
-        self._workers = Workers(self._holds.is_owned)
+        holds = self._holds = Holds(client, ttl, open_threads)
+        workers = self._workers = Workers(holds.is_owned)
         self._runs = Runs()
-        self._queues = Queues(check.milliseconds(client._timeout, "timeout") / 1000)
+
+        # These do not refer to the saver, so that its handles go as soon as it does.
+        def close(run: Run) -> None:
+            _edits.close_stream(holds.get(prefix + run.thread_id), run)
+
+        async def aclose(run: Run) -> None:
+            await workers.run(lambda: close(run), prefix + run.thread_id)
+
+        self._queues = Queues(check.milliseconds(client._timeout, "timeout") / 1000, close, aclose)
 
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
-        run, space = self._runs.of(config, may_begin=True), digest(namespace_of(config))
-        hold, named = self._hold(run.thread_id), get_checkpoint_id(config)
+        run = self._runs.of(config, may_begin=True)
+        if IS_A_WORKER.get():  # `aget_tuple` does the waiting.
+            return self._read(run, config)
         self._wait_for_earlier_runs(run)
-        if run.runtime and run.version is None:
+        with self._beginning(run):
+            while True:
+                try:
+                    return self._read(run, config)
+                except TooEarly:
+                    assert run.answer
+                    time.sleep(run.answer.pause_s())
+
+    @contextmanager
+    def _beginning(self, run: Run) -> Iterator[None]:
+        """LangGraph does not end a loop whose first read fails or is cancelled."""
+        is_first = run.version is None
+        try:
+            yield
+        except BaseException:
+            if is_first:
+                self._queues.finish(run)
+            raise
+
+    def _read(self, run: Run, config: RunnableConfig) -> CheckpointTuple | None:
+        hold, named = self._hold(run.thread_id), get_checkpoint_id(config)
+        space, is_first = digest(namespace_of(config)), run.version is None
+        if run.runtime and is_first:
             hold.keep_alive()  # The run may store nothing until its end.
         version, head = Version(), None
 
@@ -123,11 +164,17 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             nonlocal version, head
             version = thread.log.version if thread else Version()
             head = thread.head(space) if thread else None
-            return _contents.loader(self.serde, thread, space, named or head)
+            load = _contents.loader(self.serde, thread, space, named or head)
+            if thread and run.runtime and is_first:
+                questions = Questions(self.serde, thread, named or head)
+                return lambda: _start_of(run, load(), questions)
+            return load
 
         with run.doubting():
             loaded = hold.read(find)
         run.note_read(version, space, named or head)
+        if run.is_streaming and is_first:
+            _edits.open_stream(hold, run)
         if loaded is None:
             return None
         run.origin_read = loaded.origin
@@ -276,9 +323,16 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         return f"{number + 1:032}.{secrets.token_hex(8)}"
 
     async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
-        for pause in self._queues.pauses(self._runs.of(config, may_begin=True), is_blocking=False):
+        run = self._runs.of(config, may_begin=True)
+        for pause in self._queues.pauses(run, is_blocking=False):
             await asyncio.sleep(pause)
-        return await self._aget_tuple(config)
+        with self._beginning(run):
+            while True:
+                try:
+                    return await self._aget_tuple(config)
+                except TooEarly:
+                    assert run.answer
+                    await asyncio.sleep(run.answer.pause_s())
 
     _aget_tuple = _in_a_thread(get_tuple)
     aget_delta_channel_history = _in_a_thread(get_delta_channel_history)

@@ -18,6 +18,7 @@ from .. import Lost, LostForNow, NotFound
 from ._log import Log, digest
 
 TOP = digest("")
+NULL_TASK = "00000000-0000-0000-0000-000000000000"  # It writes what a run is given as a Command.
 
 # A walk through ancestors reads this many records ahead for each that it has passed, so its round
 # trips grow with the logarithm of its length.

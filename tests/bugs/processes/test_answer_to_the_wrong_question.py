@@ -140,7 +140,6 @@ def test_an_early_answer_goes_to_its_question_or_is_refused(durability, how):
             assert (shape, graph.get_state(thread).values["log"]) == (shape, ["a=A", "b=B", "c=C"])
 
 
-@pytest.mark.known_bug("W460", "AssertionError.*'b' == 'c'")
 @pytest.mark.parametrize("early", [True, False], ids=["early", "control drained"])
 def test_another_workers_early_answer_goes_to_its_question(early):
     may_store = threading.Event()
@@ -156,16 +155,16 @@ def test_another_workers_early_answer_goes_to_its_question(early):
         second.invoke({"log": []}, THREAD)
         stream = first.stream(Command(resume="A"), THREAD)
         assert next(stream)["__interrupt__"][0].value == "b"
-        if not early:
-            may_store.set()
-            list(stream)
         try:
-            (asked,) = second.invoke(Command(resume="B"), THREAD)["__interrupt__"]
+            for _ in range(2 * early):  # The cluster has neither "A" nor "b" (W460).
+                with pytest.raises(shardkeep.Unavailable, match="may have shown a question"):
+                    second.invoke(Command(resume="B"), THREAD)
         finally:
             may_store.set()
-            with contextlib.suppress(shardkeep.Fenced):
-                list(stream)
+        list(stream)
+        (asked,) = second.invoke(Command(resume="B"), THREAD)["__interrupt__"]
         assert asked.value == "c"
+        assert second.invoke(Command(resume="C"), THREAD) == {"log": ["a=A", "b=B", "c=C"]}
 
 
 def test_a_run_does_not_return_a_question_that_its_subgraph_failed_to_store(monkeypatch):

@@ -1,0 +1,181 @@
+"""An answer is taken only if no stream can have shown a later question than the thread has stored.
+
+A stream shows a question before it is stored, and LangGraph waits for the saver only at the run's
+first read. So that read opens the stream in the log, and the run closes it when it has ended with
+all its questions stored. Both records are inert. `invoke` needs none: it returns after its saves.
+
+Say that a thread waits at "a", and a stream answers that and shows "b". Another worker that is given
+the next answer finds the stream open and "a" older than it. It waits for "b", and else refuses. A
+refusal stores nothing, so the same answer is refused again, also after "a" has been asked anew.
+
+A stream whose worker has died stays open until another run stores a checkpoint. Meanwhile the thread
+takes any input that is no answer, and an answer that names a stored question. Neither may give an
+old answer to the next question, which LangGraph by itself does: see `_is_spent` and `_check_ids`.
+"""
+
+import re
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+from langgraph.checkpoint.base import WRITES_IDX_MAP, PendingWrite
+from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
+
+from .. import Invalid, Unavailable
+from ._thread import NULL_TASK, TOP, Thread
+
+# A live worker stores a question within milliseconds, and a dead one makes the answer wait this long.
+_LONGEST_WAIT_S = 2
+_SHORTEST_PAUSE_S = 0.002
+_ID = re.compile("[0-9a-f]{32}")
+
+
+class TooEarly(Unavailable):
+    """The read is to be repeated after a pause."""
+
+
+class Answer:
+    """What a run was given as `Command(resume=...)`. A bare one names no questions."""
+
+    def __init__(self, resume: object, silent_runs: set[str]):
+        keys = set(resume) if isinstance(resume, dict) else set()
+        self.ids = keys if all(isinstance(it, str) and _ID.fullmatch(it) for it in keys) else set()
+        self.silent_runs = silent_runs  # Those of the same saver that had asked nothing.
+        self._began = time.monotonic()
+
+    def may_wait(self) -> bool:
+        return time.monotonic() - self._began < _LONGEST_WAIT_S
+
+    def pause_s(self) -> float:
+        return max(_SHORTEST_PAUSE_S, (time.monotonic() - self._began) / 4)
+
+
+class _Question(NamedTuple):
+    id: str
+    task: str
+    place: int
+    run: str | None
+    follows_an_answer: bool  # One that the same task has taken.
+
+
+class Questions:
+    """Those at the checkpoint from which a run begins, as the thread was when the run found it.
+
+    The top graph's tasks repeat the questions of their subgraphs.
+    """
+
+    def __init__(self, serde: SerializerProtocol, thread: Thread, start: str | None):
+        self._serde, self._thread, self._log = serde, thread, thread.log
+        self._place = thread.checkpoint(TOP, start).start if start and thread.has(TOP, start) else 0
+        self._streams = thread.log.streams.copy()
+        self._writes = thread.writes(TOP, start) if start else []
+
+    def check(self, answer: Answer) -> None:
+        """Raises if the answer could go to another question than its own."""
+        streams = {run: at for run, at in self._streams.items() if run not in answer.silent_runs}
+        if answer.ids:
+            self._check_ids(answer.ids)
+        if not streams or _are_among(answer.ids, asked := list(self._asked_in(self._writes))):
+            return
+        if not answer.ids and _are_the_latest(self._waiting(asked, self._writes), asked, streams):
+            return
+        if answer.may_wait():
+            raise TooEarly("the answer's question has not been stored yet")
+        # It may repeat the answer with which a dead worker got to a later step, where it is ignored.
+        history = [at for id_ in self._thread.ids(TOP) for at in self._thread.writes(TOP, id_)]
+        if answer.ids and _are_among(answer.ids, self._asked_in(self._read_ahead(history))):
+            return
+        raise Unavailable(
+            f"a stream on '{self._log.session.name}' may have shown a question that is not stored, "
+            "so the answer was not taken. Repeat it when that stream has ended. If the stream has "
+            "failed or its worker has died, invoke the graph with None, and answer what it asks "
+            "with Command(resume={interrupt.id: answer})"
+        )
+
+    def _check_ids(self, ids: set[str]) -> None:
+        """LangGraph takes the id of a task's first question for each of its later ones."""
+        writes, thread = self._writes.copy(), self._thread
+        for space in set(thread.spaces()) - {TOP}:
+            on_head = thread.writes(space, thread.head(space) or "")
+            writes += on_head if on_head and on_head[-1].start > self._place else ()
+        asked = list(self._asked_in(writes))
+        waiting = self._waiting(asked, writes)
+        answered = {it.task for it in waiting if it.id in ids}
+        for it in waiting:
+            old = ids & {other.id for other in asked if other.task == it.task}
+            if old and it.follows_an_answer and it.task not in answered:
+                raise Invalid(
+                    f"the interrupts {sorted(old)} have been answered, and their task asks {it.id} "
+                    "by now: invoke the graph with None to see that question"
+                )
+
+    def _waiting(self, asked: list[_Question], writes: list[range]) -> list[_Question]:
+        last = {it.task: it.place for it in asked}
+        done = {self._task(at) for at in writes if self._channels(at) - WRITES_IDX_MAP.keys()}
+        return [it for it in asked if it.place == last[it.task] and it.task not in done]
+
+    def without_old_answer(
+        self, pending: list[PendingWrite], new: Answer | None
+    ) -> list[PendingWrite]:
+        """A bare answer stays on its checkpoint, and would go to whatever is asked there next."""
+        others = [it for it in pending if it[:2] != (NULL_TASK, RESUME)]
+        return others if len(others) < len(pending) and (new or self._is_spent()) else pending
+
+    def _is_spent(self) -> bool:
+        """Whether a task has taken the stored answer, or asked in spite of it."""
+        *_, answer = (
+            at
+            for at in self._writes
+            if self._task(at) == NULL_TASK and RESUME in self._channels(at)
+        )
+        start = self._log.start_of_writer(answer)  # A run stores in any order.
+
+        def spends(at: range) -> bool:
+            return self._task(at) != NULL_TASK and bool(self._channels(at) & {INTERRUPT, RESUME})
+
+        if any(spends(at) for at in self._writes if at.start >= start):
+            return True
+        # A subgraph may have it. If that is lost, it is safe to ask again.
+        keys = self._log.key_of.copy()
+        later = [at for at, key in keys.items() if at.start >= start and key.startswith("w ")]
+        readable = self._read_ahead(later)
+        return readable != later or any(map(spends, readable))
+
+    def _asked_in(self, writes: list[range]) -> Iterator[_Question]:
+        """In the order in which they were stored."""
+        for record in (it for it in writes if INTERRUPT in self._channels(it)):
+            header, blobs = self._log.read(record)
+            where = self._task(record), record.start, header.get("run")
+            for (channel, kind), blob in zip(header["writes"], blobs):
+                value = self._serde.loads_typed((kind, blob)) if channel == INTERRUPT else ()
+                for asked in value if isinstance(value, Sequence) else [value]:
+                    yield _Question(asked.id, *where, RESUME in self._channels(record))
+
+    def _read_ahead(self, writes: list[range]) -> list[range]:
+        """Gives those that are not lost."""
+        self._log.read_ahead(writes)
+        return [it for it in writes if it in self._log.headers]
+
+    def _task(self, record: range) -> str:
+        return str(self._log.header(record)["task"][1])
+
+    def _channels(self, record: range) -> set[str]:
+        return {channel for channel, _ in self._log.header(record)["writes"]}
+
+
+def _are_among(ids: set[str], asked: Iterable[_Question]) -> bool:
+    return bool(ids) and ids <= {it.id for it in asked}
+
+
+def _are_the_latest(
+    waiting: list[_Question], asked: list[_Question], streams: dict[str, int]
+) -> bool:
+    """Whether questions wait, and each stream either began before them or has stopped at them."""
+    first = {it.id: it.place for it in reversed(asked)}
+    stops = {(it.run, it.id) for it in asked}
+    return bool(waiting) and all(
+        place < first[it.id] or (run, it.id) in stops
+        for it in waiting
+        for run, place in streams.items()
+    )
