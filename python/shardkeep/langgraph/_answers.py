@@ -41,7 +41,7 @@ class Answer:
     def __init__(self, resume: object, silent_runs: set[str]):
         keys = set(resume) if isinstance(resume, dict) else set()
         self.ids = keys if all(isinstance(it, str) and _ID.fullmatch(it) for it in keys) else set()
-        self.silent_runs = silent_runs  # Those of the same saver that had asked nothing.
+        self.silent_runs = silent_runs  # Those of the same saver with no question to store.
         self._began = time.monotonic()
 
     def may_wait(self) -> bool:
@@ -68,13 +68,14 @@ class Questions:
     def __init__(self, serde: SerializerProtocol, thread: Thread, start: str | None):
         self._serde, self._thread, self._log = serde, thread, thread.log
         self._place = thread.checkpoint(TOP, start).start if start and thread.has(TOP, start) else 0
+        self._is_the_head = start == thread.head(TOP)
         self._streams = thread.log.streams.copy()
         self._writes = thread.writes(TOP, start) if start else []
 
     def check(self, answer: Answer) -> None:
         """Raises if the answer could go to another question than its own."""
         streams = {run: at for run, at in self._streams.items() if run not in answer.silent_runs}
-        if answer.ids:
+        if answer.ids and self._is_the_head:  # Whoever goes back may answer anew.
             self._check_ids(answer.ids)
         if not streams or _are_among(answer.ids, asked := list(self._asked_in(self._writes))):
             return

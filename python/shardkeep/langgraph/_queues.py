@@ -139,6 +139,7 @@ class Queues:
         self._close_stream, self._aclose_stream = close_stream, aclose_stream
         self._longest_wait_s = longest_wait_s
         self._of: dict[Run, _Queue] = {}
+        self._closing: set[str] = set()  # Runs that have ended well, until the log says so.
 
     def pauses(self, run: Run, *, is_blocking: bool) -> Iterator[float]:
         """Yields the seconds to sleep before a read."""
@@ -159,7 +160,7 @@ class Queues:
                 silent = {
                     it.id for it, of in earlier.items() if not of.questions() | of.past_askers
                 }
-                run.answer = Answer(resume, silent)
+                run.answer = Answer(resume, silent | self._closing)
             if loop:
                 run.is_streaming = is_streaming
                 self._of[run] = _Queue(is_blocking=is_blocking)
@@ -205,7 +206,9 @@ class Queues:
         if queue.past_askers and (run.failures or not queue.past_askers <= queue.stored):
             return  # Its caller may hold a question that the thread does not ask.
         if queue.events and queue.events.is_running():
+            self._closing.add(run.id)
             queue.closing = asyncio.run_coroutine_threadsafe(self._aclose_stream(run), queue.events)
+            queue.closing.add_done_callback(lambda _: self._closing.discard(run.id))
         else:
             self._close_stream(run)
 
