@@ -18,6 +18,7 @@ says so first, where the proof looks anyway. If the proof misses the announcemen
 | A ticket from each holder that a node without a slot reads for | The steward's offer, and the helper's, which R11 had overlooked | One round trip for each such block, and none in usual repair |
 | 64 former holders, and a flag when one does not fit | The displaced holder | 8 bytes for each move, as before. More nodes must answer for a proof |
 | A count of ended rebuilds in each answer | A fourth way, found while I wrote down why tickets suffice: a whole rebuild fits between a node's two answers | 4 KiB for each node |
+| A rebuild stores the header before it reads | A fifth: all other headers go while a spare slot fetches, and the proof for a hidden block asks only for headers | One small entry, on a slot that had no header |
 
 A mark could change only with a record or a ballot. It now has a serial as well, which is safe because a ballot has one proposer.
 
@@ -38,6 +39,12 @@ A mark could change only with a record or a ballot. It now has a serial as well,
 Each doubt now reads as *lost for now*. An owner that dies in a move leaves that extent so until the next resume. One that closes takes the announcement
 back, unless it is rolling or those messages are lost. A helper that dies leaves one block so for six minutes, the longest that its job can take. A holder that restarts between
 its ticket and the offer refuses that offer, since it may have testified meanwhile.
+
+## What the model does not cover
+
+The proof for a hidden block is a listing, which has no count of rebuilds. A rebuild could begin after its node's last answer, and still read from holders that then all lose their memory
+before they give their own. With k spare slots, the block would be back. `info` and `list` go by a mark from before their listing, which leaves an owner's move the same opening. I have
+reasoned both and reproduced neither.
 
 ## A stream and a block that was replaced
 

@@ -38,6 +38,8 @@ plant(ARefusalIsNotConfirmed ADeposedOwnerIsToldThatItIsFencedAndNothingFromItsO
 plant(AStreamMixesVersions campaign core/session/read/reader.cc [[return end && *end &&]] [[return false && *end &&]])
 plant(ADroppedExtentIsNotHeld OutlastTheDropOfTheirExtents core/holder/held_fragments.cc
   [[return session && session->holds_any(]] [[return false && session->holds_any(]])
+plant(AStreamForgetsThatABlockWasHidden IsLostForNowToAStreamThatBeganBefore core/session/read/snapshot.cc
+  [[hidden_ = log.hidden_blocks();]] [[]])
 plant(ASlowReadHoldsNothing LetASlowReaderReadABlockThatIsOverwrittenAllTheTime core/session/read/reader.cc
   [[std::exchange(was_overtaken_, true)]] [[was_overtaken_]])
 
@@ -235,6 +237,8 @@ plant(AShortRebuildIsOverlooked IsNotCalledLostIfAWholeRebuildFallsBetweenTwoAns
   core/session/read/loss_proof.cc [[rebuilds_[i] = reply.rebuilds();]] [[]])
 plant(ANodeWithoutASlotReadsUnannounced IsNotCalledLostWhileANodeWithoutASlotOffersFragments
   core/repair/rebuild/rebuilder.cc [[if (only_reads) return announce(job);]] [[]])
+plant(ARebuildHidesItsHeader KeepsABlockWithoutOtherHeadersFromBeingCalledLost core/repair/rebuild/rebuilder.cc
+  [[const bool has_header =]] [[const bool has_header = true ||]])
 plant(AnOfferNeedsNoTicket StaysLostIfThoseWhoKnewOfTheOffersHaveRestarted
   core/repair/rebuild/rebuilder.cc [[!announced_.admits(job.restore)]] [[false]])
 plant(ACompactionIsOverlooked IsNotCalledLostWhileItsOwnerMayWriteItAnew

@@ -157,38 +157,36 @@ TEST_P(OneVersion, NeedsNoHoldForBlocksThatCompactionMoves) {
   EXPECT_EQ(stream.rest(), kRest);
 }
 
-class ReplacedHiddenBlock : public testing::TestWithParam<bool> {
- protected:
-  Result<std::optional<Block>> first_of_a_stream(StreamOptions options) {
-    with_six_blocks(s);
-    const GatePtr gap = hide_headers(s, "heir");
-    ScriptedSession heir = *s.resume("heir");
-    const StreamId stream = heir.handle().open_stream(Blocks::kAll, std::move(options));
-    EXPECT_TRUE((GetParam() ? heir.truncate(0) : heir.write(0, "new", kCritical)).ok());
-    const Future<std::optional<Block>> next(s.world());
-    heir.handle().next(stream, kScriptTimeout, next.callback());
-    return next.wait();
-  }
-
+// A gap hides block 0 when the stream begins, and its owner then replaces it.
+Result<std::optional<Block>> first_of_a_stream(bool truncates, StreamOptions options) {
   Scenario s;
-};
-
-INSTANTIATE_TEST_SUITE_P(, ReplacedHiddenBlock, testing::Bool(),
-                         [](auto& info) { return info.param ? "Truncated" : "Overwritten"; });
-
-TEST_P(ReplacedHiddenBlock, IsLostForNowToAStreamThatBeganBefore) {
-  const auto first = first_of_a_stream({});
-  ASSERT_TRUE(first.is(ErrorCode::kLostForNow));
-  EXPECT_THAT(first.error().lost_blocks, ElementsAre(0));
-  EXPECT_THAT(first.error().message, testing::HasSubstr("could not be read when the stream began"));
+  with_six_blocks(s);
+  const GatePtr gap = hide_headers(s, "heir");
+  ScriptedSession heir = *s.resume("heir");
+  const StreamId stream = heir.handle().open_stream(Blocks::kAll, std::move(options));
+  EXPECT_TRUE((truncates ? heir.truncate(0) : heir.write(0, "new", kCritical)).ok());
+  const Future<std::optional<Block>> next(s.world());
+  heir.handle().next(stream, kScriptTimeout, next.callback());
+  return next.wait();
 }
 
-TEST_P(ReplacedHiddenBlock, IsSkippedByAStreamThatSkipsLostOnes) {
-  const auto first = first_of_a_stream({.skip_lost = true});
-  ASSERT_TRUE(first.ok());
-  const Block block = first->value_or(Block{});
-  EXPECT_TRUE(block.lost && block.lost_for_now);
-  EXPECT_EQ(block.info.size, 0);
+TEST(ReplacedHiddenBlock, IsLostForNowToAStreamThatBeganBefore) {
+  for (const bool truncates : {false, true}) {
+    const auto first = first_of_a_stream(truncates, {});
+    ASSERT_TRUE(first.is(ErrorCode::kLostForNow)) << truncates;
+    EXPECT_THAT(first.error().lost_blocks, ElementsAre(0));
+    EXPECT_THAT(first.error().message, testing::HasSubstr("not be read when the stream began"));
+  }
+}
+
+TEST(ReplacedHiddenBlock, IsSkippedByAStreamThatSkipsLostOnes) {
+  for (const bool truncates : {false, true}) {
+    const auto first = first_of_a_stream(truncates, {.skip_lost = true});
+    ASSERT_TRUE(first.ok()) << truncates;
+    const Block block = first->value_or(Block{});
+    EXPECT_TRUE(block.lost && block.lost_for_now);
+    EXPECT_EQ(block.info.size, 0);
+  }
 }
 
 TEST(Holds, OutlastTheDropOfTheirExtents) {

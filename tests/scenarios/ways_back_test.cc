@@ -131,6 +131,45 @@ TEST_F(CompactedBlock, IsLostIfItsOwnerHasComeTooLate) {
   EXPECT_EQ(read_block(s), "lost");
 }
 
+void start_rebuild(Scenario& s, const ScriptedSession& owner, Node& node, uint32_t its_slot,
+                   const std::vector<int>& sources, const std::vector<int>& others) {
+  const wire::Extent extent = s.manifest(kName)->extents(0);
+  const auto name = [&](wire::Restore::Site& site, int slot) {
+    site.set_slot(slot);
+    site.set_node(extent.slots(slot).holder().node());
+  };
+  Request request;
+  wire::Restore& restore = *request.mutable_restore();
+  restore.set_extent(extent.id());
+  restore.set_slot(its_slot);
+  restore.set_k(extent.code().k());
+  *restore.mutable_header() = owner.handle().log().table().version(0)->header();
+  for (const int slot : sources) name(*restore.add_sources(), slot);
+  for (const int slot : others) name(*restore.add_others(), slot);
+  node.server().handle(request, {}, [](auto&&...) {});
+}
+
+// On nine racks k is 3, so the spare slots alone can bring a block back.
+TEST(RebuildOnSpares, KeepsABlockWithoutOtherHeadersFromBeingCalledLost) {
+  Scenario s({.racks = 9});
+  ScriptedSession owner = s.create("owner");
+  ASSERT_TRUE(owner.append(std::string(2048, 'x')).ok());
+  s.wait(10s);
+  Node& spare = *s.holders()[5];
+  GatePtr fragments = s.hold(replies(Request::kGet) & to(spare.host()));
+  start_rebuild(s, owner, spare, 5, {0, 1, 2}, {6, 7});
+  s.wait(10ms);
+  for (int slot = 0; slot < 5; ++slot) {
+    drop_first_record(s, s.manifest(kName)->extents(0), slot, /*with_header=*/true);
+  }
+  const Future<std::string> during = (*s.open("reader")).read(0);
+  s.wait(1s);
+  fragments.reset();
+  s.wait(1s);
+  EXPECT_EQ(during.outcome(), "ok");
+  EXPECT_EQ(read_block(s), "ok");
+}
+
 // A block has exactly k fragments, on slots 2 to 9. The test gives out the steward's tasks.
 class RebuiltBlock : public testing::Test {
  protected:
@@ -143,18 +182,7 @@ class RebuiltBlock : public testing::Test {
     }
   }
   void rebuild_on(Node& node, uint32_t its_slot) {
-    Request request;
-    wire::Restore& restore = *request.mutable_restore();
-    restore.set_extent(extent.id());
-    restore.set_slot(its_slot);
-    restore.set_k(extent.code().k());
-    *restore.mutable_header() = owner.handle().log().table().version(0)->header();
-    for (int slot = 0; slot < 10; ++slot) {
-      wire::Restore::Site& site = slot < 2 ? *restore.add_others() : *restore.add_sources();
-      site.set_slot(slot);
-      site.set_node(raw(holders[slot]->id()));
-    }
-    node.server().handle(request, {}, [](auto&&...) {});
+    start_rebuild(s, owner, node, its_slot, {2, 3, 4, 5, 6, 7, 8, 9}, {0, 1});
   }
   GatePtr lose_it_once_the_outsider_has_read_it() {
     GatePtr reads = s.hold(requests(Request::kGet) & from(outsider->host()));

@@ -143,6 +143,9 @@ void Rebuilder::start(Job& job) {
   if (job.lacks_own && size > 0) {
     job.fragment = ctx_.store.receive_buffer(size, Purpose::kRepair);
     if (job.fragment.size() < size) return end(job, Reply::FULL);
+    // A block of which no header is left would be called lost without a question about rebuilds.
+    const bool has_header = ctx_.store.put_header(key, job.restore.header(), Purpose::kRepair);
+    if (!has_header) return end(job, Reply::FULL);
   }
 
   const size_t bytes = job.decodes() ? size * job.restore.k() : size;
