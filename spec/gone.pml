@@ -1,9 +1,9 @@
 /* R8's one meaning of *gone*: a final `forget`, and a recovery that ends the votes it relies on.
 
    The extent has four slots, so a majority is three, and two that testify make a recovery exact.
-   The nodes of slots 0 to 2 may crash, start and be forgotten. Three other members may vouch for
-   them, and most of those get each hail. A node that is running when it is hailed is heard, which is
-   the one assumption. Any message may be late, and any node may be unable to reach etcd for ever. */
+   The nodes of slots 0 to 2 may crash, start and be forgotten. A node that is running when it is
+   hailed is heard, which is the one assumption. Any message may be late, and any node may be
+   unable to reach etcd for ever. The other members may hear of a forget late, or never. */
 
 #define W 4
 #define bit_of(x) (1 << (x))
@@ -12,7 +12,7 @@
 bool down[3], waiting[3];  /* It is off. It has started, and withholds its votes. */
 bool forgotten[3];         /* Its record in etcd. */
 byte registrations[3];
-byte wary[3];              /* The members that will not vouch for it. */
+bool rumoured[3];          /* The members that vote have heard that it was forgotten. */
 
 bool gone[W];              /* The slot says so. */
 byte length[W];
@@ -55,29 +55,28 @@ proctype Node(byte s) {
 #endif
        forgotten[s] = false; registrations[s]++; waiting[s] = false
      }
-#ifdef BUG_ONE_MEMBER_VOUCHES
-  :: atomic { waiting[s] && count3(wary[s]) < 3 -> waiting[s] = false }
-#else
-  :: atomic { waiting[s] && count3(wary[s]) < 2 -> waiting[s] = false }
+#ifdef BUG_VOTING_MEMBERS_ADMIT
+  :: atomic { waiting[s] && !rumoured[s] -> waiting[s] = false }
+#endif
+#ifdef BUG_WAITING_NODES_ADMIT_EACH_OTHER
+  :: atomic {
+       waiting[0] && waiting[1] && waiting[2] ->
+       waiting[0] = false; waiting[1] = false; waiting[2] = false
+     }
 #endif
   od
 }
 
 proctype Forget(byte s) {
   byte seen;
-  atomic {
-    down[s] -> seen = registrations[s];
-#ifndef BUG_A_HAIL_BINDS_NOBODY
-    wary[s] = 3
-#endif
-  };
+  atomic { down[s] -> seen = registrations[s] };
   atomic {
 #ifndef BUG_FORGETS_WITHOUT_COMPARING
     registrations[s] == seen ->
 #endif
     forgotten[s] = true
   };
-  wary[s] = 7  /* Gossip. */
+  rumoured[s] = true
 }
 
 inline hear(s) {

@@ -1,6 +1,7 @@
 // Most of a session's nodes are away while an operator tries to recover or delete it, and then
 // return to an owner that knows nothing of it (R8; L131, L140, L226, H141).
 #include "core/repair/scan/inventory.h"
+#include "core/repair/steward/safety.h"
 #include "tests/bugs/procedures.h"
 
 namespace shardkeep::sim {
@@ -70,6 +71,17 @@ class ReturningSlots : public testing::Test {
     return s.world().now() - began;
   }
 
+  // Nodes that have started again do not vote without etcd (R8).
+  void expect_a_write_to_wait_until_etcd_thaws() {
+    const auto waiting = owner.append("late");
+    s.wait(5s);
+    EXPECT_FALSE(waiting.is_ready());
+    s.thaw_etcd();
+    s.wait(5s);
+    EXPECT_TRUE(waiting.is_ready() && waiting.ok());
+    EXPECT_EQ(owner.blocks().back(), "late");
+  }
+
   Scenario s;
   ScriptedSession owner = s.create("old");
   std::vector<Node*> holders;
@@ -103,15 +115,17 @@ TEST_P(SlotsThatWereAway, DelayTheirOwnerOnlyOnceWhileAllOfEtcdIsDown) {
   leave(GetParam());
   s.wait(20s);
   come_back(GetParam());
+  if (GetParam() == Away::kCrashed) expect_a_write_to_wait_until_etcd_thaws();
   EXPECT_LT(time_of_an_append(), 7s);
   for (int i = 0; i < 10; ++i, s.wait(2s)) EXPECT_LT(time_of_an_append(), 100ms);
 }
 
-TEST_P(SlotsThatWereAway, NeedNoMajorityOfEtcdToServeTheirOwnerSoon) {
+TEST_P(SlotsThatWereAway, NeedAMajorityOfEtcdToServeTheirOwnerOnlyIfTheyRestarted) {
   for (int member = 1; member < s.etcd().size(); ++member) s.etcd().freeze(member);
   leave(GetParam());
   s.wait(20s);
   come_back(GetParam());
+  if (GetParam() == Away::kCrashed) expect_a_write_to_wait_until_etcd_thaws();
   EXPECT_LT(time_of_an_append(), 2s);
 }
 
@@ -276,23 +290,53 @@ TEST_F(ReturningSlots, DoNotDelayTheOwnerIfEtcdAndThreeOtherRacksAreDead) {
   EXPECT_LT(time_of_an_append(), 20ms);
 }
 
-TEST_F(ReturningSlots, ThatRestartInTurnDoNotDelayABusyOwnerWhileEtcdIsDown) {
+// Each waits for etcd (R8), so the owner can spare three.
+TEST_F(ReturningSlots, ThatRestartInTurnDelayABusyOwnerOnlyOnceItNeedsThemAndUntilEtcdIsBack) {
+  const std::vector<Node*> nodes = s.holders();
   s.stop_etcd();
-  for (Node* node : s.holders()) {
-    node->crash();
-    node->start();
-    for (int i = 0; i < 4; ++i, s.wait(500ms)) EXPECT_LT(time_of_an_append(), 100ms);
+  for (size_t slot = 0; slot < nodes.size(); ++slot) {
+    nodes[slot]->crash();
+    nodes[slot]->start();
+    for (int i = 0; slot < 3 && i < 4; ++i, s.wait(500ms)) EXPECT_LT(time_of_an_append(), 100ms);
+    s.wait(2s);
   }
+  expect_a_write_to_wait_until_etcd_thaws();
+  for (int i = 0; i < 4; ++i, s.wait(500ms)) EXPECT_LT(time_of_an_append(), 100ms);
 }
 
-TEST_F(ReturningSlots, ThatOnlyRestartedDoNotDelayTheOwnerWhileEtcdIsDown) {
+TEST_F(ReturningSlots, ThatOnlyRestartedDoNotDelayTheOwnerOnceEtcdHasAdmittedThem) {
   s.stop_etcd();
   for (Node* node : s.holders()) {
     node->crash();
     node->start();
     s.wait(2s);
   }
+  s.thaw_etcd();
+  s.wait(5s);
+  s.stop_etcd();
   EXPECT_LT(time_of_an_append(), 1s);
+}
+
+TEST_F(ReturningSlots, ThatWaitForEtcdHoldUpARollingRestart) {
+  const std::vector<Node*> nodes = s.holders();
+  const auto may_stop_the_next = [&] {
+    Request request;
+    request.mutable_ok_to_stop()->set_name(nodes[1]->name());
+    const wire::Reply reply = ask(s.client("operator"), *nodes[2], request);
+    return reply.has_safety() && repair::is_safe(reply.safety());
+  };
+  ASSERT_TRUE(s.world().run_until([&] { return nodes[0]->is_caught_up(); }));
+  {
+    const GatePtr no_majority = s.hold(etcd_writes() & from(nodes[0]->host()));
+    nodes[0]->crash();
+    nodes[0]->start();
+    for (int i = 0; i < 12; ++i, s.wait(5s)) {
+      EXPECT_FALSE(nodes[0]->is_caught_up());
+      EXPECT_FALSE(may_stop_the_next());
+    }
+  }
+  EXPECT_TRUE(s.world().run_until([&] { return nodes[0]->is_caught_up(); }));
+  EXPECT_TRUE(may_stop_the_next());
 }
 
 }  // namespace

@@ -182,6 +182,10 @@ plant(AForgottenNodeKeepsItsVotes JoinAgainButNeverVoteInTheirOldSlots core/cata
   [[if (renew_) own_]] [[if (false) own_]])
 plant(ANodeVotesBeforeItKnowsThatItWasNotForgotten AreNotVouchedForByMembersThatHaveOnlyHailedThem
   core/server/admission.cc [[return !is_waiting() &&]] [[return]])
+plant(ASilentEtcdAdmitsANode DoNotAdmitEachOther core/server/admission.cc
+  [[is_admitted_ |= items &&]] [[is_admitted_ |= !items; is_admitted_ |= items &&]])
+plant(ANodeThatDoesNotVoteCountsAsSafe HoldUpARollingRestart core/server/server.cc
+  [[has_stopping() && roles_->admission.is_waiting()]] [[has_stopping() && false]])
 plant(ANodeThatOnlyEtcdHearsIsForgotten DoNotIncludeOneThatOnlyEtcdHears core/catalog/forget.cc
   [[if (items && items->front().value)]] [[if (false)]])
 

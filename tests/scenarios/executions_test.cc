@@ -216,9 +216,14 @@ TEST(Execution, ACrashOfEveryNodeWhileEtcdIsAwayLosesNothing) {
   for (Node& node : s.nodes()) node.crash();
   for (Node& node : s.nodes()) node.start();
   s.wait(1min);
-  EXPECT_TRUE(a.append("a1").ok());
+  EXPECT_EQ(a.read(0).outcome(), "unavailable");
+  EXPECT_EQ(s.resume("b").outcome(), "unavailable");
+  const auto waiting = a.append("a1");
+  s.wait(5s);
+  EXPECT_FALSE(waiting.is_ready());
 
   s.thaw_etcd();
+  EXPECT_TRUE(waiting.ok());
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0", "a1"));
 }
 

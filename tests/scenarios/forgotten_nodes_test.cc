@@ -135,7 +135,70 @@ TEST_F(ForgottenNodes, AreNotVouchedForByMembersThatHaveOnlyHailedThem) {
   const GatePtr no_records = s.network().cut({&s.etcd().host(0)}, hosts_of(half));
   for (Node* node : half) node->start();
   EXPECT_NE(a.append("a1").outcome(), "ok");
-  EXPECT_EQ(s.world().count("admission.without_etcd"), 0);
+}
+
+// Most racks run on behind a partition, and hear nothing of the forget.
+TEST(ForgottenNodesBehindAPartition, AreNotVouchedForByMembersThatMissedTheForget) {
+  Scenario s({.racks = 32});
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  const std::vector<Node*> holders = s.holders();
+  Node& asked = *std::ranges::find_if(
+      s.nodes(), [&](Node& node) { return std::ranges::count(holders, &node) == 0; });
+  std::vector<Host*> near{&asked.host()};
+  for (int member = 0; member < s.etcd().size(); ++member) near.push_back(&s.etcd().host(member));
+  std::vector<Host*> far{&s.client("a").host()};
+  for (Node& node : s.nodes()) {
+    if (&node != &asked) far.push_back(&node.host());
+  }
+  for (Node* node : holders) node->crash();
+  {
+    const GatePtr out = s.network().cut(near, far);
+    const GatePtr in = s.network().cut(far, near);
+    for (Node* node : holders) {
+      Request request;
+      request.mutable_steer()->set_forget(node->name());
+      ASSERT_EQ(ask(s.client("operator"), asked, request).status(), wire::Reply::OK);
+    }
+    for (Node* node : holders) node->start();
+    s.wait(30s);
+    EXPECT_NE(a.read(0).outcome(), "ok");
+    EXPECT_NE(a.append("a1").outcome(), "ok");
+  }
+  s.wait(30s);
+  EXPECT_EQ(s.resume("b").outcome(), "lost");
+}
+
+// L461. To them, this looks like a restart of the whole cluster while etcd is away.
+TEST(ForgottenNodesThatKnowNoOthers, DoNotAdmitEachOther) {
+  Scenario s;
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  s.wait(5s);
+  std::vector<Node*> old;
+  for (Node& node : s.nodes()) old.push_back(&node);
+  for (Node* node : old) node->crash();
+  for (const Node* node : old) s.add_node("new-" + node->rack());
+  s.wait(30s);
+  ASSERT_TRUE(forget(s, old));
+  ASSERT_TRUE(recover(s).ok());
+
+  s.stop_etcd();
+  std::vector<Host*> added;
+  for (size_t i = old.size(); i < s.nodes().size(); ++i) added.push_back(&s.nodes()[i].host());
+  {
+    const GatePtr no_gossip = s.network().cut(added, hosts_of(old));
+    for (Node* node : old) node->start();
+    s.wait(30s);
+    EXPECT_NE(a.read(0).outcome(), "ok");
+    EXPECT_NE(a.append("a1").outcome(), "ok");
+  }
+  s.thaw_etcd();
+  s.wait(30s);
+  EXPECT_NE(a.append("a2").outcome(), "ok");
+  ScriptedSession b = *s.resume("b");
+  ASSERT_TRUE(b.append("b0").ok());
+  EXPECT_THAT(b.blocks(), ElementsAre("b0"));
 }
 
 // They are most of the cluster, and the others have lost all that they knew with a restart.

@@ -102,7 +102,7 @@ Status check_input(const ServerSettings& settings, const NodeIdentity& identity,
 struct Server::Roles {
   // The catalog is open, and `self` carries the incarnation.
   Roles(Runtime& runtime, Transport& transport, Catalog& catalog, Storage& store,
-        IdentityStore& disk, const wire::Member& self, uint32_t repair_batch_records)
+        const wire::Member& self, uint32_t repair_batch_records)
       : client(runtime, transport, {self.address()}),
         membership(client.peers, catalog),
         manifests(runtime, transport, catalog, membership),
@@ -116,7 +116,7 @@ struct Server::Roles {
         write_probe(runtime, catalog),
         holder(runtime, store, as_holder(self)),
         cache(runtime, store, manifests, membership),
-        admission(client.peers, catalog, membership, disk),
+        admission(runtime.clock, catalog, membership),
         signs_of_life(client.peers, catalog, membership),
         epoch_service(client.peers, catalog, manifests, membership, store),
         collector(client.peers, NodeId{self.node()}, store, cache, manifests, membership,
@@ -191,7 +191,7 @@ Server::~Server() = default;
 
 void Server::serve() {
   keep_saving_anchor();
-  roles_ = std::make_unique<Roles>(runtime_, transport_, catalog_, *store_, disk_, self_,
+  roles_ = std::make_unique<Roles>(runtime_, transport_, catalog_, *store_, self_,
                                    repair_batch_records_);
   // A forget is final: sessions may have been recovered or deleted on the strength of it (R8).
   roles_->membership.on_exclusion([this](bool by_an_operator) {
@@ -229,7 +229,6 @@ void Server::keep_saving_anchor() {
   if (!catalog_.alarm().empty()) look_at_etcd();
   record_cluster();
   save_anchor();
-  if (serving()) roles_->admission.remember_members();
   step_ = runtime_.clock.after(kAnchorPeriod, [this] { keep_saving_anchor(); });
 }
 
@@ -398,6 +397,10 @@ void Server::list_when_idle(const wire::Request& request, Responder respond) {
 void Server::route(const wire::Request& request, const Bytes& payload, Responder respond) {
   const bool is_stewards_listing = request.list().stamp() != 0;
   if (is_stewards_listing) return list_when_idle(request, std::move(respond));
+  // Stewards count on this node as up, so no survey may find it safe to stop another one yet.
+  if (request.node_status().has_stopping() && roles_->admission.is_waiting()) {
+    return respond(reply_of(wire::Reply::UNAVAILABLE, "this node is waiting for etcd"), {});
+  }
   if (roles_->repair.handle(request, respond)) return;
   if (auto answer = roles_->holder.answer(request, payload)) {
     roles_->repair.observe(request, *answer);
@@ -406,11 +409,7 @@ void Server::route(const wire::Request& request, const Bytes& payload, Responder
   if (epoch::Service::serves(request))
     return roles_->epoch_service.handle(request, std::move(respond));
   if (request.has_gossip()) return roles_->membership.handle(request.gossip(), std::move(respond));
-  if (request.has_is_member()) return respond(roles_->admission.answer(request.is_member()), {});
-  if (request.has_hail()) {
-    roles_->admission.note(request.hail());
-    return roles_->signs_of_life.handle(request.hail(), std::move(respond));
-  }
+  if (request.has_hail()) return roles_->signs_of_life.handle(request.hail(), std::move(respond));
   if (request.has_ok_to_stop())
     return roles_->readiness.handle(request.ok_to_stop(), std::move(respond));
   if (Gateway::serves(request)) return roles_->gateway.handle(request, std::move(respond));

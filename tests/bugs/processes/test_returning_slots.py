@@ -15,6 +15,7 @@ from rig import PROGRAM, Site, until
 
 LOST_FOR_NOW = 11
 OLD = (0, 1, 2)
+NEW = (3, 4, 5)
 
 
 def send(site, how, *names):
@@ -27,13 +28,21 @@ def attempt(site, *words):
     return subprocess.run(command, capture_output=True, text=True, check=False)
 
 
-def open_and_add_racks(site):
+def open_handles(site):
     client = site.connect(60)
     owner = client.create("s")
     owner.append(b"first", critical=True)
-    site.start(3, 4, 5)
-    site.seeds = ",".join(site.address(i) for i in (3, 4, 5))
     return owner, client.open("s")
+
+
+def add_racks(site, can_get_ready=True):
+    site.seeds = ",".join(site.address(i) for i in NEW)
+    if can_get_ready:
+        site.start(*NEW)
+        return
+    for i in NEW:
+        site.launch(i)
+    until(lambda: all('"ready"' in site.log(i) for i in NEW))
 
 
 def time_out_beside_a_frozen_etcd(site, reader):
@@ -50,7 +59,8 @@ def time_out_beside_a_frozen_etcd(site, reader):
 @pytest.mark.parametrize("case", ["after_a_timeout", "at_once"])
 def test_an_owner_whose_nodes_froze_loses_no_write(case, command):
     with Site(3) as site:
-        owner, reader = open_and_add_racks(site)
+        owner, reader = open_handles(site)
+        add_racks(site)
         if case == "after_a_timeout":
             time_out_beside_a_frozen_etcd(site, reader)
         send(site, signal.SIGSTOP, *OLD)
@@ -66,39 +76,34 @@ def test_an_owner_whose_nodes_froze_loses_no_write(case, command):
         assert session.recovered is None
 
 
-def remember_the_added_racks(site):
-    notes = [path.read_bytes() for i in OLD for path in site.dir.glob(f"node-{i}/peers")]
-    return len(notes) == len(OLD) and all(
-        b"node-%d" % i in note for note in notes for i in (3, 4, 5)
-    )
-
-
-@pytest.mark.known_bug("L461", "pytest.raises.shardkeep.Error.*DID NOT RAISE")
 @pytest.mark.takes(60)
 @pytest.mark.parametrize("command", ["recover", "rm"])
-@pytest.mark.parametrize("case", ["control_after_a_timeout", "control_known", "at_once"])
+@pytest.mark.parametrize("case", ["after_a_timeout", "at_once", "before_the_others_join"])
 def test_forgotten_nodes_that_start_again_serve_no_old_handle(case, command):
-    """In the controls, the nodes have heard of the added racks before they die."""
+    """The case says when they die. In the last, they know of no member but each other (L461)."""
     with Site(3) as site:
-        owner, reader = open_and_add_racks(site)
-        if case != "at_once":
-            until(lambda: remember_the_added_racks(site))
-        if case == "control_after_a_timeout":
-            time_out_beside_a_frozen_etcd(site, reader)
-        site.kill(*OLD)
+        owner, reader = open_handles(site)
+        if case == "before_the_others_join":
+            site.kill(*OLD)
+            add_racks(site, can_get_ready=False)
+        else:
+            add_racks(site)
+            if case == "after_a_timeout":
+                time_out_beside_a_frozen_etcd(site, reader)
+            site.kill(*OLD)
         send(site, signal.SIGCONT, "etcd")
         advice = re.search(r"`shardkeep (forget [^`]*)`", attempt(site, command, "s").stderr)
         assert sorted(advice[1].split()[1:]) == [f"node-{i}" for i in OLD]
         site.run(*advice[1].split())
         site.run(command, "s")
 
-        send(site, signal.SIGSTOP, "etcd")
+        send(site, signal.SIGSTOP, "etcd", *NEW)
         for i in OLD:
             site.launch(i)
         for call in (lambda: reader.read(0, timeout=4), lambda: owner.append(b"late", timeout=4)):
             with pytest.raises(shardkeep.Error):
                 call()
-        send(site, signal.SIGCONT, "etcd")
+        send(site, signal.SIGCONT, "etcd", *NEW)
         with pytest.raises((shardkeep.Fenced, shardkeep.InDoubt)):
             owner.append(b"later")
         with pytest.raises(shardkeep.Fenced):

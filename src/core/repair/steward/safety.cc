@@ -265,7 +265,8 @@ std::string why_not_safe(const wire::Safety& safety, bool with_names) {
   };
   add_nodes(safety.silent_nodes(),
             "no answer, but not yet counted as down: ask again in a few seconds, and if this "
-            "lasts, start those nodes or mend the network");
+            "lasts, start those nodes or mend the network. A node that has started also needs "
+            "etcd's majority");
   add_nodes(safety.lagging_nodes(),
             "not yet agreed on which nodes are up: ask again in a few seconds");
   if (safety.unseen_racks() > 0) {
