@@ -7,7 +7,7 @@ import asyncio
 import time
 from signal import SIGCONT, SIGSTOP
 
-from .cluster import Cluster
+from .cluster import Cluster, Process
 from .recording_client import Handle, RecordingClient
 
 FLAGS = ["--racks=14", "--memory=16MiB", "--etcd-members=3"]
@@ -119,14 +119,14 @@ async def refuse_in_mid_pipeline(cluster: Cluster, handle: Handle) -> None:
 
 
 async def catalog(cluster: Cluster) -> None:
-    """etcd loses its majority, and then sessions expire."""
+    """etcd loses its majority, every node crashes before it is back, and then sessions expire."""
     client = cluster.connect()
     handle = await fill(cluster, client, "orphan")
     await fill(cluster, client, "spared")
     majority = cluster.rng.sample(cluster.etcd, 2)
     cluster.stop(majority)
     cluster.declare_damage(2)
-    cluster.stop(victims := cluster.rng.sample(cluster.nodes, 2))
+    cluster.stop(cluster.rng.sample(cluster.nodes, 2))
     await asyncio.sleep(5)
     await handle.put(cluster.rng, 1000, expect=ok("no-etcd"))
     if new_owner := await cluster.connect().acquire("resume", "orphan", ok("no-etcd")):
@@ -138,10 +138,28 @@ async def catalog(cluster: Cluster) -> None:
         client.acquire("create", "newcomer", refused, timeout=4),
         client.delete("spared", refused, timeout=4),
     )
-    cluster.start(majority + victims)
-    await asyncio.sleep(8)
+    await crash_all_before_etcd_returns(cluster, client, majority)
     ways = ("append", "resume", "demote", "touch")
     await asyncio.gather(*(expire(cluster, client, way) for way in ways))
+
+
+async def crash_all_before_etcd_returns(
+    cluster: Cluster, client: RecordingClient, majority: list[Process]
+) -> None:
+    """No node can know that it was not forgotten, so a session waits, and goes on by itself."""
+    reader = await client.acquire("open", "orphan", ok("no-etcd"))
+    damage = cluster.declare_damage(len(cluster.nodes))
+    cluster.stop(cluster.nodes)
+    cluster.start(cluster.nodes)
+    if reader:
+        await reader.read(0, ["crash", ["unavailable"]], timeout=4)
+    cluster.start(majority)
+    if reader:
+        await reader.read(0, ok("crash"), timeout=120)
+    await asyncio.sleep(8)
+    cluster.record.end(damage)
+    if owner := await client.acquire("resume", "orphan", ok("crash")):
+        await owner.scan(expect=ok("crash"))
 
 
 async def expire(cluster: Cluster, client: RecordingClient, kept_alive_by: str) -> None:

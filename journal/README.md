@@ -176,7 +176,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L190](bug-L190-hidden-update.md): a LangGraph update was hidden by writes that its task id already had.
 - [L191](bug-L191-wrong-erasures.md): a wrong call of the saver erased other threads.
 - [L210](bug-L210-hidden-writes-of-a-run.md): leftover writes hid a LangGraph run's write to a `DeltaChannel`.
-- [L461](bug-L461-forgotten-nodes-admit-each-other.md): forgotten nodes that remember only each other vote again without etcd. **Open.**
+- [L461](bug-L461-forgotten-nodes-admit-each-other.md): forgotten nodes that remember only each other vote again without etcd. Now only etcd admits a node.
 - [L400](bug-L400-restore-repeats-a-forget.md): a restore of etcd made forgotten nodes that had returned erase their fragments again.
 - [L401](bug-L401-ttl-in-an-empty-extent.md): a restore of etcd lost a time to live that was set in an extent without records.
 - [L440](bug-L440-roll-on-full-nodes.md): a restore of etcd loses the writes after a roll on full nodes. **Open.**

@@ -1,6 +1,7 @@
-# H141: restarts during an outage of etcd delay a client by 5 s (open)
+# H141: restarts during an outage of etcd delay a client by 5 s
 
-**Closed by [removing its cause](gone.md).** What follows is how things stood before that.
+**Its cause [was removed](gone.md).** But since [L461](bug-L461-forgotten-nodes-admit-each-other.md), a node that restarts waits for etcd's majority by design,
+so this client now waits until that is back. What follows is how things stood before both.
 
 **How it shows.** All members of etcd are down, and nodes restart one at a time. Once that has been most of a session's nodes, the owner's next write waits 5 s, so one with a
 shorter timeout is *in doubt*. It happens once in a process, and nothing is lost. An independent tester found it on real processes, on `91c40b6`, with an owner that wrote all the time.

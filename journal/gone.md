@@ -25,13 +25,12 @@ since the fact is final.
 | Option | Result |
 |---|---|
 | At once, and it gives up its votes when it hears that it was forgotten | Keeps L131 for nodes that start behind a partition |
-| Only once it has registered in etcd | Safe, but a rolling restart without etcd stops all sessions. That is worse than H141 |
+| Only once it has registered in etcd | **Chosen in the end.** At first refused, since a rolling restart without etcd stops all sessions |
 | Also on one member's word | That member may have missed the forget. `spec/gone.pml` finds the execution |
 | Also on the word of voting members in most racks | Built first. `Execution.ACrashOfEveryNodeWhileEtcdIsAwayLosesNothing` and a test of a full etcd failed, since nobody is left to vouch |
-| Also on a read of etcd, or on the word of every member that it remembers | **Chosen.** Both tests pass unchanged |
+| Also on a read of etcd, or on the word of every member that it remembers | Chosen at first, since both tests passed unchanged |
 
-The price: if most racks restart while etcd has no majority, and some member is down or there are over 128, sessions wait for etcd.
-Such nodes cannot tell that from having been forgotten.
+The last two both admitted forgotten nodes, and were deleted ([L461](bug-L461-forgotten-nodes-admit-each-other.md)).
 
 **What `forget` refuses.** Gossip's *down* was the first idea. It refused a node that had just been stopped, and a lone survivor never
 has the others as down. It also accepted nodes that only etcd heard, although their clients went on writing. Now every member pings the

@@ -1,5 +1,4 @@
 import json
-import os
 import shutil
 import tempfile
 from pathlib import Path
@@ -89,28 +88,6 @@ def test_a_folder_that_has_only_an_id_keeps_it_and_records_the_rest(shell):
     record.write_text(whole.splitlines(keepends=True)[0])
     shell.start(*changed(node))
     shell.until(lambda: record.read_text() == whole)
-
-
-@pytest.mark.parametrize("spoil", [os.mkdir, os.mkfifo], ids=["failing", "hanging"])
-def test_a_disk_that_takes_no_notes_raises_an_alarm_and_holds_up_nothing(shell, spoil):
-    node, other, _ = shell.up_small()["nodes"]
-    folder = Path(node["command"][node["command"].index("--dir") + 1])
-    shell.until((folder / "peers").exists)
-    shell.stop(node)
-    (folder / "peers").write_bytes(b"damaged")
-    spoil(folder / "peers.new")
-    shell.start_nodes([node])
-    shell.until(lambda: any(str(folder) in alarm for alarm in shell.status()["alarms"]))
-    shell.until_ready([node])
-
-    if spoil is os.mkfifo:
-        shell.stop(node)
-        (folder / "peers.new").unlink()
-        shell.start_nodes([node])
-    else:
-        (folder / "peers.new").rmdir()
-    shell.until(lambda: other["name"].encode() in (folder / "peers").read_bytes())
-    shell.until(lambda: not any(str(folder) in alarm for alarm in shell.status()["alarms"]))
 
 
 def test_without_room_for_its_arena_a_node_names_those_that_no_process_uses(shell):
