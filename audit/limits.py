@@ -152,10 +152,10 @@ async def crash_all_before_etcd_returns(
     cluster.stop(cluster.nodes)
     cluster.start(cluster.nodes)
     if reader:
-        await reader.read(0, ["crash", ["unavailable"]], timeout=4)
+        await reader.read(0, ["crash", ["unavailable"]])
     cluster.start(majority)
     if reader:
-        await reader.read(0, ok("crash"), timeout=120)
+        await reader.read(0, ok("crash"))
     await asyncio.sleep(8)
     cluster.record.end(damage)
     if owner := await client.acquire("resume", "orphan", ok("crash")):

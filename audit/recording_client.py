@@ -77,9 +77,9 @@ class RecordingClient:
         await self.call(op, name, action, expect=expect, **options)
         return taken[0] if taken else None
 
-    async def delete(self, name: str, expect=None) -> dict:
+    async def delete(self, name: str, expect=None, **options) -> dict:
         async def action(call, result):
-            await self._client.delete(name)
+            await self._client.delete(name, **options)
 
         return await self.call("delete", name, action, expect=expect)
 

@@ -72,11 +72,11 @@ class ReturningSlots : public testing::Test {
   }
 
   // Nodes that have started again do not vote without etcd (R8).
-  void expect_a_write_to_wait_until_etcd_thaws() {
+  void expect_a_write_to_wait_until_etcd_thaws(int first_frozen = 0) {
     const auto waiting = owner.append("late");
     s.wait(5s);
     EXPECT_FALSE(waiting.is_ready());
-    s.thaw_etcd();
+    for (int member = first_frozen; member < s.etcd().size(); ++member) s.etcd().thaw(member);
     s.wait(5s);
     EXPECT_TRUE(waiting.is_ready() && waiting.ok());
     EXPECT_EQ(owner.blocks().back(), "late");
@@ -125,7 +125,7 @@ TEST_P(SlotsThatWereAway, NeedAMajorityOfEtcdToServeTheirOwnerOnlyIfTheyRestarte
   leave(GetParam());
   s.wait(20s);
   come_back(GetParam());
-  if (GetParam() == Away::kCrashed) expect_a_write_to_wait_until_etcd_thaws();
+  if (GetParam() == Away::kCrashed) expect_a_write_to_wait_until_etcd_thaws(1);
   EXPECT_LT(time_of_an_append(), 2s);
 }
 

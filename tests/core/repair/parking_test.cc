@@ -48,6 +48,7 @@ TEST_F(Parking, AParkedNodeThatReturnsBringsTheLostBlockBack) {
 TEST_F(Parking, ReadersAskAParkedNodeEvenIfItCannotBeRecalled) {
   drain_first_holder();
   old[0]->start();
+  ASSERT_TRUE(cluster().world().run_until([&] { return old[0]->server().ready(); }));
   for (int member = 0; member < 2; ++member) cluster().etcd().stop(member);
   run_for(30s);
   EXPECT_TRUE(is_parked(first_slot(), *old[0]));

@@ -245,10 +245,14 @@ TEST_F(ServerTest, AStartThatDiesBeforeItServesKeepsItsVote) {
 
 TEST_F(ServerTest, WithoutAQuorumItStopsStartsAndKeepsItsVote) {
   create_session();
-  take_quorum();
   for (const bool cleanly : {true, false}) {
+    take_quorum();
     cleanly ? stop() : crash();
     start();
+    EXPECT_FALSE(serves_the_fragment());
+    EXPECT_EQ(vote(), Reply::UNAVAILABLE);
+    for (const int member : {0, 1}) etcd_.thaw(member);
+    world_.run_for(3s);
     EXPECT_TRUE(serves_the_fragment());
     EXPECT_EQ(vote(), Reply::OK);
   }
@@ -313,13 +317,16 @@ TEST_F(ServerTest, FreesNothingWhenEtcdLosesAChangeThatTheNodeOnlyHeardOf) {
   }
 }
 
-TEST_F(ServerTest, RestartedAgainstAnotherEtcdItRaisesAnAlarmAndKeepsServing) {
+TEST_F(ServerTest, RestartedAgainstAnotherEtcdItRaisesAnAlarmAndKeepsItsData) {
   create_session();
+  const uint64_t bytes = first().server->report().memory().fragment_bytes();
+  ASSERT_GT(bytes, 0);
   crash();
   etcd_.replace_with_empty_cluster();
   start();
   world_.run_for(1min);
-  EXPECT_TRUE(serves_the_fragment());
+  EXPECT_EQ(vote(), Reply::UNAVAILABLE) << "its own etcd may have it as forgotten";
+  EXPECT_EQ(first().server->report().memory().fragment_bytes(), bytes);
   EXPECT_THAT(first().server->report().alarms(), testing::Not(testing::IsEmpty()));
 }
 
