@@ -32,4 +32,4 @@ To keep tools from walking into that, a node that waits answers no survey of saf
 so they would find it safe to stop the next one.
 
 **Tests.** `ForgottenNodesThatKnowNoOthers.DoNotAdmitEachOther`, `ForgottenNodesBehindAPartition.*` and the case `before_the_others_join` of the test above
-all failed before the fix. `spec/gone.pml` has both deleted rules as planted bugs. `ReturningSlots.ThatWaitForEtcdHoldUpARollingRestart` covers the survey.
+all failed before the fix. `spec/gone.pml` has both deleted rules as planted bugs. `NodesThatWaitForEtcd.HoldUpARollingRestart` covers the survey.

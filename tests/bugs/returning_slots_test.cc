@@ -1,7 +1,6 @@
 // Most of a session's nodes are away while an operator tries to recover or delete it, and then
 // return to an owner that knows nothing of it (R8; L131, L140, L226, H141).
 #include "core/repair/scan/inventory.h"
-#include "core/repair/steward/safety.h"
 #include "tests/bugs/procedures.h"
 
 namespace shardkeep::sim {
@@ -315,28 +314,6 @@ TEST_F(ReturningSlots, ThatOnlyRestartedDoNotDelayTheOwnerOnceEtcdHasAdmittedThe
   s.wait(5s);
   s.stop_etcd();
   EXPECT_LT(time_of_an_append(), 1s);
-}
-
-TEST_F(ReturningSlots, ThatWaitForEtcdHoldUpARollingRestart) {
-  const std::vector<Node*> nodes = s.holders();
-  const auto may_stop_the_next = [&] {
-    Request request;
-    request.mutable_ok_to_stop()->set_name(nodes[1]->name());
-    const wire::Reply reply = ask(s.client("operator"), *nodes[2], request);
-    return reply.has_safety() && repair::is_safe(reply.safety());
-  };
-  ASSERT_TRUE(s.world().run_until([&] { return nodes[0]->is_caught_up(); }));
-  {
-    const GatePtr no_majority = s.hold(etcd_writes() & from(nodes[0]->host()));
-    nodes[0]->crash();
-    nodes[0]->start();
-    for (int i = 0; i < 12; ++i, s.wait(5s)) {
-      EXPECT_FALSE(nodes[0]->is_caught_up());
-      EXPECT_FALSE(may_stop_the_next());
-    }
-  }
-  EXPECT_TRUE(s.world().run_until([&] { return nodes[0]->is_caught_up(); }));
-  EXPECT_TRUE(may_stop_the_next());
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // What `forget` refuses, and what it means once it has succeeded (R8, W304).
+#include "core/repair/steward/safety.h"
 #include "tests/bugs/procedures.h"
 
 namespace shardkeep::sim {
@@ -236,6 +237,32 @@ TEST_F(ForgottenNodes, IncludeOneWhoseNameANewMachineHasTaken) {
   s.wait(10s);
   EXPECT_THAT(ask(s.client("a"), old, peek).status(),
               testing::AnyOf(wire::Reply::WRONG_INCARNATION, wire::Reply::NO_SLOT));
+}
+
+TEST(NodesThatWaitForEtcd, HoldUpARollingRestart) {
+  Scenario s({.racks = 28});
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  s.wait(10s);
+  const std::vector<Node*> nodes = s.holders();
+  const auto may_stop_the_next = [&] {
+    Request request;
+    request.mutable_ok_to_stop()->set_name(nodes[1]->name());
+    const wire::Reply reply = ask(s.client("operator"), *nodes[2], request);
+    return reply.has_safety() && repair::is_safe(reply.safety());
+  };
+  ASSERT_TRUE(s.world().run_until([&] { return nodes[0]->is_caught_up(); }));
+  {
+    const GatePtr no_majority = s.hold(etcd_writes() & from(nodes[0]->host()));
+    nodes[0]->crash();
+    nodes[0]->start();
+    for (int i = 0; i < 12; ++i, s.wait(5s)) {
+      EXPECT_FALSE(nodes[0]->is_caught_up());
+      EXPECT_FALSE(may_stop_the_next());
+    }
+  }
+  EXPECT_TRUE(s.world().run_until([&] { return nodes[0]->is_caught_up(); }));
+  EXPECT_TRUE(may_stop_the_next());
 }
 
 }  // namespace
