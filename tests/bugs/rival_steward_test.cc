@@ -1,5 +1,4 @@
 // A steward that was paused has not heard of the moves that its successor is about to end.
-#include "tests/bugs/known_bug.h"
 #include "tests/core/repair/rig.h"
 #include "tests/scenarios/window.h"
 
@@ -41,7 +40,8 @@ class RivalSteward : public RepairTest {
 
   // The steward is paused, so it is not told that another node begins the moves. When it is back,
   // the swap that ends them is still on its way to etcd.
-  void truncate_beside_a_late_swap(bool reaches_etcd) {
+  void truncate_beside_a_late_swap(
+      bool reaches_etcd, const std::function<void()>& meanwhile = [] {}) {
     Node& first = steward("s");
     steer([](wire::Steer& s) { s.set_paused(true); });  // So that all moves begin together.
     for_spare_nodes([](wire::Steer& s, const Node& node) { s.set_drain(node.name()); });
@@ -59,6 +59,7 @@ class RivalSteward : public RepairTest {
     GatePtr slow_etcd = hold(from(delayed) & [](const Packet& sent) { return !sent.request; });
     verifying.reset();
     run_for(500ms);
+    meanwhile();
     first.process().resume();
     run_for(1s);
     ASSERT_EQ(*truncation(*owner, 4), "protected");
@@ -72,6 +73,20 @@ class RivalSteward : public RepairTest {
     EXPECT_EQ(racks_of_the_window(), 12);
   }
 
+  // Returns when the steward is about to give notice of the end of the moves.
+  GatePtr drain_until_the_notice() {
+    steer([](wire::Steer& s) { s.set_paused(true); });
+    for_spare_nodes([](wire::Steer& s, const Node& node) { s.set_drain(node.name()); });
+    GatePtr gate = hold([this](const Packet& packet) {
+      const bool is_notice = packet.request && packet.request->peek().notice().retired() != 0;
+      has_sent_a_notice |= is_notice;
+      return is_notice;
+    });
+    steer([](wire::Steer& s) { s.set_paused(false); });
+    EXPECT_TRUE(within(1min, [&] { return has_sent_a_notice; }));
+    return gate;
+  }
+
   int racks_of_the_window() {
     const std::vector<int> racks = racks_of(cluster(), *owner);
     return std::min(racks.at(2), racks.at(3));
@@ -79,11 +94,24 @@ class RivalSteward : public RepairTest {
 
   std::optional<ScriptedSession> owner;
   std::vector<Node*> old;
+  bool has_sent_a_notice = false;
 };
 
 TEST_F(RivalSteward, CallsNoWindowProtectedOnHoldersThatAreLeaving) {
-  KNOWN_BUG("W420", "actual: 10 vs 11.*after the swap");
   truncate_beside_a_late_swap(/*reaches_etcd=*/false);
+}
+
+TEST_F(RivalSteward, AClearanceIsRefusedIfTheSessionBecameShorterBeforeItsNotice) {
+  GatePtr notice = drain_until_the_notice();
+  const GatePtr no_repair = hold(requests(Request::kRestore));
+  const ptrdiff_t begun = moves();
+  Future<std::string> outcome = truncation(*owner, 4);
+  run_for(50ms);
+  const auto refused = count("repair.moves_not_ended");
+  notice.reset();
+  run_for(200ms);
+  EXPECT_GT(count("repair.moves_not_ended"), refused);
+  EXPECT_EQ(moves(), begun);
 }
 
 TEST_F(RivalSteward, ControlReadsTheManifestInTime) {

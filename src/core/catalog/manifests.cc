@@ -225,6 +225,10 @@ Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgenc
   return swap(std::string(name), attempt, std::move(edit_item), urgency, std::move(done));
 }
 
+KvCondition Manifests::is_still_at(std::string_view name, Revision changed_at) {
+  return {.key = key_of(name), .revision = changed_at};
+}
+
 Pending Manifests::find_damage(std::string_view name, Callback<Revision> done) {
   return catalog_.get_even_if_damaged(key_of(name), [done](const Result<Catalog::Item>& item) {
     if (!item) return done(item.error());

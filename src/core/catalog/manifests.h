@@ -83,6 +83,9 @@ class Manifests {
                                Callback<ManifestOutcome> done,
                                std::vector<KvCondition> only_if = {});
 
+  // For `only_if`: the manifest's last change is the one of this revision.
+  static KvCondition is_still_at(std::string_view name, Revision changed_at);
+
   // Ends with the revision of a damaged value, or 0. One in a later release's format is not
   // damaged.
   [[nodiscard]] Pending find_damage(std::string_view name, Callback<Revision> done);

@@ -12,6 +12,7 @@
 #include "core/paxos/mark.h"
 #include "shardkeep/types.h"
 #include "wire/extent.h"
+#include "wire/notice.h"
 #include "wire/reply.h"
 #include "wire/traffic_class.h"
 
@@ -188,6 +189,11 @@ Answer Holder::accept(const wire::Accept& request) {
 
 Answer Holder::peek(const wire::Peek& request) {
   if (auto away = reject_unless_voter(request.slot())) return std::move(*away);
+  if (request.has_notice()) {
+    wire::Vote vote = vote_of(request.slot());
+    add_notice(*vote.mutable_notice(), request.notice());
+    if (!set_vote(request.slot(), vote)) return full();
+  }
   if (request.touch()) {
     wire::Vote vote = vote_of(request.slot());
     vote.set_touched_at(runtime_.clock.now().time_since_epoch() / 1ns);

@@ -103,6 +103,16 @@ bool ManifestCache::hear(const wire::ManifestChanged& hint) {
   return ours;
 }
 
+void ManifestCache::add_later_manifest(const wire::Peek& peek, wire::Reply& reply) const {
+  const HoldingView* holding = store_.find({ExtentId{peek.slot().extent()}, peek.slot().slot()});
+  const ManifestRead* read = holding ? find(holding->state.session()) : nullptr;
+  if (!read || !read->manifest || read->changed_at <= peek.notice().revision()) return;
+  wire::ManifestChanged& hint = *reply.mutable_later_manifest();
+  hint.set_session(holding->state.session());
+  hint.set_revision(read->changed_at);
+  *hint.mutable_manifest() = *read->manifest;
+}
+
 void ManifestCache::refresh(std::vector<std::string> sessions) {
   if (refresh_ || sessions.empty()) return;
   sessions.resize(std::min(sessions.size(), kManifestsPerRefresh));

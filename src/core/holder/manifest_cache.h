@@ -46,6 +46,8 @@ class ManifestCache {
   // Accepts a hint only if it carries the manifest of a session held here, and returns whether it
   // did.
   bool hear(const wire::ManifestChanged& hint);
+  // Gives that hint to a steward whose notice shows that it is behind. It may not reach etcd.
+  void add_later_manifest(const wire::Peek& peek, wire::Reply& reply) const;
   // Reads some of these sessions ahead of the sweep, unless such a read is in flight already.
   void refresh(std::vector<std::string> sessions);
   void forget_unless_held(const std::string& session);

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "core/paxos/mark.h"
+#include "wire/notice.h"
 
 namespace shardkeep {
 namespace {
@@ -111,6 +112,7 @@ class Round : public Operation {
     }
     if (sound && reply.status() == wire::Reply::OK) {
       count(reply.vote(), mark);
+      if (request_.peek().has_notice()) count_notice(reply);
       if (++granted_ == needed_) return end(Outcome::kMajority);
     } else {
       if (slots_.is_gone(slot)) ++gone_;
@@ -130,6 +132,12 @@ class Round : public Operation {
       tally_.holding_highest = 0;
     }
     if (!precedes(mark, tally_.highest)) ++tally_.holding_highest;
+  }
+
+  void count_notice(const wire::Reply& reply) {
+    add_notice(tally_.notice, reply.vote().notice());
+    const int64_t known = tally_.later_manifest ? tally_.later_manifest->revision() : 0;
+    if (reply.later_manifest().revision() > known) tally_.later_manifest = reply.later_manifest();
   }
 
   bool blocks_majority(int missing) const { return slots_.size() - missing < needed_; }
@@ -202,6 +210,12 @@ Pending peek_round(Slots& slots, TallyHandler done) {
 Pending touch_round(Slots& slots, TallyHandler done) {
   wire::Request request;
   request.mutable_peek()->set_touch(true);
+  return std::make_unique<Round>(slots, std::move(request), Strategy::kAskAll, std::move(done));
+}
+
+Pending notice_round(Slots& slots, const wire::Notice& notice, TallyHandler done) {
+  wire::Request request;
+  *request.mutable_peek()->mutable_notice() = notice;
   return std::make_unique<Round>(slots, std::move(request), Strategy::kAskAll, std::move(done));
 }
 

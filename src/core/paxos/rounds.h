@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 
 #include "core/flow/slots.h"
@@ -26,6 +27,10 @@ struct Tally {
   int holding_highest = 0;             // How many of those slots hold exactly that mark.
   wire::Mark remembered;               // The highest mark from any node, even one without a vote.
   uint64_t untouched_ms = UINT64_MAX;  // Since the latest touch of any slot that counted.
+  // Only from a notice_round: the notices of those slots together, and the latest manifest they
+  // sent.
+  wire::Notice notice;
+  std::optional<wire::ManifestChanged> later_manifest;
 };
 
 using TallyHandler = std::function<void(const Tally&)>;
@@ -38,6 +43,9 @@ using TallyHandler = std::function<void(const Tally&)>;
 
 // Like peek_round, and each slot notes that the session is in use (R12).
 [[nodiscard]] Pending touch_round(Slots& slots, TallyHandler done);
+
+// Like peek_round, and each slot adds the notice to its vote (R2).
+[[nodiscard]] Pending notice_round(Slots& slots, const wire::Notice& notice, TallyHandler done);
 
 // Like peek_round, but kMajority also requires enough slots for a critical write.
 [[nodiscard]] Pending fitness_round(Slots& slots, TallyHandler done);

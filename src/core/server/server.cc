@@ -404,6 +404,8 @@ void Server::route(const wire::Request& request, const Bytes& payload, Responder
   if (roles_->repair.handle(request, respond)) return;
   if (auto answer = roles_->holder.answer(request, payload)) {
     roles_->repair.observe(request, *answer);
+    if (request.peek().has_notice())
+      roles_->cache.add_later_manifest(request.peek(), answer->reply);
     return respond(answer->reply, std::move(answer->payload));
   }
   if (epoch::Service::serves(request))

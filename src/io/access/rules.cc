@@ -23,7 +23,8 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kAccept:
       return owner_of(request.accept().slot());
     case Request::kPeek:
-      return owner_of(request.peek().slot());
+      return request.peek().has_notice() ? Requirement{Role::kNode}
+                                         : owner_of(request.peek().slot());
     case Request::kEnd:
       return owner_of(request.end().slot());
     case Request::kPut:

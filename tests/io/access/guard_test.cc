@@ -188,6 +188,10 @@ TEST_F(GuardTest, LetsNoTokenDoWhatOnlyNodesDo) {
   list.mutable_list()->mutable_slot()->set_extent(kAlicesExtent);
   list.mutable_list()->set_stamp(1);
   EXPECT_EQ(ask(*as({"alice"}), list).status(), Reply::DENIED);
+  Request peek;
+  peek.mutable_peek()->mutable_slot()->set_extent(kAlicesExtent);
+  peek.mutable_peek()->mutable_notice()->set_revision(1);
+  EXPECT_EQ(ask(*as({"alice"}), peek).status(), Reply::DENIED);
 
   // The guard answers a Hello itself, and passes on only the parts of a batch.
   const int all_but_hello_and_batch =

@@ -103,15 +103,14 @@ class RestorePlanner : Planning {
     if (left == to_rebuild) plan_spread(record, index);  // Only guests are left.
   }
 
-  // A slot that is moving counts only if each node that may keep it has the fragment. Another
-  // steward may be about to end the move or call it off, and take the block for bulk.
+  // A node that is under notice does not count, since its clearance may have missed the fragment.
+  // But of the two nodes of a move, one stays.
   bool is_protected(const LiveRecord& record) const {
-    SlotMask lasting = record.holders.fragment;
-    for (int slot = 0; slot < state.width(); ++slot) {
-      if (!state.moving[slot] || state.extent.slots(slot).reversed()) continue;
-      lasting[slot] = record.incoming.fragment[slot] &&
-                      (lasting[slot] || !state.contents.slots[slot].holder.is_listed());
-    }
+    const SlotMask leaving = (SlotMask(scan.notice.retired()) & state.moving) |
+                             (SlotMask(scan.notice.vacated()) & ~state.moving);
+    const SlotMask lasting = (record.holders.fragment & ~leaving) |
+                             (record.incoming.fragment & ~SlotMask(scan.notice.cancelled())) |
+                             (record.holders.fragment & record.incoming.fragment);
     return state.racks_of(lasting) >= critical_spread(state.extent.code()).least;
   }
 

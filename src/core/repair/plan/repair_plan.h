@@ -107,6 +107,8 @@ struct ScanResult {
   bool may_swap = true;
   bool may_free = true;
   bool may_roll = true;
+  bool may_take_out = true;        // A node of a slot. That may need a notice, and so a majority.
+  wire::Notice notice;             // What the steward has heard of swaps on this manifest.
   bool is_window_awaited = false;  // By an owner that has truncated the session.
   const Helper* helper = nullptr;  // It must outlive the tasks.
 };

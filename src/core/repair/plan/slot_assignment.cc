@@ -286,6 +286,7 @@ class SlotAssigner : Planning {
       if (is_kept && !holder.is_silent()) return;
       if (!is_kept && (!holder.is_silent() || !state.needs_silent_nodes())) {
         if (has_all) return void(end_move(slot, Kind::kRetire));
+        if (!scan.may_take_out) return;
         plan.changes_after_tasks.push_back({.kind = Kind::kRetire,
                                             .extent = state.id,
                                             .slot = slot,
@@ -370,6 +371,7 @@ class SlotAssigner : Planning {
   bool change_last(const SlotChange& change) { return add(change, plan.last_changes); }
 
   bool add(SlotChange change, std::vector<SlotChange>& changes) {
+    if (change.takes_out_a_node() && !scan.may_take_out) return false;
     change.extent = state.id;
     if (scan.may_swap) changes.push_back(change);
     return scan.may_swap;

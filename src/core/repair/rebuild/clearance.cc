@@ -7,6 +7,7 @@
 #include "core/repair/context/questions.h"
 #include "core/repair/context/steps.h"
 #include "core/repair/rebuild/manifest_changes.h"
+#include "core/repair/rebuild/notices.h"
 #include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
@@ -41,11 +42,11 @@ struct Witness {
 class GetClearance : public Operation {
  public:
   GetClearance(RepairContext& ctx, const wire::SessionView& view, const BlockTable& blocks,
-               std::vector<SlotChange>& changes, std::set<NodeId> silent,
+               std::vector<SlotChange>& changes, std::set<NodeId> silent, bool is_end_lost,
                std::function<void(Clearance)> done)
       : ctx_(ctx),
-        manifest_(view.manifest()),
-        revision_(view.revision()),
+        view_(view),
+        gives_notice_(has_a_window(manifest_) && !is_end_lost),
         blocks_(blocks),
         changes_(changes),
         silent_(std::move(silent)),
@@ -65,7 +66,26 @@ class GetClearance : public Operation {
       if (change.takes_out_a_node()) note(change);
     }
     next_ = proofs_.begin();
-    list_next_batch();
+    if (!gives_notice_) return list_next_batch();
+    step_ = give_notice(ctx_, view_, notice(), blocks_.size(), [this](bool is_given) {
+      began_ = ctx_.now();
+      if (is_given) return list_next_batch();
+      for (auto& [id, proof] : proofs_) proof.refused.set();
+      end();
+    });
+  }
+
+  wire::Notice notice() const {
+    wire::Notice notice;
+    notice.set_revision(revision_);
+    for (const SlotChange& change : changes_) {
+      using Kind = SlotChange::Kind;
+      const uint64_t slot = uint64_t{change.takes_out_a_node()} << change.slot;
+      if (change.kind == Kind::kRetire) notice.set_retired(notice.retired() | slot);
+      if (change.kind == Kind::kCancel) notice.set_cancelled(notice.cancelled() | slot);
+      if (change.kind == Kind::kVacate) notice.set_vacated(notice.vacated() | slot);
+    }
+    return notice;
   }
 
   const wire::Slot& slot_of(const SlotChange& change) const {
@@ -224,6 +244,8 @@ class GetClearance : public Operation {
     if (std::erase_if(changes_, is_refused) > 0)
       ctx_.runtime.counters.add("repair.moves_not_ended");
     Clearance clearance;
+    if (gives_notice_ && std::ranges::any_of(changes_, &SlotChange::takes_out_a_node))
+      clearance.only_at = revision_;
     for (const auto& [id, proof] : proofs_) {
       for (const auto& [slot, node] : proof.nodes) {
         if (!proof.refused[slot]) clearance.nodes.emplace(id, slot, node);
@@ -233,13 +255,15 @@ class GetClearance : public Operation {
   }
 
   RepairContext& ctx_;
-  const wire::Manifest& manifest_;
-  const Revision revision_;
+  const wire::SessionView& view_;
+  const wire::Manifest& manifest_ = view_.manifest();
+  const Revision revision_ = view_.revision();
+  const bool gives_notice_;
   const BlockTable& blocks_;
   std::vector<SlotChange>& changes_;
   std::set<NodeId> silent_;
   std::function<void(Clearance)> done_;
-  const Time began_ = ctx_.now();
+  Time began_ = ctx_.now();
   const uint64_t stamp_ = ctx_.runtime.random.next() | 1;  // It voids every trim that is under way.
   std::map<ExtentId, Proof> proofs_;
   std::map<ExtentId, Proof>::iterator next_;
@@ -274,9 +298,9 @@ bool Clearance::covers(const wire::Manifest& before, const wire::Manifest& after
 }
 
 Pending get_clearance(RepairContext& ctx, const wire::SessionView& view, const BlockTable& blocks,
-                      std::vector<SlotChange>& changes, std::set<NodeId> silent,
+                      std::vector<SlotChange>& changes, std::set<NodeId> silent, bool is_end_lost,
                       std::function<void(Clearance)> done) {
-  return std::make_unique<GetClearance>(ctx, view, blocks, changes, std::move(silent),
+  return std::make_unique<GetClearance>(ctx, view, blocks, changes, std::move(silent), is_end_lost,
                                         std::move(done));
 }
 

@@ -280,9 +280,12 @@ Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire:
     ctx.cache.learn(name, outcome->now);
     done(Ok{});
   };
+  std::vector<KvCondition> only_if;
+  if (clearance.only_at) only_if = {Manifests::is_still_at(before.name(), *clearance.only_at)};
   // An owner may be waiting for a seal.
   return ctx.manifests.update(before.name(), SessionId{before.id()}, edit,
-                              unsealed ? Urgency::kForeground : Urgency::kBackground, on_outcome);
+                              unsealed ? Urgency::kForeground : Urgency::kBackground, on_outcome,
+                              std::move(only_if));
 }
 
 bool have_same_slots(const wire::Extent& a, const wire::Extent& b) {

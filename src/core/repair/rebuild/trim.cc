@@ -5,8 +5,8 @@
 #include "base/check.h"
 #include "core/paxos/rounds.h"
 #include "core/repair/context/questions.h"
+#include "core/repair/rebuild/notices.h"
 #include "core/repair/tuning.h"
-#include "core/session/log/log_end.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -47,7 +47,7 @@ class Trim : public Operation {
   void ask_slots() {
     slots_.emplace(ctx_.client.peers, view_);
     step_ = peek_round(*slots_, [this](const Tally& tally) {
-      tally.outcome == Tally::Outcome::kMajority && !tally.highest.closed() ? check_length()
+      tally.outcome == Tally::Outcome::kMajority && !tally.highest.closed() ? ask_length()
                                                                             : give_up();
     });
   }
@@ -56,20 +56,13 @@ class Trim : public Operation {
     const std::string& name = view_.manifest().name();
     step_ = ctx_.manifests.get(name, Consistency::kProven, [this, &name](const auto& read) {
       if (read) ctx_.cache.learn(name, *read);
-      read && read->changed_at == view_.revision() ? check_length() : give_up();
+      read && read->changed_at == view_.revision() ? ask_length() : give_up();
     });
   }
 
-  void check_length() {
-    if (view_.manifest().critical_last() == 0) return on_confirmed();
-    step_ = find_log_end(ctx_.client, view_, log_end::Observe{}, [this](const Result<LogEnd>& end) {
-      deadline_ = nullptr;
-      end && end->mark.blocks() >= blocks_ ? on_confirmed() : give_up();
-    });
-    deadline_ = ctx_.runtime.clock.after(kTrimTimeout, [this] {
-      step_ = nullptr;
-      give_up();
-    });
+  void ask_length() {
+    step_ = check_length(ctx_, view_, blocks_,
+                         [this](bool is_as_long) { is_as_long ? on_confirmed() : give_up(); });
   }
 
   void on_confirmed() {
@@ -143,7 +136,6 @@ class Trim : public Operation {
   std::vector<Inventory> verified_;  // One or two.
   std::optional<Slots> slots_;
   Pending step_;
-  Pending deadline_;
 };
 
 }  // namespace

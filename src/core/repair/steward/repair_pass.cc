@@ -9,6 +9,7 @@
 #include "core/repair/rebuild/balance.h"
 #include "core/repair/rebuild/helpers.h"
 #include "core/repair/rebuild/manifest_changes.h"
+#include "core/repair/rebuild/notices.h"
 #include "core/repair/rebuild/trim.h"
 #include "core/repair/rebuild/zones.h"
 #include "core/repair/tuning.h"
@@ -118,6 +119,9 @@ void RepairPass::plan() {
   scan.may_swap = !without_catalog_;
   scan.may_free = scan_->end() == SessionScan::End::kKnown;  // R8.
   scan.may_roll = may_roll();
+  scan.may_take_out =
+      scan_->end() != SessionScan::End::kUnreachable || !has_a_window(scan.manifest);
+  scan.notice = repair_state_.window.notice_at(scan_->view().revision());
   scan.is_window_awaited = repair_state_.window.is_awaited();
   step_ = plan_batch(ctx_, scan, plan_, task_list_, [this] { on_planned(); });
 }
@@ -137,7 +141,7 @@ void RepairPass::on_planned() {
   }
   had_tasks_ |= task_list_.has_tasks();
   if (without_catalog_) plan_.blocked_reason = repair_state_.blocked_reason;
-  if (!scan_->has_more()) return without_catalog_ ? send_tasks() : on_scanned();
+  if (!scan_->has_more()) return without_catalog_ ? send_tasks() : confirm_window();
 
   ctx_.runtime.counters.add("repair.further_batches");
   const auto go_on = [this] {
@@ -182,6 +186,22 @@ void RepairPass::run_batch(std::function<void()> then) {
   };
   step_ = run_tasks(ctx_, adoptions_of(task_list_, scan_->view().manifest()), results_, on_written,
                     restore);
+}
+
+void RepairPass::confirm_window() {
+  const wire::SessionView& view = scan_->view();
+  knew_all_notices_ = !has_a_window(view.manifest());
+  if (knew_all_notices_ || !repair_state_.window.was_asked() || !scan_->is_full() ||
+      scan_->end() != SessionScan::End::kKnown ||
+      scan_->summary().blocks.window_state() != WindowState::kProtected) {
+    return on_scanned();
+  }
+  step_ = hear_notices(ctx_, view, [this, &view](const Result<wire::Notice>& heard) {
+    knew_all_notices_ = heard && repair_state_.window.hear(*heard, view.revision());
+    if (heard && heard->revision() > ctx_.cache.latest_change(view.manifest().name()))
+      ctx_.cache.refresh({view.manifest().name()});
+    on_scanned();
+  });
 }
 
 void RepairPass::on_scanned() {
@@ -298,6 +318,9 @@ void RepairPass::note_plan() {
 }
 
 void RepairPass::judge_window() {
+  const WindowState state = scan_->summary().blocks.window_state();
+  if (state == WindowState::kProtected && !knew_all_notices_)
+    return repair_state_.window.withhold();
   const char* obstacle = nullptr;
   if (ctx_.settings().paused()) {
     obstacle = "repair is paused";
@@ -305,7 +328,7 @@ void RepairPass::judge_window() {
     obstacle = "too few of the session's nodes answer and have room";
   }
   const LogPlace end{open_extent(scan_->view().manifest()).position(), length_of(scan_->mark())};
-  repair_state_.window.judge({end, changes_, scan_->summary().blocks.window_state(), obstacle});
+  repair_state_.window.judge({end, changes_, state, obstacle});
 }
 
 // Whether the scan has found a new harm that holders which are up, but silent towards this node,
@@ -467,6 +490,8 @@ void RepairPass::end_after_tasks() {
         plan_.last_changes.empty())
       return find_free_memory();
   }
+  // The next pass may have the verdict that an owner waits for, and etcd may hold up a swap.
+  if (results_.done > 0 && repair_state_.window.is_awaited()) return retry_after_backoff();
   // A rebuild leaves out the slots that are awaited, so a clearance would then be sought in vain.
   if (!results_.is_complete() || without_catalog_ || plan_.unsure || plan_.grace_ends ||
       !plan_.blocked_reason.empty()) {

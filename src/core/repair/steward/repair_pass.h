@@ -27,6 +27,7 @@ class RepairPass : public Operation {
   void on_planned();
   void trim_batch(std::function<void()> then);
   void run_batch(std::function<void()> then);
+  void confirm_window();
   void on_scanned();
   void expire();
   void note_mark();
@@ -68,6 +69,7 @@ class RepairPass : public Operation {
   std::optional<SessionScan> scan_;
   std::optional<Helper> helper_;  // Set once the pass has looked for one.
   bool has_asked_to_roll_ = false;
+  bool knew_all_notices_ = false;  // That were given before its listings ended.
   RepairPlan plan_;
   TaskList task_list_;  // For the scan's current batch.
   RepairTaskResults results_;

@@ -1,5 +1,6 @@
 #include "core/repair/steward/window_watch.h"
 
+#include "wire/notice.h"
 #include "wire/reply.h"
 
 namespace shardkeep::repair {
@@ -12,6 +13,23 @@ bool WindowWatch::ask(LogPlace end) {
   verdict_.reset();
   is_awaited_ = goes_first_ = may_interrupt_ = true;
   return true;
+}
+
+wire::Notice WindowWatch::notice_at(int64_t revision) const {
+  wire::Notice of_nobody;
+  of_nobody.set_revision(revision);
+  return notice_.revision() == revision ? notice_ : of_nobody;
+}
+
+bool WindowWatch::hear(const wire::Notice& notice, int64_t revision) {
+  notice_ = notice_at(revision);
+  return !add_notice(notice_, notice);
+}
+
+void WindowWatch::withhold() {
+  verdict_.reset();
+  asked_.reset();
+  is_awaited_ = false;
 }
 
 void WindowWatch::judge(const Verdict& verdict) {

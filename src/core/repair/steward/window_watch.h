@@ -1,6 +1,7 @@
 // Tells a session's owner whether the critical window has its parity (R2). The verdict comes from a
 // full pass whose mark is no earlier than the owner's. That pass's listing also voids any trim that
-// was planned before the truncation (spec/window.pml).
+// was planned before the truncation (spec/window.pml). It counts no node that a swap may be about
+// to take out (rebuild/notices.h).
 #pragma once
 
 #include <optional>
@@ -35,6 +36,14 @@ class WindowWatch {
   }
   void on_gone_first() { goes_first_ = false; }
 
+  bool was_asked() const { return asked_.has_value(); }
+  // The notices for this manifest that have been heard so far.
+  wire::Notice notice_at(int64_t revision) const;
+  // Returns whether a pass that went by `notice_at(revision)` has missed nothing in this one.
+  bool hear(const wire::Notice& notice, int64_t revision);
+
+  // Leaves it to another pass, which the owner's next question brings.
+  void withhold();
   void judge(const Verdict& verdict);
   wire::Reply answer(LogPlace end, uint64_t changes) const;
 
@@ -46,6 +55,7 @@ class WindowWatch {
   bool is_awaited_ = false;
   bool goes_first_ = false;
   std::optional<Verdict> verdict_;
+  wire::Notice notice_;
 };
 
 }  // namespace shardkeep::repair
