@@ -334,8 +334,8 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H188](bug-H188-one-id-for-two-extents.md): a manifest with one id for two extents crashed its reader.
 - [H189](bug-H189-chunks-out-of-order.md): chunks that vLLM offered out of order were stored twice, and hid a branch.
 - [W303](bug-W303-gaps-in-a-branch.md): so did chunks that came later still, until a branch grew only at its far end.
-- [W420](bug-W420-rival-steward.md): a steward that has missed a move can call a window protected.
 - [W460](bug-W460-answer-of-another-worker.md): another worker's early answer went to an earlier LangGraph question.
+- [W420](bug-W420-rival-steward.md): a steward that had missed a move called a window protected. A clearance now gives notice.
 - [H195](bug-H195-bare-oserror.md): without a free descriptor, a Python call raised a bare `OSError`.
 - [H186](bug-H186-one-live-seed.md): a new client misses the only live seed of a long list.
 - [H307, H308, H309, T301](bug-H307-others-etcd-and-tls.md): other people's etcd, authorities, hosts and editors.

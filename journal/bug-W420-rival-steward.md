@@ -1,8 +1,8 @@
-# W420: a steward that has missed a move calls a window protected (open)
+# W420: a steward that has missed a move calls a window protected
 
-[The design](class.md) left this case as reasoned only. It is real, and `RivalSteward` shows it in the simulator.
+[The design](class.md) left this case as reasoned only. It was real, and `RivalSteward` showed it in the simulator.
 
-## What happens
+## What happened
 
 1. The steward is paused for four seconds. Another node takes over, and begins to move the spare slots of a sealed extent, here for a drain.
    Hints go only to members that are up, so the first is not told.
@@ -14,12 +14,42 @@ The change of the manifest brings a pass, which adds the parity again. So data i
 reaches etcd, it learns of the moves, and the verdict is right. Four runs of 150 s on real processes, with drains, pauses and a stalling etcd
 at random, gave 1,646 such verdicts, and a count of the fragments found no wrong one.
 
-## What could mend it
+## The options
 
-All are reasoned.
+Only the last was built, so the rest is reasoned.
 
-| Option | What it costs |
+| Option | Why not |
 |---|---|
-| Read the manifest from etcd before a verdict on sealed extents | A read for each such truncation, and none of them is called protected while etcd is out. R2 promises that it needs no etcd |
-| A holder remembers that a clearance has listed it, and says so in later listings. The clearance checks the length after its listing, as a trim does | A field on the wire, and a change of the model. It needs no etcd, so it seems the best |
-| The successor tells the returning steward of the manifest | Little, but it is one more hint, and only makes the case rarer |
+| The successor tells the returning steward of the manifest | It is one more hint, and only makes the case rarer |
+| Read the manifest from etcd before a verdict | R2 promises that it needs no etcd. Nor is it enough: a slot is vacated by a single swap, which may be on its way. It would take a write |
+| A holder remembers that a clearance has listed it, and says so | This seemed the best, and is not sound. A holder can be taken out while it is silent towards the clearance, and still answer the other steward. And one that reboots comes back empty, is refilled by the stale steward, and remembers nothing. Noting it on w - k + 1 of the extent's nodes would only outlast t reboots |
+| Clear every block as if it were critical | A silent holder of a spare slot could never be given up, since no bulk block has twelve fragments without it |
+| **The clearance gives notice to a majority of the open extent** | Chosen. A node that forgets loses its vote (R3), so restarts need no new rule |
+
+## The decision
+
+The clearance writes its notice, and then reads the length and the slots. The verdict comes after the truncation, reads the slots, and then the notices. One of the two
+sees the other. A notice is a revision and three masks of slots, so a vote grows by some 20 bytes however many extents move. The swap takes effect only on that revision. That is
+what lets a notice end, and what makes a roll harmless, although the new extent's votes know of none.
+
+It replaces the rule that both nodes of a move must have the fragment. That rule had two more holes, found by reading: it counted the new node beside a silent old
+one, although a rival might be calling the move off, and it counted the old node of a reversed slot.
+
+[The model](../spec/notices.pml) holds in 995,409 states, with two clearances and one verdict. With two verdicts it holds in 28 million, which takes too long for CI. Spin finds
+each of six variants: no notice, a listing before the notice, no check of the length, a swap on a later manifest, a verdict that hears before it lists, and a notice that a restart forgets.
+
+Two things serve only progress while etcd is out. Voters send their manifest to a steward that is behind. And a pass that has added fragments for a waiting owner
+leaves its swap to the next pass, which gives the verdict first.
+
+## What it costs
+
+All of this is reasoned, and none of it applies to a session without a window.
+
+- A clearance takes two more rounds to the open extent's slots, and a verdict one. A verdict that hears a new notice takes another pass.
+- A swap that takes a node out is tried again if anything has changed the manifest since its scan. A session that always rolls faster than that would keep its moves open.
+- While most voters are silent and may return, fragments are still rebuilt, but no move ends, so a drain waits.
+- A notice that a slot is to be vacated outlives a drain that is called off, until the manifest changes. That slot does not count meanwhile, so with another one short the answer is *not protected*.
+
+## Tests
+
+`RivalSteward`, and `HolderTest.NoticesForTheLatestManifestAddUpAndOutlastARestart`. Four planted bugs cover the check of the length, the swap's revision, and the verdict's two uses of a notice.

@@ -42,9 +42,8 @@ earlier than the truncation. And a trim finds a chosen mark *after* its own stam
 
 With four passes, the search ran out of its 2 GB.
 
-The end of a move also frees surplus fragments. So a moving slot counts for the verdict only if the node that is to keep it has the fragment. One case is left,
-as it is for any rebuilt fragment: a steward that has not heard of moves which a rival has begun may count the old holders. Two such moves must end before a block on
-twelve slots falls below the promise, and the change of the manifest then brings a pass. That is [W420](bug-W420-rival-steward.md).
+The end of a move also frees surplus fragments. At first a moving slot counted for the verdict only if the node that was to keep it had the fragment. That left a
+steward that had not heard of a rival's moves, which became [W420](bug-W420-rival-steward.md). A clearance now gives notice of whom it takes out.
 
 ## What the simulator found
 

@@ -111,6 +111,7 @@ AS_BUILT = [
     freeing("as built: two moves", "Replace", "Replace", "Abandon", "Collect", AS_BUILT=1),
 ]
 WINDOW = Search("a truncation brings a block back while stewards trim it", "window.pml", {})
+NOTICES = Search("a truncation brings a block back while its slot moves", "notices.pml", {})
 PARKING = Search("silent nodes make way in a slot", "parking.pml", {})
 WITNESS = Search("a node is killed at any store, and is rolled back", "witness.pml", {"STARTS": 4})
 EXPIRY = Search("a session with no holder expires", "expiry.pml", {})
@@ -160,6 +161,7 @@ QUICK = [
     MOVES,
     COLLECT,
     WINDOW,
+    NOTICES,
     PARKING,
     WITNESS,
 ]
@@ -170,6 +172,12 @@ PLANTED = [
     WINDOW.planted("BUG_TRIM_TRUSTS_ONE_SLOT", "a trim goes by a mark that is never chosen"),
     WINDOW.planted("BUG_VERDICT_LEAVES_NO_STAMP", "a late trim follows the verdict on a window"),
     WINDOW.planted("BUG_ANY_VERDICT_WILL_DO", "a window is judged by an earlier truncation"),
+    NOTICES.planted("BUG_CLEARANCE_GIVES_NO_NOTICE", "a move ends without a notice"),
+    NOTICES.planted("BUG_CLEARANCE_LISTS_BEFORE_ITS_NOTICE", "a notice follows the listing"),
+    NOTICES.planted("BUG_CLEARANCE_IGNORES_THE_LENGTH", "no length is checked after a notice"),
+    NOTICES.planted("BUG_SWAP_OUTLASTS_ITS_MANIFEST", "a swap outlasts its notice"),
+    NOTICES.planted("BUG_VERDICT_HEARS_BEFORE_IT_LISTS", "a verdict hears the notices too early"),
+    NOTICES.planted("BUG_A_RESTART_FORGETS_THE_NOTICE", "a restart forgets a notice"),
     EXPIRY.planted("BUG_SILENCE_PROVES_LOSS", "an expiry takes a silent slot for an empty one"),
     EXPIRY.planted("BUG_CLOCK_BEFORE_PROOF", "an expiry counts time from before the loss"),
     EXPIRY.planted("BUG_PROOF_SKIPS_NEXT_EXTENT", "an expiry overlooks the next extent"),

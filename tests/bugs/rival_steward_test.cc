@@ -41,7 +41,8 @@ class RivalSteward : public RepairTest {
   // The steward is paused, so it is not told that another node begins the moves. When it is back,
   // the swap that ends them is still on its way to etcd.
   void truncate_beside_a_late_swap(
-      bool reaches_etcd, const std::function<void()>& meanwhile = [] {}) {
+      bool reaches_etcd, const std::function<void()>& meanwhile = [] {},
+      const std::string& outcome = "protected") {
     Node& first = steward("s");
     steer([](wire::Steer& s) { s.set_paused(true); });  // So that all moves begin together.
     for_spare_nodes([](wire::Steer& s, const Node& node) { s.set_drain(node.name()); });
@@ -62,12 +63,12 @@ class RivalSteward : public RepairTest {
     meanwhile();
     first.process().resume();
     run_for(1s);
-    ASSERT_EQ(*truncation(*owner, 4), "protected");
+    ASSERT_EQ(*truncation(*owner, 4), outcome);
 
     GatePtr no_repair = hold(requests(Request::kRestore));
     slow_etcd.reset();
     run_for(500ms);
-    EXPECT_GE(racks_of_the_window(), 11) << "after the swap";
+    EXPECT_GE(racks_of_the_window(), outcome == "protected" ? 11 : 10) << "after the swap";
     no_repair.reset();
     run_for(5s);
     EXPECT_EQ(racks_of_the_window(), 12);
@@ -99,6 +100,44 @@ class RivalSteward : public RepairTest {
 
 TEST_F(RivalSteward, CallsNoWindowProtectedOnHoldersThatAreLeaving) {
   truncate_beside_a_late_swap(/*reaches_etcd=*/false);
+}
+
+TEST_F(RivalSteward, NorIfTheyRestartMeanwhile) {
+  truncate_beside_a_late_swap(/*reaches_etcd=*/false, [&] {
+    for (size_t slot = kFirstSpareSlot; slot < old.size(); ++slot) {
+      old[slot]->crash();
+      old[slot]->start();
+    }
+  });
+}
+
+// Without etcd they have no manifest to pass on, so the steward never learns of the new holders.
+TEST_F(RivalSteward, NorIfAllOtherNodesRestartMeanwhile) {
+  const Node* first = &steward("s");
+  const auto restart = [&] {
+    for (Node& node : cluster().nodes()) {
+      if (&node == first) continue;
+      node.crash();
+      node.start();
+    }
+  };
+  truncate_beside_a_late_swap(/*reaches_etcd=*/false, restart, "unprotected");
+}
+
+TEST_F(RivalSteward, ASwapDoesNotOutlastTheManifestOfItsNotice) {
+  GatePtr notice = drain_until_the_notice();
+  const ptrdiff_t begun = moves();
+  GatePtr listings = hold(requests(Request::kList));
+  notice->release();
+  run_for(20ms);
+  Future<Ok> changed(cluster().world());
+  owner->handle().set_ttl(24h, kScriptTimeout, changed.callback());  // The manifest has a copy.
+  ASSERT_TRUE(changed.ok());
+  listings.reset();
+  run_for(200ms);
+  EXPECT_EQ(moves(), begun);
+  notice.reset();
+  EXPECT_TRUE(within(1min, [&] { return moves() == 0; }));
 }
 
 TEST_F(RivalSteward, AClearanceIsRefusedIfTheSessionBecameShorterBeforeItsNotice) {

@@ -107,10 +107,7 @@ void ManifestCache::add_later_manifest(const wire::Peek& peek, wire::Reply& repl
   const HoldingView* holding = store_.find({ExtentId{peek.slot().extent()}, peek.slot().slot()});
   const ManifestRead* read = holding ? find(holding->state.session()) : nullptr;
   if (!read || !read->manifest || read->changed_at <= peek.notice().revision()) return;
-  wire::ManifestChanged& hint = *reply.mutable_later_manifest();
-  hint.set_session(holding->state.session());
-  hint.set_revision(read->changed_at);
-  *hint.mutable_manifest() = *read->manifest;
+  *reply.mutable_later_manifest() = hint_of(holding->state.session(), *read).manifest_changed();
 }
 
 void ManifestCache::refresh(std::vector<std::string> sessions) {

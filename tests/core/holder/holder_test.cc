@@ -233,6 +233,21 @@ TEST_F(HolderTest, RefusesLowerBallotsAndKeepsTheHighestMark) {
   EXPECT_EQ(rig_.store->memory_use().fragment_bytes(), 0);
 }
 
+TEST_F(HolderTest, NoticesForTheLatestManifestAddUpAndOutlastARestart) {
+  const auto give = [&](int64_t revision, uint64_t retired) {
+    Request request = peek();
+    request.mutable_peek()->mutable_notice()->set_revision(revision);
+    request.mutable_peek()->mutable_notice()->set_retired(retired);
+    return ask(request).reply.vote().notice();
+  };
+  give(7, 0b001);
+  restart_as(1);
+  EXPECT_EQ(give(7, 0b010).retired(), 0b011);
+  EXPECT_EQ(give(6, 0b100).retired(), 0b011);
+  EXPECT_EQ(give(6, 0).revision(), 7);
+  EXPECT_EQ(give(8, 0).retired(), 0);
+}
+
 TEST_F(HolderTest, ASecondAgreementDoesNotResetTheVote) {
   ASSERT_EQ(status(promise(6)), Reply::OK);
   EXPECT_EQ(status(agree()), Reply::EXISTS);

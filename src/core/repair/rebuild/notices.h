@@ -1,5 +1,5 @@
 // Keeps a swap from taking away parity that some steward has called protected (R2,
-// spec/window.pml). The two meet in the votes of the open extent, which outlast restarts:
+// spec/notices.pml). The two meet in the votes of the open extent, which outlast restarts:
 //  - A clearance gives notice to a majority, and only then checks the length and lists the slots.
 //  - A verdict lists the slots, and only then hears a majority's notices.
 // So the verdict knows which nodes may go, or the clearance sees the truncation and the parity.

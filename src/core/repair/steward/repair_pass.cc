@@ -396,8 +396,8 @@ void RepairPass::swap(std::vector<SlotChange>& changes, std::function<void(const
     set_deadline([then] { then(no_answer_from_etcd()); });
   };
   if (std::ranges::none_of(changes, &SlotChange::takes_out_a_node)) return send({});
-  step_ =
-      get_clearance(ctx_, scan_->view(), scan_->summary().blocks, changes, scan_->silent(), send);
+  step_ = get_clearance(ctx_, scan_->view(), scan_->summary().blocks, changes, scan_->silent(),
+                        scan_->end() == SessionScan::End::kLost, send);
 }
 
 // If that fails, the pass goes on with the sealed extents.
