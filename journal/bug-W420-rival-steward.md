@@ -43,9 +43,11 @@ leaves its swap to the next pass, which gives the verdict first.
 
 ## What it costs
 
-All of this is reasoned, and none of it applies to a session without a window.
+None of this applies to a session without a window.
 
-- A clearance takes two more rounds to the open extent's slots, and a verdict one. A verdict that hears a new notice takes another pass.
+- A notice takes 8 messages, so the repair of a session of 8 MiB after two racks takes 315 (simulated). Asking all 14 slots made it 321. The rest of this list is reasoned.
+- Under a moving window, a clearance also finds the mark, and each full pass asks 8 slots for notices. At first only a pass for a waiting owner did, but then `await_protection`
+  never got its answer at once, which a scenario noticed. A verdict that hears a new notice takes another pass.
 - A swap that takes a node out is tried again if anything has changed the manifest since its scan. A session that always rolls faster than that would keep its moves open.
 - While most voters are silent and may return, fragments are still rebuilt, but no move ends, so a drain waits.
 - A notice that a slot is to be vacated outlives a drain that is called off, until the manifest changes. That slot does not count meanwhile, so with another one short the answer is *not protected*.

@@ -227,7 +227,8 @@ TEST_F(UsualSession, ItsRepairAfterTwoRacksFailTakesFewMessages) {
   holders[13]->power_off();
   s_.wait(kAftermath);
   EXPECT_EQ(s_.world().count("repair.bytes_rebuilt"), kBlocks * block_.size() / 8);
-  expect_at_most(*traffic, 312, 31);  // Of those, 17 are the clearance for the two dead nodes.
+  // Of those, 17 are the clearance for the two dead nodes, and 8 its notice.
+  expect_at_most(*traffic, 320, 31);
 }
 
 }  // namespace

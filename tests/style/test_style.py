@@ -42,7 +42,7 @@ PARTS = {
     "core/repair/plan": {"guests", "repair_plan", "slot_assignment", "task_list"},
     "core/repair/rebuild": {
         *("rebuilder", "repair_tasks", "manifest_changes", "trim", "balance", "zones", "helpers"),
-        "clearance",
+        *("clearance", "notices"),
     },
     "core/repair/steward": {"steward", "safety", "readiness"},
     "core/repair/eviction": {"evictor"},

@@ -216,7 +216,8 @@ Pending touch_round(Slots& slots, TallyHandler done) {
 Pending notice_round(Slots& slots, const wire::Notice& notice, TallyHandler done) {
   wire::Request request;
   *request.mutable_peek()->mutable_notice() = notice;
-  return std::make_unique<Round>(slots, std::move(request), Strategy::kAskAll, std::move(done));
+  return std::make_unique<Round>(slots, std::move(request), Strategy::kMajorityFirst,
+                                 std::move(done));
 }
 
 Pending fitness_round(Slots& slots, TallyHandler done) {

@@ -44,7 +44,7 @@ using TallyHandler = std::function<void(const Tally&)>;
 // Like peek_round, and each slot notes that the session is in use (R12).
 [[nodiscard]] Pending touch_round(Slots& slots, TallyHandler done);
 
-// Like peek_round, and each slot adds the notice to its vote (R2).
+// Like peek_round, and each slot adds the notice to its vote (R2). It asks a bare majority first.
 [[nodiscard]] Pending notice_round(Slots& slots, const wire::Notice& notice, TallyHandler done);
 
 // Like peek_round, but kMajority also requires enough slots for a critical write.

@@ -191,7 +191,10 @@ void RepairPass::run_batch(std::function<void()> then) {
 void RepairPass::confirm_window() {
   const wire::SessionView& view = scan_->view();
   knew_all_notices_ = !has_a_window(view.manifest());
-  if (knew_all_notices_ || !repair_state_.window.was_asked() || !scan_->is_full() ||
+  // A verdict on a window that moves is kept ready, since a truncation may have left an owner
+  // waiting.
+  const bool is_wanted = view.manifest().critical_last() > 0 || repair_state_.window.was_asked();
+  if (knew_all_notices_ || !is_wanted || !scan_->is_full() ||
       scan_->end() != SessionScan::End::kKnown ||
       scan_->summary().blocks.window_state() != WindowState::kProtected) {
     return on_scanned();
