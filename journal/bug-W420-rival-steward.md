@@ -55,3 +55,4 @@ None of this applies to a session without a window.
 ## Tests
 
 `RivalSteward`, and `HolderTest.NoticesForTheLatestManifestAddUpAndOutlastARestart`. Four planted bugs cover the check of the length, the swap's revision, and the verdict's two uses of a notice.
+A test in which all other nodes restart without etcd got *not protected*, as it should. It went with the cure of L461, since such nodes no longer vote, and the truncation itself fails.

@@ -41,8 +41,7 @@ class RivalSteward : public RepairTest {
   // The steward is paused, so it is not told that another node begins the moves. When it is back,
   // the swap that ends them is still on its way to etcd.
   void truncate_beside_a_late_swap(
-      bool reaches_etcd, const std::function<void()>& meanwhile = [] {},
-      const std::string& outcome = "protected") {
+      bool reaches_etcd, const std::function<void()>& meanwhile = [] {}) {
     Node& first = steward("s");
     steer([](wire::Steer& s) { s.set_paused(true); });  // So that all moves begin together.
     for_spare_nodes([](wire::Steer& s, const Node& node) { s.set_drain(node.name()); });
@@ -63,12 +62,12 @@ class RivalSteward : public RepairTest {
     meanwhile();
     first.process().resume();
     run_for(1s);
-    ASSERT_EQ(*truncation(*owner, 4), outcome);
+    ASSERT_EQ(*truncation(*owner, 4), "protected");
 
     GatePtr no_repair = hold(requests(Request::kRestore));
     slow_etcd.reset();
     run_for(500ms);
-    EXPECT_GE(racks_of_the_window(), outcome == "protected" ? 11 : 10) << "after the swap";
+    EXPECT_GE(racks_of_the_window(), 11) << "after the swap";
     no_repair.reset();
     run_for(5s);
     EXPECT_EQ(racks_of_the_window(), 12);
@@ -109,19 +108,6 @@ TEST_F(RivalSteward, NorIfTheyRestartMeanwhile) {
       old[slot]->start();
     }
   });
-}
-
-// Without etcd they have no manifest to pass on, so the steward never learns of the new holders.
-TEST_F(RivalSteward, NorIfAllOtherNodesRestartMeanwhile) {
-  const Node* first = &steward("s");
-  const auto restart = [&] {
-    for (Node& node : cluster().nodes()) {
-      if (&node == first) continue;
-      node.crash();
-      node.start();
-    }
-  };
-  truncate_beside_a_late_swap(/*reaches_etcd=*/false, restart, "unprotected");
 }
 
 TEST_F(RivalSteward, ASwapDoesNotOutlastTheManifestOfItsNotice) {
