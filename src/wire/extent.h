@@ -102,6 +102,9 @@ bool was_forgotten(const wire::SessionView& view, NodeId node);
 // Whether it was forgotten in a way that ends its fragments too, and not only its votes (R11).
 bool has_no_fragments(const wire::SessionView& view, NodeId node);
 
+// For a slot of an extent with that code, which is placed or copied under this manifest.
+wire::Lineage lineage_in(const wire::Manifest& manifest, const wire::Code& code);
+
 wire::SlotRef slot_ref(const wire::Extent& extent, int slot);
 wire::RecordRef record_ref(RecordId id);
 

@@ -1,47 +1,45 @@
-// What a session's nodes remember of one of its extents, and what follows for a manifest that has
-// come from a snapshot. These are pure functions; retrace.h does the asking.
+// What the members hold of one session, summed up by extent.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/range_set.h"
-#include "core/store/storage.h"
 #include "wire/epoch.pb.h"
 
 namespace shardkeep::epoch {
 
-// One node's answer. It speaks only of that very session, whatever extent a forged mark names.
-wire::Testimony testify(const Storage& store, const wire::Testify& request);
-
-// The sum of the testimonies about a manifest's open extent.
-class Findings {
- public:
-  explicit Findings(wire::Manifest manifest);
-
-  void add(const wire::Testimony& testimony);
-
-  // Without the extents that were dropped while this one was open. Every record that made them
-  // needless is in this log too (R9).
-  wire::Manifest manifest() const;
-  const wire::Mark& mark() const { return mark_; }  // The highest that any slot remembers.
-  // The one that this mark names, or all the reserved ones if full nodes have dropped the name.
-  std::vector<wire::Extent> possible_successors() const;
-  // The manifest after a roll to one of those, which may never have been chosen.
-  std::optional<wire::Manifest> rolled_to(const wire::Extent& successor) const;
-
-  bool has_records() const { return has_records_; }
-  // Whether a majority of the slots remember the extent, so that no chosen mark is above this one.
-  bool is_certain() const;
-  // Whether so few of them do not that no block can be lost for that.
-  bool is_within_tolerance() const;
-
- private:
-  wire::Manifest manifest_;
-  wire::Mark mark_;
-  RangeSet dropped_;
-  int witnesses_ = 0;
-  bool has_records_ = false;
+struct FoundSlot {
+  int slot = 0;
+  wire::Holder holder;  // Without an incarnation if it is a copy that repair has made.
+  uint32_t records = 0;
 };
+
+// All that is left of one extent.
+struct Trace {
+  const wire::Mark& mark() const { return final_mark ? *final_mark : highest_vote; }
+  bool has_records() const;
+
+  ExtentId id{};
+  uint64_t position = 0;
+  std::vector<FoundSlot> slots;  // Without stubs.
+  int voters = 0;                // Those of the slots that are no copies.
+  wire::Mark highest_vote;
+  std::optional<wire::Mark> final_mark;  // From a copy.
+  std::optional<wire::Lineage> lineage;
+  uint32_t recoveries = 0;  // The session had this many when the extent was used.
+  // Noted while the extent was open: see holder/drop_notes.h.
+  RangeSet dropped;
+  std::optional<wire::Opening> opening;
+};
+
+using Traces = std::map<ExtentId, Trace>;
+// Under one name there may be remains of deleted sessions too.
+using Findings = std::map<SessionId, Traces>;
+
+void add_finding(Findings& findings, const wire::Member& member,
+                 const wire::Holdings::Entry& holding);
 
 }  // namespace shardkeep::epoch

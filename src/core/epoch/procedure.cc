@@ -1,5 +1,9 @@
 #include "core/epoch/procedure.h"
 
+#include <deque>
+
+#include "core/epoch/census.h"
+#include "core/epoch/retrace.h"
 #include "core/epoch/tuning.h"
 #include "core/session/multi_step_call.h"
 #include "core/session/sessions.h"
@@ -7,18 +11,13 @@
 namespace shardkeep::epoch {
 namespace {
 
-using wire::Retraced;
-
-class RetraceCall : public MultiStepCall<Retraced> {
+class RetraceCall : public MultiStepCall<wire::SessionView> {
  public:
-  RetraceCall(Context& context, const std::string& name, const AcceptOptions& options,
-              Callback<Retraced> done)
-      : MultiStepCall(context, options.patience, std::move(done)) {
-    wire::Request request;
-    request.mutable_retrace()->set_session(name);
-    request.mutable_retrace()->set_without_newer_nodes(options.without_newer_nodes);
+  RetraceCall(Context& context, wire::Request request, Duration timeout,
+              Callback<wire::SessionView> done)
+      : MultiStepCall(context, timeout, std::move(done)) {
     step_ = context.catalog_client.ask(std::move(request), [this](const wire::Reply& reply) {
-      reply.has_retraced() ? end(reply.retraced()) : end(error_of(reply));
+      reply.has_view() ? end(reply.view()) : end(error_of(reply));
     });
   }
 };
@@ -108,38 +107,94 @@ class Procedure : public Operation {
 
   void begin_round() {
     result_.silent_members.clear();
-    result_.awaits_newer_nodes = false;
+    result_.awaits_newer_nodes = has_census_served_ = false;
     for (const auto& [name, why] : result_.left) to_try_.push_back(name);
+    census_.emplace(context_, result_.epoch, options_.patience, [this] { go_on(); });
     go_on();
   }
 
   void go_on() {
     // If the cluster has stopped answering, every further session would wait for its timeout too.
-    if (clock().now() - answered_at_ >= 2 * options_.patience) to_try_.clear();
-    for (; !to_try_.empty() && working_.size() < kSessionsAtOnce; to_try_.pop_back()) {
-      const std::string name = to_try_.back();
-      working_[name] = std::make_unique<RetraceCall>(
-          context_, name, options_, [this, name](const auto& found) { on_retraced(name, found); });
-    }
-    if (!working_.empty()) return;
+    if (clock().now() - answered_at_ >= 2 * options_.patience + kHoldingsPageTimeout) to_try_.clear();
+    while (!to_try_.empty() && working_.size() < kSessionsAtOnce && census_->reach(to_try_.front()))
+      try_the_next();
+    if (working_.empty() && to_try_.empty()) end_round();
+  }
+
+  // Without findings it can still finish a session that an earlier attempt has retraced.
+  void try_the_next() {
+    const std::string name = std::move(to_try_.front());
+    to_try_.pop_front();
+    Result<Findings> findings = census_->take(name);
+    // A census that breaks off is begun again at once.
+    if (!findings && has_census_served_) to_try_.clear();
+    has_census_served_ = static_cast<bool>(findings);
+    if (!findings && await_a_census_.contains(name)) return await_members(name, findings.error());
+    ask(name, {}, [this, name, findings = std::move(findings)](const wire::SessionView& old) {
+      if (findings) return carry_over(name, old, *findings);
+      await_members(name, findings.error());
+      end_work_on(name);
+    });
+  }
+
+  void end_round() {
+    if (!await_a_census_.empty()) result_.silent_members = census_->silent_members();
+    census_.reset();
+    const bool awaits_nodes = !result_.silent_members.empty() || result_.awaits_newer_nodes;
+    if (awaits_nodes && options_.waits_for_nodes) progressed_at_ = clock().now();
     if (result_.left.empty() || clock().now() - progressed_at_ >= options_.patience) {
       return finish(done_, std::move(result_));
     }
+    if (awaits_nodes) options_.on_waiting(result_);
     step_ = clock().after(kRetryPause, [this] { begin_round(); });
   }
 
-  void on_retraced(const std::string& name, const Result<Retraced>& found) {
-    if (found.is(ErrorCode::kInvalid)) result_.unreadable[name] = found.error().message;
-    if (found.is(ErrorCode::kInvalid) || found.is(ErrorCode::kNotFound)) return settle(name);
-    if (!found) return put_off(name, found.error().message);
-    if (found->is_cut_short()) result_.cut_short.insert(name);
-    if (found->state() == Retraced::AWAITS_RECOVERY) return recover(name);
-    if (found->state() == Retraced::NOTHING_LEFT) result_.lost.insert(name);
-    if (found->state() != Retraced::AWAITS_NODES) return settle(name);
-    result_.silent_members.insert(found->silent_members().begin(), found->silent_members().end());
-    result_.awaits_newer_nodes |= found->awaits_newer_nodes();
-    answered_at_ = clock().now();
-    put_off(name, "some of its nodes have not answered");
+  // `if_old` runs if the manifest is then still one of an earlier epoch.
+  void ask(const std::string& name, wire::Request request,
+           std::function<void(const wire::SessionView&)> if_old) {
+    request.set_from_era(result_.epoch);
+    request.mutable_retrace()->set_session(name);
+    auto on_view = [this, name, if_old = std::move(if_old)](const Result<wire::SessionView>& view) {
+      if (view.is(ErrorCode::kInvalid)) result_.unreadable[name] = view.error().message;
+      if (view.is(ErrorCode::kInvalid) || view.is(ErrorCode::kNotFound)) return settle(name);
+      if (!view) return put_off(name, view.error().message);
+      const wire::Manifest& manifest = view->manifest();
+      epoch_of(manifest) == result_.epoch ? on_retraced(name, manifest) : if_old(*view);
+    };
+    working_[name] = std::make_unique<RetraceCall>(context_, std::move(request), options_.patience,
+                                                   std::move(on_view));
+  }
+
+  void await_members(const std::string& name, const Error& why) {
+    await_a_census_.insert(name);
+    result_.left[name] = why.message;
+    if (!census_->silent_members().empty()) answered_at_ = clock().now();
+  }
+
+  void carry_over(const std::string& name, const wire::SessionView& old, Findings findings) {
+    Retraced retraced = retrace(old.manifest(), findings[SessionId{old.manifest().id()}],
+                                census_->members(), result_.epoch);
+    if (retraced.gives_something_up && !options_.without_newer_nodes) {
+      result_.awaits_newer_nodes = true;
+      answered_at_ = clock().now();
+      return put_off(name, "part of it is on no member");
+    }
+    wire::Request request;
+    *request.mutable_retrace()->mutable_retraced() = std::move(retraced.manifest);
+    request.mutable_retrace()->set_replaces(old.revision());
+    ask(name, std::move(request),
+        [this, name](const auto&) { put_off(name, "its manifest has changed in etcd"); });
+  }
+
+  void on_retraced(const std::string& name, const wire::Manifest& manifest) {
+    await_a_census_.erase(name);
+    if (manifest.retraced_in() == 0) return settle(name);
+    if (manifest.vanished_at() == manifest.recoveries()) {
+      result_.lost.insert(name);
+    } else if (manifest.was_cut_short()) {
+      result_.cut_short.insert(name);
+    }
+    awaits_recovery(manifest) ? recover(name) : settle(name);
   }
 
   void recover(const std::string& name) {
@@ -156,13 +211,17 @@ class Procedure : public Operation {
 
   void settle(const std::string& name) {
     result_.left.erase(name);
+    await_a_census_.erase(name);
     progressed_at_ = answered_at_ = clock().now();
-    const auto ended = working_.extract(name);
-    go_on();
+    end_work_on(name);
   }
 
   void put_off(const std::string& name, std::string why) {
     result_.left[name] = std::move(why);
+    end_work_on(name);
+  }
+
+  void end_work_on(const std::string& name) {
     const auto ended = working_.extract(name);
     go_on();
   }
@@ -173,7 +232,11 @@ class Procedure : public Operation {
   Acceptance result_;
   Time progressed_at_;  // A session was settled.
   Time answered_at_;    // That, or it was found to wait for nodes.
-  std::vector<std::string> to_try_;
+  std::set<std::string> await_a_census_;
+  // These four are of the present round, in which each session that is left is tried once.
+  std::optional<Census> census_;
+  bool has_census_served_ = false;
+  std::deque<std::string> to_try_;
   std::map<std::string, Pending> working_;
   Pending step_;
 };

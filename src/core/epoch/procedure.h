@@ -10,15 +10,6 @@
 
 namespace shardkeep::epoch {
 
-struct AcceptOptions {
-  std::vector<Address> seeds;
-  ClusterId cluster{};
-  // For each step, and for how long sessions that are left are tried again while none gets further.
-  Duration patience = 30s;
-  bool even_if_unnoticed = false;    // Begins an epoch even if no seed has noticed a restore.
-  bool without_newer_nodes = false;  // See wire::Retrace.
-};
-
 struct Acceptance {
   uint64_t epoch = 0;
   bool has_begun_it = false;
@@ -33,6 +24,19 @@ struct Acceptance {
   std::map<std::string, std::string> left;
   std::set<std::string> silent_members;
   bool awaits_newer_nodes = false;
+};
+
+struct AcceptOptions {
+  std::vector<Address> seeds;
+  ClusterId cluster{};
+  // For each step, and for how long sessions that are left are tried again while none gets further.
+  Duration patience = 30s;
+  bool even_if_unnoticed = false;    // Begins an epoch even if no seed has noticed a restore.
+  // Gives up what no member has, although nodes that joined after the snapshot might.
+  bool without_newer_nodes = false;
+  bool waits_for_nodes = false;  // For those it waits without limit, whatever its patience.
+  // Runs after each attempt that has left sessions waiting for nodes.
+  std::function<void(const Acceptance&)> on_waiting = [](const Acceptance&) {};
 };
 
 [[nodiscard]] Pending accept_restore(Context& context, AcceptOptions options,

@@ -1,19 +1,21 @@
-// Brings a manifest from a snapshot into the present epoch (R8). It follows the rolls, and repeats
-// the drops, that the session's slots remember and etcd has forgotten. The session then awaits an
-// ordinary recovery.
-//
-// It changes nothing until every node that the manifest names has testified or has been forgotten.
-// Nodes testify only within the epoch, so by then none of the session's earlier votes is left.
+// Rebuilds a manifest of a snapshot from what the members hold (R8). The session then awaits an
+// ordinary recovery. This is a pure function.
 #pragma once
 
-#include "core/catalog/manifests.h"
-#include "core/flow/peers.h"
-#include "wire/epoch.pb.h"
+#include <set>
+
+#include "core/epoch/findings.h"
 
 namespace shardkeep::epoch {
 
-// Errors are kNotFound, and those of Manifests.
-[[nodiscard]] Pending retrace(Peers& peers, Manifests& manifests, const Membership& membership,
-                              wire::Retrace request, Callback<wire::Retraced> done);
+struct Retraced {
+  wire::Manifest manifest;  // Of the new epoch.
+  // It does without writes or blocks, which nodes that etcd has no record of may have.
+  bool gives_something_up = false;
+};
+
+// `traces` are the sum of what all `members` hold of that session.
+Retraced retrace(const wire::Manifest& snapshot, const Traces& traces,
+                 const std::set<NodeId>& members, uint64_t epoch);
 
 }  // namespace shardkeep::epoch

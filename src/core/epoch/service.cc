@@ -1,8 +1,8 @@
 #include "core/epoch/service.h"
 
 #include "base/printable.h"
-#include "core/epoch/findings.h"
-#include "core/epoch/retrace.h"
+#include "core/catalog/registrar.h"
+#include "core/epoch/holdings.h"
 #include "core/epoch/tuning.h"
 #include "wire/extent.h"
 
@@ -12,49 +12,89 @@ namespace {
 using wire::Reply;
 
 Reply refusal_for(const Error& error) {
-  if (error.code == ErrorCode::kNotFound) return reply_of(Reply::NOT_FOUND);
   return reply_of(error.code == ErrorCode::kInvalid ? Reply::INVALID : Reply::UNAVAILABLE,
                   printable(error.message));
+}
+
+Reply with_manifest(const ManifestRead& read) {
+  if (!read.manifest) return reply_of(Reply::NOT_FOUND);
+  Reply reply;
+  *reply.mutable_view()->mutable_manifest() = *read.manifest;
+  reply.mutable_view()->set_revision(read.changed_at);
+  return reply;
 }
 
 }  // namespace
 
 bool Service::serves(const wire::Request& request) {
-  return request.has_accept_restore() || request.has_retrace() || request.has_testify();
-}
-
-template <typename T>
-Callback<T> Service::ending(uint64_t number, T* (Reply::*field)(), Responder respond) {
-  return [=, this](const Result<T>& result) {
-    const auto ended = jobs_.extract(number);
-    Reply reply = result ? Reply() : refusal_for(result.error());
-    if (result) *(reply.*field)() = *result;
-    respond(reply, {});
-  };
+  return request.has_accept_restore() || request.has_read_members() ||
+         request.has_list_holdings() || request.has_retrace();
 }
 
 void Service::handle(const wire::Request& request, Responder respond) {
-  if (request.has_testify()) {
+  if (request.has_list_holdings()) {
     Reply reply;
-    *reply.mutable_testimony() = testify(store_, request.testify());
+    *reply.mutable_holdings() = list_holdings(store_, request.list_holdings());
     return respond(reply, {});
   }
-  if (jobs_.size() >= kMaxRequestsAtOnce || (request.has_retrace() && !membership_.ready())) {
-    return respond(reply_of(Reply::UNAVAILABLE, "this node is starting or busy; ask another"), {});
+  if (jobs_.size() >= kMaxRequestsAtOnce) {
+    return respond(reply_of(Reply::UNAVAILABLE, "this node is busy; ask another"), {});
   }
-  const uint64_t number = ++jobs_started_;
-  if (request.has_retrace()) {
-    if (!fits_session_name(request.retrace().session())) {
-      return respond(reply_of(Reply::INVALID, "a name has 1 to 255 bytes"), {});
+  const auto job = jobs_.insert(jobs_.end(), {.respond = std::move(respond)});
+  if (request.has_retrace()) return retrace(job, request.retrace());
+  request.has_read_members() ? read_members(job) : accept_restore(job, request);
+}
+
+void Service::accept_restore(JobRef job, const wire::Request& request) {
+  if (request.to_cluster() == 0) {
+    return answer(job,
+                  reply_of(Reply::INVALID, "a restore is accepted only for a cluster that is named"));
+  }
+  job->step = catalog_.accept_restore(request.accept_restore(), [=, this](const auto& accepted) {
+    if (!accepted) return answer(job, refusal_for(accepted.error()));
+    Reply reply;
+    *reply.mutable_accepted() = *accepted;
+    answer(job, reply);
+  });
+}
+
+void Service::read_members(JobRef job) {
+  job->step = read_member_records(catalog_, [=, this](const Result<MemberRecords>& records) {
+    if (!records) return answer(job, refusal_for(records.error()));
+    Reply reply;
+    for (const wire::Member& member : records->members) {
+      if (!member.forgotten()) *reply.mutable_members()->add_entries()->mutable_member() = member;
     }
-    jobs_[number] = retrace(peers_, manifests_, membership_, request.retrace(),
-                            ending(number, &Reply::mutable_retraced, std::move(respond)));
-  } else if (request.to_cluster() == 0) {
-    respond(reply_of(Reply::INVALID, "a restore is accepted only for a cluster that is named"), {});
-  } else {
-    jobs_[number] = catalog_.accept_restore(
-        request.accept_restore(), ending(number, &Reply::mutable_accepted, std::move(respond)));
-  }
+    answer(job, reply);
+  });
+}
+
+void Service::retrace(JobRef job, const wire::Retrace& request) {
+  if (!fits_session_name(request.session()))
+    return answer(job, reply_of(Reply::INVALID, "a name has 1 to 255 bytes"));
+  const auto on_swapped = [=, this](const Result<ManifestOutcome>& outcome) {
+    answer(job, outcome ? with_manifest(outcome->now) : refusal_for(outcome.error()));
+  };
+  job->step = manifests_.get_of_any_epoch(request.session(), [=, this](const auto& read) {
+    if (!read) return answer(job, refusal_for(read.error()));
+    const uint64_t epoch = catalog_.stamp().epoch;
+    if (!request.has_retraced() || !read->manifest || epoch_of(*read->manifest) == epoch ||
+        read->changed_at != request.replaces()) {
+      return answer(job, with_manifest(*read));
+    }
+    const wire::Manifest& retraced = request.retraced();
+    if (!is_well_formed(retraced) || epoch_of(retraced) != epoch ||
+        retraced.name() != request.session() || retraced.id() != read->manifest->id()) {
+      return answer(job, reply_of(Reply::INVALID, "the retraced manifest is malformed"));
+    }
+    job->step = manifests_.carry_over(*read, retraced, on_swapped);
+  });
+}
+
+void Service::answer(JobRef job, const Reply& reply) {
+  const Job ended = std::move(*job);
+  jobs_.erase(job);
+  ended.respond(reply, {});
 }
 
 }  // namespace shardkeep::epoch

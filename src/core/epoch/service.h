@@ -1,7 +1,7 @@
 // A node's side of wire/epoch.proto.
 #pragma once
 
-#include <map>
+#include <list>
 
 #include "core/catalog/manifests.h"
 #include "core/store/storage.h"
@@ -10,29 +10,28 @@ namespace shardkeep::epoch {
 
 class Service {
  public:
-  Service(Peers& peers, Catalog& catalog, Manifests& manifests, const Membership& membership,
-          const Storage& store)
-      : peers_(peers),
-        catalog_(catalog),
-        manifests_(manifests),
-        membership_(membership),
-        store_(store) {}
+  Service(Catalog& catalog, Manifests& manifests, const Storage& store)
+      : catalog_(catalog), manifests_(manifests), store_(store) {}
 
   static bool serves(const wire::Request& request);
   void handle(const wire::Request& request, Responder respond);
 
  private:
-  // Returns the callback that ends the job of this number, and puts its result into the reply.
-  template <typename T>
-  Callback<T> ending(uint64_t number, T* (wire::Reply::*field)(), Responder respond);
+  struct Job {
+    Responder respond;
+    Pending step;
+  };
+  using JobRef = std::list<Job>::iterator;
 
-  Peers& peers_;
+  void accept_restore(JobRef job, const wire::Request& request);
+  void read_members(JobRef job);
+  void retrace(JobRef job, const wire::Retrace& request);
+  void answer(JobRef job, const wire::Reply& reply);
+
   Catalog& catalog_;
   Manifests& manifests_;
-  const Membership& membership_;
   const Storage& store_;
-  uint64_t jobs_started_ = 0;
-  std::map<uint64_t, Pending> jobs_;
+  std::list<Job> jobs_;
 };
 
 }  // namespace shardkeep::epoch

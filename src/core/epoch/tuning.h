@@ -5,8 +5,12 @@
 
 namespace shardkeep::epoch {
 
-// How long a node that counts as up may take to testify, before the session is put off.
-inline constexpr Duration kTestimonyTimeout = 2s;
+// A page of a node's holdings ends beyond this. The command keeps one of each member in memory.
+inline constexpr size_t kHoldingsPageBytes = 32 * kKiB;
+// The pages that it asks for at once, which take less than a second at 100 Mbit/s, and how long a
+// member may take before it counts as silent.
+inline constexpr size_t kPagesAtOnce = 256;
+inline constexpr Duration kHoldingsPageTimeout = 3s;
 // The sessions that the procedure works on at once, and the requests that one node takes.
 inline constexpr size_t kSessionsAtOnce = 64;
 inline constexpr size_t kMaxRequestsAtOnce = 256;

@@ -1,6 +1,7 @@
 #include "core/gateway/new_extent.h"
 
 #include "core/catalog/tuning.h"
+#include "wire/extent.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
@@ -12,7 +13,7 @@ class NewExtent : public Operation {
  public:
   NewExtent(PlacementContext ctx, const wire::Request& request, wire::Manifest manifest,
             std::function<void(wire::Reply)> done)
-      : ctx_(std::move(ctx)), manifest_(std::move(manifest)), done_(std::move(done)) {
+      : ctx_(std::move(ctx)), manifest_(std::move(manifest)), is_for_a_recovery_(request.prepare().has_recovery()), done_(std::move(done)) {
     const wire::Prepare& prepare = request.prepare();
     if (request.has_slot_limit())
       constraints_.slot_limit = *request_.mutable_slot_limit() = request.slot_limit();
@@ -65,6 +66,12 @@ class NewExtent : public Operation {
     extent_.set_epoch(ctx_.membership.epoch());
     *extent_.mutable_code() = found.code;
     request_.mutable_agree()->set_extent(extent_.id());
+    if (!manifest_.extents().empty()) {
+      wire::Lineage& lineage = *request_.mutable_agree()->mutable_lineage();
+      lineage = lineage_in(manifest_, found.code);
+      lineage.set_follows(open_extent(manifest_).id());
+      lineage.set_by_recovery(is_for_a_recovery_);
+    }
     for (const NodeId node : found.nodes) {
       const int slot = extent_.slots_size();
       const wire::Member& member = ctx_.membership.find(node)->member();
@@ -122,6 +129,7 @@ class NewExtent : public Operation {
 
   PlacementContext ctx_;
   wire::Manifest manifest_;
+  const bool is_for_a_recovery_;
   std::function<void(wire::Reply)> done_;
   wire::Request request_;
   NodeSearch::Constraints constraints_;

@@ -4,6 +4,7 @@
 
 #include "core/holder/tuning.h"
 #include "core/paxos/mark.h"
+#include "core/paxos/ttl.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
@@ -20,6 +21,16 @@ RangeSet missing_positions(const wire::Manifest& manifest) {
   return missing;
 }
 
+// A full node leaves its reserve to the votes, without which no session could be resumed there.
+bool store_with_drops(Storage& store, HoldingKey key, wire::Vote vote, const RangeSet& positions) {
+  RangeSet dropped = numbers_in(vote.dropped());
+  dropped.add(positions);
+  if (store.free_bytes() < kRoomForDropNoteBytes || dropped.ranges().size() > kMaxDropNoteRanges)
+    return false;
+  *vote.mutable_dropped() = ranges_of(dropped);
+  return store.set_vote(key, vote);
+}
+
 }  // namespace
 
 DropNotes::DropNotes(Peers& peers, Storage& store, ManifestCache& cache,
@@ -28,7 +39,28 @@ DropNotes::DropNotes(Peers& peers, Storage& store, ManifestCache& cache,
       store_(store),
       cache_(cache),
       membership_(membership),
-      subscription_(cache.on_change([this](const std::string& name) { hand_over(name); })) {}
+      subscription_(cache.on_change([this](const std::string& name) {
+        note_opening(name);
+        hand_over(name);
+      })) {}
+
+void DropNotes::note_opening(const std::string& session) {
+  const ManifestRead* read = cache_.find(session);
+  if (!read || !read->manifest) return;
+  const wire::Manifest& manifest = *read->manifest;
+  const wire::Extent& open = open_extent(manifest);
+  const uint64_t sealed_end =
+      manifest.extents_size() > 1 ? manifest.extents().rbegin()[1].position() + 1 : 0;
+  if (sealed_end == open.position()) return;
+  const std::optional<HoldingKey> key = store_.holding_from({ExtentId{open.id()}});
+  if (!key || raw(key->extent) != open.id()) return;
+  const wire::StoredHolding& state = store_.find(*key)->state;
+  wire::Vote vote = state.vote();
+  if (state.session_id() != manifest.id() || vote.has_opening() || vote.dropped_in() != 0) return;
+  vote.mutable_opening()->set_blocks(open.mark().blocks());
+  if (manifest.ttl_serial() > 0) *vote.mutable_opening()->mutable_ttl() = ttl_of(manifest, {});
+  store_with_drops(store_, *key, std::move(vote), missing_positions(manifest));
+}
 
 void DropNotes::hand_over(const std::string& session) {
   if (stubs_to_hand_over(session).empty()) return;
@@ -132,21 +164,10 @@ bool is_stub_in(const HoldingView& holding, const wire::Manifest& manifest) {
          holding.state.vote().dropped_in() != 0;
 }
 
-// A full node leaves its reserve to the votes, without which no session could be resumed there.
 bool note_drops(Storage& store, HoldingKey key, const RangeSet& positions) {
-  wire::Vote vote = store.find(key)->state.vote();
-  RangeSet dropped = numbers_in(vote.dropped());
-  if (positions.without(dropped).empty()) return true;
-  dropped.add(positions);
-  if (store.free_bytes() < kRoomForDropNoteBytes || dropped.ranges().size() > kMaxDropNoteRanges)
-    return false;
-  *vote.mutable_dropped() = ranges_of(dropped);
-  return store.set_vote(key, vote);
-}
-
-RangeSet drops_noted_in(HoldingKey key, const wire::Vote& vote, ExtentId open) {
-  const ExtentId noted_in = vote.dropped_in() != 0 ? ExtentId{vote.dropped_in()} : key.extent;
-  return noted_in == open ? numbers_in(vote.dropped()) : RangeSet();
+  const wire::Vote& vote = store.find(key)->state.vote();
+  return positions.without(numbers_in(vote.dropped())).empty() ||
+         store_with_drops(store, key, vote, positions);
 }
 
 }  // namespace shardkeep

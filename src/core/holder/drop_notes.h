@@ -5,6 +5,9 @@
 // A node that frees a dropped extent's headers first turns its slot into a *stub*, which has the
 // note in place of the vote, and so needs no memory. The stub goes once a majority of the open
 // extent's slots have taken the note.
+//
+// An empty extent leaves no stub, and its notes go with it. So a slot of the open extent that sees
+// the extent before it gone notes all gaps by itself, with the length and the time to live.
 #pragma once
 
 #include <optional>
@@ -25,6 +28,7 @@ class DropNotes {
   void hand_over(const std::string& session);
 
  private:
+  void note_opening(const std::string& session);
   std::vector<HoldingKey> stubs_to_hand_over(const std::string& session) const;
   void go_on_after(Duration pause);
   void send_next();
@@ -50,8 +54,5 @@ bool is_stub_in(const HoldingView& holding, const wire::Manifest& manifest);
 
 // Adds positions to the note in a slot of the open extent. Returns false if it has no room.
 bool note_drops(Storage& store, HoldingKey key, const RangeSet& positions);
-
-// The positions that the holding has noted as dropped while that extent was open.
-RangeSet drops_noted_in(HoldingKey key, const wire::Vote& vote, ExtentId open);
 
 }  // namespace shardkeep

@@ -23,6 +23,7 @@ using wire::Reply;
 
 // Room for the longest name, and for fields that a later version may add.
 constexpr size_t kMaxRecordHeaderBytes = kKiB;
+constexpr size_t kMaxLineageBytes = 128;
 
 // Each number may come under any number of ballots. The time of a request grows with a slot's
 // records, so they are bounded too, with room for one abandoned attempt at each.
@@ -32,7 +33,8 @@ HoldingKey key_of(const wire::SlotRef& slot) { return {ExtentId{slot.extent()}, 
 
 bool is_sound(const wire::Agree& slot) {
   return slot.extent() != 0 && slot.slot() < kMaxSlots && slot.session_id() != 0 &&
-         !slot.session().empty() && fits_session_name(slot.session());
+         !slot.session().empty() && fits_session_name(slot.session()) &&
+ slot.lineage().ByteSizeLong() <= kMaxLineageBytes;
 }
 
 wire::StoredHolding state_of(const wire::Agree& slot) {
@@ -40,6 +42,7 @@ wire::StoredHolding state_of(const wire::Agree& slot) {
   state.set_session(slot.session());
   state.set_session_id(slot.session_id());
   state.set_position(slot.position());
+  if (slot.has_lineage()) *state.mutable_lineage() = slot.lineage();
   return state;
 }
 
@@ -153,11 +156,13 @@ Answer Holder::agree(const wire::Agree& request) {
 
 // Without an incarnation, a holding that begins here never votes (R3).
 Answer Holder::adopt(const wire::Adopt& request) {
-  if (!is_sound(request.slot()) || !std::ranges::all_of(request.headers(), is_storable)) {
+  if (!is_sound(request.slot()) || !is_well_formed(request.final_mark()) || request.final_mark().has_successor() || !std::ranges::all_of(request.headers(), is_storable)) {
     return plain(Reply::INVALID, "the slot or one of its headers is malformed");
   }
   const HoldingKey key{ExtentId{request.slot().extent()}, request.slot().slot()};
-  if (!store_.adopt(key, state_of(request.slot()))) return full();
+  wire::StoredHolding state = state_of(request.slot());
+  if (request.has_final_mark()) *state.mutable_vote()->mutable_mark() = request.final_mark();
+  if (!store_.adopt(key, state)) return full();
   for (const auto& header : request.headers()) {
     if (!store_.put_header(key, header, Purpose::kRepair)) return full();
   }
@@ -409,6 +414,8 @@ Answer Holder::with_vote(Reply::Status status, const wire::SlotRef& slot) const 
   vote.clear_testifies();
   vote.clear_dropped();
   vote.clear_dropped_in();
+  vote.clear_opening();
+  if (store_.find(key_of(slot))->state.incarnation() == 0) vote.clear_mark();  // It never voted.
   if (vote.has_touched_at()) {
     // An earlier process may have had another clock, so its touches count from this one's start.
     const Time now = runtime_.clock.now();

@@ -118,7 +118,7 @@ struct Server::Roles {
         cache(runtime, store, manifests, membership),
         admission(runtime.clock, catalog, membership),
         signs_of_life(client.peers, catalog, membership),
-        epoch_service(client.peers, catalog, manifests, membership, store),
+        epoch_service(catalog, manifests, store),
         collector(client.peers, NodeId{self.node()}, store, cache, manifests, membership,
                   holder.held()),
         repair(client, catalog, membership, manifests, cache, store, repair_batch_records),

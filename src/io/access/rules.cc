@@ -66,13 +66,14 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kOkToStop:
     case Request::kSteer:
     case Request::kAcceptRestore:
+    case Request::kReadMembers:
+    case Request::kListHoldings:
     case Request::kRetrace:
       return {Role::kAdministrator};
 
     case Request::kAgree:
     case Request::kManifestChanged:
     case Request::kNoteDrops:
-    case Request::kTestify:
     case Request::kGossip:
     case Request::kAdopt:
     case Request::kRestore:

@@ -252,6 +252,13 @@ wire::Request adopt_request(const wire::Manifest& manifest, const wire::Extent& 
   adopted.set_session(manifest.name());
   adopted.set_session_id(manifest.id());
   adopted.set_position(extent.position());
+  // After a restore of etcd, the copies may be all that is left of the extent (R8).
+  if (extent.mark().closed()) *request.mutable_adopt()->mutable_final_mark() = extent.mark();
+  if (extent.position() == 0) return request;
+  wire::Code as_placed = extent.code();
+  const uint32_t guests = std::ranges::count_if(extent.slots(), is_guest);
+  as_placed.set_extra_slots(as_placed.extra_slots() - std::min(guests, as_placed.extra_slots()));
+  *adopted.mutable_lineage() = lineage_in(manifest, as_placed);
   return request;
 }
 

@@ -1,0 +1,59 @@
+// Has every member list what it holds after a restore of etcd (R8). The listings are in the order
+// of the sessions' names, and are merged as they are needed, so about one page of each is in memory.
+//
+// A member answers only within the epoch. By then none of its earlier votes is left, and it frees
+// nothing of a session until that is recovered. So it does not matter when each page was read.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/epoch/findings.h"
+#include "core/session/context/context.h"
+
+namespace shardkeep::epoch {
+
+class Census {
+ public:
+  // `on_news` runs whenever `reach` may have another answer. It may destroy the census.
+  Census(Context& context, uint64_t epoch, Duration patience, std::function<void()> on_news);
+
+  // Returns whether every member has listed that session or has failed to, and otherwise asks for
+  // what is missing. Names must come in rising order.
+  bool reach(const std::string& session);
+  // For a session that has been reached. Fails unless every member has answered.
+  Result<Findings> take(const std::string& session);
+
+  const std::set<NodeId>& members() const { return ids_; }
+  const std::set<std::string>& silent_members() const { return silent_; }
+
+ private:
+  struct Listing {
+    wire::Member member;
+    wire::ListHoldings next;
+  };
+  struct Question {
+    Listing listing;
+    Pending call;
+    Pending timeout;
+  };
+
+  void on_members(const wire::Reply& reply);
+  void ask(Listing listing, const std::string& session);
+  void on_page(NodeId node, const wire::Reply& reply);
+  void tell();
+
+  Context& context_;
+  const uint64_t epoch_;
+  const std::function<void()> on_news_;
+  Pending reading_members_;
+  Pending deadline_;  // For that.
+  std::optional<Error> failure_;
+  std::set<NodeId> ids_;
+  std::set<std::string> silent_;
+  std::multimap<std::string, Listing> paused_;  // By the first session that is not complete.
+  std::map<NodeId, Question> asked_;
+  std::map<std::string, Findings> findings_;
+};
+
+}  // namespace shardkeep::epoch

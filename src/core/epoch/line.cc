@@ -1,0 +1,154 @@
+#include "core/epoch/line.h"
+
+#include <set>
+#include <span>
+#include <tuple>
+
+#include "core/epoch/found_holders.h"
+#include "core/paxos/mark.h"
+#include "core/paxos/roll.h"
+#include "wire/extent.h"
+
+namespace shardkeep::epoch {
+namespace {
+
+using Links = std::span<const Link>;
+
+bool is_empty(const Trace& trace) { return length_of(trace.mark()) == 0; }
+
+// Whether no chosen mark can be above the one that was found.
+bool is_certain(const Link& link) {
+  return link.trace.final_mark || link.trace.voters >= majority_of(link.extent);
+}
+
+bool is_surely_closed(const Link& link) { return link.trace.mark().closed() && is_certain(link); }
+
+// The extent of that trace, if it comes after `last` in the same history. Histories part only at a
+// recovery or a restore, and both change the count of recoveries.
+std::optional<wire::Extent> sequel_of(const Trace& last, const Trace& trace,
+                                      const wire::Manifest& snapshot) {
+  const bool is_next = trace.position == last.position + 1;
+  const wire::Extent& named = last.highest_vote.successor().extent();
+  if (is_next && named.id() == raw(trace.id)) return named;
+  const bool by_recovery = trace.lineage && trace.lineage->by_recovery();
+  if (is_next && named.id() != 0 && is_empty(trace) && !by_recovery) return {};
+
+  const auto reserved = std::ranges::find(snapshot.successors(), raw(trace.id), &wire::Extent::id);
+  if (reserved != snapshot.successors().end()) return *reserved;
+  if (!trace.lineage) return {};
+  if (trace.lineage->follows() != raw(last.id) && trace.lineage->recoveries() != last.recoveries)
+    return {};
+  return extent_without_holders(trace.id, trace.lineage->code());
+}
+
+// Of several extents in one position, only one that was opened has records. If two have, a recovery
+// has given up the first.
+auto rank_of(const Trace& trace) {
+  return std::tuple(!is_empty(trace), trace.recoveries, trace.opening.has_value(),
+                    trace.highest_vote.owner() != 0);
+}
+
+std::vector<Link> follow(const wire::Manifest& snapshot, const Traces& traces) {
+  const wire::Extent& open = open_extent(snapshot);
+  const auto found = traces.find(ExtentId{open.id()});
+  Trace first = found == traces.end() ? Trace{.id = ExtentId{open.id()}} : found->second;
+  first.position = open.position();
+  first.recoveries = snapshot.recoveries();
+  std::vector<Link> links{{std::move(first), open}};
+
+  std::map<uint64_t, std::vector<const Trace*>> by_position;
+  for (const auto& [id, trace] : traces) {
+    if (trace.position > open.position() && trace.position < UINT32_MAX)
+      by_position[trace.position].push_back(&trace);
+  }
+  for (const auto& [position, rivals] : by_position) {
+    std::optional<Link> best;
+    for (const Trace* trace : rivals) {
+      if (best && rank_of(*trace) <= rank_of(best->trace)) continue;
+      if (auto extent = sequel_of(links.back().trace, *trace, snapshot)) best = {*trace, *extent};
+    }
+    if (best) links.push_back(*std::move(best));
+  }
+  return links;
+}
+
+// Only what was noted while one of these extents was open, because every record that made a dropped
+// extent needless is then in this log too (R9).
+RangeSet positions_gone(Links links) {
+  RangeSet gone;
+  for (const Link& link : links) gone.add(link.trace.dropped);
+  for (const Link& link : links.subspan(1)) {
+    const bool follows_an_empty_one = continues(link.trace.highest_vote, {});
+    if (follows_an_empty_one) gone.add(link.trace.position - 1, link.trace.position);
+  }
+  return gone.below(links.back().trace.position);
+}
+
+// A vote with records says which mark they come after, whatever the earlier extent's slots remember.
+bool has_its_final_mark(const Link& link, const Trace& next) {
+  if (next.position == link.trace.position + 1 && length_of(next.highest_vote) > 0)
+    return continues(next.highest_vote, link.trace.mark());
+  return is_surely_closed(link);
+}
+
+bool is_unbroken(Links links) {
+  if (links.size() == 1) return true;
+  const RangeSet gone = positions_gone(links);
+  for (size_t i = 0; i + 1 < links.size(); ++i) {
+    const Trace& next = links[i + 1].trace;
+    const uint64_t from = links[i].trace.position + (has_its_final_mark(links[i], next) ? 1 : 0);
+    if (from < next.position && !RangeSet(from, next.position).without(gone).empty()) return false;
+  }
+  // The session's length must be known too. An extent that has gone may have changed it.
+  const Trace& last = links.back().trace;
+  const Link& before = links[links.size() - 2];
+  return !is_empty(last) || last.opening ||
+         (before.trace.position + 1 == last.position && is_surely_closed(before));
+}
+
+// Whether some extent was written later than these, and could not be joined to them.
+bool has_stray_writes(const wire::Manifest& snapshot, const Traces& traces, Links links) {
+  uint32_t recoveries = snapshot.recoveries();
+  std::set<ExtentId> joined;
+  for (const wire::Extent& extent : snapshot.extents()) joined.insert(ExtentId{extent.id()});
+  for (const Link& link : links) {
+    joined.insert(link.trace.id);
+    if (!is_empty(link.trace)) recoveries = link.trace.recoveries;
+  }
+  return std::ranges::any_of(traces, [&](const auto& entry) {
+    const Trace& trace = entry.second;
+    return !joined.contains(trace.id) && (!is_empty(trace) || trace.has_records()) &&
+           std::pair(trace.recoveries, trace.position) >=
+               std::pair(recoveries, links.back().trace.position);
+  });
+}
+
+// An owner may have changed it in an extent that has gone, or without writing anything (R12).
+wire::TimeToLive latest_ttl(Links links) {
+  wire::TimeToLive latest;
+  const auto consider = [&](const wire::TimeToLive& ttl) {
+    if (ttl.serial() > latest.serial()) latest = ttl;
+  };
+  for (const Link& link : links) {
+    consider(link.trace.highest_vote.ttl());
+    if (link.trace.lineage) consider(link.trace.lineage->ttl());
+    if (link.trace.opening) consider(link.trace.opening->ttl());
+  }
+  return latest;
+}
+
+}  // namespace
+
+Line find_line(const wire::Manifest& snapshot, const Traces& traces) {
+  Line line{.links = follow(snapshot, traces)};
+  line.ttl = latest_ttl(line.links);
+  while (!is_unbroken(line.links)) line.links.pop_back();
+  line.gone = positions_gone(line.links);
+  const Link& last = line.links.back();
+  const bool has_rolled = last.trace.mark().closed() && !last.trace.mark().deletion();
+  line.is_cut_short =
+      has_rolled || !is_certain(last) || has_stray_writes(snapshot, traces, line.links);
+  return line;
+}
+
+}  // namespace shardkeep::epoch
