@@ -49,6 +49,7 @@ finished experiments that have been removed since.
 - [fleet](fleet.md): turns by the size of the damage, so that 4,000 nodes do not bury etcd.
 - [full-etcd](full-etcd.md): noticing an etcd that refuses writes, and keeping tenants from filling it.
 - [epochs](epochs.md): no vote outlives a restore of etcd, and every session is then recovered.
+- [census](census.md): after that restore, manifests are rebuilt from what all members hold.
 - [collection](collection.md): freeing whole holdings, and only on proof.
 
 ## Repair
@@ -179,7 +180,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L461](bug-L461-forgotten-nodes-admit-each-other.md): forgotten nodes that remember only each other vote again without etcd. Now only etcd admits a node.
 - [L400](bug-L400-restore-repeats-a-forget.md): a restore of etcd made forgotten nodes that had returned erase their fragments again.
 - [L401](bug-L401-ttl-in-an-empty-extent.md): a restore of etcd lost a time to live that was set in an extent without records.
-- [L440](bug-L440-roll-on-full-nodes.md): a restore of etcd loses the writes after a roll on full nodes. **Open.**
+- [L440](bug-L440-roll-on-full-nodes.md): a restore of etcd loses the writes after a roll on full nodes.
 - [L226](bug-L226-patience-used-up-while-cut-off.md): a process that is cut off after a cancelled check believes old slots unchecked.
 - [L140](bug-L140-absence-that-goes-unnoticed.md): nodes that did not notice their absence serve the owner after a forced change.
 - [L100](bug-L100-move-beside-a-gap.md): a drain destroyed records that a gap had left undecided.
@@ -260,7 +261,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W225](bug-W225-lead-by-the-shuffle.md): a command could go to the cluster with fewer seeds.
 - [W168](bug-W168-writes-left-by-a-repeated-erasure.md): a repeated `delete_for_runs` left writes on the erased checkpoints.
 - [W169](bug-W169-new-thread-of-the-same-length.md): a run on a deleted thread wrote into the new thread of that name.
-- [W440](bug-W440-slots-that-moved-since-the-snapshot.md): after a restore of etcd, *lost* overlooks slots that moved since the snapshot. **Open.**
+- [W440](bug-W440-slots-that-moved-since-the-snapshot.md): after a restore of etcd, *lost* overlooks slots that moved since the snapshot.
 
 ### Security
 

@@ -1,16 +1,16 @@
 // A restore of etcd in a history, and the operator who sees it through.
 #include "core/store/storage.h"
+#include "sim/campaign/finality.h"
 #include "sim/etcd/exchange.h"
 #include "sim/histories/history.h"
 
 namespace shardkeep::sim::histories {
 namespace {
 
-// Whether the log still has that extent and all that came after it.
-bool goes_on_from(const wire::Manifest& latest, const wire::Extent& extent) {
-  const auto from = std::ranges::find(latest.extents(), extent.id(), &wire::Extent::id);
-  const auto count = static_cast<uint64_t>(latest.extents().end() - from);
-  return count == open_extent(latest).position() - extent.position() + 1;
+// Only then may the operator give up what no member has.
+bool has_registered(Cluster& cluster, const Node& node) {
+  const std::optional<wire::Member> member = cluster.member(node.name());
+  return member && (!member->forgotten() || is_given_up(cluster, node));
 }
 
 // A node that fails between a session's retracing and its recovery is named in that one's error.
@@ -83,10 +83,12 @@ void History::find_in_the_snapshot(Session& session) {
   const bool is_same = before && session.manifest && before->id() == session.manifest->id();
   const bool has_not_rolled =
       is_same && open_extent(*before).id() == open_extent(*session.manifest).id();
-  const bool is_undisturbed = std::max(last_destruction_, session.reshaped_at) < backup_at_;
-  session.must_be_whole =
-      is_same && !session.end_excused && !session.recovered && !forgets_the_living_ &&
-      (has_not_rolled || (is_undisturbed && goes_on_from(*before, open_extent(*session.manifest))));
+  session.is_whole_unless_listed = is_same && !session.recovered;
+  session.is_intact = session.is_whole_unless_listed && !session.end_excused &&
+                      !forgets_the_living_ &&
+                      std::max(last_destruction_, session.recovered_at) < backup_at_;
+  session.must_be_whole = session.is_intact || (session.is_whole_unless_listed && has_not_rolled &&
+                                                !session.end_excused && !forgets_the_living_);
   if (!is_same) {
     reset(session);
     session.may_be_deleted = session.manifest.has_value();
@@ -103,10 +105,13 @@ void History::find_in_the_snapshot(Session& session) {
 
 void History::accept_restore(int era, uint64_t epoch_of_the_snapshot, Duration taken_at) {
   if (era != era_) return;
-  epoch::AcceptOptions options{.cluster = cluster_.id(),
-                               .patience = 10s,
-                               .without_newer_nodes = last_destruction_ >= taken_at};
-  for (Node& node : cluster_.nodes()) options.seeds.push_back(node.host().address);
+  epoch::AcceptOptions options{
+      .cluster = cluster_.id(), .patience = 10s, .without_newer_nodes = true};
+  for (Node& node : cluster_.nodes()) {
+    options.seeds.push_back(node.host().address);
+    options.without_newer_nodes &= health_[&node.host()].is_dead || has_registered(cluster_, node);
+  }
+  options.without_newer_nodes &= cluster_.epoch() != epoch_of_the_snapshot;
   cluster_.client("restorer").accept_restore(options, [=, this](const auto& accepted) {
     say("accept-restore: {}", outcome(accepted));
     for (const auto& [name, why] : accepted ? accepted->left : epoch::Acceptance().left)
@@ -127,7 +132,8 @@ void History::accept_restore(int era, uint64_t epoch_of_the_snapshot, Duration t
   });
 }
 
-// A recovery that had everything to find must bring back the session's last state.
+// A recovery must bring back the session's last state if it had everything to find, or if the
+// command does not list the session.
 void History::on_restored_manifest(Session& session, const wire::Manifest& manifest) {
   say("{} is now {}", session.name, describe(manifest));
   const bool was_retraced =
@@ -136,13 +142,16 @@ void History::on_restored_manifest(Session& session, const wire::Manifest& manif
   if (manifest.recoveries_were_exact()) fail("wrong", "{} claims to be exact", session.name);
   consider_a_backup();
   if (awaits_recovery(manifest)) return;
-  if (session.must_be_whole && last_destruction_ < restored_at_) {
+  const bool is_undisturbed = last_destruction_ < restored_at_;
+  if (session.is_intact && is_undisturbed && manifest.was_cut_short())
+    fail("wrong", "{} is listed as cut short, although it is all there", session.name);
+  if (session.must_be_whole && is_undisturbed) {
     if (!was_retraced) fail("lost", "{} is given up, although it is all there", session.name);
-  } else {
+  } else if (!session.is_whole_unless_listed || !is_undisturbed || manifest.was_cut_short()) {
     reset(session), session.recovered = true;
   }
   session.is_restored = false;
-  last_change_ = session.reshaped_at = session.rescued_at = now();
+  last_change_ = session.recovered_at = session.rescued_at = now();
   excuse(session);
 }
 

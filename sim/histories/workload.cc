@@ -217,14 +217,8 @@ void History::read(Session& session, uint32_t index, std::function<void()> then,
 void History::on_manifest(const wire::Manifest& manifest) {
   Session& session = *std::ranges::find(sessions_, manifest.name(), &Session::name);
   if (session.is_restored) return on_restored_manifest(session, manifest);
-  const auto is_moving = [](const wire::Extent& extent) {
-    return std::ranges::any_of(extent.slots(), &wire::Slot::has_incoming);
-  };
-  if (!session.manifest || session.manifest->recoveries() != manifest.recoveries() ||
-      std::ranges::any_of(manifest.extents(), is_moving)) {
-    session.reshaped_at = now();
-  }
   if (session.manifest && session.manifest->recoveries() != manifest.recoveries()) {
+    session.recovered_at = now();
     if (!session.end_excused && !session.recovered)
       fail("lost", "{} is recovered without need", session.name);
     const size_t kept = manifest.recovered_blocks();

@@ -1,5 +1,4 @@
 // Full nodes keep a closed mark without its successor, and a restore of etcd forgets the roll.
-#include "tests/bugs/known_bug.h"
 #include "tests/bugs/procedures.h"
 
 namespace shardkeep::sim {
@@ -42,7 +41,6 @@ class RollOnFullNodes : public testing::Test {
 };
 
 TEST_F(RollOnFullNodes, IsFollowedAfterARestore) {
-  KNOWN_BUG("L440", R"(after_a_restore.*Actual: \{ "a0" \})");
   EXPECT_THAT(after_a_restore(true), ElementsAre("a0", "a1"));
 }
 

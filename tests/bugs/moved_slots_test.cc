@@ -1,7 +1,6 @@
 // A slot moves after a snapshot of etcd, and its old node frees it. The restored manifest names
 // only that old node, while the new one has the fragment that a block needs (W440).
 #include "sim/etcd/exchange.h"
-#include "tests/bugs/known_bug.h"
 #include "tests/bugs/procedures.h"
 
 namespace shardkeep::sim {
@@ -47,9 +46,8 @@ class SlotThatMovedSinceTheSnapshot : public testing::Test {
 };
 
 TEST_F(SlotThatMovedSinceTheSnapshot, KeepsABlockFromBeingCalledLost) {
-  KNOWN_BUG("W440", R"(verdict.* != .*actual: "lost")");
   move_and_restore(false);
-  EXPECT_NE(verdict(), "lost");
+  EXPECT_EQ(verdict(), "ok");
   drain_the_old_node();
   EXPECT_EQ(verdict(), "ok");
 }

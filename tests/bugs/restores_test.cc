@@ -51,10 +51,10 @@ class ForgottenRecovery : public testing::Test {
     EXPECT_THAT((*accept_restore(s)).left, testing::IsEmpty());
   }
 
-  void expect_that_it_opens_only_as_recovered() {
+  void expect_that_it_opens_only_as_recovered(const std::string& block = "before") {
     EXPECT_TRUE(is_put_off(s.resume("c")));
     finish_the_procedure();
-    EXPECT_THAT(recovered_blocks(s), ElementsAre("before"));
+    EXPECT_THAT(recovered_blocks(s), ElementsAre(block));
     EXPECT_GT(s.manifest(kName)->recoveries(), forgotten_count);
   }
 
@@ -112,7 +112,7 @@ TEST_F(ForgottenRecovery, IsNotUndoneInSilenceIfAllNodesStart) {
   recover_and_restore(true);
   start(later);
   start(first);
-  expect_that_it_opens_only_as_recovered();
+  expect_that_it_opens_only_as_recovered("acknowledged");
 }
 
 // The first nodes cannot reach etcd, so they still vote, and the others serve as gateways.
@@ -126,14 +126,14 @@ TEST_F(ForgottenRecovery, NorByNodesThatHaveNotNoticedTheRestore) {
   no_etcd->break_off();
   no_etcd.reset();
   s.wait(10s);
-  expect_that_it_opens_only_as_recovered();
+  expect_that_it_opens_only_as_recovered("acknowledged");
 }
 
 TEST_F(ForgottenRecovery, NorOnceTheNodesThatJoinedAfterTheSnapshotHaveStarted) {
   recover_and_restore(false);
   start(first);
   start(later);
-  expect_that_it_opens_only_as_recovered();
+  expect_that_it_opens_only_as_recovered("acknowledged");
 }
 
 TEST_F(ForgottenRecovery, NorBeforeTheyHaveStarted) {
@@ -158,7 +158,7 @@ TEST_F(ForgottenRecovery, NorIfTheNodesThatKnewOfItHaveRebooted) {
 }
 
 TEST_F(ForgottenRecovery, DoesNotHarmTheRecoveredSessionWhenItsNodesStartLate) {
-  recover_and_restore(true);
+  recover_and_restore(false);  // Members would have to be forgotten, and erase their slots.
   start(first);
   expect_that_it_opens_only_as_recovered();
   ScriptedSession d = *s.resume("d");
@@ -221,7 +221,7 @@ TEST_F(ForgottenRecovery, NorAfterAnEarlierRestore) {
   recover_and_restore(true);
   start(later);
   start(first);
-  expect_that_it_opens_only_as_recovered();
+  expect_that_it_opens_only_as_recovered("acknowledged");
 }
 
 TEST_F(ForgottenRecovery, ControlInWhichNoneTookPlaceAndAddressesHaveChangedHands) {

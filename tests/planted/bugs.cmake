@@ -71,11 +71,14 @@ plant(AVoteOutlivesARestore RecoversASessionWithTheWritesAfterTheSnapshotAndRest
 plant(AManifestFromASnapshotIsServed NamesTheNodesForWhichASessionWaitsAndGoesOnOnceTheyStartOrAreForgotten
   core/catalog/manifests.cc
   [[ || epoch_of(*read->manifest) != stamp.epoch]] [[]])
-plant(ASessionIsRetracedWithoutItsSilentNodes NamesTheNodesForWhichASessionWaitsAndGoesOnOnceTheyStartOrAreForgotten
-  core/epoch/retrace.cc
-  [[!unheard_.empty() || lacks_newer_nodes()]] [[lacks_newer_nodes()]])
+plant(ASessionIsRetracedWithoutItsSilentNodes WaitsForSilentMembersThatTheManifestDoesNotName core/epoch/census.cc
+  [[if (failure_) return *failure_;]] [[]])
 plant(AForgottenDropIsNotRepeated DoesNotBringBackADroppedExtentAsAGap core/epoch/findings.cc
-  [[dropped_.add(numbers_in(testimony.dropped()));]] [[]])
+  [[trace.dropped.add(numbers_in(vote.dropped()));]] [[]])
+plant(ARestoreOverlooksMovedSlots FindsASessionWhoseSlotsHaveAllMovedTwice core/epoch/retrace.cc
+  [[enter_holders(extent, trace.slots, members);]] [[enter_holders(extent, {}, members);]])
+plant(ARestoreSkipsALostExtent EndsASessionBeforeAnExtentThatWasLostAndNotDropped core/epoch/line.cc
+  [[if (links.size() == 1) return true;]] [[if (!links.empty()) return true;]])
 plant(AWitnessMatchesAnyArena campaign core/store/witness.cc
   [[ && (found == digest_ || found == next_digest_)]] [[]])
 plant(ACrashCostsTheVotes campaign core/store/witness.cc [[if (!unbroken) renew(fresh);]] [[renew(fresh);]])

@@ -296,6 +296,19 @@ TEST_F(Restore, KeepsATimeToLiveThatWasChangedInAnExtentWithoutRecords) {
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
+TEST_F(RestoreAfterRolls, FindsTheExtentsBehindThoseThatWereDropped) {
+  ScriptedSession a = s.create("a");
+  append(a, 3);
+  backup = s.etcd().keys().revision();
+  const ExtentId open{open_extent(*s.manifest(kName)).id()};
+  for (int i = 0; i < 12; ++i, s.wait(1s)) ASSERT_TRUE(a.write(2, std::to_string(i)).ok());
+  s.wait(1min);
+  ASSERT_FALSE(find_extent(*s.manifest(kName), open));
+  roll_etcd_back(s, backup);
+  EXPECT_THAT((*accept_restore(s)).cut_short, IsEmpty());
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "a1", "11"));
+}
+
 // Its application might erase a session that it is told is lost.
 TEST_F(RestoreAfterRolls, FencesHandlesThatAreFurtherOnThanWhatWasFound) {
   ScriptedSession a = s.create("a");
@@ -308,7 +321,13 @@ TEST_F(RestoreAfterRolls, FencesHandlesThatAreFurtherOnThanWhatWasFound) {
   ScriptedSession reader = *s.open("r");
   const uint64_t position = s.position();
   roll_etcd_back(s, backup);
-  ASSERT_THAT((*accept_restore(s)).cut_short, ElementsAre(kName));
+  for (Node& node : s.nodes()) {
+    auto& store = const_cast<Storage&>(node.server().store());  // NOLINT: no request loses a slot.
+    for (auto key = store.holding_from({}); key; key = store.holding_after(*key)) {
+      if (store.find(*key)->state.position() > 0) store.erase(*key);
+    }
+  }
+  ASSERT_THAT((*accept_restore(s, {.without_newer_nodes = true})).cut_short, ElementsAre(kName));
   ASSERT_LT(s.position(), position);
   EXPECT_EQ(a.append("late").outcome(), "fenced");
   EXPECT_THAT(reader.blocks(), ElementsAre("<fenced>"));

@@ -38,7 +38,8 @@ inline epoch::Acceptance restore_etcd(Scenario& s, Revision backup) {
   roll_etcd_back(s, backup);
   start_all_that_are_down(s);
   s.wait(5s);
-  const epoch::Acceptance acceptance = *accept_restore(s);
+  epoch::Acceptance acceptance = *accept_restore(s);
+  if (acceptance.awaits_newer_nodes) acceptance = *accept_restore(s, {.without_newer_nodes = true});
   EXPECT_THAT(acceptance.left, testing::IsEmpty());
   return acceptance;
 }

@@ -40,10 +40,18 @@ std::string advice_for(const epoch::Acceptance& outcome) {
   }
   if (outcome.awaits_newer_nodes) {
     advice +=
-        "Start the nodes that joined after the snapshot, or give up what they hold with "
-        "--without-newer-nodes. ";
+        "Start the nodes that joined after the snapshot. If none is left to start, run this "
+        "command with --without-newer-nodes, which gives up what no member has. ";
   }
-  return advice + "Then run this command again";
+  return advice;
+}
+
+// Says so whenever it waits for something else than before.
+auto telling_of_waits() {
+  return [told = std::string()](const epoch::Acceptance& so_far) mutable {
+    const std::string advice = advice_for(so_far);
+    if (std::exchange(told, advice) != advice) fmt::print(stderr, "Waiting: {}\n", advice);
+  };
 }
 
 }  // namespace
@@ -59,7 +67,9 @@ void run_accept_restore(const ClientOptions& cluster, AcceptFlags flags) {
                                      .cluster = id,
                                      .patience = cluster.timeout,
                                      .even_if_unnoticed = flags.even_if_unnoticed,
-                                     .without_newer_nodes = flags.without_newer_nodes};
+                                     .without_newer_nodes = flags.without_newer_nodes,
+                                     .waits_for_nodes = flags.waits_for_nodes,
+                                     .on_waiting = telling_of_waits()};
   Context context(loop.runtime(), loop.transport(), options.seeds);
   std::optional<Result<epoch::Acceptance>> result;
   const Pending accepting = epoch::accept_restore(context, options, [&](auto ended) {
@@ -75,7 +85,8 @@ void run_accept_restore(const ClientOptions& cluster, AcceptFlags flags) {
   }
   if (!outcome.has_begun_it) fmt::print("No seed has noticed a restore since the last one.\n");
   print_outcome(outcome);
-  if (!outcome.left.empty()) throw FatalError(ErrorCode::kUnavailable, advice_for(outcome));
+  if (!outcome.left.empty())
+    throw FatalError(ErrorCode::kUnavailable, advice_for(outcome) + "Running it again is harmless");
 }
 
 }  // namespace shardkeep::cli

@@ -361,9 +361,15 @@ void add_accept_restore(CLI::App& app, Invocation& in) {
       "After etcd was restored: take it as it is, and recover every session that it names");
   accept.add_flag("--even-if-unnoticed", in.accept.even_if_unnoticed,
                   "Begin a new epoch even if no seed has noticed a restore");
-  accept.add_flag("--without-newer-nodes", in.accept.without_newer_nodes,
-                  "Give up what is on nodes that joined after the snapshot, and are down");
-  accept.callback([&in] { run_accept_restore(named(in.client), in.accept); });
+  accept.add_flag(
+      "--without-newer-nodes", in.accept.without_newer_nodes,
+      "Give up what no member has, although nodes that joined after the snapshot might");
+  accept.get_option("--timeout")
+      ->description("For each call (default: 30), and for missing nodes (default: no limit)");
+  accept.callback([&in, &accept] {
+    in.accept.waits_for_nodes = accept.count("--timeout") == 0;
+    run_accept_restore(named(in.client), in.accept);
+  });
 }
 
 void add_repair(CLI::App& app, Invocation& in) {

@@ -1,5 +1,6 @@
 // Has every member list what it holds after a restore of etcd (R8). The listings are in the order
-// of the sessions' names, and are merged as they are needed, so about one page of each is in memory.
+// of the sessions' names, and are merged as they are needed, so about one page of each is in
+// memory.
 //
 // A member answers only within the epoch. By then none of its earlier votes is left, and it frees
 // nothing of a session until that is recovered. So it does not matter when each page was read.

@@ -63,7 +63,8 @@ class Naming {
     wire::Slot& slot = *extent_.mutable_slots(index);
     const wire::Slot& old = before_.slots(index);
     if (is_vacant(slot) && !is_vacant(old))
-      *slot.mutable_holder() = takes_rack(index, old.holder()) ? old.holder() : unknown_holder(index);
+      *slot.mutable_holder() =
+          takes_rack(index, old.holder()) ? old.holder() : unknown_holder(index);
     std::vector<uint64_t> earlier;
     for (const wire::Holder* named : named_in(old)) {
       if (!is_unknown(*named)) earlier.push_back(named->node());

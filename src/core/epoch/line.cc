@@ -84,7 +84,8 @@ RangeSet positions_gone(Links links) {
   return gone.below(links.back().trace.position);
 }
 
-// A vote with records says which mark they come after, whatever the earlier extent's slots remember.
+// A vote with records says which mark they come after, whatever the earlier extent's slots
+// remember.
 bool has_its_final_mark(const Link& link, const Trace& next) {
   if (next.position == link.trace.position + 1 && length_of(next.highest_vote) > 0)
     return continues(next.highest_vote, link.trace.mark());

@@ -115,7 +115,8 @@ class Procedure : public Operation {
 
   void go_on() {
     // If the cluster has stopped answering, every further session would wait for its timeout too.
-    if (clock().now() - answered_at_ >= 2 * options_.patience + kHoldingsPageTimeout) to_try_.clear();
+    if (clock().now() - answered_at_ >= 2 * options_.patience + kHoldingsPageTimeout)
+      to_try_.clear();
     while (!to_try_.empty() && working_.size() < kSessionsAtOnce && census_->reach(to_try_.front()))
       try_the_next();
     if (working_.empty() && to_try_.empty()) end_round();

@@ -31,7 +31,7 @@ struct AcceptOptions {
   ClusterId cluster{};
   // For each step, and for how long sessions that are left are tried again while none gets further.
   Duration patience = 30s;
-  bool even_if_unnoticed = false;    // Begins an epoch even if no seed has noticed a restore.
+  bool even_if_unnoticed = false;  // Begins an epoch even if no seed has noticed a restore.
   // Gives up what no member has, although nodes that joined after the snapshot might.
   bool without_newer_nodes = false;
   bool waits_for_nodes = false;  // For those it waits without limit, whatever its patience.

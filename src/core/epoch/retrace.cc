@@ -11,7 +11,9 @@
 namespace shardkeep::epoch {
 namespace {
 
-wire::Extent& last_extent(wire::Manifest& manifest) { return *manifest.mutable_extents()->rbegin(); }
+wire::Extent& last_extent(wire::Manifest& manifest) {
+  return *manifest.mutable_extents()->rbegin();
+}
 
 void roll(wire::Manifest& manifest, wire::Mark final_mark, wire::Extent successor) {
   final_mark.set_closed(true);
@@ -62,17 +64,19 @@ Retraced retrace(const wire::Manifest& snapshot, const Traces& traces,
     lacks_slots |= is_written && lacks_too_many(extent, trace.slots);
   }
 
-  // The count of recoveries rises at once, which fences the handles and the drops of earlier epochs.
+  // The count of recoveries rises at once, which fences the handles and the drops of earlier
+  // epochs.
   manifest.set_retraced_in(epoch);
   manifest.set_recoveries(std::max(manifest.recoveries() + 1, least_recoveries_in(epoch)));
   manifest.clear_recoveries_were_exact();
-  manifest.set_was_cut_short(line.is_cut_short);
+  manifest.set_was_cut_short(line.is_cut_short ||
+                             (awaits_recovery(snapshot) && snapshot.was_cut_short()));
   // A session of which nothing is left stays lost. It has most likely been deleted.
   last_extent(manifest).set_epoch(is_anything_left ? 0 : epoch);
   manifest.set_vanished_at(is_anything_left ? 0 : manifest.recoveries());
-  const bool has_remains =
-      is_anything_left ||
-      std::ranges::any_of(traces, [](const auto& entry) { return entry.second.has_records(); });
+  const bool has_remains = is_anything_left || std::ranges::any_of(traces, [](const auto& entry) {
+                             return entry.second.has_records();
+                           });
   return {std::move(manifest), has_remains && (line.is_cut_short || lacks_slots)};
 }
 

@@ -47,8 +47,8 @@ void Service::handle(const wire::Request& request, Responder respond) {
 
 void Service::accept_restore(JobRef job, const wire::Request& request) {
   if (request.to_cluster() == 0) {
-    return answer(job,
-                  reply_of(Reply::INVALID, "a restore is accepted only for a cluster that is named"));
+    return answer(
+        job, reply_of(Reply::INVALID, "a restore is accepted only for a cluster that is named"));
   }
   job->step = catalog_.accept_restore(request.accept_restore(), [=, this](const auto& accepted) {
     if (!accepted) return answer(job, refusal_for(accepted.error()));

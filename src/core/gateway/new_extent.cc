@@ -13,7 +13,10 @@ class NewExtent : public Operation {
  public:
   NewExtent(PlacementContext ctx, const wire::Request& request, wire::Manifest manifest,
             std::function<void(wire::Reply)> done)
-      : ctx_(std::move(ctx)), manifest_(std::move(manifest)), is_for_a_recovery_(request.prepare().has_recovery()), done_(std::move(done)) {
+      : ctx_(std::move(ctx)),
+        manifest_(std::move(manifest)),
+        is_for_a_recovery_(request.prepare().has_recovery()),
+        done_(std::move(done)) {
     const wire::Prepare& prepare = request.prepare();
     if (request.has_slot_limit())
       constraints_.slot_limit = *request_.mutable_slot_limit() = request.slot_limit();

@@ -34,7 +34,7 @@ HoldingKey key_of(const wire::SlotRef& slot) { return {ExtentId{slot.extent()}, 
 bool is_sound(const wire::Agree& slot) {
   return slot.extent() != 0 && slot.slot() < kMaxSlots && slot.session_id() != 0 &&
          !slot.session().empty() && fits_session_name(slot.session()) &&
- slot.lineage().ByteSizeLong() <= kMaxLineageBytes;
+         slot.lineage().ByteSizeLong() <= kMaxLineageBytes;
 }
 
 wire::StoredHolding state_of(const wire::Agree& slot) {
@@ -156,7 +156,9 @@ Answer Holder::agree(const wire::Agree& request) {
 
 // Without an incarnation, a holding that begins here never votes (R3).
 Answer Holder::adopt(const wire::Adopt& request) {
-  if (!is_sound(request.slot()) || !is_well_formed(request.final_mark()) || request.final_mark().has_successor() || !std::ranges::all_of(request.headers(), is_storable)) {
+  if (!is_sound(request.slot()) || !is_well_formed(request.final_mark()) ||
+      request.final_mark().has_successor() ||
+      !std::ranges::all_of(request.headers(), is_storable)) {
     return plain(Reply::INVALID, "the slot or one of its headers is malformed");
   }
   const HoldingKey key{ExtentId{request.slot().extent()}, request.slot().slot()};

@@ -1,10 +1,11 @@
 """Nodes that are forgotten, or that join, on either side of a snapshot of etcd."""
 
 import json
+import subprocess
 
 import pytest
 import shardkeep
-from rig import Site, holders, until
+from rig import PROGRAM, Site, holders, until
 from test_etcd_restores import restore_snapshot, save_snapshot
 
 BLOCKS = [bytes([i]) * 50_000 for i in range(6)]
@@ -71,6 +72,27 @@ def test_a_restore_does_not_repeat_a_forget_of_nodes_that_have_returned_since(ca
         assert read_all(site, "s") == list(range(6))
 
 
+@pytest.mark.takes(20)
+def test_a_node_that_starts_while_the_command_waits_for_it_gets_ready():
+    with Site(9) as site:
+        with site.connect(30).create("s") as session:
+            session.append(BLOCKS[0])
+        save_snapshot(site, "snapshot")
+        site.stop(8)
+        lose_etcd(site, "snapshot")
+        words = [PROGRAM, "accept-restore", "--seeds", site.seeds]
+        with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as command:
+            try:
+                assert any(
+                    line.startswith("Waiting") and "node-8" in line for line in command.stderr
+                )
+                site.start(8)
+                assert command.wait(120) == 0
+            finally:
+                command.kill()
+        assert read_all(site, "s") == [0]
+
+
 @pytest.mark.takes(70)
 def test_a_forget_from_before_a_restore_proves_a_loss_only_once_it_is_repeated():
     """Its nodes would now return with their fragments, so the loss would not be final."""
@@ -85,7 +107,7 @@ def test_a_forget_from_before_a_restore_proves_a_loss_only_once_it_is_repeated()
         assert read_all(site, "s") == ["Lost"]
         save_snapshot(site, "snapshot")
         lose_etcd(site, "snapshot")
-        site.run("accept-restore")
+        site.run("accept-restore", "--without-newer-nodes")
         assert read_all(site, "s") == ["LostForNow"]
         site.run("forget", *names)
         until(lambda: read_all(site, "s") == ["Lost"])
