@@ -142,7 +142,7 @@ TEST(Restore, DoesNotSilentlyUndoARecoveryAndTheWritesAfterIt) {
   ASSERT_TRUE(recover(s).ok());
   ASSERT_TRUE((*s.resume("b")).append("acknowledged", kCritical).ok());
   restore_etcd(s, backup);
-  EXPECT_THAT(recovered_blocks(s), ElementsAre("a0"));
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "acknowledged"));
 }
 
 // The session rolls a few times after the snapshot. Once etcd is restored and the session is

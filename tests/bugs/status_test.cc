@@ -28,6 +28,8 @@ TEST(Status, NamesTheSessionsThatARestoreOfEtcdHasLost) {
     for (auto& [name, session] : sessions)
       ASSERT_TRUE(session.write(0, std::to_string(version)).ok());
   }
+  for (int i = 0; i < 10; ++i)
+    ASSERT_TRUE(ScriptedSession::remove(s.client("a"), "s" + std::to_string(i)).ok());
   s.wait(30s);
   const epoch::Acceptance acceptance = restore_etcd(s, backup);
   s.wait(3min);
@@ -37,7 +39,7 @@ TEST(Status, NamesTheSessionsThatARestoreOfEtcdHasLost) {
     lost += !resumed.ok() || std::ranges::count((*resumed).blocks(), "<lost>") > 0;
     EXPECT_EQ(acceptance.lost.contains(name), !resumed.ok());
   }
-  EXPECT_GT(lost, 0);
+  EXPECT_EQ(lost, 10);
   EXPECT_EQ(RepairTotals(status(s)).troubles.size(), lost);
 }
 

@@ -11,7 +11,7 @@ using testing::IsEmpty;
 class Census : public testing::Test {
  protected:
   static Shape three_racks() {
-    Shape shape{.racks = 3};
+    Shape shape{.racks = 3, .arena_bytes = 2 * kMiB};
     shape.server.founding.set_tolerance(1);
     return shape;
   }
@@ -147,8 +147,9 @@ TEST_F(Census, ListsASessionWhoseRecoveriesItCannotFollow) {
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0"));
 }
 
-// An older version of block 0 must not show beside the later block 1.
+// An older version of block 0 must not show beside the later block 2.
 TEST_F(Census, EndsASessionBeforeAnExtentThatWasLostAndNotDropped) {
+  ASSERT_TRUE(a.append("a1").ok());
   const std::vector<Node*> first = s.holders();
   std::vector<Node*> second;
   for (const char* rack : {"x", "y", "z"}) second.push_back(&s.add_node(rack));
@@ -158,11 +159,11 @@ TEST_F(Census, EndsASessionBeforeAnExtentThatWasLostAndNotDropped) {
     request.mutable_prepare()->set_position(position);
     ASSERT_TRUE(ask(s.client("operator"), s.nodes()[0], request).has_view());
     ASSERT_TRUE(s.until_rolled_to(position));
-    ASSERT_TRUE((position == 1 ? a.write(0, "again") : a.append("a1")).ok());
+    ASSERT_TRUE((position == 1 ? a.write(0, "again") : a.append("a2")).ok());
   }
   for (Node* node : second) node->crash(), node->wipe();
   EXPECT_THAT(restore_etcd(s, backup).cut_short, ElementsAre(kName));
-  EXPECT_THAT(recovered_blocks(s), ElementsAre("a0"));
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "a1"));
 }
 
 TEST_F(Census, WaitsForANodeThatStartsMuchLaterWhichThenGetsReady) {

@@ -481,7 +481,7 @@ TEST(Recover, IsNotUndoneInSilenceByARestoreOfEtcd) {
 
   const uint32_t forgotten_count = s.manifest(kName)->recoveries();
   restore_etcd(s, backup);
-  EXPECT_THAT(recovered_blocks(s), testing::SizeIs(1));
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("<lost>", "b1"));
   EXPECT_GT(s.manifest(kName)->recoveries(), forgotten_count);
 }
 
