@@ -75,7 +75,7 @@ File locked(const std::filesystem::path& folder) {
 }  // namespace
 
 IdentityFile::IdentityFile(const std::filesystem::path& folder, Random& random)
-    : lock_(locked(folder)), path_(folder / "node-id"), notes_(folder) {
+    : lock_(locked(folder)), path_(folder / "node-id") {
   // The id is stored before the arena is made, because the arena's default name contains it.
   if (access(path_.c_str(), F_OK) != 0 && errno == ENOENT)
     or_throw(save({.node = random.id<NodeId>()}));

@@ -1,13 +1,12 @@
 // All that a node keeps on disk: the record of its identity, in the file `node-id` of its folder.
 // The first line is the id, which is drawn at the first start. The name, the rack, the cluster's
 // name, the cluster's id and a checksum follow, one on each line. That file has no room for
-// additions, so etcd's own id is in the file `etcd-id` beside it. Each note has a file of its name.
+// additions, so etcd's own id is in the file `etcd-id` beside it.
 #pragma once
 
 #include <filesystem>
 
 #include "app/daemon/file.h"
-#include "app/daemon/note_files.h"
 #include "base/runtime.h"
 #include "core/server/identity.h"
 
@@ -20,18 +19,11 @@ class IdentityFile : public IdentityStore {
 
   const std::filesystem::path& path() const { return path_; }
 
-  std::string read_note(const std::string& name) const override { return notes_.read(name); }
-  void write_note(const std::string& name, std::string bytes) override {
-    notes_.write(name, std::move(bytes));
-  }
-  Status state_of_notes() const override { return notes_.state(); }
-
  private:
   Status write(const IdentityRecord& record) override;
 
   File lock_;
   std::filesystem::path path_;
-  NoteFiles notes_;
 };
 
 }  // namespace shardkeep

@@ -155,14 +155,8 @@ inline constexpr size_t kSummonsFromOneIn = 4;
 // for nodes that still count as up.
 inline constexpr Duration kWaitForSignsOfLife = 3s;
 inline constexpr Duration kLongestWaitForSignsOfLife = 10s;
-// A node that has started and has yet to register asks members this often at first. A healthy etcd
-// has answered before the first time.
-inline constexpr Duration kAskMembersPeriod = 100ms;
-// It asks one member in each of so many racks. Most of them must vouch for it.
-inline constexpr size_t kRacksAskedForAdmission = 31;
-// It remembers the members of a cluster up to this size. In a larger one, some member is always
-// down.
-inline constexpr size_t kMostMembersRemembered = 128;
+// A node that has started and has yet to register reads its record this often. A healthy etcd has
+// taken the registration before the first time.
 inline constexpr Duration kAskEtcdForAdmissionPeriod = 1s;
 inline constexpr Duration kAdmissionAlarmAfter = 30s;
 

@@ -45,13 +45,4 @@ Status IdentityStore::save(const IdentityRecord& record) {
   return Ok{};
 }
 
-std::string IdentityStore::read_note(const std::string& name) const {
-  const auto found = notes_.find(name);
-  return found == notes_.end() ? "" : found->second;
-}
-
-void IdentityStore::write_note(const std::string& name, std::string bytes) {
-  notes_[name] = std::move(bytes);
-}
-
 }  // namespace shardkeep

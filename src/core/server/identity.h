@@ -5,7 +5,6 @@
 // A machine gets another name, rack or cluster by joining as a new node.
 #pragma once
 
-#include <map>
 #include <string>
 
 #include "base/ids.h"
@@ -46,8 +45,7 @@ Status check_identity(const IdentityRecord& record, const NodeIdentity& identity
 // The only cluster that the node may join (R15).
 ClusterId cluster_of(const IdentityRecord& record, const NodeIdentity& identity);
 
-// Keeps the record, and notes that only the node's next run needs. This class keeps them in memory,
-// which stands for a simulated machine's disk.
+// Keeps the record. This class keeps it in memory, which stands for a simulated machine's disk.
 class IdentityStore {
  public:
   virtual ~IdentityStore() = default;
@@ -56,20 +54,10 @@ class IdentityStore {
   // Once this has succeeded, the record outlives a power cut.
   Status save(const IdentityRecord& record);
 
-  // The note as the last run has left it. Empty if there is none, or if it is damaged.
-  virtual std::string read_note(const std::string& name) const;
-  // Returns at once, because a node must not wait for a disk while it serves. The note replaces the
-  // last of its name as soon as the disk takes it. Until then, `state_of_notes` may say why not.
-  virtual void write_note(const std::string& name, std::string bytes);
-  virtual Status state_of_notes() const { return Ok{}; }
-
  protected:
   virtual Status write(const IdentityRecord& /*record*/) { return Ok{}; }
 
   IdentityRecord record_;
-
- private:
-  std::map<std::string, std::string> notes_;
 };
 
 }  // namespace shardkeep

@@ -236,8 +236,7 @@ void Server::record_cluster() {
   IdentityRecord record = disk_.record();
   if (record.cluster_id == ClusterId{}) record.cluster_id = catalog_.stamp().cluster;
   record.etcd_id = catalog_.stamp().etcd;
-  Status saved = disk_.save(record);
-  if (saved) saved = disk_.state_of_notes();
+  const Status saved = disk_.save(record);
   disk_alarm_ = saved ? "" : "this node cannot record its cluster: " + saved.error().message;
 }
 

@@ -84,7 +84,6 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kHelp:
     case Request::kEcho:
     case Request::kFindSlots:
-    case Request::kIsMember:
     case Request::kHail:
     case Request::kPenalty:
       break;
