@@ -176,10 +176,11 @@ TEST_F(GarbageCollectorTest, KeepsAStubOfADroppedExtentWhileNoSlotTakesItsNote) 
   EXPECT_EQ(rig_.used_bytes(), bytes_of_the_slot);
   EXPECT_EQ(world_.count("collector.proofs"), 1);
   const HoldingKey key = *store_.holding_from({ExtentId{kDropped}});
-  const RangeSet noted = drops_noted_in(key, store_.find(key)->state.vote(), ExtentId{500});
+  const wire::Vote& vote = store_.find(key)->state.vote();
+  const RangeSet noted = numbers_in(vote.dropped());
   EXPECT_TRUE(noted.contains(399) && noted.contains(397));
   EXPECT_FALSE(noted.contains(398) || noted.contains(396));
-  EXPECT_TRUE(drops_noted_in(key, store_.find(key)->state.vote(), ExtentId{498}).empty());
+  EXPECT_EQ(vote.dropped_in(), 500);
 
   change([](wire::Manifest& manifest) { manifest = manifest_of("s", {500, 501}); });
   EXPECT_FALSE(soon_frees(kDropped));
