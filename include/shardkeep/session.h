@@ -48,6 +48,10 @@ class BlockStream {
   // time. An error ends the stream.
   Result<std::optional<Block>> next();
   Call next_async(Callback<std::optional<Block>> done);
+  // Returns the next block if it came along with an earlier one, and never waits. Nothing means
+  // only that `next_async` has to be called. That is a trip to the client's thread, which takes
+  // longer than a small block takes to arrive. `next` tries this by itself.
+  std::optional<Block> next_if_ready();
 
  private:
   std::shared_ptr<Impl> impl_;

@@ -208,10 +208,13 @@ Call BlockStream::next_async(Callback<std::optional<Block>> done) {
       });
 }
 
+std::optional<Block> BlockStream::next_if_ready() {
+  if (impl_->session->client->is_inherited() || impl_->session->is_closed()) return std::nullopt;
+  return impl_->ready_blocks->take();
+}
+
 Result<std::optional<Block>> BlockStream::next() {
-  if (impl_->session->client->is_inherited()) return inherited_error();
-  if (auto block = impl_->session->is_closed() ? std::nullopt : impl_->ready_blocks->take())
-    return block;
+  if (auto block = next_if_ready()) return block;
   return impl_->session->client->wait<std::optional<Block>>([&](auto done) { next_async(done); });
 }
 
