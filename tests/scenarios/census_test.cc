@@ -147,7 +147,7 @@ TEST_F(Census, ListsASessionWhoseRecoveriesItCannotFollow) {
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0"));
 }
 
-// An older version of block 0 must not show beside the later block 2.
+// Block 0 was overwritten in that extent, and its first version has been freed.
 TEST_F(Census, EndsASessionBeforeAnExtentThatWasLostAndNotDropped) {
   ASSERT_TRUE(a.append("a1").ok());
   const std::vector<Node*> first = s.holders();
@@ -163,7 +163,7 @@ TEST_F(Census, EndsASessionBeforeAnExtentThatWasLostAndNotDropped) {
   }
   for (Node* node : second) node->crash(), node->wipe();
   EXPECT_THAT(restore_etcd(s, backup).cut_short, ElementsAre(kName));
-  EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "a1"));
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("<lost>", "a1"));
 }
 
 TEST_F(Census, WaitsForANodeThatStartsMuchLaterWhichThenGetsReady) {
