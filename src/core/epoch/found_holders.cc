@@ -36,7 +36,7 @@ void widen_to(wire::Extent& extent, int slot) {
 }
 
 void add_former(wire::Slot& slot, uint64_t node) {
-  if (slot.former_size() < kMaxFormer) slot.add_former(node);
+  slot.former_size() < kMaxFormer ? slot.add_former(node) : slot.set_has_more_former(true);
 }
 
 // Names an extent's nodes anew, so that no two slots claim one rack.
@@ -65,6 +65,7 @@ class Naming {
     if (is_vacant(slot) && !is_vacant(old))
       *slot.mutable_holder() =
           takes_rack(index, old.holder()) ? old.holder() : unknown_holder(index);
+    if (old.has_more_former()) slot.set_has_more_former(true);
     std::vector<uint64_t> earlier;
     for (const wire::Holder* named : named_in(old)) {
       if (!is_unknown(*named)) earlier.push_back(named->node());
