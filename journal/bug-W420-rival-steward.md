@@ -56,3 +56,4 @@ None of this applies to a session without a window.
 
 `RivalSteward`, and `HolderTest.NoticesForTheLatestManifestAddUpAndOutlastARestart`. Four planted bugs cover the check of the length, the swap's revision, and the verdict's two uses of a notice.
 A test in which all other nodes restart without etcd got *not protected*, as it should. It went with the cure of L461, since such nodes no longer vote, and the truncation itself fails.
+The planted bugs showed that the original test passes even if the verdict ignores notices, because the voters' manifest reaches the steward first. So another test holds that back.

@@ -27,13 +27,13 @@ plant(AnyVerdictOnTheWindowWillDo IsNotAnsweredWithTheVerdictOnAnEarlierOne core
   [[verdict_ && verdict_->end >= end]] [[verdict_ && (verdict_->end >= end || true)]])
 plant(ATrimIgnoresATruncation IsGivenUpIfTheSessionHasBecomeShorter core/repair/rebuild/notices.cc
   [[found->mark.blocks() >= blocks]] [[(found->mark.blocks() >= blocks || true)]])
-plant(AClearanceIgnoresATruncation IsRefusedIfTheSessionBecameShorterBeforeItsNotice core/repair/rebuild/clearance.cc
+plant(AClearanceIgnoresATruncation AClearanceIsRefusedIfTheSessionBecameShorterBeforeItsNotice core/repair/rebuild/clearance.cc
   [[notice(), blocks_.size()]] [[notice(), 0]])
-plant(AVerdictIgnoresNewNotices CallsNoWindowProtectedOnHoldersThatAreLeaving core/repair/steward/window_watch.cc
+plant(AVerdictIgnoresNewNotices NorIfItHearsOfTheMovesOnlyOnceThoseHaveTheParity core/repair/steward/window_watch.cc
   [[!add_notice(notice_, notice)]] [[!add_notice(notice_, notice) || true]])
 plant(ASwapOutlastsItsNotice ASwapDoesNotOutlastTheManifestOfItsNotice core/repair/rebuild/manifest_changes.cc
   [[if (clearance.only_at)]] [[if (false)]])
-plant(ANodeUnderNoticeCounts CallsNoWindowProtectedOnHoldersThatAreLeaving core/repair/plan/repair_plan.cc
+plant(ANodeUnderNoticeCounts NorIfItHearsOfTheMovesOnlyOnceThoseHaveTheParity core/repair/plan/repair_plan.cc
   [[SlotMask(scan.notice.retired())]] [[SlotMask()]])
 plant(HalfIsAMajority campaign core/paxos/rounds.cc
   [[++granted_ == needed_]] [[++granted_ == needed_ - 1]])

@@ -40,8 +40,7 @@ class RivalSteward : public RepairTest {
 
   // The steward is paused, so it is not told that another node begins the moves. When it is back,
   // the swap that ends them is still on its way to etcd.
-  void truncate_beside_a_late_swap(
-      bool reaches_etcd, const std::function<void()>& meanwhile = [] {}) {
+  GatePtr delay_a_rivals_swap(bool reaches_etcd, const std::function<void()>& meanwhile) {
     Node& first = steward("s");
     steer([](wire::Steer& s) { s.set_paused(true); });  // So that all moves begin together.
     for_spare_nodes([](wire::Steer& s, const Node& node) { s.set_drain(node.name()); });
@@ -49,8 +48,8 @@ class RivalSteward : public RepairTest {
         [](const Packet& packet) { return packet.request && packet.request->list().verify(); });
     first.process().pause();
     steer([](wire::Steer& s) { s.set_paused(false); });
-    ASSERT_TRUE(within(1min, [&] { return moves() > 0; }));
-    ASSERT_EQ(moves(), std::ssize(old) - kFirstSpareSlot);
+    EXPECT_TRUE(within(1min, [&] { return moves() > 0; }));
+    EXPECT_EQ(moves(), std::ssize(old) - kFirstSpareSlot);
 
     std::vector<Host*> delayed;
     for (Node& node : cluster().nodes()) {
@@ -62,6 +61,12 @@ class RivalSteward : public RepairTest {
     meanwhile();
     first.process().resume();
     run_for(1s);
+    return slow_etcd;
+  }
+
+  void truncate_beside_a_late_swap(
+      bool reaches_etcd, const std::function<void()>& meanwhile = [] {}) {
+    GatePtr slow_etcd = delay_a_rivals_swap(reaches_etcd, meanwhile);
     ASSERT_EQ(*truncation(*owner, 4), "protected");
 
     GatePtr no_repair = hold(requests(Request::kRestore));
@@ -78,7 +83,8 @@ class RivalSteward : public RepairTest {
     steer([](wire::Steer& s) { s.set_paused(true); });
     for_spare_nodes([](wire::Steer& s, const Node& node) { s.set_drain(node.name()); });
     GatePtr gate = hold([this](const Packet& packet) {
-      const bool is_notice = packet.request && packet.request->peek().notice().retired() != 0;
+      const bool is_notice =
+          packet.request && !packet.reply && packet.request->peek().notice().retired() != 0;
       has_sent_a_notice |= is_notice;
       return is_notice;
     });
@@ -108,6 +114,25 @@ TEST_F(RivalSteward, NorIfTheyRestartMeanwhile) {
       old[slot]->start();
     }
   });
+}
+
+// In the tests above, the voters tell the steward of the moves before it adds any parity.
+TEST_F(RivalSteward, NorIfItHearsOfTheMovesOnlyOnceThoseHaveTheParity) {
+  Node& first = steward("s");
+  GatePtr notices;
+  GatePtr slow_etcd = delay_a_rivals_swap(/*reaches_etcd=*/false, [&] {
+    notices = hold(from(first.host()) & requests(Request::kPeek) &
+                   [](const Packet& sent) { return sent.request->peek().has_notice(); });
+  });
+  const Future<std::string> outcome = truncation(*owner, 4);
+  ASSERT_TRUE(within(6s, [&] { return racks_of_the_window() == 12; }));
+  GatePtr no_repair = hold(requests(Request::kRestore));
+  notices.reset();
+  EXPECT_EQ(*outcome, "unprotected");
+
+  slow_etcd.reset();
+  no_repair.reset();
+  EXPECT_TRUE(within(1min, [&] { return moves() == 0 && racks_of_the_window() == 12; }));
 }
 
 TEST_F(RivalSteward, ASwapDoesNotOutlastTheManifestOfItsNotice) {
