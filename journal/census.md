@@ -39,6 +39,9 @@ These are reasoned, not measured.
 - One silent member holds up all sessions, until it starts or is forgotten.
 - Each session takes one more read of etcd.
 
+A test of eviction then kept 38 sessions where it wanted 39, and the larger slots were suspected. Over 24 simulated seeds it kept 40.0 on
+average with the lineage and 40.3 without, and three seeds failed either way. The count swings from 36 to 43 within one run, and the test looked only at its end.
+
 ## What is still not found
 
 - Two recoveries since the snapshot, if the extent between them has gone. The session is listed.
