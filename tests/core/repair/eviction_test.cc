@@ -77,13 +77,21 @@ class Eviction : public RepairTest {
 TEST_F(Eviction, AClusterThatIsOfferedThreeTimesItsMemoryKeepsTheNewestAndAllThatAreNotEvictable) {
   start({.racks = 18, .arena_bytes = 512 * kKiB});
   store("kept", {}).close();
-  offer(3 * sessions_that_fit(), 1s);
+  offer(2 * sessions_that_fit(), 1s);
+  // Sessions are evicted several at a time, so no one moment shows how full the cluster is kept.
+  double mean_left = 0;
+  for (int i = 0; i < sessions_that_fit(); ++i) {
+    offer(1, 1s);
+    const auto now =
+        std::count_if(created_.begin() + 1, created_.end(), [&](auto& s) { return exists(s); });
+    mean_left += static_cast<double>(now) / sessions_that_fit();
+  }
 
   expect_intact("kept");
   const auto first_left =
       std::find_if(created_.begin() + 1, created_.end(), [&](auto& s) { return exists(s); });
   const auto left = std::count_if(first_left, created_.end(), [&](auto& s) { return exists(s); });
-  EXPECT_GT(left, sessions_that_fit() * 2 / 3);
+  EXPECT_GE(mean_left, sessions_that_fit() * 2 / 3 + 1);
   // A node knows only the sessions that it holds, which are most but not all.
   EXPECT_LE(created_.end() - first_left, left + 3);
   EXPECT_EQ(count("eviction.sessions"), created_.size() - 1 - left);
