@@ -19,6 +19,18 @@ had failed, each on one unsteady test.
 - **`tools/repeat`** runs copies of a test beside busy loops. With room in its captures, `DscpOnTheWire` passed 40 runs of 40 that way on four
   cores. It had failed 70 of 3,000, so that sample is small.
 
+## What it takes
+
+Each was measured once, from a clean clone of `b7b346bf`, and passed.
+
+| Run | Minutes |
+|---|--:|
+| `.ci/run` on 32 cores, as the project's CI | 11.5 |
+| The same with an empty compiler's cache and no package of the last release, beside five other checkouts' builds and tests | 29.5 |
+| `make test` on two cores, already built | 18.6 |
+
+The cold run used 29,900 seconds of processor time, which is 15.6 minutes of 32 cores.
+
 ## What lost
 
 Precompiled headers, with the standard library, protobuf, spdlog and GoogleMock in one header. These are seconds for one file, measured
