@@ -4,7 +4,7 @@ find_library(JEMALLOC_LIBRARY jemalloc)
 
 # Virtual time, the network and processes, which tests/fleet checks by themselves.
 set(world connections.cc cpu.cc engine.cc network.cc process.cc slow_start.cc)
-add_library(fleet_world STATIC ${world})
+add_library(fleet_world STATIC ${world} ${PROJECT_SOURCE_DIR}/src/io/net/scheduler.cc)
 target_include_directories(fleet_world PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(fleet_world PUBLIC sk_wire Threads::Threads)
 

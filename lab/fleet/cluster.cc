@@ -50,6 +50,7 @@ Costs parse_costs(const boost::json::object& given) {
       {"latency", &parsed.latency},
       {"cores_per_machine", &parsed.cores_per_machine},
       {"racks_per_machine", &parsed.racks_per_machine},
+      {"node_weight", &parsed.node_weight},
       {"threads", &parsed.threads},
       {"per_wake_up", &parsed.per_wake_up},
       {"longest_stall", &parsed.longest_stall},
@@ -80,7 +81,7 @@ Costs parse_costs(const boost::json::object& given) {
     std::visit(set, field->second);
   }
   if (parsed.latency <= 0s || parsed.latency > kLatencyInPreload || parsed.threads == 0 ||
-      parsed.racks_per_machine == 0) {
+      parsed.racks_per_machine == 0 || parsed.node_weight == 0) {
     throw std::runtime_error(
         "the costs need a latency of up to 3 ms, a client thread, and a rack on each machine");
   }

@@ -16,6 +16,8 @@ struct Costs {
   uint32_t racks_per_machine = 1;
   // The threads over which a process may spread its work on bytes.
   uint32_t threads = 4;
+  // Of a node's threads against those of `busy`. This is nice -10, and 1 is no preference.
+  uint32_t node_weight = 9;
 
   // CPU time with TLS, including the kernel's. Each end of a message or a connection pays its own.
   Duration per_wake_up = 15us;  // For a thread that was idle: the switch, and its cold caches.

@@ -14,20 +14,14 @@ void Cpu::charge(Time now, Duration serial, Duration on_bytes) {
   if (serial + on_bytes == Duration{}) return;
   measure_load(now);
   const Duration used_before = std::exchange(used_, used_ + serial + on_bytes);
-  const int64_t slices_ended = used_ / kSchedulerSlice - used_before / kSchedulerSlice;
+  const Duration slice = weight_ * kSchedulerSlice;
+  const int64_t slices_ended = used_ / slice - used_before / slice;
   const Time from = std::max(busy_until_, now);
   for (uint32_t worker = 1; worker < threads_; ++worker) take_a_core(from, on_bytes / threads_);
   busy_until_ = take_a_core(from, serial + on_bytes / threads_) +
                 slices_ended * host_.spinning_threads_per_core * kSchedulerSlice;
-  turns_ += from == now ? 1 : 0;
-  waited_ += busy_until_ - from - serial - on_bytes / threads_;
-}
-
-bool Cpu::is_machine_busy(Time now) {
-  if (now < next_look_) return is_machine_busy_;
-  next_look_ = now + net::kCoreWaitsPeriod;
-  return is_machine_busy_ =
-             std::exchange(waited_, {}) > std::exchange(turns_, 0) * net::kLongestWakeUp;
+  waits_.turns += from == now ? 1 : 0;
+  waits_.waited += busy_until_ - from - serial - on_bytes / threads_;
 }
 
 void Cpu::wake_up(Time now, Random& random) {
@@ -55,17 +49,6 @@ Time Cpu::take_a_core(Time from, Duration work) {
     return std::pair(std::max(free_at, from), from - free_at);
   });
   return core = std::max(core, from) + work;
-}
-
-void IdleShare::on_waiting(Time now) { starved_at_ = std::max(starved_at_, now + net::kIdleBurst); }
-
-void IdleShare::on_task(Time began, Time ended, bool is_machine_busy) {
-  const Duration took = std::min(ended - began, net::kLongestIdleCharge);
-  starved_at_ = ended + (net::kIdleLeastOneIn - 1) * took;
-  paid_until_ =
-      std::max(paid_until_, began) +
-      (is_machine_busy ? took * net::kIdleLeastOneIn : took * 100 / net::kIdleMostPercent);
-  if (paid_until_ - ended > net::kIdleBurst) rests_until_ = paid_until_;
 }
 
 }  // namespace shardkeep::fleet

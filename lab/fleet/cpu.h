@@ -2,22 +2,23 @@
 // been charged for.
 #pragma once
 
+#include "io/net/scheduler.h"
 #include "lab/fleet/network.h"
 
 namespace shardkeep::fleet {
 
 class Cpu {
  public:
-  // `most_threads` includes the event loop's own.
-  Cpu(Host& host, uint32_t most_threads) : host_(host), most_threads_(most_threads) {}
+  // `most_threads` includes the event loop's own. A spinning thread has the weight 1.
+  Cpu(Host& host, uint32_t most_threads, uint32_t weight)
+      : host_(host), most_threads_(most_threads), weight_(weight) {}
 
   // `on_bytes` is the part that worker threads can share, as in src/io/net/worker_pool.h.
   void charge(Time now, Duration serial, Duration on_bytes);
 
   void wake_up(Time now, Random& random);
 
-  bool is_machine_busy(Time now);  // By the rule of src/io/net/idle_queue.h.
-
+  net::CoreWaits waits() const { return waits_; }
   Time busy_until() const { return busy_until_; }
   Duration used() const { return used_; }
 
@@ -29,28 +30,11 @@ class Cpu {
   Duration used_{};
   Host& host_;
   const uint32_t most_threads_;
+  const uint32_t weight_;
   uint32_t threads_ = 1;
   Time measured_at_{};
   Duration used_when_measured_{};
-  int64_t turns_ = 0;  // On a core, since it last judged whether the machine is busy.
-  Duration waited_{};
-  Time next_look_{};
-  bool is_machine_busy_ = false;
-};
-
-// How much of a thread its idle work has had, by the rules of src/io/net/idle_queue.h.
-class IdleShare {
- public:
-  void on_waiting(Time now);  // For the first of the tasks that wait.
-  void on_task(Time began, Time ended, bool is_machine_busy);
-
-  Time rests_until() const { return rests_until_; }
-  bool is_starved(Time now) const { return now >= starved_at_; }
-
- private:
-  Time rests_until_{};
-  Time starved_at_{};
-  Time paid_until_{};
+  net::CoreWaits waits_;
 };
 
 }  // namespace shardkeep::fleet

@@ -17,9 +17,9 @@ Node::Node(Network& network, Host& host, Etcd& etcd, NodeIdentity identity, Serv
 
 void Node::start() {
   if (server_) return;
-  Process& process =
-      processes_.emplace_back(network_, host_, mix(raw(identity_.node), processes_.size()),
-                              Process::Limits{net::kMaxConnectionsOfNode, costs.threads});
+  Process& process = processes_.emplace_back(
+      network_, host_, mix(raw(identity_.node), processes_.size()),
+      Process::Limits{net::kMaxConnectionsOfNode, costs.threads, costs.node_weight});
   connections_ = etcd_.connect(process);
   const bool kept = witness_.begin(0, process.runtime().random.id<Incarnation>());
   process.runtime().counters.add(kept ? "server.kept_incarnations" : "server.new_incarnations");

@@ -12,6 +12,11 @@ Duration cost_of(size_t header_bytes) {
   return costs.per_message + nanoseconds_for(header_bytes, costs.ns_per_header_byte);
 }
 
+std::optional<net::Rank> rank_of_connection(TrafficClass traffic) {
+  if (traffic != TrafficClass::kBackground) return {};
+  return net::rank_of_idle_work({});
+}
+
 // A message's header. Most are short, and then need no memory of their own.
 using Header = boost::container::small_vector<uint8_t, 64>;
 
@@ -181,7 +186,7 @@ Process::Process(Network& network, Host& host, uint64_t seed, Limits limits)
     : shard_(host.shard()),
       network_(network),
       host_(host),
-      cpu_(host, limits.threads),
+      cpu_(host, limits.threads, limits.weight),
       connections_(limits.connections),
       slow_start_(network, host),
       random_(seed),
@@ -193,18 +198,19 @@ void Process::serve(Service& service) {
 }
 
 Pending Process::after(Duration delay, std::function<void()> fire) {
-  return set_timer(delay, false, std::move(fire));
+  return set_timer(delay, {}, std::move(fire));
 }
 
 Pending Process::when_idle(std::function<void()> fire) {
-  return set_timer({}, true, std::move(fire));
+  return set_timer({}, net::rank_of_idle_work({}), std::move(fire));
 }
 
-Pending Process::set_timer(Duration delay, bool is_idle_work, std::function<void()> fire) {
+Pending Process::set_timer(Duration delay, std::optional<net::Rank> rank,
+                           std::function<void()> fire) {
   auto timer = std::make_unique<Timer>();
   timer->fire = std::move(fire);
   auto event = std::make_unique<TimerEvent>(*this, *timer);
-  event->is_idle_work = is_idle_work;
+  event->rank = rank;
   shard_.at(now() + std::max(delay, Duration{}), std::move(event));
   return timer;
 }
@@ -238,7 +244,8 @@ Pending Process::call(const Address& to, const wire::Request& request, CallBuffe
   choose_connection(*call, message, class_of(request.priority()), bytes);
   const TrafficClass traffic = message.traffic;
   message.queue = queue_for(outbound_class(traffic));
-  message.is_idle_work = traffic == TrafficClass::kBackground;
+  message.rank = net::rank_of(request, {});
+  if (!message.rank) message.rank = rank_of_connection(traffic);
   if (bytes == 0 || callee == &host_) {
     send_request(std::move(owned));
     return call;
@@ -340,7 +347,7 @@ void Process::on_request(Message& message) {
     answer.request_arrived = arrived - (bytes.size() == 0 ? ahead_time : Duration{});
     answer.sent = std::max(now(), cpu_.busy_until());
     answer.queue = queue_for(traffic);
-    answer.is_idle_work = traffic == TrafficClass::kBackground;
+    answer.rank = rank_of_connection(traffic);
     serialize(reply, answer.header);
     answer.payload_bytes = bytes.size();
     send(std::move(owned), callers_host, answer.header.size(), bytes.size(), ahead_bytes);
@@ -371,40 +378,48 @@ void Process::on_reply(Message& message) {
 
 void Process::take(std::unique_ptr<Task> task) {
   if (!alive_) return;
-  const bool is_free = !paused_ && cpu_.busy_until() <= now() && tasks_.empty();
-  const bool must_wait =
-      task->is_idle_work && (!idle_tasks_.empty() || idle_share_.rests_until() > now());
-  if (is_free && !must_wait) return run(*task);
-  if (task->is_idle_work && idle_tasks_.empty()) idle_share_.on_waiting(now());
-  (task->is_idle_work ? idle_tasks_ : tasks_).push_back(std::move(task));
+  if (task->rank) {
+    const net::Rank rank{task->rank->level, task->rank->due + now().time_since_epoch()};
+    const auto place = ranked_tasks_.insert(ranked_tasks_.end(), {std::move(task)});
+    place->turn = scheduler_.push(rank, [this, place] {
+      const std::unique_ptr<Task> due = std::move(place->task);
+      ranked_tasks_.erase(place);
+      run(*due);
+    });
+  } else {
+    tasks_.push_back(std::move(task));
+  }
+  if (!paused_ && cpu_.busy_until() <= now()) run_next();
   wake_when_free();
 }
 
 void Process::run(Task& task) {
   uncharged_cpu = {};
-  if (cpu_.busy_until() < now()) cpu_.wake_up(now(), random_);
-  const Time began = std::max(now(), cpu_.busy_until());
   task.run();
   charge({});
-  if (task.is_idle_work)
-    idle_share_.on_task(began, std::max(began, cpu_.busy_until()), is_machine_busy());
 }
 
 void Process::charge(Duration serial, Duration on_bytes) {
   cpu_.charge(now(), serial, on_bytes + std::exchange(uncharged_cpu, {}));
 }
 
-Process::Tasks* Process::next_tasks() {
-  if (idle_tasks_.empty() || idle_share_.rests_until() > now()) {
-    return tasks_.empty() ? nullptr : &tasks_;
+// As EventLoop::run_one does. Returns false if nothing is ready.
+bool Process::run_next() {
+  if (tasks_.empty() && scheduler_.ready_at() > free_at()) return false;
+  if (cpu_.busy_until() < now()) cpu_.wake_up(now(), random_);
+  if (tasks_.empty() || scheduler_.owed_at() <= free_at()) {
+    scheduler_.take_turn();
+    return true;
   }
-  return tasks_.empty() || idle_share_.is_starved(now()) ? &idle_tasks_ : &tasks_;
+  const std::unique_ptr<Task> task = std::move(tasks_.front());
+  tasks_.pop_front();
+  run(*task);
+  return true;
 }
 
 void Process::wake_when_free() {
-  if (paused_ || (tasks_.empty() && idle_tasks_.empty())) return;
-  const Time due =
-      std::max({now(), cpu_.busy_until(), tasks_.empty() ? idle_share_.rests_until() : now()});
+  if (paused_) return;
+  const Time due = std::max(free_at(), tasks_.empty() ? scheduler_.ready_at() : now());
   if (due >= wake_at_) return;
   wake_at_ = due;
   shard_.at(due, std::make_unique<Wake>(*this));
@@ -415,11 +430,7 @@ void Process::wake() {
   constexpr Duration kBatch = 30us;
   if (now() != wake_at_) return;  // An earlier one has taken its place.
   while (!paused_ && cpu_.busy_until() <= now() + kBatch) {
-    Tasks* const tasks = next_tasks();
-    if (!tasks) break;
-    const std::unique_ptr<Task> task = std::move(tasks->front());
-    tasks->pop_front();
-    run(*task);
+    if (!run_next()) break;
   }
   wake_at_ = Time::max();
   wake_when_free();
@@ -433,7 +444,7 @@ void Process::set_paused(bool paused) {
 void Process::kill() {
   alive_ = false;
   tasks_.clear();
-  idle_tasks_.clear();
+  ranked_tasks_.clear();
   if (host_.node == this) host_.node = nullptr;
 }
 

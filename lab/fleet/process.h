@@ -4,6 +4,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <vector>
 
 #include "lab/fleet/connections.h"
@@ -19,7 +20,8 @@ class Task : public Packet {
  public:
   virtual void run() = 0;
 
-  bool is_idle_work = false;  // It gives way to other tasks, as in src/io/net/idle_queue.h.
+  // Its place in the scheduler if it arrived at time zero. Without one, it runs as it arrives.
+  std::optional<net::Rank> rank;
 };
 
 // A call that a process has made, and whose answer it may still want.
@@ -33,6 +35,7 @@ class Process final : public Clock, public Transport {
   struct Limits {
     size_t connections = SIZE_MAX;  // Outgoing ones.
     uint32_t threads = 1;
+    uint32_t weight = 1;
   };
 
   Process(Network& network, Host& host, uint64_t seed, Limits limits);
@@ -45,7 +48,7 @@ class Process final : public Clock, public Transport {
   Duration wall_time() const override { return now().time_since_epoch(); }
   Pending after(Duration delay, std::function<void()> fire) override;
   Pending when_idle(std::function<void()> fire) override;
-  bool is_machine_busy() override { return cpu_.is_machine_busy(now()); }
+  bool is_machine_busy() override { return scheduler_.is_machine_busy(); }
   // A timer that only the death of the process cancels.
   void at(Time time, std::function<void()> task);
   Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
@@ -80,11 +83,15 @@ class Process final : public Clock, public Transport {
     uint32_t use = 0;
   };
 
-  using Tasks = std::deque<std::unique_ptr<Task>>;
+  struct RankedTask {
+    std::unique_ptr<Task> task;
+    Pending turn;
+  };
 
-  Pending set_timer(Duration delay, bool is_idle_work, std::function<void()> fire);
+  Pending set_timer(Duration delay, std::optional<net::Rank> rank, std::function<void()> fire);
   void run(Task& task);
-  Tasks* next_tasks();
+  Time free_at() const { return std::max(now(), cpu_.busy_until()); }
+  bool run_next();
   void wake_when_free();
   void wake();
   void charge(Duration serial, Duration on_bytes = {});
@@ -103,9 +110,9 @@ class Process final : public Clock, public Transport {
   bool paused_ = false;
   Time wake_at_ = Time::max();
   Cpu cpu_;
-  IdleShare idle_share_;
-  Tasks tasks_;
-  Tasks idle_tasks_;
+  net::Scheduler scheduler_{[this] { return free_at(); }, [this] { return cpu_.waits(); }};
+  std::deque<std::unique_ptr<Task>> tasks_;
+  std::list<RankedTask> ranked_tasks_;
   std::vector<CallPlace> calls_;
   std::vector<uint32_t> free_places_;
   Connections connections_;

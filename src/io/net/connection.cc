@@ -81,9 +81,12 @@ void Connection::run_when_idle(void (Connection::*step)()) {
 void Connection::on_readable() {
   read_deferred_ = transfer_ != nullptr;
   if (read_deferred_) return;
-  // What the hooks send meanwhile leaves at once afterwards, without another turn of the loop.
+  send_at_once([this] { read_for_a_turn(); });
+}
+
+void Connection::send_at_once(const std::function<void()>& work) {
   const bool write_is_ours = !std::exchange(write_scheduled_, true);
-  read_for_a_turn();
+  work();
   if (!write_is_ours || closed_) return;
   write_for_a_turn();
 }
@@ -178,6 +181,7 @@ void Connection::write_for_a_turn() {
   write_scheduled_ = has_output();
   if (write_scheduled_) stream_->when_writable(later(&Connection::write_for_a_turn));
   resume_reading();
+  on_written();
 }
 
 // Returns whether the transfer has ended already.

@@ -42,9 +42,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Reading pauses while this is false. It is checked again after each write, and by
   // `resume_reading`.
   virtual bool wants_frames() const { return true; }
+  // Some of the queue may have left.
+  virtual void on_written() {}
 
   // Queues a frame. Frames that are queued in one iteration of the loop are written together.
   SendQueue::Ticket send(wire::Priority priority, Frame frame);
+  // Runs `work`, and writes what that sends without another iteration of the loop.
+  void send_at_once(const std::function<void()>& work);
   // After these, the connection no longer touches that frame's payload, or the memory into which it
   // was reading one.
   void withdraw(SendQueue::Ticket ticket);

@@ -49,6 +49,7 @@ struct EventLoop::Impl {
   Runtime runtime{timers, random, counters, buffers, workers};
   net::RpcClient caller{io, runtime, credentials, options.connections.outgoing, options.dscp};
   net::TurnMeter turns;
+  Pending rest;  // Wakes the loop when the scheduler has a turn again.
 };
 
 EventLoop::EventLoop(Credentials credentials, LoopOptions options)
@@ -58,11 +59,12 @@ EventLoop::~EventLoop() = default;
 Runtime& EventLoop::runtime() { return impl_->runtime; }
 Transport& EventLoop::transport() { return impl_->caller; }
 boost::asio::io_context& EventLoop::io() { return impl_->io; }
+net::Scheduler& EventLoop::scheduler() { return impl_->timers.scheduler(); }
 Duration EventLoop::longest_turn() const { return impl_->turns.longest(); }
 
 Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address, Service& service,
                                                      net::MappedFile mapped) {
-  return net::listen(impl_->io, impl_->runtime, address,
+  return net::listen(impl_->io, impl_->runtime, scheduler(), address,
                      {.service = &service,
                       .mapped = mapped,
                       .limits = impl_->options.connections,
@@ -72,7 +74,7 @@ Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address, Ser
 Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address,
                                                      Authenticator& authenticator) {
   check(impl_->credentials.tls != nullptr, "a door needs TLS");
-  return net::listen(impl_->io, impl_->runtime, address,
+  return net::listen(impl_->io, impl_->runtime, scheduler(), address,
                      {.authenticator = &authenticator,
                       .tls = impl_->credentials.tls.get(),
                       .limits = impl_->options.connections,
@@ -90,11 +92,18 @@ void EventLoop::run() {
 
 bool EventLoop::run_one() {
   boost::asio::io_context& io = impl_->io;
-  net::IdleQueue& idle = impl_->timers.idle();
-  if (!idle.is_ready()) return io.run_one() > 0;
-  if (!idle.is_starved() && io.poll_one() > 0) return true;
+  net::Scheduler& scheduler = impl_->timers.scheduler();
+  const Time ready_at = scheduler.ready_at();
+  if (ready_at == Time::max()) return io.run_one() > 0;
+  const Time now = impl_->timers.now();
+  if (ready_at > now) {
+    Pending& rest = impl_->rest;
+    if (!rest) rest = impl_->timers.after(ready_at - now, [&rest] { rest = nullptr; });
+    return io.run_one() > 0;
+  }
+  if (scheduler.owed_at() > now && io.poll_one() > 0) return true;
   if (io.stopped()) return false;
-  idle.run_one();
+  scheduler.take_turn();
   return true;
 }
 

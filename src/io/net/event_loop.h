@@ -10,6 +10,7 @@
 #include "io/net/connection_limits.h"
 #include "io/net/credentials.h"
 #include "io/net/mapped_file.h"
+#include "io/net/scheduler.h"
 #include "io/net/thread_limits.h"
 #include "shardkeep/result.h"
 #include "wire/transport.h"
@@ -44,6 +45,7 @@ class EventLoop {
   Runtime& runtime();
   Transport& transport();
   boost::asio::io_context& io();
+  net::Scheduler& scheduler();
   // The most processor time that one event has taken in the last minute or two.
   Duration longest_turn() const;
 
@@ -56,7 +58,7 @@ class EventLoop {
 
   void run();  // Runs until `stop`, even if that was called first. It may be called again.
   void stop();
-  // Waits for one event or idle task, and runs it. Returns false once the loop has been stopped.
+  // Waits for one event or turn, and runs it. Returns false once the loop has been stopped.
   bool run_one();
   void post(std::function<void()> work);  // Runs on the loop's thread, in the order of posting.
 

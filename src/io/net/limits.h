@@ -45,21 +45,28 @@ inline constexpr Duration kLoadPeriod = 4ms;
 // Workers end after they have had no job for between one and two of these periods.
 inline constexpr Duration kWorkerIdlePeriod = 1s;
 
-// The shares of an event loop's time for idle tasks, which include the turns of background
-// connections. The least lets repair finish on a node that is saturated with reads. The most keeps
-// repair from using up the thread's share of a busy core, after which the scheduler would make
-// requests wait.
-inline constexpr int kIdleLeastOneIn = 8;
+// A resume's piece is ranked as if it had arrived this much later for each doubling of what its
+// stream has left. So resumes of like size take turns, and a small one passes a large one's queue.
+inline constexpr Duration kHandicapPerDoubling = 4ms;
+// The same for bulk blocks behind critical ones, and for repair behind that of blocks without
+// margin. It is longer than flows let their pieces wait, and far from making a holder seem silent.
+inline constexpr Duration kHandicapOfLowerClass = 100ms;
+// Tasks share a turn until it has lasted this long, so that it can give jobs to several workers.
+inline constexpr Duration kShortestTurn = 100us;
+// Resumes and background work each get at least this share of a thread, so that both finish on a
+// node that is saturated with reads. The most keeps background work from using up the thread's
+// share of a busy core, after which the kernel would make requests wait.
+inline constexpr int kLeastShareOneIn = 8;
 inline constexpr int kIdleMostPercent = 75;
 // Waking a free core takes less than this, even in a virtual machine. If the thread has waited
 // longer for its turns on average, the machine is busy. That is judged this often.
 inline constexpr Duration kLongestWakeUp = 200us;
 inline constexpr Duration kCoreWaitsPeriod = 10ms;
-// How far idle tasks may get ahead of their share, or behind it. A shorter rest would cost more
+// How far tasks may get ahead of their share, or behind it. A shorter rest would cost more
 // than it saves.
-inline constexpr Duration kIdleBurst = 500us;
-// A task counts for no longer than this, so that a pause of the whole process is not multiplied.
-inline constexpr Duration kLongestIdleCharge = 10ms;
+inline constexpr Duration kShareSlack = 500us;
+// A turn counts for no longer than this, so that a pause of the whole process is not multiplied.
+inline constexpr Duration kLongestCharge = 10ms;
 
 // Calls beyond this many on one connection fail with UNREACHABLE.
 inline constexpr size_t kMaxOpenCalls = 65'536;

@@ -26,11 +26,16 @@ uint8_t first_mark(const ServerOptions& options) {
 
 // The server's end of one connection. It stops reading requests while the client does not read its
 // replies.
+//
+// A request that has a rank waits here, unserved, for a turn of the scheduler. The connection asks
+// for a turn only when the last one's replies have left, so they do not pile up ahead of a read.
 class ServerConnection final : public Connection, public boost::intrusive::list_base_hook<> {
  public:
-  ServerConnection(boost::asio::io_context& io, Runtime& runtime, const ServerOptions& options,
-                   std::function<void(ServerConnection&)> on_used, std::function<void()> on_gone)
+  ServerConnection(boost::asio::io_context& io, Runtime& runtime, Scheduler& scheduler,
+                   const ServerOptions& options, std::function<void(ServerConnection&)> on_used,
+                   std::function<void()> on_gone)
       : Connection(io, runtime, FrameKind::kRequest),
+        scheduler_(scheduler),
         own_service_(options.authenticator
                          ? options.authenticator->admit([this] { return peer_is_node(); })
                          : nullptr),
@@ -93,6 +98,11 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
     size_t heap_bytes_;
   };
 
+  struct Waiting {
+    wire::Request request;
+    std::shared_ptr<PendingReply> reply;
+  };
+
   void check_idle_later() {
     idle_check_ = runtime().clock.after(kIdleCheckPeriod, [this] {
       const int timeout = payload_.size() > 0 ? kMaxChecksAtOneFragment : kMaxIdleChecks;
@@ -130,15 +140,51 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
     auto pending_reply =
         std::make_shared<PendingReply>(*this, prefix.call_id, request_.priority(), arrival());
     if (!request_.has_hello()) note_class(class_of(request_.priority()));
-    service_.handle(
-        request_, std::exchange(payload_, {}),
-        [pending_reply = std::move(pending_reply)](const wire::Reply& reply, Bytes payload) {
-          pending_reply->pay(reply, std::move(payload));
-        });
+    const auto rank = rank_of(request_, runtime().clock.now());
+    if (rank && welcome_ && prefix.payload_bytes == 0) {
+      wait_for_turn(*rank, {std::move(request_), std::move(pending_reply)});
+    } else {
+      serve(request_, std::exchange(payload_, {}), std::move(pending_reply));
+    }
     if (inspection_.heap_bytes > kMaxKeptRequestBytes) request_ = wire::Request();
     idle_checks_ = 0;
     welcome_if_known();
     if (welcome_ && !going_away_ && !closed()) on_used_(*this);
+  }
+
+  void serve(const wire::Request& request, Bytes payload, std::shared_ptr<PendingReply> owed) {
+    service_.handle(request, std::move(payload),
+                    [owed = std::move(owed)](const wire::Reply& reply, Bytes bytes) {
+                      owed->pay(reply, std::move(bytes));
+                    });
+  }
+
+  void wait_for_turn(Rank rank, Waiting waiting) {
+    const auto place = waiting_.emplace(rank, std::move(waiting));
+    if (place == waiting_.begin()) turn_ = nullptr;
+    ask_for_turn();
+  }
+
+  void on_written() override { ask_for_turn(); }
+
+  void ask_for_turn() {
+    if (turn_ || waiting_.empty() || closed() || queue().holds(last_piece_)) return;
+    turn_ = scheduler_.push(waiting_.begin()->first, [this] {
+      const auto keep = shared_from_this();
+      turn_ = nullptr;
+      if (!closed()) send_at_once([this] { serve_a_batch(); });
+      ask_for_turn();
+    });
+  }
+
+  // Small pieces share a turn, and so a system call.
+  void serve_a_batch() {
+    const Time ends = runtime().clock.now() + kShortestTurn;
+    const size_t most_bytes = queue().bytes() + kBatchBytes;
+    do {
+      Waiting first = std::move(waiting_.extract(waiting_.begin()).mapped());
+      serve(first.request, {}, std::move(first.reply));
+    } while (!waiting_.empty() && queue().bytes() < most_bytes && runtime().clock.now() < ends);
   }
 
   // A connection is treated as the most urgent class that it has carried. TCP delivers in order, so
@@ -171,9 +217,11 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
     }
     frame->is_stamped = true;
     frame->payload_owner = std::move(payload.owner);
-    send(priority, std::move(*frame));
+    const SendQueue::Ticket ticket = send(priority, std::move(*frame));
+    if (priority >= wire::RESUME_CRITICAL) last_piece_ = ticket;
   }
 
+  Scheduler& scheduler_;
   std::unique_ptr<ConnectionService> own_service_;
   Service& service_;
   std::function<void(ServerConnection&)> on_used_;
@@ -189,15 +237,19 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
   wire::Request request_;
   Bytes payload_;
   size_t pending_replies_ = 0;
-  size_t pending_heap_bytes_ = 0;  // Of the requests that those replies are owed to.
+  size_t pending_heap_bytes_ = 0;         // Of the requests that those replies are owed to.
+  std::multimap<Rank, Waiting> waiting_;  // They count among the replies that are owed.
+  SendQueue::Ticket last_piece_;
+  Pending turn_;
 };
 
 class RpcServer final : public Listening {
  public:
-  RpcServer(boost::asio::io_context& io, Runtime& runtime, Socket socket,
+  RpcServer(boost::asio::io_context& io, Runtime& runtime, Scheduler& scheduler, Socket socket,
             const ServerOptions& options)
       : io_(io),
         runtime_(runtime),
+        scheduler_(scheduler),
         socket_(std::move(socket)),
         port_(local_port(socket_)),
         options_(options) {
@@ -240,7 +292,7 @@ class RpcServer final : public Listening {
   void admit(int descriptor) {
     const uint64_t number = ++last_number_;
     auto connection = std::make_shared<ServerConnection>(
-        io_, runtime_, options_, [this](ServerConnection& used) { on_used(used); },
+        io_, runtime_, scheduler_, options_, [this](ServerConnection& used) { on_used(used); },
         [this, number] { forget(number); });
     auto stream = make_tcp_stream(Socket(io_, descriptor), options_.mapped);
     if (options_.tls)
@@ -266,6 +318,7 @@ class RpcServer final : public Listening {
 
   boost::asio::io_context& io_;
   Runtime& runtime_;
+  Scheduler& scheduler_;
   Socket socket_;
   uint16_t port_;
   ServerOptions options_;
@@ -281,7 +334,8 @@ class RpcServer final : public Listening {
 }  // namespace
 
 Result<std::unique_ptr<Listening>> listen(boost::asio::io_context& io, Runtime& runtime,
-                                          const Address& address, const ServerOptions& options) {
+                                          Scheduler& scheduler, const Address& address,
+                                          const ServerOptions& options) {
   const auto cannot = [&](ErrorCode code, const std::string& why) {
     return Error{code, fmt::format("cannot listen at {}: {}", address, why)};
   };
@@ -308,7 +362,7 @@ Result<std::unique_ptr<Listening>> listen(boost::asio::io_context& io, Runtime& 
   auto socket = start_listening(io, *found.begin(), first_mark(options));
   if (!socket) return cannot(socket.error().code, socket.error().message);
   return std::unique_ptr<Listening>(
-      std::make_unique<RpcServer>(io, runtime, std::move(*socket), options));
+      std::make_unique<RpcServer>(io, runtime, scheduler, std::move(*socket), options));
 }
 
 }  // namespace shardkeep::net

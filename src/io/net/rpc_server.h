@@ -4,6 +4,7 @@
 #include <boost/asio/io_context.hpp>
 
 #include "io/net/event_loop.h"
+#include "io/net/scheduler.h"
 
 namespace shardkeep::net {
 
@@ -21,6 +22,7 @@ struct ServerOptions {
 
 // Serves at `address` until the result is destroyed.
 Result<std::unique_ptr<Listening>> listen(boost::asio::io_context& io, Runtime& runtime,
-                                          const Address& address, const ServerOptions& options);
+                                          Scheduler& scheduler, const Address& address,
+                                          const ServerOptions& options);
 
 }  // namespace shardkeep::net

@@ -32,6 +32,10 @@ class SendQueue {
 
   // Whether the latest `next_batch` may refer to the frame.
   bool is_batched(Ticket ticket) const;
+  // Whether any of the frame has yet to be written.
+  bool holds(Ticket ticket) const {
+    return lanes_[ticket.lane].frames.contains(ticket.number) || is_batched(ticket);
+  }
 
   // `next_batch` returns what to write next, and `advance` reports how much of it was written.
   Pieces next_batch();

@@ -2,10 +2,19 @@
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
+#include <fstream>
 
 #include "io/net/limits.h"
 
 namespace shardkeep::net {
+
+CoreWaits read_core_waits() {
+  int64_t ran_ns = 0;
+  int64_t waited_ns = 0;
+  int64_t turns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> ran_ns >> waited_ns >> turns;
+  return {turns, std::chrono::nanoseconds(waited_ns)};
+}
 
 class Timers::Timer final : public Operation {
  public:

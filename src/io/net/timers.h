@@ -6,9 +6,12 @@
 #include <map>
 
 #include "base/runtime.h"
-#include "io/net/idle_queue.h"
+#include "io/net/scheduler.h"
 
 namespace shardkeep::net {
+
+// Those of the calling thread, or zeros if the kernel does not say.
+CoreWaits read_core_waits();
 
 // Runs any number of timers on one system alarm. Most timers are cancelled before they fire, so
 // only setting the earliest one makes a system call. In exchange, the alarm may go off with nothing
@@ -22,11 +25,13 @@ class Timers final : public Clock {
     return std::chrono::system_clock::now().time_since_epoch();
   }
   Pending after(Duration delay, std::function<void()> fire) override;
-  Pending when_idle(std::function<void()> fire) override { return idle_.push(std::move(fire)); }
-  bool is_machine_busy() override { return idle_.is_machine_busy(now()); }
+  Pending when_idle(std::function<void()> fire) override {
+    return scheduler_.push(rank_of_idle_work(now()), std::move(fire));
+  }
+  bool is_machine_busy() override { return scheduler_.is_machine_busy(); }
 
-  // The event loop runs these tasks.
-  IdleQueue& idle() { return idle_; }
+  // The event loop takes its turns.
+  Scheduler& scheduler() { return scheduler_; }
 
  private:
   class Timer;
@@ -41,7 +46,7 @@ class Timers final : public Clock {
   Queue queue_;
   Time alarm_at_ = Time::max();
   bool waking_ = false;  // Timers are being fired, and the alarm will be set afterwards.
-  IdleQueue idle_{*this};
+  Scheduler scheduler_{std::chrono::steady_clock::now, read_core_waits};
 };
 
 }  // namespace shardkeep::net

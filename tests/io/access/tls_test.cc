@@ -79,7 +79,7 @@ class TlsTest : public Rig {
   void serve_as(const Authority& authority) {
     secured_ = nullptr;
     tls_ = *Tls::for_node(authority.path);
-    secured_ = *listen(loop.io(), loop.runtime(), "127.0.0.1:0",
+    secured_ = *listen(loop.io(), loop.runtime(), loop.scheduler(), "127.0.0.1:0",
                        {.authenticator = &authenticator_, .tls = tls_.get()});
   }
 
@@ -88,7 +88,7 @@ class TlsTest : public Rig {
   std::shared_ptr<Tls> tls_ = *Tls::for_node(ours_.path);
   EchoAuthenticator authenticator_;
   std::unique_ptr<Listening> secured_ =
-      *listen(loop.io(), loop.runtime(), "127.0.0.1:0",
+      *listen(loop.io(), loop.runtime(), loop.scheduler(), "127.0.0.1:0",
               {.authenticator = &authenticator_, .tls = tls_.get()});
 };
 

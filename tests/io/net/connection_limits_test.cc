@@ -14,8 +14,10 @@ class FewConnections : public Rig {
 
   Address add_server(ConnectionLimits limits = limits_of_node()) {
     const ServerOptions options{.service = &echo, .limits = limits};
-    return at_port(
-        servers_.emplace_back(*listen(loop.io(), loop.runtime(), "127.0.0.1:0", options))->port());
+    return at_port(servers_
+                       .emplace_back(*listen(loop.io(), loop.runtime(), loop.scheduler(),
+                                             "127.0.0.1:0", options))
+                       ->port());
   }
   RpcClient& add_client(size_t max_connections = 1000) {
     return clients_.emplace_back(loop.io(), loop.runtime(), credentials_, max_connections);

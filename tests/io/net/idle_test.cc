@@ -31,8 +31,8 @@ class SlowCaller : public Rig {
   const std::string frame_ = flatten(*make_frame(FrameKind::kRequest, 1, numbered(1), payload_));
   const std::string first_half_ = frame_.substr(0, frame_.size() / 2);
   sim::World world_;
-  std::unique_ptr<Listening> server_ =
-      *listen(loop.io(), world_.spawn("node").runtime(), "127.0.0.1:0", {.service = &echo});
+  std::unique_ptr<Listening> server_ = *listen(loop.io(), world_.spawn("node").runtime(),
+                                               loop.scheduler(), "127.0.0.1:0", {.service = &echo});
   PlainSocket peer_;
 };
 
