@@ -31,7 +31,7 @@ from .errors import LabError
 from .programs import find_programs, find_simulator
 from .report import expectations
 from .rundir import RunDir
-from .scenario import soak
+from .scenario import soak, storms
 
 MISSED, FAILED, INTERRUPTED = 1, 2, 130
 
@@ -75,6 +75,10 @@ def _parser():
     command("run", _run, help, _workload_options, _run_options, _sim_options, _report_options)
     add = command("soak", _soak, "run random faults under load", _run_options, _report_options)
     add("--duration", default="3600s", help="of the timed part (default: an hour)")
+    add("--seed", type=int, help="draws the workload, and runs it")
+    add("--print", action="store_true", help="print the workload instead of running it")
+    help = "run a storm whose links, blocks and sessions are drawn at random"
+    add = command("storm", _storm, help, _run_options, _sim_options, _report_options)
     add("--seed", type=int, help="draws the workload, and runs it")
     add("--print", action="store_true", help="print the workload instead of running it")
     add = command("report", _report, "report on the records of a run", _report_options)
@@ -183,7 +187,14 @@ def _run(arguments):
 
 
 def _soak(arguments):
-    text = soak.draw_workload(arguments.seed, seconds(arguments.duration))
+    return _run_drawn(soak.draw_workload(arguments.seed, seconds(arguments.duration)), arguments)
+
+
+def _storm(arguments: argparse.Namespace) -> int | None:
+    return _run_drawn(storms.draw_workload(arguments.seed), arguments)
+
+
+def _run_drawn(text: str, arguments: argparse.Namespace) -> int | None:
     if arguments.print:
         return print(text, end="")
     return _run_and_report(soak.scenario_of(text), arguments, [])

@@ -83,7 +83,8 @@ Costs parse_costs(const boost::json::object& given) {
   if (parsed.latency <= 0s || parsed.latency > kLatencyInPreload || parsed.threads == 0 ||
       parsed.racks_per_machine == 0 || parsed.node_weight == 0) {
     throw std::runtime_error(
-        "the costs need a latency of up to 3 ms, a client thread, and a rack on each machine");
+        "the costs need a latency of up to 3 ms, a client thread, a weight, and a rack on each "
+        "machine");
   }
   return parsed;
 }

@@ -7,7 +7,7 @@ import pytest
 from drafts import PROJECT, document, event, scenario
 
 from lab.errors import LabError
-from lab.scenario import soak, workload
+from lab.scenario import soak, storms, workload
 from lab.scenario.scenario import Scenario
 from lab.scenario.targets import Observed
 from lab.scenario.units import MiB
@@ -137,3 +137,17 @@ def test_an_hours_soak_can_be_played_and_has_every_kind_of_event(seed):
     steps = drawn.timetable().forecast(Observed())
     assert {fault.kind for step in steps for fault in step.begun} == set(workload.FAULTS)
     assert any(move.zombie and move.by_event for step in steps for move in step.moves)
+
+
+def test_random_storms_can_be_played_and_differ_in_all_that_they_draw():
+    texts = [storms.draw_workload(seed) for seed in range(40)]
+    assert texts[0] == storms.draw_workload(0)
+    for text in texts:
+        steps = soak.scenario_of(text).timetable().forecast(Observed())
+        assert any(move.by_event for step in steps for move in step.moves)
+    drawn = [tomllib.loads(text) for text in texts]
+    for key in ("link", "queue"):
+        assert len({storm["cluster"][key] for storm in drawn}) > 15
+    for key in ("block", "sessions"):
+        assert len({storm["group"][1][key] for storm in drawn}) > 15
+    assert 0 < sum('"busy"' in text for text in texts) < len(texts)
