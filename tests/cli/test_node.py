@@ -1,5 +1,7 @@
 import json
+import os
 import shutil
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -24,6 +26,14 @@ def test_a_second_process_on_the_same_folder_arena_or_port_is_turned_away(shell)
     assert "in use" in shell.run(*changed(node, dir="d", arena="a"), code=6)
     after = shell.status()["nodes"][0]
     assert (after["state"], after["incarnation"]) == ("up", before["incarnation"])
+
+
+def test_a_node_goes_before_other_programs_where_it_may(shell):
+    own = os.getpriority(os.PRIO_PROCESS, 0)
+    allowed = int(subprocess.check_output(["nice", "-n", "-10", "nice"]))
+    node = shell.up_small()["nodes"][0]
+    assert os.getpriority(os.PRIO_PROCESS, node["pid"]) == (own or allowed)
+    assert "--nice" in shell.run("node", "--rack=r", "--dir=d", ANY_ID, "--nice=-21", code=2)
 
 
 def test_an_arena_that_does_not_fit_the_node_is_refused_and_left_untouched(shell):

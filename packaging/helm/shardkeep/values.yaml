@@ -33,9 +33,9 @@ memoryMiB: 1024
 # A pod requests this much on top of the arena. It has no limit, because killing the node would not
 # free the arena.
 overheadMiB: 512
-# A node needs more than one core only while it fills a fast link. It has no limit,
-# because a throttled node delays every read that needs it.
-cpu: "1"
+# The request is the node's weight against the other pods. It needs this much only in a storm, and
+# they get what it leaves. It has no limit, because a throttled node delays every read that needs it.
+cpu: "2"
 
 tls:
   # Required, unless allowInsecure is set. A secret with ca.pem, node.pem, node.key and token.keys.

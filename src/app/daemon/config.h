@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -46,6 +47,7 @@ struct NodeConfig {
   // network where everybody is trusted (journal/security.md).
   bool allow_insecure = false;
   std::string dscp;  // For parse_dscp.
+  std::optional<int> nice;
   std::string log_level = "info";
 
   std::string file;  // Of settings, if there is one.

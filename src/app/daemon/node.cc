@@ -1,10 +1,12 @@
 #include "app/daemon/node.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
+#include <system_error>
 
 #include "app/daemon/arena_file.h"
 #include "app/daemon/etcd_members.h"
@@ -26,6 +28,18 @@ namespace {
 constexpr Duration kStartCheckPeriod = 100ms;
 constexpr int kChecksPerComplaint = 50;
 constexpr Duration kStorageCheckPeriod = 1s;
+// This weighs nine ordinary threads. A node needs its cores only for moments, but every read and
+// resume in the cluster waits for the slowest of its holders (journal/scheduler.md).
+constexpr int kUsualNice = -10;
+
+// Linux keeps the value for each thread, so this comes before any other thread is started.
+void claim_cores(std::optional<int> nice) {
+  if (!nice && getpriority(PRIO_PROCESS, 0) != 0) return;
+  if (setpriority(PRIO_PROCESS, 0, nice.value_or(kUsualNice)) == 0 || !nice) return;
+  throw FatalError(ErrorCode::kInvalid,
+                   fmt::format("--nice {}: {}. It needs CAP_SYS_NICE, or a higher `ulimit -e`",
+                               *nice, std::generic_category().message(errno)));
+}
 
 // The members are declared in the order of their construction, and each needs those above it.
 class Node {
@@ -198,6 +212,7 @@ class Node {
 
 void run_node(const NodeConfig& given) {
   auto config = complete(given);
+  claim_cores(config.nice);
   net::reserve_descriptors(net::limits_of_node());
 
   start_log(config.name, config.rack, config.log_level);
