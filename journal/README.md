@@ -25,6 +25,7 @@ finished experiments that have been removed since.
 
 - [reading](reading.md): small pieces from the quickest holders, and a slow node that says so.
 - [others-latency](others-latency.md): what a failure, a roll and repair cost working sessions, traced call by call.
+- [scheduler](scheduler.md): one order for a node's work across its connections, and its weight on a busy host.
 - [lateness](lateness.md): one verdict, one budget and nothing sent twice, so that overload ends when its cause does.
 - [flow-control](flow-control.md): a fixed number of bytes in the queues, against a delay for each class and a fixed credit.
 - [removals](removals.md): mechanisms for speed, switched off one at a time, and the four that were not missed.
