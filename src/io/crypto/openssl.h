@@ -6,6 +6,7 @@
 #include <openssl/x509v3.h>
 
 #include <memory>
+#include <span>
 #include <string>
 #include <system_error>
 
@@ -34,6 +35,14 @@ struct FreeWith {
 };
 template <typename T, auto Free>
 using Owned = std::unique_ptr<T, FreeWith<T, Free>>;
+
+// Bytes as OpenSSL's functions take them.
+inline unsigned char* octets_of(std::span<std::byte> bytes) {
+  return reinterpret_cast<unsigned char*>(bytes.data());
+}
+inline const unsigned char* octets_of(std::same_as<std::span<const std::byte>> auto bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
 
 // How a certificate's names are matched.
 inline constexpr unsigned kStrictNames =

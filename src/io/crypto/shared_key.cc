@@ -1,68 +1,41 @@
 #include "io/crypto/shared_key.h"
 
-#include <openssl/hmac.h>
-#include <openssl/sha.h>
-#include <openssl/x509v3.h>
+#include <openssl/rand.h>
 
 #include <algorithm>
-#include <array>
-#include <mutex>
-#include <span>
+#include <ctime>
 #include <string_view>
-#include <tuple>
 
-#include "io/crypto/openssl.h"
+#include "base/check.h"
+#include "io/crypto/key_schedule.h"
 
 namespace shardkeep {
 namespace {
 
-using Digest = std::array<unsigned char, SHA256_DIGEST_LENGTH>;
+constexpr std::string_view kSecretLabel = "shardkeep pre-shared key 2";
+constexpr time_t kTicketLifeSeconds = 7200;
+// A ticket travels among the server's encrypted extensions, which its signature covers. So a client
+// has it a round trip sooner than a NewSessionTicket. The number is one of those for private use.
+constexpr unsigned kTicketExtension = 0xff53;
+constexpr size_t kTicketBytes = sizeof(SharedKey::Identity) + kSha256Bytes;
+// The first byte of an identity. A node's is all zeros, and the rest of a ticket's is random.
+constexpr std::byte kTicketMark{1};
 
-constexpr std::string_view kSecretLabel = "shardkeep pre-shared key 1: secret";
-constexpr std::string_view kIdentityLabel = "shardkeep pre-shared key 1: identity";
-constexpr std::string_view kTicketLabel = "shardkeep pre-shared key 1: tickets ";
-// Marks the sessions that are made of the shared key. Those get no tickets, so no ticket has it.
-constexpr std::string_view kNodeMark = "node";
-constexpr std::array<unsigned char, 2> kAes128GcmSha256{0x13, 0x01};
-
-// It belongs to the context, so a session that outlives a reload keeps the one that it began with.
-struct SharedKey {
-  ~SharedKey() { OPENSSL_cleanse(secret.data(), secret.size()); }
-
-  Digest identity{};  // Names the key, and is sent in the clear.
-  Digest secret{};
-  Owned<ASN1_TIME, ASN1_TIME_free> expires;
-};
-
-struct Ticket {
-  std::mutex mutex;
-  Owned<SSL_SESSION, SSL_SESSION_free> session;
-  Owned<ASN1_TIME, ASN1_TIME_free> expires;
-};
-
-template <typename T>
 int index_in_context() {
   static const int index = SSL_CTX_get_ex_new_index(
-      0, nullptr, nullptr, nullptr,
-      [](void*, void* kept, CRYPTO_EX_DATA*, int, long, void*) { delete static_cast<T*>(kept); });
+      0, nullptr, nullptr, nullptr, [](void*, void* kept, CRYPTO_EX_DATA*, int, long, void*) {
+        delete static_cast<Keyring*>(kept);
+      });
   return index;
 }
 
-template <typename T>
-T* kept_for(const SSL* session) {
-  return static_cast<T*>(SSL_CTX_get_ex_data(SSL_get_SSL_CTX(session), index_in_context<T>()));
+int index_in_session() {
+  static const int index = SSL_get_ex_new_index(0, nullptr, nullptr, nullptr, nullptr);
+  return index;
 }
 
-template <typename T>
-void keep_in(SSL_CTX* context, std::unique_ptr<T> kept) {
-  if (SSL_CTX_set_ex_data(context, index_in_context<T>(), kept.get()) == 1) {
-    std::ignore = kept.release();
-  }
-}
-
-const SharedKey* current_key(SSL* session) {
-  const auto* key = kept_for<SharedKey>(session);
-  return key != nullptr && X509_cmp_current_time(key->expires.get()) > 0 ? key : nullptr;
+std::optional<SharedKey>* room_for_a_ticket(const SSL* session) {
+  return static_cast<std::optional<SharedKey>*>(SSL_get_ex_data(session, index_in_session()));
 }
 
 bool expect_name(X509_VERIFY_PARAM* verification, const char* name) {
@@ -70,21 +43,22 @@ bool expect_name(X509_VERIFY_PARAM* verification, const char* name) {
   return X509_VERIFY_PARAM_set1_host(verification, name, 0) == 1;
 }
 
-Owned<ASN1_TIME, ASN1_TIME_free> first_expiry(const STACK_OF(X509) * chain) {
-  const ASN1_TIME* first = nullptr;
+time_t first_expiry(const STACK_OF(X509) * chain) {
+  time_t first = 0;
   for (int i = 0; i < sk_X509_num(chain); ++i) {
-    const ASN1_TIME* end = X509_get0_notAfter(sk_X509_value(chain, i));
-    if (first == nullptr || ASN1_TIME_compare(end, first) < 0) first = end;
+    tm end{};
+    if (ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, i)), &end) != 1) return 0;
+    first = i == 0 ? timegm(&end) : std::min(first, timegm(&end));
   }
-  return Owned<ASN1_TIME, ASN1_TIME_free>(first != nullptr ? ASN1_TIME_dup(first) : nullptr);
+  return first;
 }
 
 // Verifies the context's own certificate as a peer would, and returns when the first certificate
 // of its chain expires.
-Owned<ASN1_TIME, ASN1_TIME_free> trusted_until(SSL_CTX* context, const char* name) {
+time_t trusted_until(SSL_CTX* context, const char* name) {
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(context, &intermediates);
-  Owned<ASN1_TIME, ASN1_TIME_free> first;
+  time_t first = 0;
   for (const char* purpose : {"ssl_client", "ssl_server"}) {
     const Owned<X509_STORE_CTX, X509_STORE_CTX_free> check(X509_STORE_CTX_new());
     if (!check ||
@@ -93,124 +67,115 @@ Owned<ASN1_TIME, ASN1_TIME_free> trusted_until(SSL_CTX* context, const char* nam
         X509_STORE_CTX_set_default(check.get(), purpose) != 1 ||
         !expect_name(X509_STORE_CTX_get0_param(check.get()), name) ||
         X509_verify_cert(check.get()) != 1) {
-      return nullptr;
+      return 0;
     }
     first = first_expiry(X509_STORE_CTX_get0_chain(check.get()));
   }
   return first;
 }
 
-bool derive(const EVP_PKEY* private_key, std::string_view label, Digest& into) {
+// Gives nothing if the key cannot be exported.
+std::optional<TrafficSecret> secret_of(const EVP_PKEY* private_key) {
   unsigned char* encoded = nullptr;
   const int size = i2d_PrivateKey(private_key, &encoded);
-  if (size <= 0) return false;
-  const bool derived = HMAC(EVP_sha256(), label.data(), static_cast<int>(label.size()), encoded,
-                            size, into.data(), nullptr) != nullptr;
+  if (size <= 0) return std::nullopt;
+  const TrafficSecret secret =
+      Hmac().sign(std::as_bytes(std::span(kSecretLabel)), std::as_bytes(std::span(encoded, size)));
   OPENSSL_clear_free(encoded, size);
-  return derived;
-}
-
-// OpenSSL wants a name, a key for the MAC and a key for the cipher, in 80 bytes.
-bool set_ticket_keys(SSL_CTX* context, const EVP_PKEY* private_key) {
-  constexpr long kWantedBytes = 80;
-  std::array<Digest, 3> keys{};
-  bool made = true;
-  for (size_t i = 0; i < keys.size(); ++i) {
-    made = made && derive(private_key, std::string(kTicketLabel) + std::to_string(i), keys[i]);
-  }
-  made = made && SSL_CTX_set_tlsext_ticket_keys(context, keys.data(), kWantedBytes) == 1;
-  OPENSSL_cleanse(keys.data(), sizeof keys);
-  return made;
-}
-
-SSL_SESSION* session_with(const SharedKey& key, SSL* connection) {
-  Owned<SSL_SESSION, SSL_SESSION_free> session(SSL_SESSION_new());
-  const SSL_CIPHER* cipher = SSL_CIPHER_find(connection, kAes128GcmSha256.data());
-  const bool made =
-      session && cipher != nullptr &&
-      SSL_SESSION_set1_master_key(session.get(), key.secret.data(), key.secret.size()) == 1 &&
-      SSL_SESSION_set1_id_context(session.get(), key.identity.data(), key.identity.size()) == 1 &&
-      SSL_SESSION_set1_ticket_appdata(session.get(), kNodeMark.data(), kNodeMark.size()) == 1 &&
-      SSL_SESSION_set_cipher(session.get(), cipher) == 1 &&
-      SSL_SESSION_set_protocol_version(session.get(), TLS1_3_VERSION) == 1;
-  return made ? session.release() : nullptr;
-}
-
-// Both callbacks decline by leaving `session` null.
-int offer(SSL* connection, const EVP_MD* digest, const unsigned char** identity, size_t* size,
-          SSL_SESSION** session) {
-  *session = nullptr;
-  const SharedKey* key = current_key(connection);
-  if (key == nullptr || (digest != nullptr && EVP_MD_is_a(digest, "SHA256") != 1)) return 1;
-  *identity = key->identity.data();
-  *size = key->identity.size();
-  *session = session_with(*key, connection);
-  return 1;
-}
-
-int find(SSL* connection, const unsigned char* identity, size_t size, SSL_SESSION** session) {
-  const SharedKey* key = current_key(connection);
-  const bool is_ours =
-      key != nullptr && std::ranges::equal(key->identity, std::span(identity, size));
-  *session = is_ours ? session_with(*key, connection) : nullptr;
-  return 1;
+  return secret;
 }
 
 }  // namespace
 
-void use_a_shared_key(SSL_CTX* context, const char* name) {
-  auto key = std::make_unique<SharedKey>();
-  key->expires = trusted_until(context, name);
-  const EVP_PKEY* private_key = SSL_CTX_get0_privatekey(context);
-  // A server that verifies peers takes no key unless its context has an id.
-  const bool made =
-      key->expires && derive(private_key, kSecretLabel, key->secret) &&
-      derive(private_key, kIdentityLabel, key->identity) && set_ticket_keys(context, private_key) &&
-      SSL_CTX_set_session_id_context(context, key->identity.data(), key->identity.size()) == 1;
-  if (made) {
-    keep_in(context, std::move(key));
-    SSL_CTX_set_psk_find_session_callback(context, find);
+bool SharedKey::is_of_a_node() const { return identity == Identity{}; }
+
+void Keyring::add_to(SSL_CTX* context, const char* name, const KeyGroup* best_group) {
+  check(SSL_CTX_set_ex_data(context, index_in_context(), new Keyring) == 1,
+        "OpenSSL has memory for a context");
+  Keyring& keys = of(context);
+  keys.suite_ = sk_SSL_CIPHER_value(SSL_CTX_get_ciphers(context), 0);
+  if (best_group == nullptr || keys.suite_ == nullptr ||
+      SSL_CIPHER_get_id(keys.suite_) != TLS1_3_CK_AES_128_GCM_SHA256) {
+    return;
   }
+  keys.best_group_ = best_group;
+  add_the_ticket_extension(context);
+  if (SSL_CTX_get0_certificate(context) == nullptr) return;
+  keys.expires_ = trusted_until(context, name);
+  keys.nodes_secret_ = secret_of(SSL_CTX_get0_privatekey(context));
+  keys.own_ = keys.key_to_accept({}, *best_group);
   ERR_clear_error();
 }
 
-// It looks at the session that was chosen. That `find` was called proves nothing, because a caller
-// may name the shared key and then go on with a ticket.
-bool began_with_the_shared_key(const SSL* session) {
-  void* mark = nullptr;
-  size_t size = 0;
-  return SSL_session_reused(session) == 1 &&
-         SSL_SESSION_get0_ticket_appdata(SSL_get_session(session), &mark, &size) == 1 &&
-         std::string_view(static_cast<const char*>(mark), size) == kNodeMark;
+Keyring& Keyring::of(const SSL_CTX* context) {
+  return *static_cast<Keyring*>(SSL_CTX_get_ex_data(context, index_in_context()));
 }
 
-void make_room_for_a_ticket(SSL_CTX* context) { keep_in(context, std::make_unique<Ticket>()); }
-
-// A ticket never earns another, so a client sees a certificate again when it runs out.
-bool issue_a_ticket(SSL* session) {
-  return SSL_session_reused(session) == 0 && SSL_get0_peer_certificate(session) == nullptr &&
-         current_key(session) != nullptr && SSL_new_session_ticket(session) == 1;
+std::optional<SharedKey> Keyring::key_to_offer() {
+  const std::lock_guard lock(mutex_);
+  return time(nullptr) < expires_ ? own_ : std::nullopt;
 }
 
-// OpenSSL changes a session that it uses, so it gets only copies.
-void keep_the_ticket(SSL* session) {
-  auto* ticket = kept_for<Ticket>(session);
-  if (ticket == nullptr || SSL_SESSION_has_ticket(SSL_get_session(session)) != 1) return;
-  const std::lock_guard lock(ticket->mutex);
-  ticket->session.reset(SSL_SESSION_dup(SSL_get_session(session)));
-  ticket->expires = first_expiry(SSL_get0_verified_chain(session));
+std::optional<SharedKey> Keyring::key_to_accept(const SharedKey::Identity& identity,
+                                                const KeyGroup& group) {
+  const std::lock_guard lock(mutex_);
+  const bool has_group = &group == best_group_ || &group == &kX25519;
+  if (!nodes_secret_ || !has_group || time(nullptr) >= expires_) return std::nullopt;
+  return SharedKey{identity, Hmac().sign(view_of(*nodes_secret_), identity), &group};
 }
 
-void offer_a_key(SSL* session) {
-  SSL_set_psk_use_session_callback(session, offer);
-  auto* ticket = kept_for<Ticket>(session);
-  if (ticket == nullptr) return;
-  const std::lock_guard lock(ticket->mutex);
-  if (!ticket->session || !ticket->expires || X509_cmp_current_time(ticket->expires.get()) <= 0) {
-    return;
-  }
-  const Owned<SSL_SESSION, SSL_SESSION_free> copy(SSL_SESSION_dup(ticket->session.get()));
-  SSL_set_session(session, copy.get());
+// The server alone chooses the identity, so nobody can ask for the secret of another's ticket.
+std::optional<SharedKey> Keyring::new_ticket() {
+  SharedKey::Identity identity{};
+  check(RAND_bytes(octets_of(identity), identity.size()) == 1, "OpenSSL has randomness");
+  identity[0] = kTicketMark;
+  return key_to_accept(identity, kX25519);
+}
+
+// A node asks for none, because it would pass for a client with it.
+void Keyring::ask_for_a_ticket(SSL* session, std::optional<SharedKey>& into) {
+  if (SSL_get_certificate(session) == nullptr) SSL_set_ex_data(session, index_in_session(), &into);
+}
+
+void Keyring::keep_the_ticket(SSL* session, SharedKey ticket) {
+  check(SSL_is_init_finished(session) == 1, "a ticket is kept only from a verified node");
+  Keyring& keys = of(SSL_get_SSL_CTX(session));
+  ticket.group = SSL_get_negotiated_group(session) == NID_X25519 ? &kX25519 : keys.best_group_;
+  const std::lock_guard lock(keys.mutex_);
+  keys.own_ = ticket;
+  keys.expires_ =
+      std::min(first_expiry(SSL_get0_verified_chain(session)), time(nullptr) + kTicketLifeSeconds);
+}
+
+// The caller's extension is empty. The server's has the identity and then the secret.
+void Keyring::add_the_ticket_extension(SSL_CTX* context) {
+  const auto write = [](SSL* session, unsigned, unsigned, const unsigned char** content,
+                        size_t* bytes, X509*, size_t, int*, void*) -> int {
+    if (SSL_is_server(session) == 0) return room_for_a_ticket(session) != nullptr;
+    const auto ticket = of(SSL_get_SSL_CTX(session)).new_ticket();
+    auto* copy = static_cast<std::byte*>(ticket ? OPENSSL_malloc(kTicketBytes) : nullptr);
+    if (copy == nullptr) return 0;
+    std::ranges::copy(view_of(ticket->secret), std::ranges::copy(ticket->identity, copy).out);
+    *content = reinterpret_cast<unsigned char*>(copy);
+    *bytes = kTicketBytes;
+    return 1;
+  };
+  const auto wipe = [](SSL*, unsigned, unsigned, const unsigned char* content, void*) {
+    OPENSSL_clear_free(const_cast<unsigned char*>(content), kTicketBytes);
+  };
+  const auto read = [](SSL* session, unsigned, unsigned, const unsigned char* content, size_t bytes,
+                       X509*, size_t, int*, void*) {
+    std::optional<SharedKey>* room = room_for_a_ticket(session);
+    if (room == nullptr || bytes != kTicketBytes) return 1;
+    SharedKey& ticket = room->emplace(SharedKey{.secret = {.size = kSha256Bytes}});
+    std::copy_n(content, ticket.identity.size(), octets_of(ticket.identity));
+    std::copy_n(content + ticket.identity.size(), kSha256Bytes, octets_of(ticket.secret.bytes));
+    return 1;
+  };
+  check(SSL_CTX_add_custom_ext(context, kTicketExtension,
+                               SSL_EXT_CLIENT_HELLO | SSL_EXT_TLS1_3_ENCRYPTED_EXTENSIONS, write,
+                               wipe, nullptr, read, nullptr) == 1,
+        "OpenSSL takes an extension");
 }
 
 }  // namespace shardkeep

@@ -1,30 +1,58 @@
-// Lets a handshake use a pre-shared key (RFC 8446, section 2.2) in place of certificates. It still
-// makes a fresh key exchange, but nobody sends, parses or verifies a certificate, which is most of
-// a handshake's cost. There are two such keys, and both rest on the nodes' private key:
-//  - Nodes that have the same private key derive a shared key from it.
-//  - A client gets a ticket from the first node that it verifies. Only a node with the same private
-//    key can open it, so it serves for the others. It says nothing about who the client is.
+// The pre-shared keys with which a short handshake does without certificates. A key's secret
+// follows from its identity and the nodes' private key, so a node stores none:
+//  - A node makes its own, whose identity says that the caller is a node.
+//  - A client gets one, its ticket, in the full handshake with the first node that it verifies. It
+//    serves for all nodes with the same private key, and says nothing about who the client is.
 #pragma once
 
-#include <openssl/ssl.h>
+#include <mutex>
+
+#include "io/crypto/key_exchange.h"
 
 namespace shardkeep {
 
-// `context` must have its authorities, certificate and key. It offers and accepts the shared key
-// only while it would accept its own certificate from a peer called `name`. So a caller that has
-// the key could have passed the check of certificates too. With any other peer, or if the key
-// cannot be exported, the handshake uses certificates.
-void use_a_shared_key(SSL_CTX* context, const char* name);
-bool began_with_the_shared_key(const SSL* session);
+struct SharedKey {
+  using Identity = std::array<std::byte, 32>;  // It is sent in the clear.
 
-// A ticket is kept in its context, so it is forgotten when the authorities are loaded again. It is
-// offered only until the certificates that were verified for it expire.
-void make_room_for_a_ticket(SSL_CTX* context);
-// A server calls this after the handshake. If it returns true, SSL_do_handshake sends the ticket.
-bool issue_a_ticket(SSL* session);
-void keep_the_ticket(SSL* session);
+  bool is_of_a_node() const;
 
-// Call this before the handshake. Only a peer that must be a node may be offered a key.
-void offer_a_key(SSL* session);
+  Identity identity{};
+  TrafficSecret secret;
+  const KeyGroup* group = nullptr;  // Of the key exchange that it is offered with.
+};
+
+// It belongs to an SSL_CTX, so a ticket is forgotten when the authorities are loaded again. Use it
+// under an OpenSslUse. This class is thread-safe.
+class Keyring {
+ public:
+  // `context` must have its authorities, and its certificate and key if any. It has a node's keys
+  // only while it would accept its own certificate from a peer called `name`, so whoever has such a
+  // key could have passed the check of certificates too. Without a group it has no keys.
+  static void add_to(SSL_CTX* context, const char* name, const KeyGroup* best_group);
+  static Keyring& of(const SSL_CTX* context);
+
+  const SSL_CIPHER* suite() const { return suite_; }
+  std::optional<SharedKey> key_to_offer();
+  bool lacks_a_key() { return best_group_ != nullptr && !key_to_offer(); }
+  // A node with another private key gets another secret, which the handshake then finds out.
+  std::optional<SharedKey> key_to_accept(const SharedKey::Identity& identity,
+                                         const KeyGroup& group);
+
+  // Has a caller's full handshake fill `into`. That proves nothing until the handshake has
+  // succeeded, and only then may it be kept.
+  static void ask_for_a_ticket(SSL* session, std::optional<SharedKey>& into);
+  static void keep_the_ticket(SSL* session, SharedKey ticket);
+
+ private:
+  static void add_the_ticket_extension(SSL_CTX* context);
+  std::optional<SharedKey> new_ticket();
+
+  const SSL_CIPHER* suite_ = nullptr;
+  const KeyGroup* best_group_ = nullptr;
+  std::optional<TrafficSecret> nodes_secret_;
+  std::mutex mutex_;  // Guards the two members below.
+  std::optional<SharedKey> own_;
+  time_t expires_ = 0;
+};
 
 }  // namespace shardkeep

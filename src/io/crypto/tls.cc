@@ -17,16 +17,19 @@ constexpr std::string_view kSignatures =
     "rsa_pss_rsae_sha512:rsa_pss_pss_sha256:rsa_pss_pss_sha384:rsa_pss_pss_sha512:RSA+SHA256:"
     "RSA+SHA384:RSA+SHA512";
 
-// Prefers X25519 for the key exchange, because a new client makes dozens of handshakes at once. A
-// host's default may prefer P-384, which costs five times as much and adds no strength beyond that
-// of the cipher and the certificates. The first list needs OpenSSL 3.5. A library that accepts
-// neither list, as under FIPS, keeps its default.
-void prefer_a_quick_key_exchange(SSL_CTX* context) {
-  for (const char* groups :
-       {"X25519MLKEM768:X25519:P-256:P-384:P-521", "X25519:P-256:P-384:P-521"}) {
-    if (SSL_CTX_set1_groups_list(context, groups) == 1) break;
+// Prefers X25519 for the key exchange. A host's default may prefer P-384, which costs five times as
+// much and adds no strength beyond that of the cipher and the certificates. The first list needs
+// OpenSSL 3.5. A library that accepts neither list, as under FIPS, keeps its default. Returns the
+// group for short handshakes, which FIPS leaves to OpenSSL's full one.
+const KeyGroup* prefer_a_quick_key_exchange(SSL_CTX* context) {
+  const KeyGroup* best = nullptr;
+  if (SSL_CTX_set1_groups_list(context, "X25519MLKEM768:X25519:P-256:P-384:P-521") == 1) {
+    best = &kX25519MlKem768;
+  } else if (SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384:P-521") == 1) {
+    best = &kX25519;
   }
   ERR_clear_error();
+  return EVP_default_properties_is_fips_enabled(nullptr) == 0 ? best : nullptr;
 }
 
 // The first list needs OpenSSL 3.5, and the last has only what FIPS allows.
@@ -57,12 +60,10 @@ void set_policy(SSL_CTX* context) {
   X509_STORE_set_flags(SSL_CTX_get_cert_store(context), X509_V_FLAG_PARTIAL_CHAIN);
   SSL_CTX_set_ciphersuites(
       context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
-  prefer_a_quick_key_exchange(context);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_max_cert_list(context, kMaxPeerCertificatesBytes);
-  // Sessions are resumed only as shared_key.h describes.
+  // OpenSSL resumes no session, so each of its handshakes has a certificate and a key exchange.
   SSL_CTX_set_num_tickets(context, 0);
-  // A host may allow that without a key exchange, which would cost the forward secrecy.
   SSL_CTX_clear_options(context, SSL_OP_ALLOW_NO_DHE_KEX);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   allow_taking_secrets(context);
@@ -104,7 +105,7 @@ Status Tls::load() {
   const OpenSslUse use;
   if (!use) return Error{ErrorCode::kUnavailable, "the process is exiting"};
   ERR_clear_error();
-  Context context(SSL_CTX_new(TLS_method()));
+  Owned<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(TLS_method()));
   check(context != nullptr, "OpenSSL has memory for a context");
   set_policy(context.get());
   if (SSL_CTX_load_verify_file(context.get(), files_[0].c_str()) != 1) return bad(files_[0]);
@@ -116,21 +117,34 @@ Status Tls::load() {
         SSL_CTX_check_private_key(context.get()) != 1) {
       return bad(files_[2]);
     }
-    use_a_shared_key(context.get(), kNodeName);
   }
-  make_room_for_a_ticket(context.get());
+  Keyring::add_to(context.get(), kNodeName, prefer_a_quick_key_exchange(context.get()));
   context_ = std::move(context);
   return Ok{};
 }
 
-TlsSession Tls::start(const std::string& peer_name) {
+std::shared_ptr<SSL_CTX> Tls::current_context() {
   const std::lock_guard lock(mutex_);
   if (watch_.changed(std::chrono::steady_clock::now())) {
     if (const Status loaded = load(); !loaded) {
       spdlog::warn("keeping the old certificates: {}", loaded.error().message);
     }
   }
-  TlsSession session(SSL_new(context_.get()));
+  return context_;
+}
+
+std::shared_ptr<Keyring> Tls::keys() {
+  const std::shared_ptr<SSL_CTX> context = current_context();
+  return {context, &Keyring::of(context.get())};
+}
+
+bool Tls::wants_a_ticket() {
+  const OpenSslUse use;
+  return use && files_.size() == 1 && keys()->lacks_a_key();
+}
+
+TlsSession Tls::start(const std::string& peer_name) {
+  TlsSession session(SSL_new(current_context().get()));
   check(session != nullptr, "OpenSSL has memory for a session");
   SSL_set_hostflags(session.get(), kStrictNames);
   check(SSL_set1_host(session.get(), peer_name.c_str()) == 1, "a peer's name can be checked");
@@ -141,7 +155,6 @@ TlsSession Tls::start_calling(const std::string& name) {
   const OpenSslUse use;
   if (!use) return nullptr;
   TlsSession session = start(name);
-  if (name == kNodeName) offer_a_key(session.get());
   SSL_set_connect_state(session.get());
   return session;
 }
@@ -152,11 +165,6 @@ TlsSession Tls::start_serving() {
   TlsSession session = start(kNodeName);
   SSL_set_accept_state(session.get());
   return session;
-}
-
-bool has_authenticated_peer(const TlsSession& session) {
-  return SSL_get0_peer_certificate(session.get()) != nullptr ||
-         began_with_the_shared_key(session.get());
 }
 
 }  // namespace shardkeep

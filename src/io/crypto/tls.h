@@ -23,8 +23,9 @@ inline constexpr const char* kNodeName = "node.shardkeep.internal";
 
 using TlsSession = Owned<SSL, SSL_free>;
 
-// After the handshake: whether the peer has shown a certificate, or the key that nodes share.
-bool has_authenticated_peer(const TlsSession& session);
+enum class TlsSide : uint8_t { kCaller, kServer };
+
+class Keyring;
 
 // Reloads the files when they change, so new connections use the current certificates. If the new
 // files do not load, the last good ones stay in use. This class is thread-safe.
@@ -40,19 +41,24 @@ class Tls {
   // A client need not present a certificate. If it does, that must be a node's.
   TlsSession start_serving();
 
+  // The keys for short handshakes. Call it under an OpenSslUse.
+  std::shared_ptr<Keyring> keys();
+  // Whether a full handshake would bring a ticket, which later ones can use.
+  bool wants_a_ticket();
+
  private:
   using Files = std::vector<std::filesystem::path>;  // The authority; a certificate; its key.
-  using Context = Owned<SSL_CTX, SSL_CTX_free>;
 
   explicit Tls(Files files) : files_(std::move(files)), watch_(files_) {}
   static Result<std::shared_ptr<Tls>> open(Files files);
   Status load();
+  std::shared_ptr<SSL_CTX> current_context();
   TlsSession start(const std::string& peer_name);
 
   Files files_;
   std::mutex mutex_;  // Guards the two members below.
   WatchedFiles watch_;
-  Context context_;
+  std::shared_ptr<SSL_CTX> context_;
 };
 
 }  // namespace shardkeep

@@ -1,40 +1,82 @@
 #include "io/crypto/tls_handshake.h"
 
 #include <algorithm>
-
-#include "io/crypto/shared_key.h"
+#include <boost/endian/conversion.hpp>
+#include <utility>
 
 namespace shardkeep {
-namespace {
 
-uint64_t records_in(ByteView sealed) {
-  uint64_t records = 0;
-  for (; sealed.size() >= kRecordHeaderBytes; ++records) {
-    sealed =
-        sealed.subspan(record_size(sealed.first<kRecordHeaderBytes>()).value_or(sealed.size()));
+TlsHandshake::TlsHandshake(Tls& tls, TlsSide side, std::vector<std::byte>& output)
+    : tls_(tls), side_(side), output_(output) {
+  const std::shared_ptr<Keyring> keys = tls.keys();
+  const auto offered = side == TlsSide::kCaller ? keys->key_to_offer() : std::nullopt;
+  if (offered || side == TlsSide::kServer) {
+    short_.emplace(keys, offered, output);
+  } else {
+    begin_full();
   }
-  return records;
 }
 
-}  // namespace
+Result<std::optional<TlsHandshake::Outcome>> TlsHandshake::advance(ByteSpan& input) {
+  using Progress = ShortHandshake::Progress;
+  while (short_) {
+    if (!gather_record(input)) return std::optional<Outcome>();
+    std::vector<std::byte> whole = std::exchange(record_, {});
+    ByteSpan record = whole;
+    switch (short_->take(record)) {
+      case Progress::kNeedsMore:
+        break;
+      case Progress::kDone:
+        return outcome(short_->suite(), short_->secrets(), short_->peer_is_node());
+      case Progress::kFailed:
+        ERR_clear_error();
+        return Error{ErrorCode::kUnavailable, "the peer sent a wrong message in the handshake"};
+      case Progress::kDeclined:
+        begin_full();
+        break;
+      case Progress::kNotShort:
+        begin_full();
+        if (auto begun = advance_full(record); !begun) return begun;
+    }
+  }
+  return advance_full(input);
+}
 
-TlsHandshake::TlsHandshake(TlsSession session, std::vector<std::byte>& output)
-    : session_(std::move(session)), output_(output) {
+// Returns whether the record is whole. Of one that no short handshake has, the header will do.
+bool TlsHandshake::gather_record(ByteSpan& input) {
+  const auto fill_to = [&](size_t bytes) {
+    const size_t missing = bytes - std::min(bytes, record_.size());
+    const ByteSpan taken = input.first(std::min(missing, input.size()));
+    record_.insert(record_.end(), taken.begin(), taken.end());
+    input = input.subspan(taken.size());
+    return record_.size() >= bytes;
+  };
+  if (!fill_to(kRecordHeaderBytes)) return false;
+  const size_t bytes = kRecordHeaderBytes + boost::endian::load_big_u16(octets_of(record_) + 3);
+  const bool is_foreign = boost::endian::load_big_u16(octets_of(record_) + 1) != TLS1_2_VERSION ||
+                          bytes > ShortHandshake::kMaxRecordBytes;
+  return is_foreign || fill_to(bytes);
+}
+
+void TlsHandshake::begin_full() {
+  short_.reset();
+  session_ = side_ == TlsSide::kCaller ? tls_.start_calling(kNodeName) : tls_.start_serving();
   BIO* bio = BIO_new(bio_method());
   BIO_set_data(bio, this);
   SSL_set_bio(session_.get(), bio, bio);
   take_secrets(session_.get(), secrets_);
+  Keyring::ask_for_a_ticket(session_.get(), ticket_);
 }
 
 // OpenSSL does not read ahead unless it is told to, so it leaves the records that follow.
-Result<std::optional<TlsHandshake::Outcome>> TlsHandshake::advance(ByteSpan& input) {
+Result<std::optional<TlsHandshake::Outcome>> TlsHandshake::advance_full(ByteSpan& input) {
   SSL* session = session_.get();
   ERR_clear_error();
   input_ = input;
-  const int outcome = SSL_do_handshake(session);
+  const int ended = SSL_do_handshake(session);
   input = std::exchange(input_, {});
-  if (outcome != 1) {
-    if (SSL_get_error(session, outcome) == SSL_ERROR_WANT_READ) return std::optional<Outcome>();
+  if (ended != 1) {
+    if (SSL_get_error(session, ended) == SSL_ERROR_WANT_READ) return std::optional<Outcome>();
     const long verdict = SSL_get_verify_result(session);
     Error error{ErrorCode::kUnavailable, verdict == X509_V_OK
                                              ? take_openssl_error()
@@ -42,37 +84,20 @@ Result<std::optional<TlsHandshake::Outcome>> TlsHandshake::advance(ByteSpan& inp
     ERR_clear_error();
     return error;
   }
-
-  const bool serves = SSL_is_server(session) == 1;
-  const size_t sent_bytes = output_.size();
-  if (serves && issue_a_ticket(session) && SSL_do_handshake(session) != 1) {
-    return Error{ErrorCode::kUnavailable, take_openssl_error()};
-  }
-  const uint64_t sealed_records = records_in(ByteView(output_).subspan(sent_bytes));
-  const SSL_CIPHER* suite = SSL_get_current_cipher(session);
-  const auto& [of_caller, of_server] = secrets_;
-  return std::optional(Outcome{
-      .sealer = {suite, serves ? of_server : of_caller, Aead::Direction::kSeal, sealed_records},
-      .opener = {suite, serves ? of_caller : of_server, Aead::Direction::kOpen},
-      .peer_is_authenticated = has_authenticated_peer(session_),
-      .was_abbreviated = SSL_session_reused(session) == 1});
+  if (ticket_) Keyring::keep_the_ticket(session, *ticket_);
+  return outcome(SSL_get_current_cipher(session), secrets_,
+                 SSL_get0_peer_certificate(session) != nullptr);
 }
 
-bool TlsHandshake::may_bring_ticket() const {
-  return SSL_is_server(session_.get()) == 0 && SSL_session_reused(session_.get()) == 0;
-}
-
-// Whatever else the record holds is of no concern here, and nothing that OpenSSL answers may be
-// sent, because the numbering of the records has been handed over.
-void TlsHandshake::read_ticket(ByteSpan record) {
-  const size_t sent_bytes = output_.size();
-  input_ = record;
-  char ignored = 0;
-  SSL_peek(session_.get(), &ignored, 1);
-  input_ = {};
-  output_.resize(sent_bytes);
-  keep_the_ticket(session_.get());
-  ERR_clear_error();
+std::optional<TlsHandshake::Outcome> TlsHandshake::outcome(const SSL_CIPHER* suite,
+                                                           const TrafficSecrets& secrets,
+                                                           bool peer_is_authenticated) const {
+  const bool serves = side_ == TlsSide::kServer;
+  const auto& [of_caller, of_server] = secrets;
+  return Outcome{.sealer = {suite, serves ? of_server : of_caller, Aead::Direction::kSeal},
+                 .opener = {suite, serves ? of_caller : of_server, Aead::Direction::kOpen},
+                 .peer_is_authenticated = peer_is_authenticated,
+                 .was_abbreviated = short_.has_value()};
 }
 
 const BIO_METHOD* TlsHandshake::bio_method() {

@@ -1,10 +1,12 @@
-// Runs OpenSSL's handshake on bytes in memory, and hands over the keys for what follows.
+// Runs a handshake on bytes in memory, and hands over the keys for what follows. It is a short one
+// if the caller has a shared key. Otherwise, or if the server declines that key, it is OpenSSL's
+// full one, with certificates.
 #pragma once
 
 #include <string>
 #include <vector>
 
-#include "io/crypto/records.h"
+#include "io/crypto/short_handshake.h"
 #include "io/crypto/tls.h"
 #include "shardkeep/result.h"
 
@@ -21,24 +23,31 @@ class TlsHandshake {
   };
 
   // What must be sent to the peer is appended to `output`, also the alert after a failure.
-  TlsHandshake(TlsSession session, std::vector<std::byte>& output);
+  TlsHandshake(Tls& tls, TlsSide side, std::vector<std::byte>& output);
   TlsHandshake(const TlsHandshake&) = delete;
 
   // Takes from the front of `input` what belongs to the handshake, which is all of it unless the
-  // handshake ends. Gives nothing while it needs more.
+  // handshake ends. Gives nothing while it needs more. Do not call it after it has ended.
   Result<std::optional<Outcome>> advance(ByteSpan& input);
-
-  // A ticket comes, if at all, in the server's first record after a full handshake.
-  bool may_bring_ticket() const;
-  void read_ticket(ByteSpan record);
 
  private:
   static const BIO_METHOD* bio_method();
 
+  bool gather_record(ByteSpan& input);
+  void begin_full();
+  Result<std::optional<Outcome>> advance_full(ByteSpan& input);
+  std::optional<Outcome> outcome(const SSL_CIPHER* suite, const TrafficSecrets& secrets,
+                                 bool peer_is_authenticated) const;
+
+  Tls& tls_;
+  const TlsSide side_;
+  std::vector<std::byte>& output_;
+  std::optional<ShortHandshake> short_;
+  std::vector<std::byte> record_;  // What has arrived of its next record.
   TrafficSecrets secrets_;
+  std::optional<SharedKey> ticket_;
   TlsSession session_;
   ByteSpan input_;
-  std::vector<std::byte>& output_;
 };
 
 }  // namespace shardkeep

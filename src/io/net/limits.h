@@ -97,6 +97,12 @@ inline constexpr size_t kMaxConnectionsOfNode = 512;
 inline constexpr Duration kConnectionTimeout = 20s;
 // A caller whose handshake of TLS has taken this long sends a keepalive every second.
 inline constexpr Duration kSlowHandshake = 1s;
+// A connection waits this long for the ticket of another one's full handshake, beyond two round
+// trips. That is several times what a node takes. Each further connection waits so many times as
+// long, because nodes that are all slow are short of processor time.
+inline constexpr Duration kFirstWaitForTicket = 2ms;
+inline constexpr int kWaitForTicketFactor = 4;
+inline constexpr Duration kLongestWaitForTicket = 128ms;
 // The next of a name's addresses is tried after this long, as in RFC 8305.
 inline constexpr Duration kNextAddressDelay = 250ms;
 // A dial to a peer that refuses waits for this share of the time since it began to, up to a limit.

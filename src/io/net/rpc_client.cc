@@ -53,6 +53,7 @@ class RpcClient::ClientConnection final : public Connection {
   void remove() {
     const auto keep = shared_from_this();
     close();
+    place_at_gate_ = nullptr;
     stop_taking_calls();
     std::exchange(list_, nullptr)->erase(place_);
   }
@@ -113,15 +114,14 @@ class RpcClient::ClientConnection final : public Connection {
     const auto role = route_.second == TrafficClass::kBackground ? SocketRole::kBackground
                                                                  : SocketRole::kForeground;
     const SocketOptions options{role, mark_of(outbound_class(route_.second), client_.dscp_)};
-    const auto on_dialled = [this](auto stream) {
+    const auto on_dialled = [this, began = runtime().clock.now()](auto stream) {
       dial_.reset();
       if (!stream) {
         client_.refusing_since_.emplace(route_.first, runtime().clock.now());
         return fail(stream.error().message);
       }
       client_.refusing_since_.erase(route_.first);
-      attach(secured(std::move(*stream)));
-      if (!is_established()) limit_handshake();
+      secure(std::move(*stream), runtime().clock.now() - began);
     };
     const auto turn = client_.reconnects_.find(route_.first);
     dial_ = dial(client_.io_, runtime(), route_.first, options, on_dialled,
@@ -152,11 +152,17 @@ class RpcClient::ClientConnection final : public Connection {
     if (calls_.empty() && !closed()) takes_calls_ ? move_to(client_.idle_) : remove();
   }
 
-  std::unique_ptr<ByteStream> secured(std::unique_ptr<ByteStream> stream) const {
+  void secure(std::unique_ptr<ByteStream> stream, Duration round_trip) {
     Tls* tls = client_.credentials_.tls.get();
-    if (tls == nullptr) return stream;
-    return make_tls_stream(client_.io_, client_.runtime_.counters, std::move(stream),
-                           tls->start_calling(kNodeName));
+    if (tls == nullptr) return attach(std::move(stream));
+    unsecured_ = std::move(stream);
+    const auto begin = [this, tls] {
+      attach(make_tls_stream(client_.io_, runtime().counters, std::move(unsecured_), *tls,
+                             TlsSide::kCaller, [this] { place_at_gate_ = nullptr; }));
+      limit_handshake();
+    };
+    if (!tls->wants_a_ticket()) return begin();
+    place_at_gate_ = client_.gate_.enter(round_trip, begin);
   }
 
   // Nodes send Hello too, because a server accepts only small frames until it has seen one. The
@@ -231,6 +237,8 @@ class RpcClient::ClientConnection final : public Connection {
   Connections::iterator place_;
   bool takes_calls_ = true;
   Pending dial_;
+  std::unique_ptr<ByteStream> unsecured_;  // While it waits at the gate.
+  Pending place_at_gate_;
   std::map<uint64_t, Call*> calls_;
   std::array<Run, kTrafficClasses> runs_;
   uint64_t last_id_ = 0;

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "io/net/credentials.h"
+#include "io/net/handshake_gate.h"
 #include "wire/transport.h"
 
 namespace shardkeep::net {
@@ -46,6 +47,7 @@ class RpcClient final : public Transport {
   const Credentials& credentials_;
   const size_t max_connections_;
   const DscpMarks dscp_;
+  HandshakeGate gate_{runtime_.clock};
   std::map<Address, Time> refusing_since_;
   std::map<Address, size_t> reconnects_;  // Only seeds have any.
   Connections busy_;

@@ -296,8 +296,8 @@ class RpcServer final : public Listening {
         [this, number] { forget(number); });
     auto stream = make_tcp_stream(Socket(io_, descriptor), options_.mapped);
     if (options_.tls)
-      stream =
-          make_tls_stream(io_, runtime_.counters, std::move(stream), options_.tls->start_serving());
+      stream = make_tls_stream(io_, runtime_.counters, std::move(stream), *options_.tls,
+                               TlsSide::kServer);
     connection->attach(std::move(stream));
     connections_.emplace(number, std::move(connection));
   }

@@ -61,11 +61,14 @@ class Cursor {
 class TlsStream final : public ByteStream {
  public:
   TlsStream(boost::asio::io_context& io, Counters& counters, std::unique_ptr<ByteStream> inner,
-            TlsSession session)
-      : io_(io), counters_(counters), inner_(std::move(inner)) {
+            Tls& tls, TlsSide side, std::function<void()> on_established)
+      : io_(io),
+        counters_(counters),
+        inner_(std::move(inner)),
+        on_established_(std::move(on_established)) {
     const OpenSslUse use;
     if (!use) return;
-    handshake_ = std::make_unique<TlsHandshake>(std::move(session), unsent_);
+    handshake_ = std::make_unique<TlsHandshake>(tls, side, unsent_);
     shake_hands({});
   }
 
@@ -152,7 +155,8 @@ class TlsStream final : public ByteStream {
     } else if (*outcome) {
       keys_ = *std::move(outcome);
       counters_.add(keys_->was_abbreviated ? "net.short_handshakes" : "net.full_handshakes");
-      if (!handshake_->may_bring_ticket()) handshake_ = nullptr;
+      handshake_ = nullptr;
+      if (on_established_) on_established_();
     }
     return input;
   }
@@ -193,7 +197,6 @@ class TlsStream final : public ByteStream {
 
   // A record that fits is decrypted straight into its place, but counts only once it is verified.
   void open_record(ByteSpan record, Cursor& room) {
-    if (handshake_) std::exchange(handshake_, nullptr)->read_ticket(record);
     const bool fits = RecordCipher::opened_size(record) <= room.front().size();
     std::byte* to = fits ? room.front().data() : &record[kRecordHeaderBytes];
     const auto opened = keys_->opener.open(record, to);
@@ -259,6 +262,7 @@ class TlsStream final : public ByteStream {
   boost::asio::io_context& io_;
   Counters& counters_;
   std::unique_ptr<ByteStream> inner_;
+  std::function<void()> on_established_;
   Leftover unsent_;
   Leftover unopened_;
   Leftover opened_;
@@ -273,8 +277,10 @@ class TlsStream final : public ByteStream {
 }  // namespace
 
 std::unique_ptr<ByteStream> make_tls_stream(boost::asio::io_context& io, Counters& counters,
-                                            std::unique_ptr<ByteStream> inner, TlsSession session) {
-  return std::make_unique<TlsStream>(io, counters, std::move(inner), std::move(session));
+                                            std::unique_ptr<ByteStream> inner, Tls& tls,
+                                            TlsSide side, std::function<void()> on_established) {
+  return std::make_unique<TlsStream>(io, counters, std::move(inner), tls, side,
+                                     std::move(on_established));
 }
 
 }  // namespace shardkeep::net

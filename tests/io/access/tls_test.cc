@@ -356,19 +356,6 @@ TEST_F(TlsTest, ExchangesKeysByX25519WhateverTheHostPrefers) {
               testing::ContainsRegex("^[xX]25519"));
 }
 
-TEST_F(TlsTest, ATicketStillTakesAKeyExchangeAndProvesNothingAboutTheCaller) {
-  const Credentials client = client_of(ours_);
-  ask_with(client);
-  const TlsSession caller = client.tls->start_calling(kNodeName);
-  const TlsSession server = tls_->start_serving();
-  EXPECT_THAT(handshake(caller, server), testing::ContainsRegex("^[xX]25519"));
-  EXPECT_EQ(SSL_session_reused(server.get()), 1);
-  EXPECT_FALSE(has_authenticated_peer(server));
-  EVP_PKEY* share = nullptr;
-  EXPECT_EQ(SSL_get_peer_tmp_key(caller.get(), &share), 1);
-  EVP_PKEY_free(share);
-}
-
 TEST_F(TlsTest, TheHostCannotAllowATicketWithoutAKeyExchange) {
   const std::filesystem::path file = ours_.path / "openssl.cnf";
   std::ofstream(file) << "openssl_conf = a\n[a]\nssl_conf = b\n[b]\nsystem_default = c\n"
@@ -380,33 +367,21 @@ TEST_F(TlsTest, TheHostCannotAllowATicketWithoutAKeyExchange) {
   EXPECT_EQ(SSL_get_options(server.get()) & SSL_OP_ALLOW_NO_DHE_KEX, 0);
 }
 
-// How the server came to trust the caller.
-std::string proof_between(const Authority& calling, const Authority& serving) {
-  const TlsSession caller = (*Tls::for_node(calling.path))->start_calling(kNodeName);
-  const TlsSession server = (*Tls::for_node(serving.path))->start_serving();
-  if (handshake(caller, server).empty() || !has_authenticated_peer(server)) return "none";
-  return SSL_get0_peer_certificate(server.get()) == nullptr ? "shared key" : "certificate";
-}
-
-TEST_F(TlsTest, NodesNeedCertificatesOnlyIfTheirKeysDiffer) {
-  EXPECT_EQ(proof_between(ours_, ours_), "shared key");
-  for (const char* file : {"ca.pem", "ca.key"}) theirs_.take(file, ours_.path / file);
-  ASSERT_TRUE(make_certificates(theirs_.path, {}));
-  EXPECT_EQ(proof_between(theirs_, ours_), "certificate");
-}
-
-TEST_F(TlsTest, TheSharedKeyStandsInOnlyForACertificateThatWouldPass) {
-  const Authority distrustful;
-  for (const char* file : {"node.pem", "node.key"}) distrustful.take(file, ours_.path / file);
-  EXPECT_EQ(proof_between(ours_, distrustful), "none");
-  EXPECT_EQ(proof_between(distrustful, ours_), "none");
-
-  theirs_.take("node.pem", theirs_.path / "etcd.pem");
-  theirs_.take("node.key", theirs_.path / "etcd.key");
-  EXPECT_EQ(proof_between(theirs_, theirs_), "none");
-
-  ASSERT_TRUE(make_certificates(ours_.path, {.days = -1}));
-  EXPECT_EQ(proof_between(ours_, ours_), "none");
+TEST_F(TlsTest, AFrozenFirstNodeHoldsUpNoOtherConnection) {
+  PlainSocket frozen;
+  EventLoop caller(client_of(ours_));
+  const auto poll_caller = [&] {
+    caller.io().restart();
+    caller.io().poll();
+  };
+  std::vector<Reply::Status> statuses;
+  const auto note = [&](Reply& got) { statuses.push_back(got.status()); };
+  const Pending first =
+      caller.transport().call(at_port(frozen.listen_anywhere(8)), numbered(1), {}, note);
+  run_until([&] { return poll_caller(), frozen.readable(); });
+  const Pending second = caller.transport().call(at_port(secured_->port()), numbered(2), {}, note);
+  run_until([&] { return poll_caller(), !statuses.empty(); });
+  EXPECT_THAT(statuses, testing::ElementsAre(Reply::OK));
 }
 
 TEST_F(TlsTest, ServesACallerThatHasOnlyNistCurves) {
