@@ -50,52 +50,56 @@ class OpenSslAead final : public Aead {
 };
 
 #ifdef SHARDKEEP_HAS_IPSEC_MB
-// Intel's table of functions, or null if the processor lacks VAES, without which it is no faster.
-IMB_MGR* vaes_functions() {
-  static IMB_MGR* const functions = []() -> IMB_MGR* {
-    constexpr uint64_t kNeeded = IMB_CPUFLAGS_AVX512 | IMB_FEATURE_VAES | IMB_FEATURE_VPCLMULQDQ;
-    // The library reads only what the processor has, and not what the kernel has enabled.
-    if (!__builtin_cpu_supports("avx512f") || (imb_get_feature_flags() & kNeeded) != kNeeded) {
-      return nullptr;
-    }
-    IMB_MGR* made = alloc_mb_mgr(0);
-    if (made != nullptr) init_mb_mgr_avx512(made);
-    return made;
-  }();
-  return functions;
+// The library exports these, but its header offers them only through a table of all its algorithms.
+// Filling that takes a new process 0.7 ms.
+extern "C" {
+std::remove_pointer_t<aes_gcm_pre_t> aes_gcm_pre_128_vaes_avx512;
+std::remove_pointer_t<aes_gcm_init_t> aes_gcm_init_128_vaes_avx512;
+std::remove_pointer_t<aes_gcm_enc_dec_update_t> aes_gcm_enc_128_update_vaes_avx512;
+std::remove_pointer_t<aes_gcm_enc_dec_update_t> aes_gcm_dec_128_update_vaes_avx512;
+std::remove_pointer_t<aes_gcm_enc_dec_finalize_t> aes_gcm_enc_128_finalize_vaes_avx512;
+std::remove_pointer_t<aes_gcm_enc_dec_finalize_t> aes_gcm_dec_128_finalize_vaes_avx512;
+}
+
+// Without VAES the library is no faster. It reads only what the processor has, and not what the
+// kernel has enabled.
+bool has_vaes() {
+  constexpr uint64_t kNeeded = IMB_CPUFLAGS_AVX512 | IMB_FEATURE_VAES | IMB_FEATURE_VPCLMULQDQ;
+  static const bool has =
+      __builtin_cpu_supports("avx512f") && (imb_get_feature_flags() & kNeeded) == kNeeded;
+  return has;
 }
 
 class VaesGcm128 final : public Aead {
  public:
   VaesGcm128(ByteView key, Direction direction) : seals_(direction == Direction::kSeal) {
-    functions_->gcm128_pre(key.data(), &key_);
+    aes_gcm_pre_128_vaes_avx512(key.data(), &key_);
   }
   ~VaesGcm128() override { imb_clear_mem(&key_, sizeof key_); }
 
   void begin(const Nonce& nonce, ByteView associated) override {
-    functions_->gcm128_init(&key_, &state_, raw(nonce.data()), raw(associated.data()),
-                            associated.size());
+    aes_gcm_init_128_vaes_avx512(&key_, &state_, raw(nonce.data()), raw(associated.data()),
+                                 associated.size());
   }
 
   void update(ByteView from, std::byte* to) override {
-    (seals_ ? functions_->gcm128_enc_update : functions_->gcm128_dec_update)(
+    (seals_ ? aes_gcm_enc_128_update_vaes_avx512 : aes_gcm_dec_128_update_vaes_avx512)(
         &key_, &state_, raw(to), raw(from.data()), from.size());
   }
 
   bool finish(std::span<std::byte, kTagBytes> tag) override {
     if (seals_) {
-      functions_->gcm128_enc_finalize(&key_, &state_, raw(tag.data()), kTagBytes);
+      aes_gcm_enc_128_finalize_vaes_avx512(&key_, &state_, raw(tag.data()), kTagBytes);
       return true;
     }
     std::array<uint8_t, kTagBytes> right{};
-    functions_->gcm128_dec_finalize(&key_, &state_, right.data(), kTagBytes);
+    aes_gcm_dec_128_finalize_vaes_avx512(&key_, &state_, right.data(), kTagBytes);
     return CRYPTO_memcmp(right.data(), tag.data(), kTagBytes) == 0;
   }
 
  private:
   alignas(64) gcm_key_data key_{};
   gcm_context_data state_{};
-  const IMB_MGR* const functions_ = vaes_functions();
   const bool seals_;
 };
 #endif
@@ -105,7 +109,7 @@ class VaesGcm128 final : public Aead {
 // OpenSSL 3.0 does not use VAES. A host in FIPS mode allows no other library.
 std::unique_ptr<Aead> make_aead(const EVP_CIPHER* cipher, ByteView key, Aead::Direction direction) {
 #ifdef SHARDKEEP_HAS_IPSEC_MB
-  if (EVP_CIPHER_get_nid(cipher) == NID_aes_128_gcm && vaes_functions() != nullptr &&
+  if (EVP_CIPHER_get_nid(cipher) == NID_aes_128_gcm && has_vaes() &&
       EVP_default_properties_is_fips_enabled(nullptr) == 0) {
     return std::make_unique<VaesGcm128>(key, direction);
   }
