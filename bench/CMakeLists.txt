@@ -1,3 +1,4 @@
 # Micro-benchmarks, each of one part of the system.
 add_subdirectory(python)
 add_subdirectory(resume)
+add_subdirectory(roofline)

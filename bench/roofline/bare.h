@@ -1,0 +1,23 @@
+// The floor under the product's figures: a program that does only what must be done to each byte.
+// It moves fragments over TCP on loopback in sealed records of TLS's size, and codes and checksums
+// them, with the product's own cipher and kernels. It has no handshake, protocol or flow control,
+// and its threads share nothing.
+//
+// All functions throw std::runtime_error if they fail.
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+
+namespace shardkeep::bench {
+
+// Prints its port, and serves from an arena of this size until the standard input ends.
+void serve_bare(size_t arena_bytes);
+
+// Both take a whole number of usual blocks, and use a thread for each core, up to one for each of
+// eight connections. `decoded` is how many of each block's fragments are computed from parity.
+void pull_bare(uint16_t port, ByteSpan into, int decoded);
+void push_bare(uint16_t port, ByteView from);
+
+}  // namespace shardkeep::bench
