@@ -6,8 +6,9 @@
 
 namespace shardkeep::net {
 
-Connection::Connection(boost::asio::io_context& io, Runtime& runtime, FrameKind incoming)
-    : io_(io), runtime_(runtime), reader_(incoming) {}
+Connection::Connection(boost::asio::io_context& io, Runtime& runtime, WorkerPool* workers,
+                       FrameKind incoming)
+    : io_(io), runtime_(runtime), workers_(workers), reader_(incoming) {}
 
 void Connection::attach(std::unique_ptr<ByteStream> stream) {
   stream_ = std::move(stream);
@@ -17,7 +18,9 @@ void Connection::attach(std::unique_ptr<ByteStream> stream) {
 
 void Connection::close() {
   closed_ = true;
-  transfer_ = nullptr;
+  write_ = nullptr;
+  watch_ = nullptr;
+  count_received();
   stream_.reset();
   queue_ = {};
   reader_.skip_rest_of_payload();
@@ -37,13 +40,17 @@ SendQueue::Ticket Connection::send(wire::Priority priority, Frame frame) {
 }
 
 void Connection::withdraw(SendQueue::Ticket ticket) {
-  if (direction_ == Direction::kOut && queue_.is_batched(ticket)) take_back_transfer();
+  if (write_ && queue_.is_batched(ticket)) {
+    settle_write();
+    boost::asio::post(io_, later(&Connection::continue_after_write));
+  }
   queue_.withdraw(ticket, runtime_.buffers);
 }
 
-void Connection::skip_rest_of_payload() {
-  if (direction_ == Direction::kIn) take_back_transfer();
-  reader_.skip_rest_of_payload();
+void Connection::take_back_reader() {
+  if (!watch_) return;
+  watch_ = nullptr;
+  boost::asio::post(io_, later(&Connection::on_readable));
 }
 
 // The kernel stamps packets by the wall clock, which may be set, so only their age is used.
@@ -79,7 +86,7 @@ void Connection::run_when_idle(void (Connection::*step)()) {
 }
 
 void Connection::on_readable() {
-  read_deferred_ = transfer_ != nullptr;
+  read_deferred_ = write_ != nullptr;
   if (read_deferred_) return;
   send_at_once([this] { read_for_a_turn(); });
 }
@@ -94,46 +101,105 @@ void Connection::send_at_once(const std::function<void()>& work) {
 void Connection::read_for_a_turn() {
   size_t frames_left = kTurnFrames;
   const Time turn_ends = runtime_.clock.now() + kTurnTime;
-  size_t bytes = 0;
-  while (deliver_buffered(frames_left, turn_ends)) {
-    if (error_ != 0) return fail(stream_->describe(error_));
+  after_frames();  // Those that a worker has left.
+  for (size_t bytes = 0; deliver_buffered(frames_left, turn_ends); bytes += read_once()) {
+    if (read_error_ != 0) return fail(stream_->describe(read_error_));
+    if (lend_reader()) return;
     if (std::exchange(is_drained_, false) || bytes >= kTurnBytes) {
-      stream_->when_readable(later(&Connection::on_readable));
-      return;
+      return stream_->when_readable(later(&Connection::on_readable));
     }
-    const auto room = reader_.room();
-    pieces_.assign(room.begin(), room.end());
-    bytes += size_of({room.data(), room.size()});
-    read_deferred_ = !transfer(Direction::kIn, reader_.awaited_bytes(), [this] {
-      outcome_ = stream_->read({pieces_.data(), pieces_.size()});
-      reader_.received(outcome_->bytes);
-    });
-    if (read_deferred_) return;
   }
 }
 
 // Returns true if it needs more bytes. Otherwise it has already scheduled the next step.
 bool Connection::deliver_buffered(size_t& frames_left, Time turn_ends) {
-  while (!closed_) {
-    switch (reader_.next()) {
-      case FrameReader::Event::kNeedsBytes:
-        return true;
-      case FrameReader::Event::kHeader:
-        if (on_header(reader_.prefix(), reader_.header())) break;
-        [[fallthrough]];
-      case FrameReader::Event::kMalformed:
-        reject_frame();
-        return false;
-      case FrameReader::Event::kFrameEnd:
-        runtime_.counters.add("net.frames_received");
-        on_frame_end(reader_.prefix());
-        if (--frames_left > 0 && wants_frames() && runtime_.clock.now() < turn_ends) break;
-        read_paused_ = true;
-        resume_reading();
-        return false;
-    }
+  count_received();
+  while (!closed_ && parse_a_frame()) {
+    runtime_.counters.add("net.frames_received");
+    on_frame_end(reader_.prefix());
+    after_frames();
+    if (--frames_left > 0 && wants_frames() && runtime_.clock.now() < turn_ends) continue;
+    read_paused_ = true;
+    resume_reading();
+    return false;
+  }
+  if (is_malformed_ && !closed_) reject_frame();
+  return !closed_;
+}
+
+size_t Connection::read_once() {
+  auto room = reader_.room();
+  const Transfer got = stream_->read({room.data(), room.size()});
+  reader_.received(got.bytes);
+  uncounted_bytes_ += got.bytes;
+  has_read_ = has_read_ || got.bytes > 0;
+  read_error_ = got.error;
+  is_drained_ = got.bytes < size_of({room.data(), room.size()});
+  const auto stamp = stream_->last_arrival();
+  if (std::exchange(last_stamp_, stamp) != stamp || got.bytes > 0) {
+    last_read_ = runtime_.clock.now();
+  }
+  return got.bytes;
+}
+
+// Returns whether it has come to the end of one.
+bool Connection::parse_a_frame() {
+  using enum FrameReader::Event;
+  while (!is_malformed_) {
+    const FrameReader::Event event = reader_.next();
+    if (event == kNeedsBytes || event == kFrameEnd) return event == kFrameEnd;
+    is_malformed_ = event == kMalformed || !on_header(reader_.prefix(), reader_.header());
   }
   return false;
+}
+
+void Connection::count_received() {
+  if (uncounted_bytes_ > 0)
+    runtime_.counters.add("net.bytes_received", uncounted_bytes_.exchange(0));
+  if (uncounted_frames_ > 0) {
+    runtime_.counters.add("net.frames_received", uncounted_frames_.exchange(0));
+  }
+}
+
+// The handshakes stay on the loop, and are over once bytes have come. A background connection must
+// keep to the turns that it is given.
+bool Connection::lend_reader() {
+  if (workers_ == nullptr || !has_read_ || is_background_) return false;
+  if (!workers_->would_watch(bytes_for_a_worker())) return false;
+  const bool waits = std::exchange(is_drained_, false) && !stream_->holds_input();
+  watch_ = workers_->watch({.socket = stream_->lend_socket(),
+                            .step = [this] { return read_on_a_worker(); },
+                            .report = [this](bool has_ended) { on_worker_report(has_ended); }},
+                           waits ? Watcher::Next::kWait : Watcher::Next::kRead);
+  return true;
+}
+
+Watcher::Progress Connection::read_on_a_worker() {
+  using enum Watcher::Next;
+  bool has_news = false;
+  for (size_t bytes = 0; bytes < kStepBytes;) {
+    bytes += read_once();
+    for (;; has_news = true) {
+      if (bytes_for_a_worker() == 0) return {kEnd, has_news};
+      if (!parse_a_frame()) break;
+      ++uncounted_frames_;
+      on_frame_end(reader_.prefix());
+    }
+    if (is_malformed_ || read_error_ != 0) return {kEnd, has_news};
+    if (std::exchange(is_drained_, false))
+      return {stream_->holds_input() ? kRead : kWait, has_news};
+  }
+  return {kRead, has_news};
+}
+
+void Connection::on_worker_report(bool has_ended) {
+  const auto keep = shared_from_this();
+  if (has_ended || !workers_->would_watch(kMinSharedJobBytes)) {
+    watch_ = nullptr;
+    return on_readable();
+  }
+  count_received();
+  after_frames();
 }
 
 void Connection::reject_frame() {
@@ -163,20 +229,17 @@ bool Connection::has_output() const {
 }
 
 void Connection::write_for_a_turn() {
-  write_deferred_ = transfer_ != nullptr;
-  if (write_deferred_) return;
+  if (write_) return;
   if (std::exchange(waits_for_room_, false)) queue_.note_full_socket();
-  for (size_t bytes = 0; has_output() && !is_full_ && error_ == 0 && bytes < kTurnBytes;) {
+  for (size_t bytes = 0; has_output() && !is_full_ && write_error_ == 0 && bytes < kTurnBytes;) {
     pieces_ = stream_->takes_bytes() ? queue_.next_batch() : SendQueue::Pieces();
-    const size_t batch_bytes = size_of({pieces_.data(), pieces_.size()});
-    bytes += batch_bytes;
-    write_deferred_ = !transfer(Direction::kOut, batch_bytes, [this] {
-      queue_.restamp_batch(runtime_.clock.now());
-      outcome_ = stream_->write({pieces_.data(), pieces_.size()});
-    });
-    if (write_deferred_) return;
+    bytes += size_of({pieces_.data(), pieces_.size()});
+    if (!write_batch()) return;
   }
-  if (error_ != 0) return fail(stream_->describe(error_));
+  if (write_error_ != 0) {
+    watch_ = nullptr;
+    return fail(stream_->describe(write_error_));
+  }
   waits_for_room_ = std::exchange(is_full_, false);
   write_scheduled_ = has_output();
   if (write_scheduled_) stream_->when_writable(later(&Connection::write_for_a_turn));
@@ -184,51 +247,38 @@ void Connection::write_for_a_turn() {
   on_written();
 }
 
-// Returns whether the transfer has ended already.
-bool Connection::transfer(Direction direction, size_t bytes, std::function<void()> work) {
-  direction_ = direction;
-  transfer_ = runtime_.executor.run(bytes, std::move(work), [this] {
+// Returns whether the write has ended already.
+bool Connection::write_batch() {
+  const auto work = [this] {
+    queue_.restamp_batch(runtime_.clock.now());
+    written_ = stream_->write({pieces_.data(), pieces_.size()});
+  };
+  Executor& executor = watch_ ? *watch_ : runtime_.executor;
+  write_ = executor.run(size_of({pieces_.data(), pieces_.size()}), work, [this] {
     const auto keep = shared_from_this();
-    settle_transfer();
-    continue_after_transfer();
+    settle_write();
+    continue_after_write();
   });
-  if (transfer_) return false;
-  settle_transfer();
+  if (write_) return false;
+  settle_write();
   return true;
 }
 
-// There is no outcome if the job was taken back before it began.
-void Connection::settle_transfer() {
-  transfer_ = nullptr;
-  const auto outcome = std::exchange(outcome_, std::nullopt);
-  if (!outcome) return;
-  if (error_ == 0) error_ = outcome->error;
-  const bool is_short = outcome->bytes < size_of({pieces_.data(), pieces_.size()});
-  if (direction_ == Direction::kIn) {
-    runtime_.counters.add("net.bytes_received", outcome->bytes);
-    is_drained_ = is_short;
-    const auto stamp = stream_->last_arrival();
-    if (std::exchange(last_stamp_, stamp) != stamp || outcome->bytes > 0) {
-      last_read_ = runtime_.clock.now();
-    }
-  } else {
-    runtime_.counters.add("net.bytes_sent", outcome->bytes);
-    queue_.advance(outcome->bytes);
-    is_full_ = is_short || stream_->holds_output();
-  }
+// Nothing was written if the job was taken back before it began.
+void Connection::settle_write() {
+  write_ = nullptr;
+  const auto written = std::exchange(written_, std::nullopt);
+  if (!written) return;
+  write_error_ = written->error;
+  runtime_.counters.add("net.bytes_sent", written->bytes);
+  queue_.advance(written->bytes);
+  is_full_ = written->bytes < size_of({pieces_.data(), pieces_.size()}) || stream_->holds_output();
 }
 
-void Connection::take_back_transfer() {
-  if (!transfer_) return;
-  settle_transfer();
-  boost::asio::post(io_, later(&Connection::continue_after_transfer));
-}
-
-// The other direction goes first, so that neither starves.
-void Connection::continue_after_transfer() {
-  if (direction_ == Direction::kOut && read_deferred_) on_readable();
-  if (!closed_ && write_deferred_) write_for_a_turn();
-  if (!closed_ && read_deferred_) on_readable();
+// Reading goes first, so that it does not starve.
+void Connection::continue_after_write() {
+  if (read_deferred_) on_readable();
+  if (!closed_) write_for_a_turn();
 }
 
 }  // namespace shardkeep::net

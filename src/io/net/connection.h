@@ -1,6 +1,7 @@
 // What the client's and the server's end of a connection have in common.
 #pragma once
 
+#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <list>
 #include <memory>
@@ -10,6 +11,7 @@
 #include "io/net/frame_reader.h"
 #include "io/net/send_queue.h"
 #include "io/net/stream.h"
+#include "io/net/worker_pool.h"
 
 namespace shardkeep::net {
 
@@ -17,12 +19,14 @@ namespace shardkeep::net {
 // loop, so that one connection cannot starve the others. Subclasses (rpc_client.cc and
 // rpc_server.cc) give the frames their meaning. It must be owned by a shared_ptr.
 //
-// Each read or write of the stream is a job for the Runtime's executor, so the copying and the
-// cipher may run on another thread. A connection has one such transfer at a time, and all else
-// happens on the loop's thread.
+// Each write of the stream is a job for the executor, so the cipher and the copying may run on
+// another thread. While large payloads are due and the loop is busy, the reader is lent to the
+// workers. They wait for the socket themselves, and go on from frame to frame for as long as
+// `bytes_for_a_worker` allows. All else happens on the loop's thread.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(boost::asio::io_context& io, Runtime& runtime, FrameKind incoming);
+  Connection(boost::asio::io_context& io, Runtime& runtime, WorkerPool* workers,
+             FrameKind incoming);
   virtual ~Connection() = default;
 
   // Starts using the stream. Frames that were sent earlier have been queued, and leave now.
@@ -35,9 +39,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Time last_read() const { return last_read_; }
 
  protected:
+  // These three run on the thread that has the reader. The first says how many bytes of large
+  // payloads can be read without the loop. Once that is 0, a worker begins no further frame.
+  virtual size_t bytes_for_a_worker() = 0;
   // Returns whether the header is well formed.
   virtual bool on_header(const FramePrefix& prefix, ByteView header) = 0;
   virtual void on_frame_end(const FramePrefix& prefix) = 0;
+  // Runs on the loop's thread, as all below do, once frames have ended.
+  virtual void after_frames() {}
   virtual void on_broken(const std::string& why) = 0;
   // Reading pauses while this is false. It is checked again after each write, and by
   // `resume_reading`.
@@ -49,10 +58,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   SendQueue::Ticket send(wire::Priority priority, Frame frame);
   // Runs `work`, and writes what that sends without another iteration of the loop.
   void send_at_once(const std::function<void()>& work);
-  // After these, the connection no longer touches that frame's payload, or the memory into which it
-  // was reading one.
+  // After this, the connection no longer touches that frame's payload.
   void withdraw(SendQueue::Ticket ticket);
-  void skip_rest_of_payload();
+  // After this, no other thread uses the reader until the loop's next turn.
+  void take_back_reader();
   void resume_reading();
   // When the bytes that are being parsed reached this host.
   Time arrival() const;
@@ -70,25 +79,29 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool peer_is_node() const { return stream_ != nullptr && stream_->peer_is_node(); }
 
  private:
-  enum class Direction : uint8_t { kIn, kOut };
-
   std::function<void()> later(void (Connection::*step)());
   void run_when_idle(void (Connection::*step)());
   void on_readable();
   void read_for_a_turn();
   bool deliver_buffered(size_t& frames_left, Time turn_ends);
+  size_t read_once();
+  bool parse_a_frame();
+  void count_received();
+  bool lend_reader();
+  Watcher::Progress read_on_a_worker();
+  void on_worker_report(bool has_ended);
   void reject_frame();
+
   bool has_output() const;
   void write_for_a_turn();
   void schedule_write();
-
-  bool transfer(Direction direction, size_t bytes, std::function<void()> work);
-  void settle_transfer();
-  void take_back_transfer();
-  void continue_after_transfer();
+  bool write_batch();
+  void settle_write();
+  void continue_after_write();
 
   boost::asio::io_context& io_;
   Runtime& runtime_;
+  WorkerPool* const workers_;  // May be null.
   std::unique_ptr<ByteStream> stream_;
   FrameReader reader_;
   SendQueue queue_;
@@ -99,21 +112,28 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool write_scheduled_ = false;
   bool waits_for_room_ = false;
 
-  // What the last transfers found. The stream must be waited for before it is tried again.
-  bool is_drained_ = false;
+  // What the last write found. The stream must be waited for before it is tried again.
   bool is_full_ = false;
-  int error_ = 0;
-  Time last_read_ = Time::min();
-  std::optional<std::chrono::system_clock::time_point> last_stamp_;
-  // These steps wait for the end of the transfer.
-  bool read_deferred_ = false;
-  bool write_deferred_ = false;
+  int write_error_ = 0;
+  bool read_deferred_ = false;  // Until the write has ended.
 
-  // While `transfer_` is set, its job has the stream, the outcome, and the reader or the batch.
-  Direction direction_ = Direction::kIn;
+  // The thread that reads tells the loop through these.
+  std::atomic<Time> last_read_ = Time::min();
+  std::atomic<size_t> uncounted_bytes_ = 0;
+  std::atomic<size_t> uncounted_frames_ = 0;
+
+  // While `watch_` is set, its steps have the reader and these.
+  bool is_drained_ = false;
+  bool has_read_ = false;
+  bool is_malformed_ = false;
+  int read_error_ = 0;
+  std::optional<std::chrono::system_clock::time_point> last_stamp_;
+  std::unique_ptr<Executor> watch_;
+
+  // While `write_` is set, its job has the stream, the queue's batch, and these.
   SendQueue::Pieces pieces_;
-  std::optional<Transfer> outcome_;
-  Pending transfer_;
+  std::optional<Transfer> written_;
+  Pending write_;
 };
 
 }  // namespace shardkeep::net

@@ -41,13 +41,14 @@ struct EventLoop::Impl {
   const LoopOptions options;
   // No concurrency hint: with one, posts from the loop itself could be overtaken by later ones.
   boost::asio::io_context io;
-  net::Timers timers{io};
+  net::Timers timers{io, [this] { workers.end_watches(); }};
   Random random{fresh_seed()};
   Counters counters;
   BufferPool buffers = options.has_huge_buffers ? BufferPool(allocate_buffer) : BufferPool();
   net::WorkerPool workers{io, timers, counters, options.threads};
   Runtime runtime{timers, random, counters, buffers, workers};
-  net::RpcClient caller{io, runtime, credentials, options.connections.outgoing, options.dscp};
+  net::RpcClient caller{io,           runtime, credentials, options.connections.outgoing,
+                        options.dscp, &workers};
   net::TurnMeter turns;
   Pending rest;  // Wakes the loop when the scheduler has a turn again.
 };
@@ -68,7 +69,8 @@ Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address, Ser
                      {.service = &service,
                       .mapped = mapped,
                       .limits = impl_->options.connections,
-                      .dscp = impl_->options.dscp});
+                      .dscp = impl_->options.dscp,
+                      .workers = &impl_->workers});
 }
 
 Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address,
@@ -78,7 +80,8 @@ Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address,
                      {.authenticator = &authenticator,
                       .tls = impl_->credentials.tls.get(),
                       .limits = impl_->options.connections,
-                      .dscp = impl_->options.dscp});
+                      .dscp = impl_->options.dscp,
+                      .workers = &impl_->workers});
 }
 
 void EventLoop::run() {

@@ -7,6 +7,7 @@
 #include "io/net/connection.h"
 #include "io/net/dial.h"
 #include "io/net/limits.h"
+#include "io/net/reply_inbox.h"
 #include "io/net/run.h"
 #include "io/net/tls_stream.h"
 #include "wire/reply.h"
@@ -25,7 +26,7 @@ std::atomic<size_t> connections_in_process = 0;
 class RpcClient::ClientConnection final : public Connection {
  public:
   ClientConnection(RpcClient& caller, Route route)
-      : Connection(caller.io_, caller.runtime_, FrameKind::kReply),
+      : Connection(caller.io_, caller.runtime_, caller.workers_, FrameKind::kReply),
         client_(caller),
         route_(std::move(route)) {
     set_background(route_.second == TrafficClass::kBackground);
@@ -39,7 +40,10 @@ class RpcClient::ClientConnection final : public Connection {
     if (caller.credentials_.tls) say_hello();
     ++connections_in_process;
   }
-  ~ClientConnection() override { --connections_in_process; }
+  ~ClientConnection() override {
+    close();
+    --connections_in_process;
+  }
 
   static ClientConnection& open(RpcClient& client, const Route& route) {
     auto& opened = *client.idle_.emplace_back(std::make_shared<ClientConnection>(client, route));
@@ -78,8 +82,8 @@ class RpcClient::ClientConnection final : public Connection {
     call->run->begin_call(runtime().clock.now(),
                           buffers.payload.size() + buffers.receive_buffer.size());
     call->ticket = send(request.priority(), std::move(*frame));
-    call->receive_buffer = buffers.receive_buffer;
-    call->on_received = std::move(buffers.on_received);
+    call->expected_bytes = buffers.receive_buffer.size();
+    inbox_.expect(id, std::move(buffers));
     call->on_reply = std::move(on_reply);
     calls_.emplace_hint(calls_.end(), id, call.get());
     move_to(client_.busy_);
@@ -105,8 +109,7 @@ class RpcClient::ClientConnection final : public Connection {
     uint64_t id = 0;
     Run* run = nullptr;
     SendQueue::Ticket ticket;
-    ByteSpan receive_buffer;
-    std::function<void(ByteView)> on_received;
+    size_t expected_bytes = 0;
     ReplyHandler on_reply;
   };
 
@@ -175,27 +178,38 @@ class RpcClient::ClientConnection final : public Connection {
     }
   }
 
-  bool on_header(const FramePrefix& prefix, ByteView header) override {
-    if (!reply_.ParseFromArray(header.data(), static_cast<int>(header.size()))) return false;
-    const auto found = calls_.find(prefix.call_id);
-    if (found == calls_.end()) return true;
-    arriving_ = found->second;
-    if (reply_.status() != wire::Reply::OK) return true;
-    if (prefix.payload_bytes == arriving_->receive_buffer.size()) {
-      reader().receive_into(arriving_->receive_buffer, std::move(arriving_->on_received));
-    } else {
-      reply_ = reply_of(wire::Reply::INVALID,
-                        fmt::format("{} sent {} bytes instead of {}", route_.first,
-                                    prefix.payload_bytes, arriving_->receive_buffer.size()));
-    }
-    return true;
+  bool on_header(const FramePrefix& /*prefix*/, ByteView /*header*/) override {
+    return inbox_.on_header(reader());
   }
 
-  void on_frame_end(const FramePrefix& prefix) override {
-    // A payload's first bytes get ahead of a queue that its last bytes wait in.
-    reply_.set_arrived_ns(stamp_of(arrival()));
-    if (arriving_ != nullptr) return complete(*arriving_, reply_);
-    if (prefix.call_id == kGoAwayId) retire();
+  // A payload's first bytes get ahead of a queue that its last bytes wait in.
+  void on_frame_end(const FramePrefix& prefix) override { inbox_.on_frame_end(prefix, arrival()); }
+
+  size_t bytes_for_a_worker() override { return inbox_.bytes_for_a_worker(); }
+
+  void after_frames() override {
+    while (!closed()) {
+      auto arrived = inbox_.take();
+      if (!arrived) return;
+      on_reply(*arrived);
+    }
+  }
+
+  void on_reply(ReplyInbox::Arrival& arrived) {
+    auto& [prefix, reply, has_landed] = arrived;
+    if (prefix.call_id == kGoAwayId) return retire();
+    const auto found = calls_.find(prefix.call_id);
+    if (found == calls_.end()) return;
+    Call& call = *found->second;
+    if (reply.status() == wire::Reply::OK && prefix.payload_bytes != call.expected_bytes) {
+      reply =
+          reply_of(wire::Reply::INVALID, fmt::format("{} sent {} bytes instead of {}", route_.first,
+                                                     prefix.payload_bytes, call.expected_bytes));
+    }
+    if (reply.status() == wire::Reply::OK && call.expected_bytes > 0 && !has_landed) {
+      reply = reply_of(wire::Reply::INVALID, route_.first + " replied before it was asked");
+    }
+    complete(call, reply);
   }
 
   void on_broken(const std::string& why) override {
@@ -215,9 +229,9 @@ class RpcClient::ClientConnection final : public Connection {
   // After this, the transport no longer touches the caller's buffers.
   void detach(Call& call) {
     withdraw(call.ticket);
-    if (arriving_ == &call) {
-      skip_rest_of_payload();
-      arriving_ = nullptr;
+    if (!inbox_.try_to_forget(call.id)) {
+      take_back_reader();
+      inbox_.forget(call.id, reader());
     }
     calls_.erase(call.id);
     call.run->end_call(runtime().clock.now());
@@ -242,15 +256,15 @@ class RpcClient::ClientConnection final : public Connection {
   std::map<uint64_t, Call*> calls_;
   std::array<Run, kTrafficClasses> runs_;
   uint64_t last_id_ = 0;
-  Call* arriving_ = nullptr;  // The call whose reply is being read.
-  wire::Reply reply_;
+  ReplyInbox inbox_;
   bool used_ = true;
 };
 
 RpcClient::RpcClient(boost::asio::io_context& io, Runtime& runtime, const Credentials& credentials,
-                     size_t max_connections, DscpMarks dscp)
+                     size_t max_connections, DscpMarks dscp, WorkerPool* workers)
     : io_(io),
       runtime_(runtime),
+      workers_(workers),
       credentials_(credentials),
       max_connections_(max_connections),
       dscp_(dscp) {

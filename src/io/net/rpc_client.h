@@ -12,6 +12,8 @@
 
 namespace shardkeep::net {
 
+class WorkerPool;
+
 // Calls to a peer share the connection of the interactive class. A class whose traffic is long gets
 // its own, and moves there once that is established, so no call waits for a second handshake. The
 // background class always has its own, because a server puts off all work on such a connection.
@@ -21,7 +23,7 @@ namespace shardkeep::net {
 class RpcClient final : public Transport {
  public:
   RpcClient(boost::asio::io_context& io, Runtime& runtime, const Credentials& credentials,
-            size_t max_connections, DscpMarks dscp = kDefaultDscp);
+            size_t max_connections, DscpMarks dscp = kDefaultDscp, WorkerPool* workers = nullptr);
   ~RpcClient() override;
 
   Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
@@ -44,6 +46,7 @@ class RpcClient final : public Transport {
 
   boost::asio::io_context& io_;
   Runtime& runtime_;
+  WorkerPool* const workers_;
   const Credentials& credentials_;
   const size_t max_connections_;
   const DscpMarks dscp_;

@@ -34,7 +34,7 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
   ServerConnection(boost::asio::io_context& io, Runtime& runtime, Scheduler& scheduler,
                    const ServerOptions& options, std::function<void(ServerConnection&)> on_used,
                    std::function<void()> on_gone)
-      : Connection(io, runtime, FrameKind::kRequest),
+      : Connection(io, runtime, options.workers, FrameKind::kRequest),
         scheduler_(scheduler),
         own_service_(options.authenticator
                          ? options.authenticator->admit([this] { return peer_is_node(); })
@@ -196,6 +196,9 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
     const uint8_t mark = mark_of(traffic, marks_);
     if (std::exchange(mark_, mark) != mark) set_dscp(mark);
   }
+
+  // Only the service can say where the next payload belongs.
+  size_t bytes_for_a_worker() override { return reader().awaited_bytes(); }
 
   void on_broken(const std::string& /*why*/) override { on_gone_(); }
 

@@ -8,6 +8,8 @@
 
 namespace shardkeep::net {
 
+class WorkerPool;
+
 // Set either `service`, which serves all connections, or `authenticator` and `tls`.
 struct ServerOptions {
   Service* service = nullptr;
@@ -18,6 +20,7 @@ struct ServerOptions {
   Tls* tls = nullptr;
   ConnectionLimits limits = limits_of_node();
   DscpMarks dscp = kDefaultDscp;
+  WorkerPool* workers = nullptr;  // Without them, only the loop reads.
 };
 
 // Serves at `address` until the result is destroyed.

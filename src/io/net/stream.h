@@ -32,7 +32,12 @@ class ByteStream {
   virtual bool takes_bytes() const { return true; }
   // Whether the stream has bytes of its own to send. Any `write` sends them, even one of nothing.
   virtual bool holds_output() const { return false; }
+  // Whether it has read ahead, so that `read` can go on although its socket has nothing.
+  virtual bool holds_input() const { return false; }
 
+  // Returns the socket, so that another thread can wait for it. Until the next of the waits below,
+  // its packets do not wake the loop. Waits that are in progress call back early.
+  virtual int lend_socket() = 0;
   // Calls back once, in a later turn of the loop, also if the stream is ready already. It may do so
   // after the stream is gone.
   virtual void when_readable(std::function<void()> ready) = 0;

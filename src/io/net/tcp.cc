@@ -102,6 +102,10 @@ std::optional<std::chrono::system_clock::time_point> time_stamp_in(msghdr& messa
 class TcpStream final : public ByteStream {
  public:
   TcpStream(Socket socket, MappedFile mapped) : socket_(std::move(socket)), mapped_(mapped) {}
+  TcpStream(const TcpStream&) = delete;
+  ~TcpStream() override {
+    if (!socket_.is_open()) close(descriptor_);
+  }
 
   Transfer read(std::span<iovec> into) override {
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control;
@@ -109,7 +113,7 @@ class TcpStream final : public ByteStream {
                    .msg_iovlen = into.size(),
                    .msg_control = control.data(),
                    .msg_controllen = control.size()};
-    const ssize_t bytes = recvmsg(socket_.native_handle(), &message, 0);
+    const ssize_t bytes = recvmsg(descriptor_, &message, 0);
     if (bytes > 0) last_arrival_ = time_stamp_in(message);
     return bytes == 0 ? Transfer{.error = ECONNRESET} : outcome(bytes);
   }
@@ -134,18 +138,28 @@ class TcpStream final : public ByteStream {
     return last_arrival_;
   }
 
-  void set_dscp(uint8_t mark) override { mark_packets(socket_.native_handle(), mark); }
-  void probe_often(bool on) override { time_keepalives(socket_.native_handle(), on); }
+  void set_dscp(uint8_t mark) override { mark_packets(descriptor_, mark); }
+  void probe_often(bool on) override { time_keepalives(descriptor_, on); }
+
+  int lend_socket() override {
+    socket_.release();
+    return descriptor_;
+  }
 
   void when_readable(std::function<void()> ready) override {
-    socket_.async_wait(Socket::wait_read, [ready = std::move(ready)](auto) { ready(); });
+    in_loop().async_wait(Socket::wait_read, [ready = std::move(ready)](auto) { ready(); });
   }
 
   void when_writable(std::function<void()> ready) override {
-    socket_.async_wait(Socket::wait_write, [ready = std::move(ready)](auto) { ready(); });
+    in_loop().async_wait(Socket::wait_write, [ready = std::move(ready)](auto) { ready(); });
   }
 
  private:
+  Socket& in_loop() {
+    if (!socket_.is_open()) socket_.assign(descriptor_);
+    return socket_;
+  }
+
   size_t offset_in_file(const iovec& piece) const {
     return std::bit_cast<uintptr_t>(piece.iov_base) -
            std::bit_cast<uintptr_t>(mapped_.memory.data());
@@ -157,12 +171,12 @@ class TcpStream final : public ByteStream {
 
   ssize_t send_from_file(const iovec& piece) {
     auto offset = static_cast<off_t>(offset_in_file(piece));
-    return sendfile(socket_.native_handle(), mapped_.descriptor, &offset, piece.iov_len);
+    return sendfile(descriptor_, mapped_.descriptor, &offset, piece.iov_len);
   }
 
   ssize_t copy_out(std::span<iovec> pieces, bool more_follows) {
     const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
-    return sendmsg(socket_.native_handle(), &message, MSG_NOSIGNAL | (more_follows ? MSG_MORE : 0));
+    return sendmsg(descriptor_, &message, MSG_NOSIGNAL | (more_follows ? MSG_MORE : 0));
   }
 
   static Transfer outcome(ssize_t bytes) {
@@ -171,6 +185,7 @@ class TcpStream final : public ByteStream {
   }
 
   Socket socket_;
+  const int descriptor_ = socket_.native_handle();
   MappedFile mapped_;
   std::optional<std::chrono::system_clock::time_point> last_arrival_;
 };

@@ -64,6 +64,7 @@ void Timers::wake_by(Time due) {
 void Timers::wake() {
   const Time until = now();
   const bool stalled = !queue_.empty() && until - queue_.begin()->first > kStall;
+  if (stalled) on_stall_();
   fire_after_turns(stalled ? kTurnsAfterStall : 0, until);
 }
 

@@ -87,6 +87,7 @@ class TlsStream final : public ByteStream {
       keep(unopened_, keys_ ? open_records(input, room) : input);
       if (room.left() == left) break;
     }
+    if (room.left() > 0) is_drained_ = false;  // The caller waits now.
     const size_t bytes = offered - room.left();
     return {.bytes = bytes, .error = bytes == 0 ? error_ : 0};
   }
@@ -108,12 +109,14 @@ class TlsStream final : public ByteStream {
 
   bool takes_bytes() const override { return keys_.has_value(); }
   bool holds_output() const override { return !unsent_.empty(); }
+  bool holds_input() const override {
+    return !opened_.empty() || has_whole_record() || error_ != 0;
+  }
 
+  int lend_socket() override { return inner_->lend_socket(); }
   void when_readable(std::function<void()> ready) override {
     is_drained_ = false;
-    if (opened_.empty() && !has_whole_record() && error_ == 0) {
-      return inner_->when_readable(std::move(ready));
-    }
+    if (!holds_input()) return inner_->when_readable(std::move(ready));
     boost::asio::post(io_, std::move(ready));
   }
   void when_writable(std::function<void()> ready) override {
@@ -210,10 +213,11 @@ class TlsStream final : public ByteStream {
   // The alert lets the peer name the cause too. It is sent once, and may not arrive.
   void reject_altered_record() {
     constexpr std::array kAlert{std::byte{SSL3_AL_FATAL}, std::byte{SSL3_AD_BAD_RECORD_MAC}};
-    const size_t before = unsent_.size();
-    unsent_.resize(before + kRecordOverheadBytes + kAlert.size());
-    keys_->sealer.seal(RecordType::kAlert, std::array{ByteView(kAlert)}, &unsent_[before]);
-    send(unsent_);
+    Leftover last = unsent_;  // A copy, since the loop may ask `holds_output` during a read.
+    last.resize(last.size() + kRecordOverheadBytes + kAlert.size());
+    keys_->sealer.seal(RecordType::kAlert, std::array{ByteView(kAlert)}, &last[unsent_.size()]);
+    iovec all{last.data(), last.size()};
+    inner_->write({&all, 1});
     give_up("a record was altered on its way");
   }
 

@@ -7,16 +7,26 @@
 #include <boost/asio/post.hpp>
 #include <ctime>
 
+#include "base/check.h"
 #include "io/net/limits.h"
 
 namespace shardkeep::net {
 namespace {
+
+using Next = Watcher::Next;
 
 Duration processor_time_of(pthread_t thread) {
   clockid_t clock{};
   timespec time{};
   if (pthread_getcpuclockid(thread, &clock) == 0) clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+template <typename Work>
+void without(std::unique_lock<std::mutex>& lock, const Work& work) {
+  lock.unlock();
+  work();
+  lock.lock();
 }
 
 }  // namespace
@@ -27,41 +37,167 @@ size_t usable_cores() {
   return std::max(1U, std::thread::hardware_concurrency());
 }
 
-struct WorkerPool::Job final : Operation, Hook {
-  enum class State : uint8_t { kQueued, kRunning, kFinished, kReported };
+struct WorkerPool::Job final : Task {
+  Job(WorkerPool& pool, std::function<void()> body, std::function<void()> done)
+      : pool(pool), body(std::move(body)), done(std::move(done)) {}
+  ~Job() override {
+    Lock lock(pool.mutex_);
+    if (place_in_watch != nullptr) *place_in_watch = nullptr;
+    pool.withdraw(*this, lock);
+  }
 
-  Job(WorkerPool& pool, std::function<void()> work, std::function<void()> done)
-      : pool(pool), work(std::move(work)), done(std::move(done)) {}
-  ~Job() override { pool.cancel(*this); }
+  void work(Lock& lock) override {
+    is_running = true;
+    without(lock, body);
+    is_running = false;
+    pool.task_stopped_.notify_one();
+    pool.report_later(*this);
+  }
+
+  void report(Lock& lock) override {
+    without(lock, [this] { finish(done); });
+  }
 
   WorkerPool& pool;
-  std::function<void()> work;
+  std::function<void()> body;
   std::function<void()> done;
-  State state = State::kQueued;
+  Job** place_in_watch = nullptr;  // While it waits there, and not in the queue.
+};
+
+// It is in the queue whenever it has something to do and no thread is running it.
+struct WorkerPool::Watch final : Task, Executor {
+  Watch(WorkerPool& pool, Watcher watcher)
+      : pool(pool), watcher(std::move(watcher)), key(++pool.last_key_) {}
+  ~Watch() override {
+    Lock lock(pool.mutex_);
+    has_ended = true;
+    pool.withdraw(*this, lock);
+    pool.watches_.erase(key);
+    if (job != nullptr) {
+      pool.queued_.push_back(take_job());
+      pool.find_a_thread(lock);
+    }
+    lock.unlock();
+    if (has_waited) pool.poller_->forget(watcher.socket);
+  }
+
+  Pending run(size_t bytes, std::function<void()> body, std::function<void()> done) override {
+    Lock lock(pool.mutex_);
+    check(job == nullptr, "a watch has one job at a time");
+    if (!is_running && bytes < kMinSharedJobBytes) {
+      if (queued.is_linked()) pool.queued_.erase(pool.queued_.iterator_to(*this));
+      is_running = true;
+      without(lock, body);
+      is_running = false;
+      if (queue_if_ready()) pool.find_a_thread(lock);
+      return nullptr;
+    }
+    auto waiting = std::make_unique<Job>(pool, std::move(body), std::move(done));
+    job = waiting.get();
+    job->place_in_watch = &job;
+    if (queue_if_ready()) pool.find_a_thread(lock);
+    return waiting;
+  }
+
+  void work(Lock& lock) override {
+    is_running = true;
+    if (job != nullptr) take_job().work(lock);
+    if (!has_ended && std::exchange(is_readable, false)) {
+      Watcher::Progress progress{};
+      without(lock, [&] { progress = watcher.step(); });
+      go_on(progress.next, lock);
+      if (progress.has_news) pool.report_later(*this);
+    }
+    if (job != nullptr) take_job().work(lock);
+    is_running = false;
+    pool.task_stopped_.notify_one();
+    if (has_ended) pool.report_later(*this);
+    queue_if_ready();
+  }
+
+  void report(Lock& lock) override {
+    if (was_refused) pool.wanted_workers_ = 0;
+    without(lock, [tell = watcher.report, ended = has_ended] { tell(ended); });
+  }
+
+  void go_on(Next next, Lock& lock) {
+    if (next == Next::kRead) is_readable = true;
+    if (next == Next::kWait) {
+      bool is_expected = false;
+      without(lock, [&] { is_expected = pool.poller_->expect(watcher.socket, key); });
+      has_waited = true;
+      was_refused = !is_expected;
+    }
+    if (next == Next::kEnd || was_refused) has_ended = true;
+  }
+
+  bool queue_if_ready() {
+    const bool has_work = job != nullptr || (is_readable && !has_ended);
+    if (!has_work || is_running || queued.is_linked()) return false;
+    pool.queued_.push_back(*this);
+    return true;
+  }
+
+  Job& take_job() {
+    job->place_in_watch = nullptr;
+    return *std::exchange(job, nullptr);
+  }
+
+  WorkerPool& pool;
+  const Watcher watcher;
+  const uint64_t key;
+  Job* job = nullptr;  // It has not begun.
+  bool is_readable = false;
+  bool has_waited = false;
+  bool was_refused = false;  // By the poller. The loop then reads by itself for a while.
+  bool has_ended = false;
 };
 
 Pending WorkerPool::run(size_t bytes, std::function<void()> work, std::function<void()> done) {
-  const bool may_share = bytes >= kMinSharedJobBytes && limits_.most_threads > 1;
-  if (may_share) measure_load();
-  if (!may_share || wanted_workers_ == 0) {
+  if (!would_share(bytes)) {
     work();
     return nullptr;
   }
   counters_.add("threads.shared_jobs");
-  were_workers_used_ = true;
   auto job = std::make_unique<Job>(*this, std::move(work), std::move(done));
   Lock lock(mutex_);
   queued_.push_back(*job);
-  // Waking a worker costs a good part of a job, so one job may always wait for the loop's thread.
-  if (awake_workers_ >= wanted_workers_ || queued_.size() <= waking_workers_ + 1) {
-    post_turn(lock);
-  } else {
-    ++awake_workers_;
-    ++waking_workers_;
-    lock.unlock();
-    woken_.notify_one();
-  }
+  find_a_thread(lock);
   return job;
+}
+
+bool WorkerPool::would_watch(size_t bytes) { return would_share(bytes) && !pause_of_watches_; }
+
+std::unique_ptr<Executor> WorkerPool::watch(Watcher watcher, Next first) {
+  counters_.add("threads.watches");
+  auto watch = std::make_unique<Watch>(*this, std::move(watcher));
+  Lock lock(mutex_);
+  watches_.emplace(watch->key, watch.get());
+  watch->go_on(first, lock);
+  if (watch->was_refused) {
+    report_later(*watch);
+    post_turn(lock);
+  }
+  if (watch->queue_if_ready()) find_a_thread(lock);
+  return watch;
+}
+
+void WorkerPool::end_watches() {
+  if (workers_.empty()) return;
+  pause_of_watches_ = clock_.after({}, [this] { pause_of_watches_ = nullptr; });
+  Lock lock(mutex_);
+  for (const auto& [key, watch] : watches_) {
+    watch->has_ended = true;
+    report_later(*watch);
+  }
+  post_turn(lock);
+}
+
+bool WorkerPool::would_share(size_t bytes) {
+  if (bytes < kMinSharedJobBytes || limits_.most_threads <= 1) return false;
+  measure_load();
+  if (wanted_workers_ > 0) were_workers_used_ = true;
+  return wanted_workers_ > 0;
 }
 
 // It counts processor time, so a thread that waits for a core is not taken for a busy one: more
@@ -76,7 +212,7 @@ void WorkerPool::measure_load() {
   wanted_workers_ =
       std::max(static_cast<size_t>(std::clamp<double>(busy_threads, 0, limits_.most_threads - 1)),
                wanted_workers_ - std::min(wanted_workers_, periods));
-  start_workers();
+  if (workers_.size() < wanted_workers_) start_workers();
   measured_at_ = now;
 }
 
@@ -86,98 +222,133 @@ Duration WorkerPool::processor_time() {
   return sum;
 }
 
+// If the system has no more descriptors or threads to give, the pool does with those it has.
 void WorkerPool::start_workers() {
+  if (!poller_) poller_ = Poller::open();
+  if (!poller_) wanted_workers_ = 0;
   try {
     while (workers_.size() < wanted_workers_) {
       workers_.emplace_back([this] { serve(); });
       counters_.add("threads.started");
     }
   } catch (const std::system_error&) {
-    wanted_workers_ = workers_.size();  // The system has no more threads to give.
+    wanted_workers_ = workers_.size();
   }
-  if (!idle_check_ && !workers_.empty()) stop_workers_when_unused();
+  if (!idle_check_) stop_workers_when_unused();
 }
 
 void WorkerPool::stop_workers_when_unused() {
   idle_check_ = clock_.after(kWorkerIdlePeriod, [this] {
-    std::exchange(were_workers_used_, false) ? stop_workers_when_unused() : stop_workers();
+    if (!std::exchange(were_workers_used_, false)) {
+      if (watches_.empty()) return stop_workers();
+      end_watches();  // Their peers have fallen silent.
+    }
+    stop_workers_when_unused();
   });
 }
 
-// A worker empties the queue before it stops.
+// Jobs that are still queued are left to the loop's thread.
 void WorkerPool::stop_workers() {
-  Lock lock(mutex_);
-  is_stopping_ = true;
-  lock.unlock();
-  woken_.notify_all();
+  if (poller_) {
+    Lock lock(mutex_);
+    is_stopping_ = true;
+    if (!queued_.empty()) post_turn(lock);
+    poller_->wake_one();
+  }
   for (std::thread& worker : workers_) {
     worker.join();
     counters_.add("threads.stopped");
   }
   workers_.clear();
+  poller_ = nullptr;
   wanted_workers_ = 0;
   processor_time_ = processor_time();
   measured_at_ = clock_.now();
   idle_check_ = nullptr;
-  is_stopping_ = false;
+  is_stopping_ = is_waking_ = false;
 }
 
 void WorkerPool::serve() {
   pthread_setname_np(pthread_self(), "shardkeep-work");
   Lock lock(mutex_);
-  while (true) {
-    woken_.wait(lock, [this] { return waking_workers_ > 0 || is_stopping_; });
-    if (waking_workers_ == 0) return;
-    --waking_workers_;
-    while (!queued_.empty()) do_first_job(lock);
-    --awake_workers_;
+  while (!is_stopping_) {
+    poll(lock, /*may_sleep=*/queued_.empty());
+    if (!queued_.empty()) work_on_first(lock);
+    if (!reportable_.empty()) post_turn(lock);
+  }
+  poller_->wake_one();
+}
+
+// Queues the next watch whose socket has become readable. A sleeping worker would notice it, so
+// while there is one, a thread with other work need not look.
+void WorkerPool::poll(Lock& lock, bool may_sleep) {
+  if (!may_sleep && (watches_.empty() || sleeping_workers_ > 0)) return;
+  std::optional<uint64_t> key;
+  if (may_sleep) ++sleeping_workers_;
+  without(lock, [&] { key = poller_->next(may_sleep); });
+  if (may_sleep) --sleeping_workers_;
+  if (key == Poller::kWoken) is_waking_ = false;
+  if (const auto found = watches_.find(key.value_or(Poller::kWoken)); found != watches_.end()) {
+    found->second->is_readable = true;
+    found->second->queue_if_ready();
   }
 }
 
-void WorkerPool::do_first_job(Lock& lock) {
-  Job& job = static_cast<Job&>(queued_.front());
+void WorkerPool::work_on_first(Lock& lock) {
+  Task& task = queued_.front();
   queued_.pop_front();
-  job.state = Job::State::kRunning;
-  lock.unlock();
-  job.work();
-  lock.lock();
-  job.state = Job::State::kFinished;
-  finished_.push_back(job);
-  job_finished_.notify_one();
+  task.is_running = true;
+  wake_if_needed(lock);
+  task.work(lock);
+}
+
+void WorkerPool::find_a_thread(Lock& lock) {
+  wake_if_needed(lock);
   post_turn(lock);
+}
+
+// Waking a worker costs a good part of a job, so one may wait for the loop's thread if that is
+// free. Each worker that wakes decides about the next.
+void WorkerPool::wake_if_needed(Lock& lock) {
+  if (queued_.size() <= (is_loop_working_ ? 0 : 1) || sleeping_workers_ == 0) return;
+  if (!std::exchange(is_waking_, true)) without(lock, [this] { poller_->wake_one(); });
+}
+
+void WorkerPool::report_later(Task& task) {
+  if (!task.reportable.is_linked()) reportable_.push_back(task);
 }
 
 // Posting may take a system call, so it is done without the lock.
 void WorkerPool::post_turn(Lock& lock) {
   if (std::exchange(is_turn_posted_, true)) return;
-  lock.unlock();
-  boost::asio::post(io_, [this] { take_turn(); });
-  lock.lock();
+  without(lock, [this] { boost::asio::post(io_, [this] { take_turn(); }); });
 }
 
-// Only the loop's thread can report a job, and the next jobs come of those reports. So it does a
-// job itself only in a turn in which it has nothing to report.
+// Only the loop's thread can report, and the next work comes of those reports. So it works itself
+// only in a turn in which it has nothing to report.
 void WorkerPool::take_turn() {
   Lock lock(mutex_);
-  const bool has_reports = !finished_.empty();
-  for (size_t left = finished_.size(); left > 0 && !finished_.empty(); --left) {
-    Job& job = static_cast<Job&>(finished_.front());
-    finished_.pop_front();
-    job.state = Job::State::kReported;
-    lock.unlock();
-    finish(job.done);
-    lock.lock();
+  bool was_of_use = !reportable_.empty();
+  for (size_t left = reportable_.size(); left > 0 && !reportable_.empty(); --left) {
+    Task& task = reportable_.front();
+    reportable_.pop_front();
+    task.report(lock);
   }
-  if (!has_reports && queued_.size() > waking_workers_) do_first_job(lock);
+  if (!was_of_use) {
+    poll(lock, /*may_sleep=*/false);
+    was_of_use = is_loop_working_ = !queued_.empty();
+    if (was_of_use) work_on_first(lock);
+    is_loop_working_ = false;
+  }
   is_turn_posted_ = false;
-  if (!finished_.empty() || queued_.size() > waking_workers_) post_turn(lock);
+  const bool may_find_more = was_of_use && !watches_.empty() && sleeping_workers_ == 0;
+  if (!reportable_.empty() || !queued_.empty() || may_find_more) post_turn(lock);
 }
 
-void WorkerPool::cancel(Job& job) {
-  Lock lock(mutex_);
-  job_finished_.wait(lock, [&] { return job.state != Job::State::kRunning; });
-  if (job.state == Job::State::kQueued) queued_.erase(queued_.iterator_to(job));
-  if (job.state == Job::State::kFinished) finished_.erase(finished_.iterator_to(job));
+void WorkerPool::withdraw(Task& task, Lock& lock) {
+  task_stopped_.wait(lock, [&] { return !task.is_running; });
+  if (task.queued.is_linked()) queued_.erase(queued_.iterator_to(task));
+  if (task.reportable.is_linked()) reportable_.erase(reportable_.iterator_to(task));
 }
 
 }  // namespace shardkeep::net

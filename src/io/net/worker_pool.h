@@ -2,8 +2,8 @@
 //
 // The pool measures the processor time that the event loop and the workers use together. While the
 // loop's thread has time to spare, it does all work itself and at once, and there are no workers.
-// Beyond that, large jobs go to a queue. Workers take them from there, and so does the loop's
-// thread when it has no events to handle.
+// Beyond that, large jobs go to a queue, and so do watched sockets whenever they are readable.
+// Workers take them from there, and so does the loop's thread when it has no events to handle.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -14,9 +14,26 @@
 #include <vector>
 
 #include "base/runtime.h"
+#include "io/net/poller.h"
 #include "io/net/thread_limits.h"
 
 namespace shardkeep::net {
+
+// How a socket is read without the event loop.
+struct Watcher {
+  enum class Next : uint8_t { kRead, kWait, kEnd };
+  struct Progress {
+    Next next;
+    bool has_news;
+  };
+
+  int socket;
+  // Reads for a short time, on any thread. It must not block.
+  std::function<Progress()> step;
+  // Runs on the loop's thread, once for any number of steps that had news. If it says that the
+  // watch has ended, that must be destroyed.
+  std::function<void(bool has_ended)> report;
+};
 
 // All calls come from the loop's thread. Workers inherit its blocked signals.
 class WorkerPool final : public Executor {
@@ -27,12 +44,34 @@ class WorkerPool final : public Executor {
 
   Pending run(size_t bytes, std::function<void()> work, std::function<void()> done) override;
 
- private:
-  struct Job;
-  using Hook = boost::intrusive::list_base_hook<>;
-  using Jobs = boost::intrusive::list<Hook, boost::intrusive::base_hook<Hook>>;
-  using Lock = std::unique_lock<std::mutex>;
+  // Whether a socket on which so many bytes are due should be watched.
+  bool would_watch(size_t bytes);
+  // Takes steps whenever the socket is readable, until the result is destroyed. That waits for a
+  // step that has begun. The result runs jobs as the pool does, one at a time, but never during a
+  // step. `would_watch` must just have said yes.
+  std::unique_ptr<Executor> watch(Watcher watcher, Watcher::Next first);
+  // Ends all watches, and begins none until the timers that are due have fired.
+  void end_watches();
 
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+  using Hook = boost::intrusive::list_member_hook<>;
+
+  struct Task : Operation {
+    // Both are called with the lock, and release it meanwhile. `report` may destroy the task.
+    virtual void work(Lock& lock) = 0;
+    virtual void report(Lock& lock) = 0;
+
+    Hook queued;
+    Hook reportable;
+    bool is_running = false;
+  };
+  template <Hook Task::*Member>
+  using Tasks = boost::intrusive::list<Task, boost::intrusive::member_hook<Task, Hook, Member>>;
+  struct Job;
+  struct Watch;
+
+  bool would_share(size_t bytes);
   void measure_load();
   Duration processor_time();
   void start_workers();
@@ -40,31 +79,39 @@ class WorkerPool final : public Executor {
   void stop_workers();
 
   void serve();
-  void do_first_job(Lock& lock);
+  void poll(Lock& lock, bool may_sleep);
+  void work_on_first(Lock& lock);
+  void find_a_thread(Lock& lock);
+  void wake_if_needed(Lock& lock);
+  void report_later(Task& task);
   void post_turn(Lock& lock);
   void take_turn();
-  void cancel(Job& job);
+  void withdraw(Task& task, Lock& lock);
 
   boost::asio::io_context& io_;
   Clock& clock_;
   Counters& counters_;
   const ThreadLimits limits_;
 
-  // Only the loop's thread uses these.
+  // Only the loop's thread changes these.
+  std::unique_ptr<Poller> poller_;  // While there are workers.
   std::vector<std::thread> workers_;
   size_t wanted_workers_ = 0;
   Time measured_at_{};
   Duration processor_time_{};
   bool were_workers_used_ = false;
   Pending idle_check_;
+  Pending pause_of_watches_;
+  uint64_t last_key_ = Poller::kWoken;
 
-  std::mutex mutex_;  // Guards what follows, and each job's state.
-  std::condition_variable woken_;
-  std::condition_variable job_finished_;
-  Jobs queued_;
-  Jobs finished_;
-  size_t awake_workers_ = 0;
-  size_t waking_workers_ = 0;  // Of the awake ones, those that have yet to notice it.
+  std::mutex mutex_;  // Guards what follows, and the state of each task.
+  std::condition_variable task_stopped_;
+  Tasks<&Task::queued> queued_;
+  Tasks<&Task::reportable> reportable_;
+  std::map<uint64_t, Watch*> watches_;
+  size_t sleeping_workers_ = 0;
+  bool is_waking_ = false;  // A worker has been woken, and has yet to notice it.
+  bool is_loop_working_ = false;
   bool is_turn_posted_ = false;
   bool is_stopping_ = false;
 };
