@@ -82,9 +82,25 @@ class VaesGcm128 final : public Aead {
                                  associated.size());
   }
 
+  // Plaintext is seldom in a cache, and the cipher's loop is too long for the processor to load
+  // ahead of it. The hints run past the end, where the next record usually continues.
   void update(ByteView from, std::byte* to) override {
-    (seals_ ? aes_gcm_enc_128_update_vaes_avx512 : aes_gcm_dec_128_update_vaes_avx512)(
-        &key_, &state_, raw(to), raw(from.data()), from.size());
+    constexpr size_t kStepBytes = 3 * kKiB;  // Four rounds of the library's widest loop.
+    constexpr size_t kAheadBytes = 8 * kKiB;
+    constexpr size_t kCacheLineBytes = 64;
+    const auto cipher =
+        seals_ ? aes_gcm_enc_128_update_vaes_avx512 : aes_gcm_dec_128_update_vaes_avx512;
+    const bool is_long = from.size() > kAheadBytes;
+    while (!from.empty()) {
+      const size_t bytes = from.size() < 2 * kStepBytes ? from.size() : kStepBytes;
+      const std::byte* plain = seals_ ? from.data() : to;
+      for (size_t at = 0; is_long && at < bytes; at += kCacheLineBytes) {
+        __builtin_prefetch(plain + kAheadBytes + at);
+      }
+      cipher(&key_, &state_, raw(to), raw(from.data()), bytes);
+      from = from.subspan(bytes);
+      to += bytes;
+    }
   }
 
   bool finish(std::span<std::byte, kTagBytes> tag) override {
