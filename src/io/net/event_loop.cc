@@ -37,6 +37,15 @@ void* allocate_buffer(size_t size, size_t capacity) {
 struct EventLoop::Impl {
   Impl(Credentials given, LoopOptions options) : credentials(std::move(given)), options(options) {}
 
+  // Runs the next event, or some of the workers' work if it would have to wait for that. Returns
+  // false once the loop has been stopped.
+  bool await_event() {
+    if (workers.may_need_help() && (io.poll_one() > 0 || (!io.stopped() && workers.help()))) {
+      return true;
+    }
+    return io.run_one() > 0;
+  }
+
   Credentials credentials;
   const LoopOptions options;
   // No concurrency hint: with one, posts from the loop itself could be overtaken by later ones.
@@ -97,12 +106,12 @@ bool EventLoop::run_one() {
   boost::asio::io_context& io = impl_->io;
   net::Scheduler& scheduler = impl_->timers.scheduler();
   const Time ready_at = scheduler.ready_at();
-  if (ready_at == Time::max()) return io.run_one() > 0;
+  if (ready_at == Time::max()) return impl_->await_event();
   const Time now = impl_->timers.now();
   if (ready_at > now) {
     Pending& rest = impl_->rest;
     if (!rest) rest = impl_->timers.after(ready_at - now, [&rest] { rest = nullptr; });
-    return io.run_one() > 0;
+    return impl_->await_event();
   }
   if (scheduler.owed_at() > now && io.poll_one() > 0) return true;
   if (io.stopped()) return false;

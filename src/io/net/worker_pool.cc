@@ -247,12 +247,11 @@ void WorkerPool::stop_workers_when_unused() {
   });
 }
 
-// Jobs that are still queued are left to the loop's thread.
+// The workers empty the queue before they stop.
 void WorkerPool::stop_workers() {
   if (poller_) {
     Lock lock(mutex_);
     is_stopping_ = true;
-    if (!queued_.empty()) post_turn(lock);
     poller_->wake_one();
   }
   for (std::thread& worker : workers_) {
@@ -271,7 +270,7 @@ void WorkerPool::stop_workers() {
 void WorkerPool::serve() {
   pthread_setname_np(pthread_self(), "shardkeep-work");
   Lock lock(mutex_);
-  while (!is_stopping_) {
+  while (!is_stopping_ || !queued_.empty()) {
     poll(lock, /*may_sleep=*/queued_.empty());
     if (!queued_.empty()) work_on_first(lock);
     if (!reportable_.empty()) post_turn(lock);
@@ -302,15 +301,26 @@ void WorkerPool::work_on_first(Lock& lock) {
   task.work(lock);
 }
 
-void WorkerPool::find_a_thread(Lock& lock) {
-  wake_if_needed(lock);
-  post_turn(lock);
+void WorkerPool::work_on_the_loop(Lock& lock) {
+  is_loop_working_ = true;
+  work_on_first(lock);
+  is_loop_working_ = false;
 }
 
-// Waking a worker costs a good part of a job, so one may wait for the loop's thread if that is
-// free. Each worker that wakes decides about the next.
+// Waking a worker costs a good part of a job, so a lone one waits for the loop's thread. But not
+// while sockets are watched, since many reports would then have to wait for that job.
+bool WorkerPool::is_left_to_the_loop() const {
+  return queued_.size() == 1 && watches_.empty() && !is_loop_working_;
+}
+
+void WorkerPool::find_a_thread(Lock& lock) {
+  may_need_help_ = true;
+  is_left_to_the_loop() ? post_turn(lock) : wake_if_needed(lock);
+}
+
+// Each worker that wakes decides about the next.
 void WorkerPool::wake_if_needed(Lock& lock) {
-  if (queued_.size() <= (is_loop_working_ ? 0 : 1) || sleeping_workers_ == 0) return;
+  if (queued_.empty() || is_left_to_the_loop() || sleeping_workers_ == 0) return;
   if (!std::exchange(is_waking_, true)) without(lock, [this] { poller_->wake_one(); });
 }
 
@@ -324,25 +334,27 @@ void WorkerPool::post_turn(Lock& lock) {
   without(lock, [this] { boost::asio::post(io_, [this] { take_turn(); }); });
 }
 
-// Only the loop's thread can report, and the next work comes of those reports. So it works itself
-// only in a turn in which it has nothing to report.
+// The next jobs come of the reports, so a lone job waits for a turn that has none.
 void WorkerPool::take_turn() {
   Lock lock(mutex_);
-  bool was_of_use = !reportable_.empty();
+  if (reportable_.empty() && is_left_to_the_loop()) work_on_the_loop(lock);
   for (size_t left = reportable_.size(); left > 0 && !reportable_.empty(); --left) {
     Task& task = reportable_.front();
     reportable_.pop_front();
     task.report(lock);
   }
-  if (!was_of_use) {
-    poll(lock, /*may_sleep=*/false);
-    was_of_use = is_loop_working_ = !queued_.empty();
-    if (was_of_use) work_on_first(lock);
-    is_loop_working_ = false;
-  }
   is_turn_posted_ = false;
-  const bool may_find_more = was_of_use && !watches_.empty() && sleeping_workers_ == 0;
-  if (!reportable_.empty() || !queued_.empty() || may_find_more) post_turn(lock);
+  if (!reportable_.empty()) post_turn(lock);
+  find_a_thread(lock);
+}
+
+bool WorkerPool::help() {
+  Lock lock(mutex_);
+  poll(lock, /*may_sleep=*/false);
+  may_need_help_ = !queued_.empty() && (sleeping_workers_ == 0 || watches_.empty());
+  may_need_help_ ? work_on_the_loop(lock) : wake_if_needed(lock);
+  if (!reportable_.empty()) post_turn(lock);
+  return may_need_help_;
 }
 
 void WorkerPool::withdraw(Task& task, Lock& lock) {

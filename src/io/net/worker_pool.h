@@ -3,7 +3,7 @@
 // The pool measures the processor time that the event loop and the workers use together. While the
 // loop's thread has time to spare, it does all work itself and at once, and there are no workers.
 // Beyond that, large jobs go to a queue, and so do watched sockets whenever they are readable.
-// Workers take them from there, and so does the loop's thread when it has no events to handle.
+// Workers take them from there. The loop's thread helps if they are all busy and it has no events.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -53,6 +53,10 @@ class WorkerPool final : public Executor {
   // Ends all watches, and begins none until the timers that are due have fired.
   void end_watches();
 
+  // The loop calls `help` in place of sleeping. It returns whether it has done any work.
+  bool may_need_help() const { return may_need_help_; }
+  bool help();
+
  private:
   using Lock = std::unique_lock<std::mutex>;
   using Hook = boost::intrusive::list_member_hook<>;
@@ -81,6 +85,8 @@ class WorkerPool final : public Executor {
   void serve();
   void poll(Lock& lock, bool may_sleep);
   void work_on_first(Lock& lock);
+  void work_on_the_loop(Lock& lock);
+  bool is_left_to_the_loop() const;
   void find_a_thread(Lock& lock);
   void wake_if_needed(Lock& lock);
   void report_later(Task& task);
@@ -100,6 +106,7 @@ class WorkerPool final : public Executor {
   Time measured_at_{};
   Duration processor_time_{};
   bool were_workers_used_ = false;
+  bool may_need_help_ = false;
   Pending idle_check_;
   Pending pause_of_watches_;
   uint64_t last_key_ = Poller::kWoken;

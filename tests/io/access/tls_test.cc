@@ -112,6 +112,7 @@ TEST_F(TlsOnWorkers, EachCallGetsItsOwnReplyWhileOthersAreCancelledAtRandom) {
   const uint64_t shared_before = count("threads.shared_jobs");
   expect_exact_echoes_amid_cancellations(at_port(secured->port()));
   EXPECT_GT(count("threads.shared_jobs"), shared_before);
+  EXPECT_GT(count("threads.watches"), 0);
 }
 
 TEST_F(TlsTest, TakesOnlyANodesCertificateForANode) {

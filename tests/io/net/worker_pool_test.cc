@@ -94,6 +94,7 @@ TEST_F(Workers, EachCallGetsItsOwnReplyWhileOthersAreCancelledAtRandom) {
   const uint64_t shared_before = count("threads.shared_jobs");
   expect_exact_echoes_amid_cancellations(address);
   EXPECT_GT(count("threads.shared_jobs"), shared_before);
+  EXPECT_GT(count("threads.watches"), 0);
 }
 
 TEST_F(Workers, AReplysWaitForAThreadIsNotStampedAsAWaitInTheNetwork) {
