@@ -158,14 +158,14 @@ struct Share {
   size_t end_block = 0;
 };
 
-void share_out(uint16_t port, size_t blocks, const std::function<void(Share&)>& work) {
-  const size_t threads = std::bit_floor(std::min<size_t>(net::usable_cores(), kDataFragments));
+void share_out(BareServer server, size_t blocks, const std::function<void(Share&)>& work) {
+  const size_t threads = std::bit_floor(std::min(net::usable_cores(), server.connections));
   std::vector<std::future<void>> running(threads);
   for (size_t i = 0; i < threads; ++i) {
     running[i] = std::async(std::launch::async, [=] {
       Share share{.first_block = blocks * i / threads, .end_block = blocks * (i + 1) / threads};
-      while (share.lines.size() < kDataFragments / threads) {
-        share.lines.emplace_back(connect_to(port));
+      while (share.lines.size() < server.connections / threads) {
+        share.lines.emplace_back(connect_to(server.port));
       }
       work(share);
     });
@@ -214,9 +214,9 @@ void serve_bare(size_t arena_bytes) {
   std::cin.ignore(std::numeric_limits<std::streamsize>::max());
 }
 
-void pull_bare(uint16_t port, ByteSpan into, int decoded) {
+void pull_bare(BareServer server, ByteSpan into, int decoded) {
   madvise(into.data(), into.size(), MADV_HUGEPAGE);
-  share_out(port, into.size() / kUsualBlockBytes, [=](Share& share) {
+  share_out(server, into.size() / kUsualBlockBytes, [=](Share& share) {
     std::vector<std::byte> parity(decoded * kFragmentBytes);
     const std::vector gets(kDataFragments / share.lines.size(), kGet);
     size_t asked = share.first_block;
@@ -229,8 +229,8 @@ void pull_bare(uint16_t port, ByteSpan into, int decoded) {
   });
 }
 
-void push_bare(uint16_t port, ByteView from) {
-  share_out(port, from.size() / kUsualBlockBytes, [=](Share& share) {
+void push_bare(BareServer server, ByteView from) {
+  share_out(server, from.size() / kUsualBlockBytes, [=](Share& share) {
     BufferPool buffers;
     std::array<int, kAllFragments> slots{};
     std::iota(slots.begin(), slots.end(), 0);

@@ -15,9 +15,14 @@ namespace shardkeep::bench {
 // Prints its port, and serves from an arena of this size until the standard input ends.
 void serve_bare(size_t arena_bytes);
 
-// Both take a whole number of usual blocks, and use a thread for each core, up to one for each of
-// eight connections. `decoded` is how many of each block's fragments are computed from parity.
-void pull_bare(uint16_t port, ByteSpan into, int decoded);
-void push_bare(uint16_t port, ByteView from);
+struct BareServer {
+  uint16_t port;
+  size_t connections;  // 1, 2, 4 or 8.
+};
+
+// Both take a whole number of usual blocks, and use a thread for each core, up to one for each
+// connection. `decoded` is how many of each block's fragments are computed from parity.
+void pull_bare(BareServer server, ByteSpan into, int decoded);
+void push_bare(BareServer server, ByteView from);
 
 }  // namespace shardkeep::bench

@@ -22,6 +22,8 @@ struct Options {
   std::string session;
   size_t mib = 0;
   size_t block_kib = kUsualBlockBytes / kKiB;
+  size_t part = 0;  // Of a session that is several times as large.
+  size_t connections = 8;
   int decoded = 0;
   int times = 1;
   bool is_bulk = false;
@@ -55,6 +57,7 @@ void measure(size_t bytes, const std::function<void()>& work) {
 void for_each_block(const Options& options, ByteSpan memory,
                     const std::function<void(load::ContentId, ByteSpan)>& visit) {
   load::ContentIds ids(0);
+  for (size_t i = 0; i < options.part * options.blocks(); ++i) ids.next(options.block_bytes());
   for (size_t at = 0; at < memory.size(); at += options.block_bytes()) {
     visit(ids.next(options.block_bytes()), memory.subspan(at, options.block_bytes()));
   }
@@ -71,12 +74,14 @@ void write_session(const Options& options) {
 
 void restore_session(const Options& options) {
   const ByteSpan memory = options.memory();
+  const RestoreOptions part{.first = static_cast<uint32_t>(options.part * options.blocks()),
+                            .end = static_cast<uint32_t>((options.part + 1) * options.blocks())};
   std::optional<Session> session;
   measure(options.times * memory.size(), [&] {
     Client client = must(Client::connect({.seeds = options.peer}));
     session =
         must(options.is_read_only ? client.open(options.session) : client.resume(options.session));
-    for (int i = 0; i < options.times; ++i) must(session->restore(memory));
+    for (int i = 0; i < options.times; ++i) must(session->restore(memory, part));
   });
   for_each_block(options, memory, [](load::ContentId id, ByteSpan block) {
     if (load::identify(block) != id) throw std::runtime_error("a block is wrong");
@@ -85,11 +90,11 @@ void restore_session(const Options& options) {
 
 void move_bare(const Options& options) {
   const ByteSpan memory = options.memory();
-  const auto port = static_cast<uint16_t>(std::stoul(options.peer));
+  const BareServer server{static_cast<uint16_t>(std::stoul(options.peer)), options.connections};
   measure(options.times * memory.size(), [&] {
     for (int i = 0; i < options.times; ++i) {
-      options.command == "pull" ? pull_bare(port, memory, options.decoded)
-                                : push_bare(port, memory);
+      options.command == "pull" ? pull_bare(server, memory, options.decoded)
+                                : push_bare(server, memory);
     }
   });
 }
@@ -108,6 +113,8 @@ int run(int argc, char** argv) {
   app.add_option("--session", options.session);
   app.add_option("--mib", options.mib)->required()->check(CLI::Range(2, 1 << 20));
   app.add_option("--block-kib", options.block_kib)->check(CLI::PositiveNumber);
+  app.add_option("--part", options.part);
+  app.add_option("--connections", options.connections)->check(CLI::IsMember({1, 2, 4, 8}));
   app.add_option("--decoded", options.decoded)->check(CLI::Range(0, 4));
   app.add_option("--times", options.times);
   app.add_option("--bulk", options.is_bulk);

@@ -53,12 +53,15 @@ class Rig:
         self._port = _line_from(self._bare)
 
     def measure(self, command: str, clients: Sequence[Cores], **options: object) -> Sample:
-        """Runs the command on each of these sets of cores at once."""
+        """Runs the command on each of these sets of cores at once, each for its own part."""
         is_bare = command in BARE_COMMANDS
         options["peer"] = self._port if is_bare else self._seeds
         servers = [self._bare.pid] if is_bare else [node["pid"] for node in self._nodes]
         with contextlib.ExitStack() as stack:
-            processes = [self._start(stack, cores, command, options) for cores in clients]
+            processes = [
+                self._start(stack, cores, command, options | {"part": part})
+                for part, cores in enumerate(clients)
+            ]
             for process in processes:
                 _line_from(process)
             sent_before, cpu_before_s = self._bytes_sent(), _cpu_s(servers)

@@ -27,6 +27,7 @@ UNITS: dict[str, Callable[[Sample], float]] = {
     "CPU ms at both ends": lambda sample: (sample.client_cpu_s + sample.server_cpu_s) * 1e3,
 }
 DEAD_RACKS = 3
+READERS, READER_MIB = 12, 128
 SMALL_SESSION_MIB = 256
 MOST_OVER_LARGE_BLOCKS = {256: 1.25, 64: 1.5, 16: 2.5}  # By the KiB in a block.
 
@@ -59,13 +60,18 @@ class Roofline:
         self._show_rates("write on 4 cores", samples, least=None)
 
     def node(self, stack: contextlib.ExitStack) -> None:
-        """Three racks keep a single copy of a bulk block, so one node serves all readers."""
-        flags = ["--racks=3", "--tolerance=1", f"--memory={2 * SMALL_SESSION_MIB}MiB"]
+        """Three racks keep two copies of a bulk block, so without one a node serves all readers."""
+        mib = READERS * READER_MIB
+        flags = ["--racks=3", "--tolerance=1", f"--memory={mib * 5 // 4}MiB"]
+        readers: list[Cores] = [[core] for core in (self._others * READERS)[:READERS]]
         for count, least in ((1, 25), (4, 90)):
             rig = Rig(stack, self._build, self._four[:count], flags)
-            rig.measure("write", [self._others], session="s", mib=SMALL_SESSION_MIB, bulk=True)
-            readers: list[Cores] = [[core] for core in (self._others * 12)[:12]]
-            samples = self._read(rig, readers, mib=SMALL_SESSION_MIB, times=count, read_only=True)
+            rig.measure("write", [self._others], session="s", mib=mib, bulk=True)
+            rig.measure("restore", [self._others], session="s", mib=READER_MIB)
+            rig.kill_busiest(1)
+            samples = self._read(
+                rig, readers, mib=READER_MIB, times=2 * count, read_only=True, connections=1
+            )
             name = f"a node on {count} cores"
             self._show(name, "Gbit/s of one node", samples, least=least)
             self._show(name, "Gbit/s a busy core", samples)
