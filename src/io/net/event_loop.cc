@@ -50,7 +50,7 @@ struct EventLoop::Impl {
   const LoopOptions options;
   // No concurrency hint: with one, posts from the loop itself could be overtaken by later ones.
   boost::asio::io_context io;
-  net::Timers timers{io, [this] { workers.end_watches(); }};
+  net::Timers timers{io, [this](bool begins) { workers.allow_watches(!begins); }};
   Random random{fresh_seed()};
   Counters counters;
   BufferPool buffers = options.has_huge_buffers ? BufferPool(allocate_buffer) : BufferPool();

@@ -64,7 +64,7 @@ void Timers::wake_by(Time due) {
 void Timers::wake() {
   const Time until = now();
   const bool stalled = !queue_.empty() && until - queue_.begin()->first > kStall;
-  if (stalled) on_stall_();
+  if (stalled) on_stall_(true);
   fire_after_turns(stalled ? kTurnsAfterStall : 0, until);
 }
 
@@ -73,6 +73,7 @@ void Timers::fire_after_turns(int turns, Time until) {
     boost::asio::post(io_, [this, turns, until] { fire_after_turns(turns - 1, until); });
     return;
   }
+  on_stall_(false);
   while (!queue_.empty() && queue_.begin()->first <= until) queue_.begin()->second->fire();
   waking_ = false;
   if (!queue_.empty()) wake_by(queue_.begin()->first);

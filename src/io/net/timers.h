@@ -18,8 +18,9 @@ CoreWaits read_core_waits();
 // due.
 class Timers final : public Clock {
  public:
-  // `on_stall` runs before the turns in which the loop catches up with its sockets (kStall).
-  Timers(boost::asio::io_context& io, std::function<void()> on_stall)
+  // `on_stall` is told when the loop begins to catch up with its sockets (kStall), and when it
+  // ends.
+  Timers(boost::asio::io_context& io, std::function<void(bool begins)> on_stall)
       : io_(io), on_stall_(std::move(on_stall)), alarm_(io) {}
 
   Time now() const override { return std::chrono::steady_clock::now(); }
@@ -44,7 +45,7 @@ class Timers final : public Clock {
   void fire_after_turns(int turns, Time until);
 
   boost::asio::io_context& io_;
-  std::function<void()> on_stall_;
+  std::function<void(bool)> on_stall_;
   boost::asio::steady_timer alarm_;
   Queue queue_;
   Time alarm_at_ = Time::max();

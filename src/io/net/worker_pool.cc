@@ -166,7 +166,7 @@ Pending WorkerPool::run(size_t bytes, std::function<void()> work, std::function<
   return job;
 }
 
-bool WorkerPool::would_watch(size_t bytes) { return would_share(bytes) && !pause_of_watches_; }
+bool WorkerPool::would_watch(size_t bytes) { return would_share(bytes) && are_watches_allowed_; }
 
 std::unique_ptr<Executor> WorkerPool::watch(Watcher watcher, Next first) {
   counters_.add("threads.watches");
@@ -182,9 +182,12 @@ std::unique_ptr<Executor> WorkerPool::watch(Watcher watcher, Next first) {
   return watch;
 }
 
+void WorkerPool::allow_watches(bool are_allowed) {
+  are_watches_allowed_ = are_allowed;
+  if (!are_allowed && !watches_.empty()) end_watches();
+}
+
 void WorkerPool::end_watches() {
-  if (workers_.empty()) return;
-  pause_of_watches_ = clock_.after({}, [this] { pause_of_watches_ = nullptr; });
   Lock lock(mutex_);
   for (const auto& [key, watch] : watches_) {
     watch->has_ended = true;

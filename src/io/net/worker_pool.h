@@ -50,8 +50,8 @@ class WorkerPool final : public Executor {
   // step that has begun. The result runs jobs as the pool does, one at a time, but never during a
   // step. `would_watch` must just have said yes.
   std::unique_ptr<Executor> watch(Watcher watcher, Watcher::Next first);
-  // Ends all watches, and begins none until the timers that are due have fired.
-  void end_watches();
+  // Forbidding them also ends those that there are.
+  void allow_watches(bool are_allowed);
 
   // The loop calls `help` in place of sleeping. It returns whether it has done any work.
   bool may_need_help() const { return may_need_help_; }
@@ -75,6 +75,7 @@ class WorkerPool final : public Executor {
   struct Job;
   struct Watch;
 
+  void end_watches();
   bool would_share(size_t bytes);
   void measure_load();
   Duration processor_time();
@@ -108,7 +109,7 @@ class WorkerPool final : public Executor {
   bool were_workers_used_ = false;
   bool may_need_help_ = false;
   Pending idle_check_;
-  Pending pause_of_watches_;
+  bool are_watches_allowed_ = true;
   uint64_t last_key_ = Poller::kWoken;
 
   std::mutex mutex_;  // Guards what follows, and the state of each task.
