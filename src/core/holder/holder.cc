@@ -147,6 +147,7 @@ Answer Holder::agree(const wire::Agree& request) {
   wire::StoredHolding state = state_of(request);
   state.set_incarnation(self_.incarnation());
   if (!store_.adopt(key, state)) return full();
+  on_adoption_(state.session());
 
   Answer answer;
   *answer.reply.mutable_agreed() = self_;
@@ -165,6 +166,7 @@ Answer Holder::adopt(const wire::Adopt& request) {
   wire::StoredHolding state = state_of(request.slot());
   if (request.has_final_mark()) *state.mutable_vote()->mutable_mark() = request.final_mark();
   if (!store_.adopt(key, state)) return full();
+  on_adoption_(state.session());
   for (const auto& header : request.headers()) {
     if (!store_.put_header(key, header, Purpose::kRepair)) return full();
   }

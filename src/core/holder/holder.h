@@ -28,6 +28,8 @@ class Holder {
 
   // While this says no, the node neither votes nor agrees to a slot.
   void vote_only_if(std::function<bool()> may_vote) { may_vote_ = std::move(may_vote); }
+  // Runs whenever the node has taken a slot of a session.
+  void on_adoption(std::function<void(const std::string&)> told) { on_adoption_ = std::move(told); }
   // Gives up all votes.
   void renew(Incarnation fresh) { self_.set_incarnation(raw(fresh)); }
   void erase_all();
@@ -68,6 +70,7 @@ class Holder {
   Storage& store_;
   wire::Holder self_;
   std::function<bool()> may_vote_ = [] { return true; };
+  std::function<void(const std::string&)> on_adoption_ = [](const std::string&) {};
   PartialFragments partials_;
   HeldFragments held_{runtime_, store_};
   // The last record of which each slot has testified (R11). No Put outlives this process.

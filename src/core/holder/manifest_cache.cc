@@ -11,17 +11,35 @@ namespace shardkeep {
 ManifestCache::ManifestCache(Runtime runtime, const Storage& store, Manifests& manifests,
                              const Membership& membership)
     : runtime_(runtime), store_(store), manifests_(manifests), membership_(membership) {
+  for (const auto& [session, keys] : store.sessions()) unsettled_.insert(unsettled_.end(), session);
   sweep_after(kFirstRefreshDelay);
 }
 
 const ManifestRead* ManifestCache::find(const std::string& session) const {
   const auto found = known_.find(session);
-  return found == known_.end() ? nullptr : &found->second;
+  return found == known_.end() ? nullptr : &found->second.read;
+}
+
+std::vector<std::string> ManifestCache::sessions_naming(const std::set<NodeId>& nodes) const {
+  const auto is_on_one = [&](const wire::Slot& slot) {
+    return std::ranges::any_of(named_in(slot), [&](const wire::Holder* holder) {
+      return nodes.contains(NodeId{holder->node()});
+    });
+  };
+  const auto names_one = [&](const wire::Extent& extent) {
+    return std::ranges::any_of(extent.slots(), is_on_one);
+  };
+  std::vector<std::string> sessions;
+  for (const auto& [session, entry] : known_) {
+    if (entry.read.manifest && std::ranges::any_of(entry.read.manifest->extents(), names_one))
+      sessions.push_back(session);
+  }
+  return sessions;
 }
 
 Revision ManifestCache::latest_change(const std::string& session) const {
-  const auto found = latest_changes_.find(session);
-  return found == latest_changes_.end() ? 0 : found->second;
+  const auto found = known_.find(session);
+  return found == known_.end() ? 0 : found->second.latest_change;
 }
 
 Pending ManifestCache::on_change(std::function<void(const std::string&)> changed) {
@@ -39,14 +57,44 @@ void ManifestCache::learn(const std::string& session, const ManifestRead& read) 
     std::ignore = manifests_.lost_change(latest);
     return;
   }
-  latest_changes_[session] = std::max(latest, read.changed_at);
-  const auto [entry, first] = known_.try_emplace(session);
-  ManifestRead& known = entry->second;
-  if (read.as_of < known.as_of) return;
-  known.as_of = read.as_of;
-  if (!first && read.changed_at == known.changed_at) return;
-  known = read;
-  subscribers_.notify(session);
+  const auto [place, first] = known_.try_emplace(session);
+  Entry& entry = place->second;
+  entry.latest_change = std::max(latest, read.changed_at);
+  const bool is_news =
+      first || (read.as_of >= entry.read.as_of && read.changed_at != entry.read.changed_at);
+  entry.read.as_of = std::max(entry.read.as_of, read.as_of);
+  if (is_news) {
+    if (!first) count(session, entry, -1);
+    entry.read = read;
+    count(session, entry, 1);
+  }
+  if (is_news || unsettled_.contains(session)) note_whether_settled(session);
+  if (is_news) subscribers_.notify(session);
+}
+
+void ManifestCache::count(const std::string& session, const Entry& entry, int sign) {
+  constexpr int64_t kParsedSlotBytes = 160;
+  index_bytes_ += sign * static_cast<int64_t>(sizeof entry + 2 * session.size());
+  if (!entry.read.manifest) return;
+  for (const auto& extent : entry.read.manifest->extents()) {
+    index_bytes_ += kParsedSlotBytes * sign * (extent.slots_size() + 2);
+  }
+  const auto& slots = open_extent(*entry.read.manifest).slots();
+  open_slots_ += sign * std::ranges::count(slots, membership_.self().node(),
+                                           [](const auto& slot) { return slot.holder().node(); });
+  widest_open_extent_ = std::max(widest_open_extent_, slots.size());
+}
+
+void ManifestCache::note_whether_settled(const std::string& session) {
+  const ManifestRead* read = find(session);
+  const auto is_covered = [&](HoldingKey key) {
+    const wire::StoredHolding& state = store_.find(key)->state;
+    return state.session_id() == read->manifest->id() &&
+           state.position() <= open_extent(*read->manifest).position();
+  };
+  const bool is_settled = read && read->manifest && !unreadable_.contains(session) &&
+                          std::ranges::all_of(store_.sessions().at(session), is_covered);
+  is_settled ? void(unsettled_.erase(session)) : void(unsettled_.insert(session));
 }
 
 void ManifestCache::take(const std::vector<std::string>& sessions, const ManifestReads& reads,
@@ -58,13 +106,14 @@ void ManifestCache::take(const std::vector<std::string>& sessions, const Manifes
       // A stale copy of etcd may still show the time before the recovery.
       if (reads[i].is(ErrorCode::kLostForNow) && known_.contains(session)) continue;
       unreadable_[session] = {reads[i].error().code, runtime_.clock.now() + kRetryUnreadableAfter};
+      unsettled_.insert(session);
       continue;
     }
     unreadable_.erase(session);
     learn(session, *reads[i]);
     if (!current_at || !known_.contains(session)) continue;
-    Time& at = current_at_.try_emplace(session, *current_at).first->second;
-    at = std::max(at, *current_at);
+    std::optional<Time>& at = known_.at(session).current_at;
+    at = std::max(at, current_at);
   }
 }
 
@@ -84,8 +133,8 @@ bool ManifestCache::does_any_await_recovery() const {
 }
 
 bool ManifestCache::is_current_as_of(const std::string& session, Time time) const {
-  const auto found = current_at_.find(session);
-  return found != current_at_.end() && found->second >= time;
+  const auto found = known_.find(session);
+  return found != known_.end() && found->second.current_at >= time;
 }
 
 bool ManifestCache::hear(const wire::ManifestChanged& hint) {
@@ -122,30 +171,21 @@ void ManifestCache::refresh(std::vector<std::string> sessions) {
 
 void ManifestCache::forget_unless_held(const std::string& session) {
   if (store_.sessions().contains(session)) return;
-  latest_changes_.erase(session);
-  current_at_.erase(session);
+  unsettled_.erase(session);
   unreadable_.erase(session);
-  if (known_.erase(session) > 0) subscribers_.notify(session);
-}
-
-size_t ManifestCache::index_bytes() const {
-  constexpr size_t kParsedSlotBytes = 160;
-  size_t bytes = 0;
-  for (const auto& [session, read] : known_) {
-    bytes += sizeof read + 2 * session.size();
-    if (!read.manifest) continue;
-    for (const auto& extent : read.manifest->extents()) {
-      bytes += (extent.slots_size() + 2) * kParsedSlotBytes;
-    }
-  }
-  return bytes;
+  const auto found = known_.find(session);
+  if (found == known_.end()) return;
+  count(session, found->second, -1);
+  known_.erase(found);
+  subscribers_.notify(session);
 }
 
 // Unknown sessions are read first, and from any copy, which needs no quorum. A node that has just
 // started knows no manifest, and cannot act as a steward until it does.
 void ManifestCache::sweep() {
+  catch_up_batch_ = std::max(catch_up_batch_, least_catch_up_batch());
   if (auto unknown = unknown_sessions(); !unknown.empty()) {
-    const bool catching_up = unknown.size() == catch_up_batch();
+    const bool catching_up = unknown.size() == catch_up_batch_;
     read(std::move(unknown), Consistency::kAnyCopy, catching_up);
   } else if (auto next = next_sessions(); !next.empty()) {
     read(std::move(next), Consistency::kLinearizable, false);
@@ -159,13 +199,20 @@ void ManifestCache::read(std::vector<std::string> sessions, Consistency consiste
   runtime_.counters.add("manifest_cache.reads");
   const Time began = runtime_.clock.now();
   step_ = manifests_.get_many(sessions, consistency, [=, this](auto reads) {
+    if (!reads || !catching_up) catch_up_batch_ = 0;
     if (!reads) return sweep_after(std::max(usual_pause(), kRefreshSweepPause));
     take(sessions, *reads,
          consistency == Consistency::kAnyCopy ? std::nullopt : std::optional(began));
-    // Even while catching up, a node waits ten times as long as etcd took, so that a cluster that
-    // starts all at once slows down when etcd does.
-    sweep_after(catching_up ? 10 * (runtime_.clock.now() - began) + 10ms : usual_pause());
+    sweep_after(catching_up ? pace_catch_up(runtime_.clock.now() - began) : usual_pause());
   });
+}
+
+// A node asks for ever more while etcd is quick. Otherwise it waits ten times as long as etcd took,
+// so that a cluster that starts all at once slows down when etcd does.
+Duration ManifestCache::pace_catch_up(Duration took) {
+  const bool is_quick = took < kQuickCatchUpRead;
+  catch_up_batch_ = is_quick ? std::min(2 * catch_up_batch_, Catalog::kMaxKeysPerGet) : 0;
+  return is_quick ? took : 10 * took;
 }
 
 void ManifestCache::sweep_after(Duration pause) {
@@ -177,22 +224,27 @@ Duration ManifestCache::usual_pause() const {
          std::max<int64_t>(std::ssize(membership_.member_list().by_name()), kMinMembersForPacing);
 }
 
-size_t ManifestCache::catch_up_batch() const {
+size_t ManifestCache::least_catch_up_batch() const {
   if (!membership_.ready()) return kManifestsPerRefresh;
   const size_t members = membership_.member_list().by_name().size();
   return std::max(kManifestsPerRefresh,
                   kManifestsPerCatchUpOfAll / std::max<size_t>(members, kMinMembersForPacing));
 }
 
-std::vector<std::string> ManifestCache::unknown_sessions() const {
-  const size_t batch = catch_up_batch();
+std::vector<std::string> ManifestCache::unknown_sessions() {
   std::vector<std::string> unknown;
-  for (const auto& [session, holdings] : store_.sessions()) {
+  for (auto next = unsettled_.begin();
+       next != unsettled_.end() && unknown.size() < catch_up_batch_;) {
+    runtime_.counters.add("manifest_cache.sessions_examined");
+    const std::string session = *next++;
     if (known_.contains(session)) continue;
+    if (!store_.sessions().contains(session)) {
+      forget_unless_held(session);
+      continue;
+    }
     const auto tried = unreadable_.find(session);
     if (tried == unreadable_.end() || tried->second.retry_at <= runtime_.clock.now())
       unknown.push_back(session);
-    if (unknown.size() == batch) break;
   }
   return unknown;
 }

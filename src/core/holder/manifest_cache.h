@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,7 +24,19 @@ class ManifestCache {
   // Null until the session has first been read. A result without a manifest means that it did not
   // exist then.
   const ManifestRead* find(const std::string& session) const;
-  const std::map<std::string, ManifestRead>& by_session() const { return known_; }
+  size_t size() const { return known_.size(); }
+  // Those whose log has a slot on any of these nodes.
+  std::vector<std::string> sessions_naming(const std::set<NodeId>& nodes) const;
+  // How many open extents have a slot on this node, and the most slots that any has had.
+  int64_t open_slots() const { return open_slots_; }
+  int widest_open_extent() const { return widest_open_extent_; }
+
+  // Call this whenever the store has taken a slot.
+  void on_adoption(const std::string& session) { unsettled_.insert(session); }
+  // Has every session that is held here and has no readable manifest, or a slot that is ahead of
+  // its manifest or of a namesake. It may have a few others. An idle session is not among them.
+  const std::set<std::string>& unsettled() const { return unsettled_; }
+
   // The latest revision at which the session's manifest is known to have changed, or 0.
   Revision latest_change(const std::string& session) const;
 
@@ -52,9 +65,14 @@ class ManifestCache {
   void refresh(std::vector<std::string> sessions);
   void forget_unless_held(const std::string& session);
 
-  size_t index_bytes() const;
+  size_t index_bytes() const { return index_bytes_; }
 
  private:
+  struct Entry {
+    ManifestRead read;
+    Revision latest_change = 0;
+    std::optional<Time> current_at;  // When the latest linearizable read of it began.
+  };
   struct Unreadable {
     ErrorCode why = ErrorCode::kUnavailable;  // As in Manifests::get_many.
     Time retry_at;
@@ -63,24 +81,30 @@ class ManifestCache {
   // `current_at` is when the read began, if it was linearizable.
   void take(const std::vector<std::string>& sessions, const ManifestReads& reads,
             std::optional<Time> current_at);
+  void count(const std::string& session, const Entry& entry, int sign);
+  void note_whether_settled(const std::string& session);
   void sweep();
   void read(std::vector<std::string> sessions, Consistency consistency, bool catching_up);
   void sweep_after(Duration pause);
   Duration usual_pause() const;
-  size_t catch_up_batch() const;
-  std::vector<std::string> unknown_sessions() const;
+  size_t least_catch_up_batch() const;
+  Duration pace_catch_up(Duration took);
+  std::vector<std::string> unknown_sessions();
   std::vector<std::string> next_sessions();
 
   Runtime runtime_;
   const Storage& store_;
   Manifests& manifests_;
   const Membership& membership_;
-  std::map<std::string, ManifestRead> known_;
-  std::map<std::string, Revision> latest_changes_;
-  std::map<std::string, Time> current_at_;        // When the latest linearizable read of it began.
+  std::map<std::string, Entry> known_;
+  std::set<std::string> unsettled_;
   std::map<std::string, Unreadable> unreadable_;  // Only of sessions that are held here.
   Subscribers<const std::string&> subscribers_;
   std::string swept_up_to_;  // Empty between sweeps.
+  size_t catch_up_batch_ = 0;
+  int64_t index_bytes_ = 0;
+  int64_t open_slots_ = 0;
+  int widest_open_extent_ = 1;
   Pending step_;
   Pending refresh_;
 };

@@ -27,6 +27,8 @@ inline constexpr Duration kRefreshPausePerMember = 10ms;
 // A node that has just started reads its share of this many at a time, if that is more. The fewer
 // the nodes, the more sessions each holds, and it is not ready until it has read them all.
 inline constexpr size_t kManifestsPerCatchUpOfAll = 1000;
+// While etcd answers within this long, each such read is twice as large as the last.
+inline constexpr Duration kQuickCatchUpRead = 50ms;
 // The least pause after a complete sweep or a failed read. Hints bring most changes sooner.
 inline constexpr Duration kRefreshSweepPause = 3s;
 // A manifest that cannot be parsed is read again after this long, so that the sweep can go on.

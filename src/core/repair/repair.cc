@@ -115,7 +115,10 @@ void Repair::add_sessions_in_doubt(wire::Safety& safety) {
     if (known.up) last_start = std::max(last_start, known.rumour.registered_at());
   }
   std::vector<std::string> in_doubt;
-  for (const auto& [session, holdings] : ctx_.store.sessions()) {
+  for (const std::string& session : ctx_.cache.unsettled()) {
+    runtime_.counters.add("repair.doubts_examined");
+    const auto held = ctx_.store.sessions().find(session);
+    if (held == ctx_.store.sessions().end()) continue;
     if (ctx_.cache.is_damaged(session)) {
       add_damaged(session, safety);
       continue;
@@ -127,7 +130,7 @@ void Repair::add_sessions_in_doubt(wire::Safety& safety) {
     const ManifestRead* read = ctx_.cache.find(session);
     const wire::Manifest* manifest = read ? read->manifest.get() : nullptr;
     std::optional<Time> needed_as_of;
-    for (const HoldingKey key : holdings) {
+    for (const HoldingKey key : held->second) {
       const HoldingView& holding = *ctx_.store.find(key);
       const bool is_ahead = !manifest || manifest->id() != holding.state.session_id() ||
                             holding.state.position() > open_extent(*manifest).position();
@@ -223,7 +226,7 @@ wire::RepairReport Repair::report() const {
   steward_.report(report);
   orphans_.report(report);
   loss_notes_.report(report);
-  evictor_.report(report);
+  steward_.for_each_session([&](const std::string& session) { evictor_.report(session, report); });
   for (const std::string& rack : health_.flapping_racks()) report.add_flapping_racks(rack);
   rebuilder_.report(report);
   return report;

@@ -54,6 +54,11 @@ inline constexpr Duration kForgetSilenceAfter = 5min;
 
 // The passes that may scan at once, to bound memory. Those that wait for tasks do not count.
 inline constexpr size_t kPassesAtOnce = 16;
+// Passes start in the order of their sessions' margins. After so many have gone ahead of the one
+// that has waited longest, that one starts.
+inline constexpr int kMaxPassesOvertaking = 7;
+// The sessions whose steward is chosen anew in one event. A failure concerns thousands.
+inline constexpr size_t kSessionsPerStep = 256;
 // A node that has come back without its memory is taken to lack its fragments for this long.
 inline constexpr Duration kTimeToRefill = 1min;
 // A busy machine spreads the turns of damaged sessions over this many times as long. That still
@@ -75,6 +80,10 @@ inline constexpr Duration kWindowWaitsForAPass = 2s;
 inline constexpr Duration kQuietAfter = 30s;
 // Every session gets a full pass this often, to find damage that no hint has reported.
 inline constexpr Duration kRoutinePassPeriod = 10min;
+// But a steward's routine passes are this far apart on average, in bursts of at most so many. With
+// over 300 sessions it visits each less often, so that idle ones cost no more however many.
+inline constexpr Duration kRoutinePassGap = 2s;
+inline constexpr int kRoutinePassBurst = 16;
 // A session whose repair is blocked is retried this long after a membership change, because a new
 // node may be what it lacked.
 inline constexpr Duration kRetryBlockedAfter = 2s;

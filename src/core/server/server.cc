@@ -124,6 +124,7 @@ struct Server::Roles {
         repair(client, catalog, membership, manifests, cache, store, repair_batch_records),
         readiness(runtime, transport, membership) {
     holder.vote_only_if([this] { return admission.may_vote(); });
+    holder.on_adoption([this](const std::string& session) { cache.on_adoption(session); });
     membership.join(self);
   }
 

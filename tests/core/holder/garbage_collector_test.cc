@@ -60,6 +60,7 @@ class GarbageCollectorTest : public testing::Test {
     wire::StoredHolding state = state_of(session);
     state.set_position(position);
     ASSERT_TRUE(store_.adopt({ExtentId{extent}, 0}, state));
+    cache_.on_adoption(session);
   }
   void use(uint64_t extent) { ASSERT_TRUE(put(store_, {ExtentId{extent}, 0}, 0, 100)); }
   bool holds(uint64_t extent) const { return store_.find({ExtentId{extent}, 0}) != nullptr; }
@@ -149,7 +150,7 @@ TEST_F(GarbageCollectorTest, FreesADeletedSessionWithinSecondsThoughNoHintArrive
   remove();
   EXPECT_TRUE(soon_frees(100) && soon_frees(101));
   EXPECT_EQ(rig_.used_bytes(), 0);
-  EXPECT_TRUE(cache_.by_session().empty());
+  EXPECT_EQ(cache_.size(), 0);
 }
 
 TEST_F(GarbageCollectorTest, FreesADroppedExtentARetiredSlotAndTheLoserOfAPosition) {
@@ -351,7 +352,7 @@ TEST_F(GarbageCollectorTest, TheCacheIgnoresHintsAboutSessionsThatAreNotHeld) {
   EXPECT_FALSE(cache_.hear(hint_of(namesake, 1000)));
   EXPECT_FALSE(cache_.hear(hint_of(manifest_of("t", {100}), 1000)));
   EXPECT_FALSE(cache_.hear(hint_of(manifest_of("s", {}), 1000)));
-  EXPECT_TRUE(cache_.by_session().empty());
+  EXPECT_EQ(cache_.size(), 0);
 }
 
 }  // namespace

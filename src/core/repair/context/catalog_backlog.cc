@@ -18,15 +18,8 @@ void CatalogBacklog::on_health(const std::set<NodeId>& nodes) {
   std::erase_if(down_, [&](NodeId node) { return !membership_.find(node); });
   if (failed_or_returned == 0) return;
 
-  int64_t sessions = 0;
-  int width = 1;
-  for (const auto& [session, read] : cache_.by_session()) {
-    if (!read.manifest) continue;
-    const auto& slots = open_extent(*read.manifest).slots();
-    sessions += std::ranges::count(slots, membership_.self().node(),
-                                   [](const wire::Slot& slot) { return slot.holder().node(); });
-    width = std::max(width, slots.size());
-  }
+  const int64_t sessions = cache_.open_slots();
+  const int width = cache_.widest_open_extent();
   const Duration for_one_node = sessions * kWritesPerRepair * kCatalogTimePerWrite;
   ends_ = std::max(ends_, since);
   // However many nodes fail, no more sessions are damaged than there are.

@@ -35,7 +35,9 @@ class Evictor {
   // The steward's side.
   wire::Reply answer(const wire::Evict& request);
 
-  void report(wire::RepairReport& report) const { idle_.report(report); }
+  void report(const std::string& session, wire::RepairReport& report) const {
+    idle_.report(session, report);
+  }
 
  private:
   struct Attempt {

@@ -117,13 +117,13 @@ uint64_t IdleSessions::bytes_held(const std::string& session) const {
   return bytes;
 }
 
-void IdleSessions::report(wire::RepairReport& report) const {
-  for (const auto& [session, idle] : sessions_) {
-    if (idle.is_deleted || !holding_in(idle.open)) continue;
-    if (steward_of(*ctx_.cache.find(session)->manifest, ctx_.membership) != ctx_.self()) continue;
-    report.set_evictable_sessions(report.evictable_sessions() + 1);
-    report.set_idle_sessions(report.idle_sessions() + (is_old_enough(idle) ? 1 : 0));
-  }
+void IdleSessions::report(const std::string& session, wire::RepairReport& report) const {
+  const auto found = sessions_.find(session);
+  if (found == sessions_.end()) return;
+  const IdleSession& idle = found->second;
+  if (idle.is_deleted || !holding_in(idle.open)) return;
+  report.set_evictable_sessions(report.evictable_sessions() + 1);
+  report.set_idle_sessions(report.idle_sessions() + (is_old_enough(idle) ? 1 : 0));
 }
 
 }  // namespace shardkeep::repair

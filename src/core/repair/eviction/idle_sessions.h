@@ -56,8 +56,8 @@ class IdleSessions {
   // What this node would free if the session were deleted.
   uint64_t bytes_held(const std::string& session) const;
 
-  // Adds those that this node is the steward of.
-  void report(wire::RepairReport& report) const;
+  // Adds a session that this node is the steward of, if it is evictable.
+  void report(const std::string& session, wire::RepairReport& report) const;
 
  private:
   void note_mark(const wire::Manifest& manifest, IdleSession& idle);

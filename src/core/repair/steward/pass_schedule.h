@@ -31,6 +31,9 @@ class PassSchedule {
   void set_routine_pass(Time time) { routine_at_ = time; }
   void routine_pass_by(Time time) { routine_at_ = std::min(routine_at_, time); }
   bool is_routine_due(Time time) const { return routine_at_ <= time; }
+  bool is_more_than_routine_due(Time time) const {
+    return std::min({incremental_at_, full_at_, quiet_at_}) <= time;
+  }
 
   // After a failure, work waits for the session's turn, to spread the load on etcd
   // (catalog_backlog.h). The turn is kept until a pass that began after it finds nothing to do.

@@ -53,15 +53,13 @@ Steward::Steward(RepairContext& ctx, const LossNotes& loss_notes, DamageReporter
       settings_subscription_(ctx.membership.on_settings_change([this] { on_settings(); })) {}
 
 void Steward::on_health(const std::set<NodeId>& nodes) {
-  for (const auto& [session, read] : ctx_.cache.by_session()) {
-    if (!read.manifest) continue;
-    if (!names_any(*read.manifest, [&](NodeId node) { return nodes.contains(node); })) continue;
+  for (const std::string& session : ctx_.cache.sessions_naming(nodes)) {
     to_reconsider_.insert(session);
     const auto ours = managed_.find(session);
     if (ours == managed_.end()) continue;
     SessionRepairState& repair_state = ours->second.repair_state;
     ++repair_state.changes;
-    repair_state.schedule.take_turn_by(turn_of(*read.manifest), ctx_.now());
+    repair_state.schedule.take_turn_by(turn_of(*ctx_.cache.find(session)->manifest), ctx_.now());
     schedule_pass_now(ours->second);
   }
   const size_t members = ctx_.membership.member_list().by_name().size();
@@ -89,8 +87,10 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
   };
   for (auto& [session, managed] : managed_) {
     if (!managed.repair_state.blocked_reason.empty() || has_a_way_to_spread(session) ||
-        (has_other_zones && may_be_crowded(session, managed.repair_state)))
+        (has_other_zones && may_be_crowded(session, managed.repair_state))) {
       managed.repair_state.schedule.full_pass_by(ctx_.now() + kRetryBlockedAfter);
+      enqueue(managed);
+    }
   }
   wake_by(ctx_.now());
 }
@@ -106,6 +106,7 @@ void Steward::on_memory_added() {
   balancing_until_ = ctx_.now() + kRoutinePassPeriod;
   for (auto& [session, managed] : managed_) {
     managed.repair_state.schedule.routine_pass_by(ctx_.now() + balancing_pause(ctx_));
+    enqueue(managed);
   }
 }
 
@@ -143,7 +144,7 @@ void Steward::observe(const std::string& session, const wire::Request& request) 
   const bool may_have_to_roll = length_of(repair_state.mark) == 0 && names_a_flapping_node(session);
   if (!ours->second.pass && !may_have_to_roll && repair_state.follow(accept, now)) {
     ctx_.runtime.counters.add("repair.marks_followed");
-    return repair_state.schedule.on_write_with_receipt(now);
+    return repair_state.schedule.on_write_with_receipt(now);  // It brings no pass forward.
   }
   // A mark that only closes the extent, or takes a ballot in an empty one, has written nothing.
   if (accept.mark().closed() || length_of(accept.mark()) == 0) {
@@ -151,7 +152,7 @@ void Steward::observe(const std::string& session, const wire::Request& request) 
   } else {
     repair_state.schedule.on_write(now);
   }
-  wake_by(repair_state.schedule.next_pass_at());
+  enqueue(ours->second);
 }
 
 bool Steward::names_a_flapping_node(const std::string& session) const {
@@ -168,7 +169,7 @@ wire::Reply Steward::alert(const wire::Alert& alert) {
     ++ours->second.repair_state.news;
     PassSchedule& schedule = ours->second.repair_state.schedule;
     alert.look() ? schedule.full_pass_by(ctx_.now()) : schedule.on_write(ctx_.now());
-    wake_by(schedule.next_pass_at());
+    enqueue(ours->second);
   }
   wire::Reply reply;
   if (const auto lost = ours->second.repair_state.lost_blocks) reply.set_lost_blocks(*lost);
@@ -187,12 +188,12 @@ wire::Reply Steward::protect(const wire::Protect& question) {
   const bool is_new = state.window.ask(end);
   const bool is_overdue = managed.pass && managed.pass->time_acting() >= kWindowWaitsForAPass &&
                           state.window.claim_interruption();
-  if (is_overdue) managed.pass = nullptr;
+  if (is_overdue) end_pass(managed);
   if (is_new || is_overdue) {
     ++state.news;
     state.schedule.on_progress();
     state.schedule.full_pass_by(ctx_.now());
-    wake_by(ctx_.now());
+    enqueue(managed);
   }
   return state.window.answer(end, state.changes);
 }
@@ -209,27 +210,83 @@ void Steward::tell_of_loss(const std::string& session, ManagedSession& managed) 
 }
 
 // Damaged sessions are spread over the time that etcd needs for all of them. Those that have lost
-// more than one slot of an extent go first. A holder that has lately come back empty counts too.
+// more than one slot of an extent go first.
 Time Steward::turn_of(const wire::Manifest& manifest) const {
+  if (most_slots_lost(manifest) > 1 || needs_only_a_look(manifest)) return ctx_.now();
+  return ctx_.backlog.turn_to_rebuild(SessionId{manifest.id()});
+}
+
+// In any one extent. A holder that has lately come back empty counts too.
+int Steward::most_slots_lost(const wire::Manifest& manifest) const {
   const auto is_lost = [&](const wire::Slot& slot) {
     const KnownMember* holder = ctx_.membership.find(NodeId{slot.holder().node()});
     return !holder || !holder->up ||
            (holder->emptied_at > ctx_.now() - kTimeToRefill &&
             holder->member().incarnation() != slot.holder().incarnation());
   };
+  ptrdiff_t most = 0;
   for (const wire::Extent& extent : manifest.extents()) {
-    if (std::ranges::count_if(extent.slots(), is_lost) > 1) return ctx_.now();
+    most = std::max(most, std::ranges::count_if(extent.slots(), is_lost));
   }
-  return ctx_.backlog.turn_to_rebuild(SessionId{manifest.id()});
+  return static_cast<int>(most);
+}
+
+// So it is after a restart that has kept the memory. Such a pass asks nothing of etcd.
+bool Steward::needs_only_a_look(const wire::Manifest& manifest) const {
+  const auto must_be_left = [&](NodeId node) {
+    return ctx_.health.is_flapping(node) || ctx_.health.is_drained(node);
+  };
+  const auto has_a_move = [](const wire::Extent& extent) {
+    return std::ranges::any_of(extent.slots(), &wire::Slot::has_incoming);
+  };
+  const wire::Extent& open = open_extent(manifest);
+  return votes_of(open, ctx_.membership) == open.slots_size() && most_slots_lost(manifest) == 0 &&
+         std::ranges::none_of(manifest.extents(), has_a_move) && !names_any(manifest, must_be_left);
+}
+
+// A session with damage ranks by the least margin of its blocks. That is what the last scan found,
+// less the slots that may have been lost since. Before any scan, it is taken to have bulk blocks.
+int Steward::rank_of(const ManagedSession& managed) const {
+  constexpr int kLast = kMaxSlots;
+  const SessionRepairState& state = managed.repair_state;
+  if (state.schedule.has_setback()) return kLast;
+  const bool is_stale = state.changes_scanned < state.changes;
+  // Its nodes may have returned, and a long queue would keep the loss on show.
+  if (state.lost_blocks > 0U && is_stale) return -kLast;
+  const int undamaged = state.window.is_awaited() ? 1 : kLast;
+  const ManifestRead* read = state.busy ? ctx_.cache.find(std::string(managed.name)) : nullptr;
+  if (!read || !read->manifest) return undamaged;
+  const int lost = is_stale ? most_slots_lost(*read->manifest) : 0;
+  if (lost == 0 && state.blocks.degraded == 0) return undamaged;
+  const auto& counts = state.blocks.by_margin;
+  const auto least = std::ranges::find_if(counts, [](uint32_t blocks) { return blocks > 0; });
+  const int margin = state.changes_scanned == 0
+                         ? static_cast<int>(open_extent(*read->manifest).code().bulk_parity())
+                         : static_cast<int>(least - counts.begin());
+  return std::min(margin - lost, undamaged);
 }
 
 void Steward::schedule_pass_now(ManagedSession& managed) {
-  if (managed.pass && managed.pass->runs_tasks()) managed.pass = nullptr;
+  if (managed.pass && managed.pass->runs_tasks()) end_pass(managed);
   managed.repair_state.busy = true;
   ++managed.repair_state.news;
   PassSchedule& schedule = managed.repair_state.schedule;
   schedule.on_progress();
   schedule.full_pass_by(std::max(ctx_.now(), schedule.turn()));
+  enqueue(managed);
+}
+
+void Steward::enqueue(ManagedSession& managed) {
+  if (managed.pass) return;
+  const Time at = managed.repair_state.schedule.next_pass_at();
+  queue_.wait_until(managed.name, at);
+  wake_by(at);
+}
+
+void Steward::end_pass(ManagedSession& managed) {
+  passes_.erase(managed.name);
+  managed.pass = nullptr;
+  enqueue(managed);
 }
 
 void Steward::reconsider(const std::string& session) {
@@ -248,7 +305,11 @@ void Steward::reconsider(const std::string& session) {
     const bool may_be_short = state.changes_repaired != state.changes || state.waiting ||
                               state.blocks.degraded > 0 || state.end != LogEndState::kKnown;
     if (!ours && !is_deleted && may_be_short) object_until_taken_on(session);
-    if (!same || !ours) managed_.erase(found);
+    if (!same || !ours) {
+      passes_.erase(session);
+      queue_.remove(session);
+      managed_.erase(found);
+    }
     if (same && !ours) {
       pass_on_penalties(ctx_, *read->manifest);
       reporter_.hand_over(session);
@@ -258,6 +319,7 @@ void Steward::reconsider(const std::string& session) {
   const auto [entry, is_new] = managed_.try_emplace(session);
   ManagedSession& managed = entry->second;
   if (is_new) {
+    managed.name = entry->first;
     managed.repair_state.session = SessionId{read->manifest->id()};
     managed.repair_state.lost_blocks = loss_notes_.lost_blocks(*read->manifest);
     // The last steward may have failed along with many others, so the start is staggered. A session
@@ -269,7 +331,8 @@ void Steward::reconsider(const std::string& session) {
         ctx_.now() +
         (is_balancing() ? balancing_pause(ctx_) : ctx_.runtime.random.around(kRoutinePassPeriod)));
   }
-  if (std::exchange(managed.revision, read->changed_at) == read->changed_at) return;
+  if (std::exchange(managed.revision, read->changed_at) == read->changed_at)
+    return enqueue(managed);
   // A recovery can make blocks live again whose fragments were partly released.
   const uint32_t recoveries = read->manifest->recoveries();
   if (std::exchange(managed.recoveries, recoveries) != recoveries) ++managed.repair_state.changes;
@@ -279,6 +342,7 @@ void Steward::reconsider(const std::string& session) {
                           repair_state.open == ExtentId{open_extent(*read->manifest).id()};
   if (is_rolling) repair_state.reserved_since = ctx_.now();
   repair_state.schedule.full_pass_by(ctx_.now() + (is_rolling ? kReservedSuccessorTimeout : 0s));
+  enqueue(managed);
 }
 
 // The next steward may have missed the hint about the manifest, and nobody would object meanwhile.
@@ -299,45 +363,72 @@ void Steward::wake_by(Time time) {
 void Steward::wake() {
   wake_at_ = Time::max();
   if (!ctx_.membership.ready()) return wake_by(ctx_.now() + kMembershipReadyPoll);
-  for (const std::string& session : std::exchange(to_reconsider_, {})) reconsider(session);
+  for (size_t left = kSessionsPerStep; left > 0 && !to_reconsider_.empty(); --left) {
+    reconsider(to_reconsider_.extract(to_reconsider_.begin()).value());
+  }
+  if (!to_reconsider_.empty()) wake_by(ctx_.now());
   start_passes();
+}
+
+// Memory that was added is put to use at the pace of balance.h instead.
+void Steward::space_routine_pass(ManagedSession& managed) {
+  const Time now = ctx_.now();
+  PassSchedule& schedule = managed.repair_state.schedule;
+  if (!schedule.is_routine_due(now) || schedule.is_more_than_routine_due(now) || is_balancing() ||
+      std::exchange(managed.has_waited_for_routine, true)) {
+    return;
+  }
+  next_routine_pass_ =
+      std::max(next_routine_pass_, now - kRoutinePassBurst * kRoutinePassGap) + kRoutinePassGap;
+  schedule.set_routine_pass(std::max(next_routine_pass_, now));
+}
+
+void Steward::find_due_sessions() {
+  const Time now = ctx_.now();
+  while (queue_.first_wait_ends() <= now) {
+    ctx_.runtime.counters.add("repair.schedules_examined");
+    ManagedSession& managed = managed_.find(queue_.first_waiting())->second;
+    managed.repair_state.schedule.put_off_turn_if_busy(ctx_.runtime);
+    space_routine_pass(managed);
+    const Time at = managed.repair_state.schedule.next_pass_at();
+    at > now ? queue_.wait_until(managed.name, at)
+             : queue_.make_due(managed.name, at, rank_of(managed));
+  }
+  wake_by(queue_.first_wait_ends());
 }
 
 void Steward::start_passes() {
   // The manifests are those of a snapshot that the operator may yet exchange. Until then, whatever
   // a pass closed or freed could cost a session (R13). Only a restart ends this.
   if (ctx_.membership.has_etcd_gone_back()) return;
-  size_t scanning = 0;
-  std::vector<std::pair<Time, const std::string*>> due;
-  for (auto& [session, managed] : managed_) {
-    if (!managed.pass) managed.repair_state.schedule.put_off_turn_if_busy(ctx_.runtime);
-    const Time at = managed.repair_state.schedule.next_pass_at();
-    if (managed.pass) {
-      scanning += managed.pass->runs_tasks() ? 0 : 1;
-    } else if (at <= ctx_.now()) {
-      // Its nodes may have returned, and a long queue would keep the loss on show.
-      const SessionRepairState& state = managed.repair_state;
-      const bool is_stale_loss = state.lost_blocks > 0U && state.changes_scanned < state.changes;
-      due.emplace_back(is_stale_loss && !state.schedule.has_setback() ? Time::min() : at, &session);
-    } else {
-      wake_by(at);
+  find_due_sessions();
+  size_t scanning =
+      std::ranges::count_if(passes_, [](const auto& entry) { return !entry.second->runs_tasks(); });
+  while (scanning < kPassesAtOnce) {
+    const std::optional<std::string_view> next = queue_.take_due();
+    if (!next) return;
+    const std::string session(*next);
+    // It may have been deleted, or have another steward.
+    if (to_reconsider_.erase(session) > 0) {
+      reconsider(session);
+      find_due_sessions();
+      continue;
     }
-  }
-  std::ranges::stable_sort(due, {}, [](const auto& entry) { return entry.first; });
-  due.resize(std::min(due.size(), kPassesAtOnce - std::min(scanning, kPassesAtOnce)));
-  for (const auto& [at, session] : due) {
-    ManagedSession& managed = managed_.at(*session);
-    const auto on_step = [this, &managed, session = *session] {
+    ManagedSession& managed = managed_.at(session);
+    const auto on_step = [this, &managed, session] {
       tell_of_loss(session, managed);
       if (managed.released) to_reconsider_.insert(session);
       wake_by(ctx_.now());
     };
-    const auto on_done = [&managed, on_step] {
-      managed.pass = nullptr;
+    const auto on_done = [this, &managed, on_step] {
+      end_pass(managed);
       on_step();
     };
+    managed.has_waited_for_routine = false;
     managed.pass = std::make_unique<RepairPass>(ctx_, managed.repair_state,
-                                                *ctx_.cache.find(*session), on_step, on_done);
+                                                *ctx_.cache.find(session), on_step, on_done);
+    passes_[managed.name] = managed.pass.get();
+    ++scanning;
   }
 }
 
@@ -366,6 +457,12 @@ void Steward::judge(const std::set<NodeId>& stopping, wire::Safety& safety) cons
     // steward, because a holder without a vote may hold nothing.
     if (read && !may_regain_a_majority(open_extent(*read->manifest), ctx_.membership)) continue;
     add_unchecked(session, safety);
+  }
+}
+
+void Steward::for_each_session(const std::function<void(const std::string&)>& visit) const {
+  for (const auto& [session, managed] : managed_) {
+    if (!managed.released) visit(session);
   }
 }
 

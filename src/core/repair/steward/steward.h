@@ -1,5 +1,5 @@
-// Decides of which sessions this node is the steward, and schedules their repair passes. A session
-// that is idle and whose holders are healthy costs one pass every few minutes.
+// Decides of which sessions this node is the steward, and schedules their repair passes. All its
+// sessions that are idle and whose holders are healthy cost at most one pass in two seconds.
 #pragma once
 
 #include <map>
@@ -9,6 +9,7 @@
 
 #include "core/repair/detect/damage_reporter.h"
 #include "core/repair/detect/loss_notes.h"
+#include "core/repair/steward/pass_queue.h"
 #include "core/repair/steward/repair_pass.h"
 
 namespace shardkeep::repair {
@@ -27,9 +28,12 @@ class Steward {
   void judge(const std::set<NodeId>& stopping, wire::Safety& safety) const;
 
   void report(wire::RepairReport& report) const;
+  void for_each_session(const std::function<void(const std::string&)>& visit) const;
 
  private:
+  // It either has a pass or is in the queue. Call `enqueue` after any change to its schedule.
   struct ManagedSession {
+    std::string_view name;  // Its key in `managed_`.
     SessionRepairState repair_state;
     Revision revision = 0;
     uint32_t recoveries = 0;  // As of that revision.
@@ -38,6 +42,7 @@ class Steward {
     // loss.
     std::tuple<uint32_t, Revision, uint64_t> told;
     bool released = false;  // Another node is its steward now. It is dropped when the pass ends.
+    bool has_waited_for_routine = false;
   };
 
   bool have_zones_changed();  // Since the last call.
@@ -48,7 +53,14 @@ class Steward {
   void reconsider(const std::string& session);
   void object_until_taken_on(const std::string& session);
   Time turn_of(const wire::Manifest& manifest) const;
+  int most_slots_lost(const wire::Manifest& manifest) const;
+  bool needs_only_a_look(const wire::Manifest& manifest) const;
+  int rank_of(const ManagedSession& managed) const;
   void schedule_pass_now(ManagedSession& managed);
+  void enqueue(ManagedSession& managed);
+  void end_pass(ManagedSession& managed);
+  void space_routine_pass(ManagedSession& managed);
+  void find_due_sessions();
   void wake_by(Time time);
   void tell_of_loss(const std::string& session, ManagedSession& managed);
   void wake();
@@ -63,7 +75,10 @@ class Steward {
   int drained_ = 0;
   uint64_t zones_digest_ = 0;
   Time balancing_until_ = Time::min();
-  std::map<std::string, ManagedSession> managed_;
+  Time next_routine_pass_ = Time::min();
+  std::map<std::string, ManagedSession, std::less<>> managed_;
+  PassQueue queue_;
+  std::map<std::string_view, const RepairPass*> passes_;
   std::set<std::string> to_reconsider_;
   std::map<std::string, Pending> handed_over_;  // Lately, and before they were known to be whole.
   Time wake_at_ = Time::max();

@@ -1,0 +1,109 @@
+// Idle sessions cost no work, and do not keep urgent ones waiting.
+#include "core/repair/steward/pass_queue.h"
+#include "core/repair/tuning.h"
+#include "tests/core/repair/rig.h"
+
+namespace shardkeep::sim {
+namespace {
+
+class ManySessions : public RepairTest {
+ protected:
+  void park(int sessions) {
+    Client& client = cluster().client("parker");
+    for (int i = 0; i < sessions; ++i) {
+      auto session = *ScriptedSession::create(client, "parked/" + std::to_string(i));
+      ASSERT_TRUE(session.append("text", {.critical = true}).ok());
+    }
+  }
+
+  // Few nodes, so that each is the steward of many.
+  void start_three_nodes() {
+    Shape shape{.racks = 3};
+    shape.server.founding.set_tolerance(1);
+    shape.arena_bytes = 16 * kMiB;
+    start(shape);
+  }
+};
+
+TEST_F(ManySessions, ThatAreIdleAreNeitherWalkedNorVisitedMoreOftenThanAFew) {
+  start_three_nodes();
+  park(3000);
+  run_for(20min);
+  std::map<std::string, uint64_t> before;
+  for (const char* name : {"repair.full_visits", "repair.schedules_examined",
+                           "manifest_cache.sessions_examined", "repair.doubts_examined"}) {
+    before[name] = count(name);
+  }
+  const auto since = [&](const char* name) { return count(name) - before.at(name); };
+  run_for(10min);
+  wire::Request question;
+  question.mutable_node_status()->set_stopping("node-0");
+  ASSERT_NE(ask(cluster().nodes()[1], question).safety().view(), 0);
+
+  const int64_t allowed = 3 * (10min / repair::kRoutinePassGap);
+  EXPECT_NEAR(since("repair.full_visits"), allowed, 3 * repair::kRoutinePassBurst);
+  EXPECT_LT(since("repair.schedules_examined"), 3 * allowed);
+  EXPECT_EQ(since("manifest_cache.sessions_examined"), 0);
+  EXPECT_EQ(since("repair.doubts_examined"), 0);
+}
+
+TEST_F(ManySessions, AreAllCheckedAfterARestartWithoutWaitingForTurnsAtEtcd) {
+  start_three_nodes();
+  park(3000);
+  run_for(1min);
+  Node& node = cluster().nodes()[0];
+  const uint64_t reads = count("manifest_cache.reads");
+  node.stop_cleanly();
+  run_for(5s);
+  node.start();
+  EXPECT_TRUE(within(3s, [&] { return node.is_caught_up(); }));
+  EXPECT_LT(count("manifest_cache.reads") - reads, 200);
+}
+
+TEST_F(ManySessions, WaitForThoseWhoseBlocksHaveLessMargin) {
+  start({.racks = 17, .arena_bytes = 16 * kMiB});
+  park(1500);
+  Texts weak;
+  for (int i = 0; i < 30; ++i) leave(weak.emplace_back("weak/" + std::to_string(i)), 0, 1);
+  run_for(1min);
+  cluster().etcd().behaviour().time_per_write = 500us;
+  const std::vector victims{&cluster().nodes()[0], &cluster().nodes()[1]};
+  // A new steward knows no margin until it has scanned.
+  std::erase_if(weak, [&](const std::string& session) {
+    return !names(session, *victims[0]) || !names(session, *victims[1]) ||
+           std::ranges::count(victims, &steward(session)) > 0;
+  });
+  ASSERT_GE(weak.size(), 10);
+  std::map<std::string, size_t> place_of;
+  cluster().etcd().tap([&](const KvTxn& txn) {
+    constexpr std::string_view kFolder = "/sessions/";
+    for (const KvWrite& write : txn.writes) {
+      if (const size_t at = write.key.find(kFolder); at != std::string::npos)
+        place_of.try_emplace(write.key.substr(at + kFolder.size()), place_of.size());
+    }
+  });
+  for (Node* victim : victims) victim->power_off();
+  ASSERT_TRUE(within(1min, [&] { return place_of.size() > 1400; }));
+  for (const std::string& session : weak) {
+    ASSERT_TRUE(place_of.contains(session));
+    EXPECT_LT(place_of.at(session), 500) << session;
+  }
+}
+
+TEST(PassQueue, GoesByRankAndLetsNoneStarve) {
+  repair::PassQueue queue;
+  queue.wait_until("later", Time{} + 1h);
+  queue.make_due("old", Time{}, 9);
+  for (int i = 0; i < repair::kMaxPassesOvertaking; ++i) {
+    queue.make_due("urgent", Time{} + 1s, 0);
+    EXPECT_EQ(queue.take_due(), "urgent");
+  }
+  queue.make_due("urgent", Time{} + 1s, 0);
+  EXPECT_EQ(queue.take_due(), "old");
+  queue.remove("urgent");
+  EXPECT_EQ(queue.take_due(), std::nullopt);
+  EXPECT_EQ(queue.first_waiting(), "later");
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
