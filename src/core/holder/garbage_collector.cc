@@ -11,7 +11,7 @@ namespace {
 
 // Nobody votes or writes in an extent before it is in the manifest.
 bool has_been_used(const HoldingView& holding) {
-  return holding.state.has_vote() || holding.record_from({});
+  return holding.state.has_vote() || holding.last_record();
 }
 
 // Tries the extent's position first, to avoid a linear search for each holding of a long session.
@@ -35,6 +35,13 @@ bool is_forgotten(ExtentId extent, const wire::StoredHolding& state,
          std::ranges::count(manifest.successors(), raw(extent), &wire::Extent::id) == 0;
 }
 
+// The entry after that name, or else the first. There must be one.
+template <typename Sorted>
+auto next_around(const Sorted& sorted, const std::string& name) {
+  const auto next = sorted.upper_bound(name);
+  return next == sorted.end() ? sorted.begin() : next;
+}
+
 }  // namespace
 
 GarbageCollector::GarbageCollector(Peers& peers, NodeId self, Storage& store, ManifestCache& cache,
@@ -49,9 +56,7 @@ GarbageCollector::GarbageCollector(Peers& peers, NodeId self, Storage& store, Ma
       held_(held),
       drop_notes_(peers, store, cache, membership),
       subscription_(cache.on_change([this](const std::string& session) {
-        if (!seems_to_have_garbage(session) && votes_to_shrink(session).empty()) return;
-        candidates_.insert(session);
-        run_soon();
+        if (consider(session)) run_soon();
       })) {
   run_after(kGcIdlePause);
   for (const auto& [session, keys] : store.sessions()) {
@@ -62,17 +67,23 @@ GarbageCollector::GarbageCollector(Peers& peers, NodeId self, Storage& store, Ma
 void GarbageCollector::suspect(const std::string& session) {
   if (!store_.sessions().contains(session)) return;
   suspects_.insert(session);
+  candidates_.insert(session);
   run_soon();
 }
 
 // The round is delayed, because one change reaches hundreds of nodes at the same instant.
 void GarbageCollector::run_soon() {
-  if (std::exchange(idle_, false)) run_after(usual_pause());
+  if (std::exchange(idle_, false) || (may_hurry_ && has_a_backlog())) run_after(usual_pause());
 }
 
 void GarbageCollector::run_after(Duration pause) {
-  step_ = runtime_.clock.after(runtime_.random.around(std::max(pause, usual_pause())),
-                               [this] { run_round(); });
+  may_hurry_ = !has_a_backlog();
+  pause = may_hurry_ ? std::max(pause, usual_pause()) : kGcPauseWithABacklog;
+  step_ = runtime_.clock.after(runtime_.random.around(pause), [this] { run_round(); });
+}
+
+bool GarbageCollector::has_a_backlog() const {
+  return !was_in_vain_ && candidates_.size() >= kSessionsPerProof;
 }
 
 Duration GarbageCollector::usual_pause() const {
@@ -81,34 +92,49 @@ Duration GarbageCollector::usual_pause() const {
 }
 
 void GarbageCollector::run_round() {
-  std::erase_if(suspects_, [&](const auto& name) { return !store_.sessions().contains(name); });
+  may_hurry_ = false;
   sweep();
-  for (const std::string& session : candidates_) shrink_votes(session);
-  std::erase_if(candidates_, [&](const auto& name) { return !seems_to_have_garbage(name); });
-  std::vector<std::string> sessions;
-  std::ranges::set_union(suspects_, candidates_, std::back_inserter(sessions));
+  const std::vector<std::string> sessions = next_to_prove();
   idle_ = sessions.empty();
   if (idle_) return run_after(kGcIdlePause);
-
-  // Start at a random session, so that none is starved.
-  const size_t count = std::min(sessions.size(), kSessionsPerProof);
-  const auto first = static_cast<std::ptrdiff_t>(runtime_.random.below(sessions.size()));
-  std::rotate(sessions.begin(), sessions.begin() + first, sessions.end());
-  sessions.resize(count);
   Snapshots snapshots;
   for (const auto& session : sessions) snapshots.push_back(snapshots_of(session));
   refuse_late_creates(sessions, std::move(snapshots), 0);
 }
 
-// Examines the next few sessions, to find garbage that no manifest change announces. Examining all
-// at once would delay the node's reads by milliseconds.
-void GarbageCollector::sweep() {
-  const auto& sessions = store_.sessions();
-  auto next = sessions.upper_bound(swept_up_to_);
-  for (size_t left = std::min(sessions.size(), kSessionsPerGcSweep); left > 0; --left, ++next) {
-    if (next == sessions.end()) next = sessions.begin();
-    candidates_.insert(swept_up_to_ = next->first);
+// Goes round the candidates, so that none is starved.
+std::vector<std::string> GarbageCollector::next_to_prove() {
+  std::vector<std::string> sessions;
+  for (size_t left = candidates_.size(); left > 0 && sessions.size() < kSessionsPerProof; --left) {
+    const std::string& session = proven_up_to_ = *next_around(candidates_, proven_up_to_);
+    if (!store_.sessions().contains(session)) suspects_.erase(session);
+    shrink_votes(session);
+    if (suspects_.contains(session) || seems_to_have_garbage(session)) {
+      sessions.push_back(session);
+    } else {
+      candidates_.erase(session);
+    }
   }
+  return sessions;
+}
+
+// Examines the next few sessions, to find garbage that no manifest change announces. Most of that
+// is in unsettled ones, which must not wait for a sweep of all the idle ones.
+void GarbageCollector::sweep() {
+  const auto& held = store_.sessions();
+  for (size_t left = std::min(held.size(), kSessionsPerGcSweep); left > 0; --left) {
+    consider(swept_up_to_ = next_around(held, swept_up_to_)->first);
+  }
+  const auto& unsettled = cache_.unsettled();
+  for (size_t left = std::min(unsettled.size(), kSessionsPerGcSweep); left > 0; --left) {
+    consider(unsettled_swept_up_to_ = *next_around(unsettled, unsettled_swept_up_to_));
+  }
+}
+
+bool GarbageCollector::consider(const std::string& session) {
+  if (!seems_to_have_garbage(session) && votes_to_shrink(session).empty()) return false;
+  candidates_.insert(session);
+  return true;
 }
 
 // A closed mark names its successor, which makes it about a kilobyte. On a full node such marks
@@ -211,13 +237,16 @@ void GarbageCollector::prove(const std::vector<std::string>& sessions, const Sna
   runtime_.counters.add("collector.proofs");
   step_ = manifests_.prove(sessions, std::move(seen), [=, this](auto proofs) {
     if (!proofs) {
-      suspects_.insert(sessions.begin(), sessions.end());
+      for (const std::string& session : sessions) suspect(session);
+      was_in_vain_ = true;
       return run_after(kGcIdlePause);
     }
     for (size_t i = 0; i < sessions.size(); ++i) {
       if (const auto& proof = (*proofs)[i]) collect(sessions[i], snapshots[i], *proof);
-      if (has_a_vote_to_complete(sessions[i])) suspects_.insert(sessions[i]);
+      if (has_a_vote_to_complete(sessions[i])) suspect(sessions[i]);
     }
+    was_in_vain_ = proven_.empty();
+    last_proven_ = sessions;
     free_some();
   });
 }
@@ -289,8 +318,15 @@ void GarbageCollector::free_some() {
     runtime_.counters.add("collector.holdings_freed");
     cache_.forget_unless_held(session);
   }
-  if (proven_.empty()) return run_after(usual_pause());
+  if (proven_.empty()) return end_round();
   step_ = runtime_.clock.after({}, [this] { free_some(); });
+}
+
+void GarbageCollector::end_round() {
+  for (const std::string& session : std::exchange(last_proven_, {})) {
+    if (!suspects_.contains(session) && !consider(session)) candidates_.erase(session);
+  }
+  run_after(usual_pause());
 }
 
 bool GarbageCollector::still_holds(const HoldingSnapshot& snapshot) const {

@@ -36,6 +36,9 @@ class GarbageCollector {
   void run_soon();
   void run_after(Duration pause);
   Duration usual_pause() const;
+  bool has_a_backlog() const;
+  std::vector<std::string> next_to_prove();
+  bool consider(const std::string& session);  // Returns whether it has become a candidate.
   void run_round();
   void sweep();
   std::vector<HoldingKey> votes_to_shrink(const std::string& session) const;
@@ -53,6 +56,7 @@ class GarbageCollector {
   void check_that_it_may_go(HoldingKey key, const wire::StoredHolding& state,
                             const ManifestRead& proof) const;
   void free_some();
+  void end_round();
   bool still_holds(const HoldingSnapshot& snapshot) const;
   std::vector<HoldingSnapshot> snapshots_of(const std::string& session) const;
   bool is_given_up_for_a_drain(const HoldingSnapshot& snapshot,
@@ -67,11 +71,16 @@ class GarbageCollector {
   const Membership& membership_;
   const HeldFragments& held_;
   DropNotes drop_notes_;
-  std::set<std::string> suspects_;      // All were held when they were added.
-  std::set<std::string> candidates_;    // These seemed to have garbage, or are due for a check.
+  std::set<std::string> candidates_;    // These seemed to have garbage, or are suspects.
+  std::set<std::string> suspects_;      // The candidates that get a proof whatever the cache says.
   std::deque<HoldingSnapshot> proven_;  // Garbage that is yet to be freed.
+  std::vector<std::string> last_proven_;
   std::string swept_up_to_;
+  std::string unsettled_swept_up_to_;
+  std::string proven_up_to_;
   bool idle_ = true;
+  bool may_hurry_ = false;    // It is in a pause that a backlog ends.
+  bool was_in_vain_ = false;  // The last proof has failed, or has freed nothing.
   Pending step_;
   Pending subscription_;
 };

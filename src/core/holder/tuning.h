@@ -56,10 +56,13 @@ inline constexpr Duration kDropNoteRetryPause = 1s;
 
 // The sessions that one round examines for garbage, and that one request to etcd asks about.
 inline constexpr size_t kSessionsPerGcSweep = 32;
-inline constexpr size_t kSessionsPerProof = 32;
+inline constexpr size_t kSessionsPerProof = 50;
 // The pause between rounds grows with the cluster, so that all nodes together ask etcd for at most
 // about 200 proofs a second.
 inline constexpr Duration kGcPausePerMember = 5ms;
+// A node that has the garbage for a whole proof waits only this long, so collection keeps up with
+// any rate of deletions. Proofs still wait for their turn while etcd is slow (write_pacer.h).
+inline constexpr Duration kGcPauseWithABacklog = 2ms;
 // The pause when there is no garbage, or etcd has failed. A changed manifest ends an idle pause.
 inline constexpr Duration kGcIdlePause = 5s;
 // The records freed in one event. Requests are served between events.

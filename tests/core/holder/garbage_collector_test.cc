@@ -322,6 +322,30 @@ TEST_F(GarbageCollectorTest, ManyDeletionsShareTheirProofs) {
   EXPECT_LT(world_.count("collector.proofs"), 100);
 }
 
+TEST_F(GarbageCollectorTest, KeepsUpWithThousandsOfDeletionsASecondInFullProofs) {
+  constexpr uint64_t kSessions = 6000;
+  size_t most_held = 0;
+  for (uint64_t i = 1; i <= kSessions; ++i) {
+    hold(i, 1, std::to_string(i));
+    collector_.suspect(std::to_string(i));
+    world_.run_for(500us);
+    most_held = std::max(most_held, store_.sessions().size());
+  }
+  EXPECT_LT(most_held, 3 * kSessionsPerProof);
+  EXPECT_LE(world_.count("collector.proofs"), kSessions / kSessionsPerProof);
+}
+
+TEST_F(GarbageCollectorTest, FalseHintsDoNotQuickenItsProofs) {
+  constexpr uint64_t kSessions = 2 * kSessionsPerProof;
+  for (uint64_t i = 1; i <= kSessions; ++i) hold(i, 0, std::to_string(i));
+  for (int round = 0; round < 100; ++round) {
+    for (uint64_t i = 1; i <= kSessions; ++i) collector_.suspect(std::to_string(i));
+    world_.run_for(10ms);
+  }
+  EXPECT_LT(world_.count("collector.proofs"), 20);
+  EXPECT_EQ(store_.sessions().size(), kSessions);
+}
+
 TEST_F(GarbageCollectorTest, TheCacheTellsOfEachChangeOnceAndNeverGoesBack) {
   std::vector<int> extents_seen;
   const Pending watching = cache_.on_change([&](const std::string& session) {
