@@ -261,12 +261,11 @@ Pending Manifests::swap(std::string name, std::shared_ptr<Attempt> attempt, Cata
 
 Pending Manifests::list(std::string_view prefix, std::string_view after,
                         Callback<wire::Names> done) {
-  const Catalog::Scan scan{key_of(prefix), key_of(after), kNamesPerPage, /*keys_only=*/true};
-  return catalog_.scan(scan, Consistency::kLinearizable, [done](const auto& page) {
+  return lister_.list(key_of(prefix), key_of(after), [done](const auto& page) {
     if (!page) return done(page.error());
     wire::Names names;
-    for (const Catalog::Item& item : page->items) names.add_names(item.key.substr(kPrefix.size()));
-    names.set_more(page->count > page->items.size());
+    for (const std::string& key : page->keys) names.add_names(key.substr(kPrefix.size()));
+    names.set_more(page->has_more);
     done(std::move(names));
   });
 }

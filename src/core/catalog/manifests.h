@@ -6,6 +6,7 @@
 #include "core/catalog/catalog.h"
 #include "core/catalog/departures.h"
 #include "core/catalog/membership.h"
+#include "core/catalog/name_lister.h"
 
 namespace shardkeep {
 
@@ -122,6 +123,7 @@ class Manifests {
   Catalog& catalog_;
   Announcer announcer_;
   Departures departures_;
+  NameLister lister_{catalog_};
 };
 
 }  // namespace shardkeep

@@ -52,6 +52,8 @@ inline constexpr size_t kMaxRecentValueBytes = 16 * kKiB;
 inline constexpr Duration kBackgroundGuessLifetime = 20s;
 // The session names in one page of a listing, which bounds the size of etcd's reply.
 inline constexpr uint32_t kNamesPerPage = 1000;
+// A node remembers how dense the names of so many pages were, to guess the ranges of the next.
+inline constexpr size_t kListingsRemembered = 32;
 // Nothing reads etcd's old revisions, and they fill its quota. So writers compact its history at
 // random, once for about this many bytes written.
 inline constexpr uint64_t kMeanBytesBetweenCompactions = 32 * kMiB;

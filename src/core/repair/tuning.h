@@ -261,6 +261,8 @@ inline constexpr size_t kScrubBytesPerRecord = 8 * kKiB;
 // The sweep for sessions without a steward reads at most 200 manifests a second from etcd.
 inline constexpr size_t kOrphanSweepBatch = 10;
 inline constexpr Duration kOrphanSweepBatchPause = 50ms;
+// It reads ten times as many while surveys wait for it, as after a large failure.
+inline constexpr size_t kAwaitedOrphanSweepBatch = 100;
 // The pause after deleting an expired session, which limits the sweep's writes to etcd.
 inline constexpr Duration kPauseAfterExpiry = 10ms;
 // The pause between sweeps grows with the cluster, because a sweep may read every member's record.

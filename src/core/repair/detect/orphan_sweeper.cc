@@ -122,7 +122,8 @@ void OrphanSweeper::list_names() {
 
 void OrphanSweeper::read_manifests() {
   if (names_.empty()) return has_more_names_ && is_our_job() ? list_names() : end_sweep();
-  const auto last = names_.begin() + std::min<ptrdiff_t>(std::ssize(names_), kOrphanSweepBatch);
+  const size_t batch = may_have_missed_some() ? kAwaitedOrphanSweepBatch : kOrphanSweepBatch;
+  const auto last = names_.begin() + static_cast<ptrdiff_t>(std::min(names_.size(), batch));
   const std::vector<std::string> names(names_.begin(), last);
   names_.erase(names_.begin(), last);
   step_ = ctx_.manifests.get_many(names, Consistency::kAnyCopy, [this, names](const auto& reads) {
