@@ -8,12 +8,14 @@ namespace shardkeep::repair {
 void BulkNotes::on_put(const std::string& session, HoldingKey key,
                        const wire::RecordHeader& header) {
   if (!header.has_block() || header.block().tier() != wire::RecordHeader::BULK) return;
-  const auto [entry, is_new] = notes_.try_emplace(session);
+  const uint32_t parity = ctx_.store.find(key)->state.lineage().code().bulk_parity();
+  auto& notes = notes_[static_cast<int>(std::min<uint32_t>(parity, kMaxSlots))];
+  const auto [entry, is_new] = notes.try_emplace(session);
   if (is_new || entry->second.key != key || !is_held(entry->second))
     entry->second = {key, id_of(header)};
   const auto& held = ctx_.store.sessions();
-  if (notes_.size() > 2 * held.size())
-    std::erase_if(notes_, [&](const auto& noted) { return !held.contains(noted.first); });
+  if (notes.size() > 2 * held.size())
+    std::erase_if(notes, [&](const auto& noted) { return !held.contains(noted.first); });
 }
 
 bool BulkNotes::is_held(const Note& note) const {
@@ -21,16 +23,20 @@ bool BulkNotes::is_held(const Note& note) const {
 }
 
 // Once the extent is sealed, the steward lists it. A session without a majority has no margin.
-std::optional<int> BulkNotes::least_parity() const {
+std::optional<int> BulkNotes::least_parity() {
   std::optional<int> least;
-  for (const auto& [session, note] : notes_) {
-    const ManifestRead* read = ctx_.cache.find(session);
-    if (!read || !read->manifest) continue;
-    const wire::Extent& open = open_extent(*read->manifest);
-    const auto parity = static_cast<int>(open.code().bulk_parity());
-    if (ExtentId{open.id()} == note.key.extent && (!least || parity < *least) && is_held(note) &&
-        has_a_majority(*read->manifest, ctx_.membership)) {
-      least = parity;
+  for (auto& [at_least, notes] : notes_) {
+    for (auto next = notes.begin(); next != notes.end() && (!least || at_least < *least);) {
+      const auto noted = next++;
+      const auto& [session, note] = *noted;
+      const ManifestRead* read = ctx_.cache.find(session);
+      if (!read || !read->manifest) continue;
+      const wire::Extent* extent = find_extent(*read->manifest, note.key.extent);
+      if (!ctx_.store.find(note.key) || (extent && extent->mark().closed())) {
+        notes.erase(noted);
+      } else if (extent && is_held(note) && has_a_majority(*read->manifest, ctx_.membership)) {
+        least = std::min(least.value_or(kMaxSlots), static_cast<int>(extent->code().bulk_parity()));
+      }
     }
   }
   return least;

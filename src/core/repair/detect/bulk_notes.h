@@ -18,7 +18,7 @@ class BulkNotes {
   // For a Put that this node has taken.
   void on_put(const std::string& session, HoldingKey key, const wire::RecordHeader& header);
   // The least parity of the bulk records that are noted and still held.
-  std::optional<int> least_parity() const;
+  std::optional<int> least_parity();
 
  private:
   struct Note {
@@ -29,7 +29,9 @@ class BulkNotes {
   bool is_held(const Note& note) const;
 
   RepairContext& ctx_;
-  std::map<std::string, Note> notes_;  // At most about twice the sessions that are held here.
+  // By the parity that the slot's lineage has, which is 0 without one, and then by session. Each
+  // has at most about twice the sessions that are held here.
+  std::map<int, std::map<std::string, Note>> notes_;
 };
 
 }  // namespace shardkeep::repair
