@@ -60,6 +60,7 @@ finished experiments that have been removed since.
 - [orphans](orphans.md): reporting and expiring sessions that have no holder left.
 - [eviction](eviction.md): nodes that lack memory choose, stewards delete, and writers wait.
 - [long-sessions](long-sessions.md): millions of blocks, without holding up a node.
+- [million-sessions](million-sessions.md): no work that grows with the number of idle sessions.
 - [recovery](recovery.md): what a recovery keeps and shuts out, and compacting around lost blocks.
 - [repair-grace](repair-grace.md): how long to wait for a silent node.
 - [repair-pacing](repair-pacing.md): a window, a fixed rate, or nothing.
