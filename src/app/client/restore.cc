@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "app/client/fresh_memory.h"
+
 namespace shardkeep {
 namespace {
 
@@ -47,7 +49,10 @@ Status Restore::lay_out() {
     offsets_.push_back(offsets_.back() + table.shown_info(index).size);
   }
   is_laid_out_ = offsets_.back() <= into_.size();
-  if (is_laid_out_) return Ok{};
+  if (is_laid_out_) {
+    FreshMemory().will_fill(into_.first(offsets_.back()));
+    return Ok{};
+  }
   return Error{ErrorCode::kInvalid,
                fmt::format("the blocks have {} bytes, and the buffer has room for only {}",
                            offsets_.back(), into_.size())};

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "app/client/engine.h"
+#include "app/client/fresh_memory.h"
 #include "app/client/ready_blocks.h"
 #include "app/client/restore.h"
 
@@ -171,6 +172,15 @@ Error report_hidden(Handle& handle, const std::vector<uint32_t>& blocks) {
           blocks};
 }
 
+void prepare_buffers(const Handle& handle, const std::vector<BlockToRead>& blocks) {
+  const Table& table = handle.log().table();
+  FreshMemory memory;
+  for (const auto& [index, into] : blocks) {
+    const Version* known = index < table.size() ? table.version(index) : nullptr;
+    if (known != nullptr && known->size <= into.size()) memory.will_fill(into.first(known->size));
+  }
+}
+
 }  // namespace
 
 struct BlockStream::Impl {
@@ -305,6 +315,7 @@ Call Session::read_batch_async(std::vector<BlockToRead> blocks, Timeout timeout,
   return launch(
       impl_, "read_batch", timeout, std::move(done),
       [blocks = std::move(blocks)](Handle& handle, Duration limit, auto end) {
+        prepare_buffers(handle, blocks);
         handle.read_batch(blocks, limit, std::move(end));
       },
       count);
