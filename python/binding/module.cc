@@ -25,9 +25,16 @@ struct SharedNotifier {
   std::shared_ptr<Notifier> notifier = std::make_shared<Notifier>();
 };
 
-// Keeps the call for its latest block, so that an exception which interrupts Python loses none.
+// Keeps its latest block, or the call for it, so that an exception which interrupts Python loses
+// none.
 struct BoundStream {
-  ProcessBound<BlockStream> stream;
+  struct Source {
+    BlockStream stream;
+    std::optional<Block> ready = {};
+  };
+
+  ProcessBound<Source> source;
+  bool copies;
   uint64_t number = 0;
   nb::object call = {};
 };
@@ -109,9 +116,13 @@ nb::object tensor_bytes(nb::handle capsule) {
   throw Error{ErrorCode::kInvalid, "__dlpack__ did not give a tensor"};
 }
 
-nb::object to_item(const std::optional<Block>& block) {
+nb::object to_item(const std::optional<Block>& block, bool copies) {
   if (!block) return nb::none();
-  return nb::make_tuple(block->info.index, to_view(*block));
+  if (!copies || block->lost) return nb::make_tuple(block->info.index, to_view(*block));
+  const auto copy = nb::steal(PyBytes_FromStringAndSize(
+      reinterpret_cast<const char*>(block->data.data()), std::ssize(block->data)));
+  if (!copy.is_valid()) throw nb::python_error();
+  return nb::make_tuple(block->info.index, copy);
 }
 
 // This runs no Python code, not even a constructor's. At its exit the interpreter ends a daemon
@@ -322,17 +333,31 @@ Call await_listing(BoundSession& session, TimeoutMs timeout) {
   return call.started(session->await_listing_async(timeout_of(timeout), call.ending<Ok>(to_none)));
 }
 
-BoundStream stream(BoundSession& session, Blocks which, bool skip_lost, TimeoutMs timeout) {
-  return {ProcessBound(
-      session->stream(which, {.skip_lost = skip_lost, .timeout = timeout_of(timeout)}))};
+BoundStream stream(BoundSession& session, Blocks which, bool skip_lost, bool copies,
+                   TimeoutMs timeout) {
+  return {ProcessBound(BoundStream::Source{
+              session->stream(which, {.skip_lost = skip_lost, .timeout = timeout_of(timeout)})}),
+          copies};
 }
 
-nb::object next(BoundStream& bound, uint64_t number) {
-  if (bound.call.is_valid() && bound.number == number) return bound.call;
+// Gives None if the block with that number has to be waited for.
+nb::object next_if_ready(BoundStream& bound, uint64_t number) {
+  auto& [stream, ready] = *bound.source;
+  if (std::exchange(bound.number, number) != number) {
+    bound.call = {};
+    ready = stream.next_if_ready();
+  }
+  return to_item(ready, bound.copies);
+}
+
+nb::object next(BoundStream& bound) {
+  if (bound.call.is_valid()) return bound.call;
   Call call;
-  bound.call =
-      nb::cast(call.started(bound.stream->next_async(call.ending<std::optional<Block>>(to_item))));
-  bound.number = number;
+  const auto convert = [copies = bound.copies](const auto& block) {
+    return to_item(block, copies);
+  };
+  bound.call = nb::cast(
+      call.started(bound.source->stream.next_async(call.ending<std::optional<Block>>(convert))));
   return bound.call;
 }
 
@@ -362,7 +387,7 @@ void bind_session(nb::module_& module) {
       .value("CRITICAL", Blocks::kCritical)
       .value("BULK", Blocks::kBulk)
       .value("ALL", Blocks::kAll);
-  nb::class_<BoundStream>(module, "Stream").def("next", next);
+  nb::class_<BoundStream>(module, "Stream").def("next_if_ready", next_if_ready).def("next", next);
   const nb::class_<Pipeline> opaque(module, "Pipeline");
   nb::class_<BoundSession>(module, "Session")
       .def("pipeline", [](BoundSession& session) { return session->pipeline(); })

@@ -1,11 +1,13 @@
 """Validates callers' arguments, and converts them to the form that the binding takes."""
 
+import array
 import math
 import mmap
 import numbers
 import operator
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from datetime import timedelta
 from typing import Any, TypeAlias, TypeVar
 
@@ -146,3 +148,25 @@ def writable(value: Buffer) -> memoryview:
     if view.readonly:
         raise Invalid("the buffer is read-only: give a bytearray or a writable array")
     return view
+
+
+# Checking a batch's arguments one by one would take half as long as reading blocks of 16 KiB. So
+# these two first try loops that run no Python code.
+
+
+def indexes(values: Iterable[int]) -> list[int]:
+    given = list(several(values, "indexes"))
+    with suppress(TypeError, OverflowError):
+        return array.array("I", given).tolist()
+    return [count(index, "an index") for index in given]
+
+
+def views(values: Iterable[Buffer], view_of: Callable[[Buffer], memoryview]) -> list[memoryview]:
+    given = list(several_buffers(values))
+    with suppress(TypeError, ValueError, BufferError, RuntimeError):
+        plain = list(map(memoryview, given))
+        kinds = map(operator.attrgetter("c_contiguous", "readonly", "format"), plain)
+        for one_of_its_kind in dict(zip(kinds, plain)).values():
+            view_of(one_of_its_kind)
+        return plain
+    return [view_of(buffer) for buffer in given]

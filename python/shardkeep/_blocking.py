@@ -100,7 +100,7 @@ class Blocks(BlocksBase):
             raise Invalid("wait for one block before asking for the next")
         self._is_awaited = True
         try:
-            item = self._deliver(wait(self._ask, kept=True))
+            item = self._ready() or wait(self._ask, kept=True)
         except NoDescriptor:
             raise  # It is not the outcome of this block, which an earlier wait may have asked for.
         except Error:

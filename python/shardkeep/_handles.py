@@ -7,6 +7,7 @@ the blocking classes can run them too.
 from __future__ import annotations
 
 import copy
+import itertools
 import os
 import time
 import weakref
@@ -49,6 +50,15 @@ class Recovered(NamedTuple):
     number: int  # It rises with each recovery, by one or more.
     blocks: int  # The length that the last one has found, and kept.
     writes_may_be_missing: bool  # False only if every recovery has proved that none is.
+
+
+def described(results: list[Any], return_errors: bool) -> list[BlockInfo | Error]:
+    """The outcome of a batch of reads. The usual one runs no Python code for each block."""
+    if set(map(type, results)) == {tuple}:
+        return list(map(tuple.__new__, itertools.repeat(BlockInfo), results))
+    return checked(
+        [one if isinstance(one, Error) else BlockInfo(*one) for one in results], return_errors
+    )
 
 
 def checked(results: list[T], return_errors: bool) -> list[T]:
@@ -249,29 +259,32 @@ class BlocksBase:
         copy: bool,
         timeout: Seconds | None,
     ):
-        self._copy = check.flag(copy, "copy")
         self._session = session  # A handle that is collected may close itself.
         self._stream: _native.Stream | None = session._native.stream(
-            which, check.flag(skip_lost, "skip_lost"), check.timeout(timeout)
+            which,
+            check.flag(skip_lost, "skip_lost"),
+            check.flag(copy, "copy"),
+            check.timeout(timeout),
         )
         self._taken = 0
         self._is_awaited = False
         session._iterators.add(self)
 
-    def _ask(self) -> Call[Any]:
-        """The call for the next item. It stays the same until `_taken` rises.
+    def _ready(self) -> tuple[int, Any] | None:
+        """The next item, unless `_ask` must wait for it. Both stay the same until `_taken` rises.
 
         So an interruption skips no block, provided that nothing is called between raising `_taken`
         and returning the item: Python runs signal handlers only at calls and at the ends of loops.
         """
+        return self._open_stream().next_if_ready(self._taken)
+
+    def _ask(self) -> Call[Any]:
+        return self._open_stream().next()
+
+    def _open_stream(self) -> _native.Stream:
         if (stream := self._stream) is None:
             raise Invalid("the handle is closed")
-        return stream.next(self._taken)
-
-    def _deliver(self, item: tuple[int, memoryview | None] | None) -> tuple[int, Any] | None:
-        if item is None or item[1] is None or not self._copy:
-            return item
-        return item[0], item[1].tobytes()
+        return stream
 
 
 def _take_all(handles: weakref.WeakSet[Any]) -> list[Any]:

@@ -23,7 +23,16 @@ from . import _arguments as check
 from . import _native
 from ._arguments import Buffer, Seconds
 from ._errors import Error, Invalid, NoDescriptor, Unavailable, UnprotectedWindow
-from ._handles import BlockInfo, BlocksBase, ClientBase, SessionBase, T, checked, connect_native
+from ._handles import (
+    BlockInfo,
+    BlocksBase,
+    ClientBase,
+    SessionBase,
+    T,
+    checked,
+    connect_native,
+    described,
+)
 from ._waiting import OnBlock, Wait, Waiter
 
 __all__ = ["Blocks", "Client", "Opening", "Session", "connect"]
@@ -171,7 +180,7 @@ class Blocks(BlocksBase):
             raise Invalid("wait for one block before asking for the next")
         self._is_awaited = True
         try:
-            item = self._deliver(await self._session._wait(self._ask, kept=True))
+            item = self._ready() or await self._session._wait(self._ask, kept=True)
         except NoDescriptor:
             raise  # It is not the outcome of this block, which an earlier wait may have asked for.
         except Error:
@@ -250,7 +259,7 @@ class Session(SessionBase[Blocks]):
         """
 
         def start(pipeline: _native.Pipeline) -> _native.Call[list[int | Error]]:
-            views = [check.readable(buffer) for buffer in check.several_buffers(buffers)]
+            views = check.views(buffers, check.readable)
             labels = [""] * len(views) if names is None else check.block_names(names)
             options = check.write_options(critical, None, timeout, pipeline)
             return self._native.append_batch(views, labels, options)
@@ -374,13 +383,12 @@ class Session(SessionBase[Blocks]):
         """
         results = await self._wait(
             lambda: self._native.read_batch(
-                [check.count(index, "an index") for index in check.several(indexes, "indexes")],
-                [check.writable(buffer) for buffer in check.several_buffers(buffers)],
+                check.indexes(indexes),
+                check.views(buffers, check.writable),
                 check.timeout(timeout),
             )
         )
-        described = [one if isinstance(one, Error) else BlockInfo(*one) for one in results]
-        return checked(described, return_errors)
+        return described(results, return_errors)
 
     async def restore(
         self,
