@@ -29,6 +29,7 @@ set_source_files_properties(${generated} TARGET_DIRECTORY sk_wire
 fuzzer(frames 100000 sk_net)
 fuzzer(nesting 50000)
 fuzzer(tokens 100000 sk_crypto)
+fuzzer(handshakes 10000 sk_crypto)
 fuzzer(http 100000)
 target_sources(fuzz-http PRIVATE ${PROJECT_SOURCE_DIR}/src/io/monitor/web_request.cc)
 target_compile_options(fuzz-http PRIVATE -fsanitize-coverage=trace-cmp)
