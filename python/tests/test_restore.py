@@ -1,5 +1,9 @@
 import asyncio
+import ctypes
+import mmap
 import os
+import re
+from pathlib import Path
 
 import faults
 import pytest
@@ -95,3 +99,34 @@ def test_a_wrong_range_or_a_small_buffer_is_refused(session):
         session.restore(bytearray(9), end=4)
     with pytest.raises(shardkeep.Invalid, match="beyond the end"):
         session.restore(bytearray(9), first=4)
+
+
+def asks_for_huge_pages(buffer, offset):
+    address = ctypes.addressof(ctypes.c_char.from_buffer(buffer, offset))
+    mappings = re.findall(
+        r"^(\w+)-(\w+) .*?^VmFlags:(.*?)$",
+        Path("/proc/self/smaps").read_text(),
+        re.MULTILINE | re.DOTALL,
+    )
+    return any(int(a, 16) <= address < int(b, 16) and " hg" in flags for a, b, flags in mappings)
+
+
+@pytest.mark.skipif(
+    not Path("/sys/kernel/mm/transparent_hugepage").exists(), reason="the kernel has no huge pages"
+)
+@pytest.mark.parametrize("is_batch", [False, True])
+@pytest.mark.parametrize("is_fresh", [False, True])
+def test_only_fresh_memory_that_is_filled_gets_huge_pages(session, is_batch, is_fresh):
+    mib = 1 << 20
+    data = os.urandom(6 * mib)
+    session.extend(data, block_bytes=mib)
+    buffer = mmap.mmap(-1, 12 * mib, mmap.MAP_PRIVATE)
+    if not is_fresh:
+        buffer.write(bytes(len(buffer)))
+    if is_batch:
+        session.read_batch(range(6), [memoryview(buffer)[i * mib :][:mib] for i in range(6)])
+    else:
+        session.restore(buffer)
+    assert buffer[: len(data)] == data
+    assert asks_for_huge_pages(buffer, 3 * mib) == is_fresh
+    assert not asks_for_huge_pages(buffer, len(data))
