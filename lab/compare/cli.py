@@ -21,7 +21,13 @@ from .redis_cluster import LeanRedisCluster, RedisCluster
 from .summary import judge, summarize
 from .trials import Trial, kind_of
 
-WORKLOADS = {"resume": "peers.toml", "write": "write-cost.toml", "read": "read-cost.toml"}
+WORKLOADS = {
+    "resume": "peers.toml",
+    "write": "write-cost.toml",
+    "read": "read-cost.toml",
+    "write-small": "write-small.toml",
+    "read-small": "read-small.toml",
+}
 PEERS = {peer.NAME: peer for peer in (RedisCluster, LeanRedisCluster, MooncakeStore)}
 SYSTEMS = ("shardkeep", *PEERS)
 
@@ -31,6 +37,10 @@ def compare(arguments) -> int:
     if arguments.install:
         return install.install_mooncake(programs) or 0
     return _measure_and_publish(arguments, programs)
+
+
+def kind_in(test: str) -> str:
+    return test.removesuffix("-small")
 
 
 def add_options(add):
@@ -85,7 +95,7 @@ class _Pass:
         logs = self._arguments.out / "logs" / f"{self._seed}-{test}-{system}"
         try:
             if system == "shardkeep":
-                ours = (test, *self._workload(test), self._seed, self._programs, logs)
+                ours = (kind_in(test), *self._workload(test), self._seed, self._programs, logs)
                 yield {"system": system} | own_trials.play(*ours)
             else:
                 for mode, figures in self._theirs(test, PEERS[system], logs):
@@ -95,8 +105,9 @@ class _Pass:
 
     def _theirs(self, test, peer, logs):
         scenario = Scenario(read_document(*self._workload(test)), self._seed)
-        if kind_of(scenario) != test:
-            raise LabError(f"{scenario.workload.name} is no longer a {test} test")
+        kind = kind_in(test)
+        if kind_of(scenario) != kind:
+            raise LabError(f"{scenario.workload.name} is no longer a {kind} test")
         if peer is MooncakeStore:
             install.install_mooncake(self._programs)
         tuning = dict(
@@ -106,15 +117,15 @@ class _Pass:
         def trial(testbed):
             return Trial(scenario, testbed, peer(scenario, testbed, self._programs, tuning))
 
-        if test == "resume":
+        if kind == "resume":
             for mode in peer.MODES:
                 with fresh_testbed(logs / mode) as testbed:
                     yield mode, trial(testbed).storm(mode)
             return
         with fresh_testbed(logs) as testbed:
             loaded = trial(testbed)
-            for mode in peer.MODES if test == "read" else peer.MODES[:1]:
-                yield mode, loaded.flat_out(test, mode)
+            for mode in peer.MODES if kind == "read" else peer.MODES[:1]:
+                yield mode, loaded.flat_out(kind, mode)
 
     def _workload(self, test):
         return PROJECT / "workloads" / WORKLOADS[test], _meant_for(test, self._arguments.set)

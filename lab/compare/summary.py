@@ -10,10 +10,12 @@ COLUMNS = (  # Test, figure, and the two lines of its heading.
     ("read", "GiB_per_s", "read", "GiB/s"),
     ("read", "cpu_s_per_GiB", "read", "CPU s/GiB"),
     ("read", "memory_ratio", "memory", "per byte"),
+    ("write-small", "GiB_per_s", "64K write", "GiB/s"),
+    ("write-small", "cpu_s_per_GiB", "64K write", "CPU s/GiB"),
+    ("read-small", "GiB_per_s", "64K read", "GiB/s"),
+    ("read-small", "cpu_s_per_GiB", "64K read", "CPU s/GiB"),
 )
-_PRIMARIES = ("redis primaries", "redis-lean primaries")
-_REDIS = (*_PRIMARIES, "redis replicas")
-_PEERS = (*_REDIS, "mooncake replicas")
+_PEERS = ("redis primaries", "redis-lean primaries", "redis replicas", "mooncake replicas")
 
 
 @dataclass(frozen=True)
@@ -26,12 +28,19 @@ class Target:
     over: tuple[str, ...] = ()  # The bound is on a ratio to the best figure among these.
 
 
+def _targets_of(test: str, most_cpu: float) -> tuple[Target, Target]:
+    return (
+        Target(f"{test} CPU / best peer's", test, "cpu_s_per_GiB", most_cpu, over=_PEERS),
+        Target(f"{test} rate / best peer's", test, "GiB_per_s", 2, True, _PEERS),
+    )
+
+
 TARGETS = (
     Target("slowest resume / best peer's", "resume", "slowest_ms", 0.5, over=_PEERS),
-    Target("write CPU / Redis's", "write", "cpu_s_per_GiB", 0.5, over=_REDIS),
-    Target("read CPU / Redis's", "read", "cpu_s_per_GiB", 1, over=_REDIS),
-    Target("write rate / Redis's", "write", "GiB_per_s", 2, True, _REDIS),
-    Target("read rate / its primaries'", "read", "GiB_per_s", 1, True, _PRIMARIES),
+    *_targets_of("write", most_cpu=0.5),
+    *_targets_of("read", most_cpu=1),
+    *_targets_of("write-small", most_cpu=0.5),
+    *_targets_of("read-small", most_cpu=1),
     Target("memory per byte", "read", "memory_ratio", 1.32),
 )
 
@@ -85,7 +94,7 @@ def summarize(results) -> str:
         lines.append(_line(name, [_short(worst(*cell)) if cell[0] else "-" for cell in cells]))
     for target in results["targets"]:
         verdict = f"{target['wanted']:8}{'met' if target['met'] else 'MISSED'}"
-        lines.append(f"{target['name']:29}{_short(target['value']):>6} {verdict}")
+        lines.append(f"{target['name']:31}{_short(target['value']):>6} {verdict}")
     failures = {f"{row['test']} of {row['system']}": row for row in rows if "failure" in row}
     for name, row in failures.items():
         lines.append(f"FAILED {name}: {row['failure'].splitlines()[0][:70]}")
