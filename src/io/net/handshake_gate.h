@@ -25,9 +25,13 @@ class HandshakeGate {
     void begin_after(Duration wait);
 
     HandshakeGate* gate = nullptr;
+    Duration round_trip{};
     std::function<void()> begin;  // Empty once it has run.
     Pending timer;
   };
+
+  void time_the_next();
+  void open();
 
   Clock& clock_;
   boost::intrusive::list<Place, boost::intrusive::constant_time_size<false>> places_;

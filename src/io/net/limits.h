@@ -101,7 +101,8 @@ inline constexpr Duration kConnectionTimeout = 20s;
 inline constexpr Duration kSlowHandshake = 1s;
 // A connection waits this long for the ticket of another one's full handshake, beyond two round
 // trips. That is several times what a node takes. Each further connection waits so many times as
-// long, because nodes that are all slow are short of processor time.
+// long, because nodes that are all slow are short of processor time. After the longest wait, all
+// that are left begin.
 inline constexpr Duration kFirstWaitForTicket = 2ms;
 inline constexpr int kWaitForTicketFactor = 4;
 inline constexpr Duration kLongestWaitForTicket = 128ms;

@@ -37,7 +37,7 @@ TEST_F(Gate, LetsAllBeginOnceTheFirstHandshakeHasEnded) {
 TEST_F(Gate, LetsOneAfterAnotherBeginWhileNoHandshakeEnds) {
   world_.run_for(kFirstWaitForTicket);
   EXPECT_THAT(begun_, ElementsAre(0, 1));
-  world_.run_for(kLongestWaitForTicket);
+  world_.run_for(2 * kLongestWaitForTicket);
   EXPECT_EQ(begun_.size(), places_.size());
 }
 
