@@ -13,13 +13,15 @@ find_package(spdlog QUIET)
 find_library(ISAL_LIBRARY isal)
 find_library(IPSEC_MB_LIBRARY IPSec_MB) # Optional: it makes TLS faster on x86-64.
 find_library(NGHTTP2_LIBRARY nghttp2)
+find_library(ROCKSDB_LIBRARY rocksdb)
 find_package(prometheus-cpp QUIET)
 find_package(CLI11 QUIET)
 find_package(tomlplusplus QUIET)
 
 set(missing "")
 foreach(found Boost_FOUND OpenSSL_FOUND Protobuf_FOUND Protobuf_PROTOC_EXECUTABLE fmt_FOUND
-    spdlog_FOUND ISAL_LIBRARY NGHTTP2_LIBRARY prometheus-cpp_FOUND CLI11_FOUND tomlplusplus_FOUND)
+    spdlog_FOUND ISAL_LIBRARY NGHTTP2_LIBRARY prometheus-cpp_FOUND CLI11_FOUND tomlplusplus_FOUND
+    ROCKSDB_LIBRARY)
   if(NOT ${found})
     string(REGEX REPLACE "_(FOUND|LIBRARY|EXECUTABLE)$" "" name ${found})
     string(APPEND missing " ${name}")
@@ -35,4 +37,15 @@ if(SHARDKEEP_PORTABLE)
   set(SPDLOG_TARGET spdlog::spdlog_header_only)
 else()
   set(SPDLOG_TARGET spdlog::spdlog)
+endif()
+
+# So does its shared RocksDB, for the one symbol that old_libstdcxx.h is about.
+if(SHARDKEEP_PORTABLE)
+  find_library(ROCKSDB_ARCHIVE librocksdb.a REQUIRED)
+  set(wait _ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE)
+  execute_process(COMMAND ${CMAKE_OBJCOPY} --redefine-sym ${wait}=${wait}@GLIBCXX_3.4.11
+    ${ROCKSDB_ARCHIVE} ${PROJECT_BINARY_DIR}/librocksdb.a COMMAND_ERROR_IS_FATAL ANY)
+  set(ROCKSDB_LIBRARIES ${PROJECT_BINARY_DIR}/librocksdb.a snappy z bz2 lz4 zstd)
+else()
+  set(ROCKSDB_LIBRARIES ${ROCKSDB_LIBRARY})
 endif()

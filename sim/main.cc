@@ -10,6 +10,7 @@
 
 #include "sim/campaign/campaign.h"
 #include "sim/campaign/rare_branches.h"
+#include "sim/disks/run.h"
 #include "sim/histories/run.h"
 
 namespace shardkeep::sim {
@@ -70,6 +71,7 @@ int main(int argc, char** argv) {
   bool counters = false;
   bool rare_branches = false;
   bool runs_histories = false;
+  bool has_disks = false;
   histories::Options options;
 
   CLI::App app("Runs shardkeep through random faults in virtual time, and checks its promises.");
@@ -87,10 +89,13 @@ int main(int argc, char** argv) {
   app.add_option("--ignore", options.ignored, "Kinds of violation to pass over")
       ->delimiter(',')
       ->needs(long_ones);
+  app.add_flag("--disks", has_disks, "Run clusters with disks through power cuts")
+      ->excludes(long_ones);
   CLI11_PARSE(app, argc, argv);
 
   options.tells_story = trace;
   campaign.run = [&](uint64_t number) {
+    if (has_disks) return disks::run_seed(number, trace ? &std::cout : nullptr);
     return runs_histories ? histories::run_history(number, options)
                           : run_seed(number, trace ? &std::cout : nullptr);
   };

@@ -11,6 +11,8 @@ target_include_directories(sk_wire SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRE
 
 shardkeep_layer(core/store sk_wire sk_coding)
 
+shardkeep_layer(core/disk sk_store)
+
 shardkeep_layer(core/flow sk_wire)
 
 shardkeep_layer(core/catalog sk_flow)
@@ -31,7 +33,7 @@ shardkeep_layer(core/repair sk_holder sk_session sk_placement)
 
 shardkeep_layer(core/epoch sk_holder sk_session)
 
-shardkeep_layer(core/server sk_repair sk_gateway sk_epoch)
+shardkeep_layer(core/server sk_repair sk_gateway sk_epoch sk_disk)
 
 shardkeep_layer(io/crypto sk_base OpenSSL::SSL)
 if(IPSEC_MB_LIBRARY)
@@ -51,6 +53,8 @@ target_include_directories(sk_etcd SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRE
 
 shardkeep_layer(io/access sk_store sk_net)
 
+shardkeep_layer(io/drive sk_net ${ROCKSDB_LIBRARIES})
+
 shardkeep_layer(app/client sk_session sk_net)
 
 shardkeep_layer(io/monitor sk_repair sk_net prometheus-cpp::core)
@@ -59,7 +63,7 @@ set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS io/monitor/page.h
 file(READ io/monitor/page.html page)
 file(CONFIGURE OUTPUT io/monitor/page.inc CONTENT "R\"page(@page@)page\"" @ONLY)
 
-shardkeep_layer(app/daemon sk_access sk_server sk_monitor sk_net sk_etcd)
+shardkeep_layer(app/daemon sk_access sk_server sk_monitor sk_net sk_etcd sk_drive)
 
 shardkeep_layer(app/cli sk_client sk_daemon CLI11::CLI11 tomlplusplus::tomlplusplus)
 

@@ -28,10 +28,20 @@ class LocalCluster:
             client = cluster.connect()
 
     It is ready when the constructor returns. It is deleted, with its data, at `close`, at the end
-    of `with`, or when this process ends. `memory` is each node's. It needs `etcd` on the PATH.
+    of `with`, or when this process ends. `memory` is each node's, and so is `disk`, without which
+    the nodes keep everything in memory. It needs `etcd` on the PATH.
     """
 
-    def __init__(self, racks: int = 20, nodes_per_rack: int = 1, memory: str | int = "64MiB"):
+    def __init__(
+        self,
+        racks: int = 20,
+        nodes_per_rack: int = 1,
+        memory: str | int = "64MiB",
+        disk: str | int | None = None,
+    ):
+        flags = [f"--racks={racks}", f"--nodes-per-rack={nodes_per_rack}", f"--memory={memory}"]
+        if disk is not None:
+            flags.append(f"--disk={disk}")
         try:
             self.directory = Path(tempfile.mkdtemp(prefix="shardkeep-"))
         except OSError as error:  # Without a descriptor, Python finds no folder usable.
@@ -39,7 +49,7 @@ class LocalCluster:
         keeper = _start_keeper(self.directory)
         self._stop = weakref.finalize(self, _stop, keeper, os.getpid())
         try:
-            record = _start(self.directory, racks, nodes_per_rack, memory)
+            record = _start(self.directory, flags)
         except BaseException:
             self.close()
             raise
@@ -94,8 +104,7 @@ def _start_keeper(directory: Path) -> subprocess.Popen[bytes]:
 
 
 @needing_descriptors()
-def _start(directory: Path, racks: int, nodes_per_rack: int, memory: str | int) -> Any:
-    flags = [f"--racks={racks}", f"--nodes-per-rack={nodes_per_rack}", f"--memory={memory}"]
+def _start(directory: Path, flags: list[str]) -> Any:
     command = [str(PROGRAM), "up", "--detach", f"--dir={directory}", *flags]
     with subprocess.Popen(
         command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True

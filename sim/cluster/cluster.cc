@@ -65,6 +65,7 @@ Node& Cluster::add_node(const std::string& rack, const std::string& zone) {
   const size_t arena_bytes =
       std::ssize(nodes_) < shape_.small_nodes ? kMinArenaBytes : shape_.arena_bytes;
   Node& node = nodes_.emplace_back(world_, etcd_, identity, shape_.server, arena_bytes);
+  if (shape_.disk_bytes > 0) node.add_disk(shape_.disk_bytes);
   node.start();
   return node;
 }

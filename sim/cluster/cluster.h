@@ -19,6 +19,7 @@ struct Shape {
   int small_nodes = 0;  // This many of the first nodes have the smallest possible arena.
   ServerSettings server;
   Limits limits;
+  size_t disk_bytes = 0;  // 0 is none.
 };
 
 class Cluster {

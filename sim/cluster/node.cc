@@ -30,8 +30,14 @@ Status Node::try_start(int64_t skew_ppm) {
   world_.trace().say("{} starts as {}", name(), raw(id()));
   process_ = &world_.spawn(host_->name, skew_ppm);
   etcd_members_ = etcd_.connect_to_all(*process_);
+  // Nothing more leaves the process, but its code is still running.
+  const auto die = [this] {
+    process_->kill();
+    stopping_ = world_.scheduler().after(0s, [this] { crash(); });
+  };
   auto server = Server::open(process_->runtime(), process_->transport(), pointers_to(etcd_members_),
-                             settings_, identity_, disk_, memory_, witness_);
+                             settings_, identity_, disk_, memory_, witness_,
+                             drive_ ? drive_->open(*process_, die) : nullptr);
   if (!server) {
     world_.trace().say("{} refuses to start: {}", name(), server.error().message);
     process_->kill();
@@ -101,6 +107,7 @@ void Node::change_host(const std::string& name, const std::string& rack) {
 void Node::replace_identity() {
   wipe();
   disk_ = IdentityStore();
+  if (drive_) drive_->set_image({});
   identity_.node = world_.random().id<NodeId>();
 }
 

@@ -7,6 +7,7 @@
 
 #include "core/server/server.h"
 #include "core/store/witness.h"
+#include "sim/cluster/drive.h"
 #include "sim/etcd/etcd.h"
 #include "sim/world/world.h"
 
@@ -42,6 +43,11 @@ class Node {
   // A new name for the host means a new address.
   void change_host(const std::string& name, const std::string& rack);
 
+  // From its next run on. A disk outlives `power_off` and `wipe`.
+  void add_disk(size_t bytes) { drive_.emplace(world_, bytes); }
+  void remove_disk() { drive_.reset(); }
+  Drive& drive() { return drive_.value(); }
+
   Duration rolled_back_at() const { return rolled_back_at_; }  // By `set_memory`.
   ByteSpan memory() { return memory_; }
   Memory copy_memory() const { return memory_; }
@@ -75,6 +81,7 @@ class Node {
   Witness witness_;
   Memory other_memory_;
   Witness other_witness_;
+  std::optional<Drive> drive_;
   Process* process_ = nullptr;
   std::vector<std::unique_ptr<Kv>> etcd_members_;
   std::unique_ptr<Server> server_;

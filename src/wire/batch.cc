@@ -1,50 +1,60 @@
 #include "wire/batch.h"
 
 #include <numeric>
-#include <optional>
 
-#include "base/check.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
 namespace {
 
-// Adds the part's reply to `replies`, and returns its payload.
-Bytes serve_part(Service& service, const wire::Request& part, Bytes payload, wire::Reply& replies) {
-  std::optional<Bytes> answer;
-  service.handle(part, std::move(payload), [&](const wire::Reply& reply, Bytes bytes) {
-    *replies.add_parts() = reply;
-    answer = std::move(bytes);
-  });
-  check(answer.has_value(), "a Get or a Put is answered at once");
-  return *std::move(answer);
-}
+// Collects the replies to the parts. A node with a disk gives them later, and in any order.
+struct Answers {
+  void count_one() {
+    if (--awaited == 0) respond(replies, std::move(pieces));
+  }
 
-void serve_gets(Service& service, const wire::Batch& batch, wire::Request& part, ByteSpan into,
-                wire::Reply& replies) {
-  for (const wire::Get& get : batch.gets()) {
-    *part.mutable_get() = get;
-    *part.mutable_get()->mutable_slot() = batch.slot();
-    const Bytes piece = serve_part(service, part, {}, replies);
-    if (piece.size() == get.length()) {
+  Responder respond;
+  Bytes pieces;
+  wire::Reply replies = {};
+  int awaited = 1;  // One more than the parts, until all have been handed out.
+};
+
+void serve_part(Service& service, const wire::Request& part, Bytes payload, ByteSpan into,
+                const std::shared_ptr<Answers>& answers) {
+  ++answers->awaited;
+  wire::Reply* place = answers->replies.add_parts();
+  service.handle(part, std::move(payload), [=](const wire::Reply& reply, const Bytes& piece) {
+    *place = reply;
+    if (piece.size() == into.size()) {
       copy_bytes(piece.span, into);
     } else {
       // The buffer is recycled, and may hold another tenant's bytes.
-      std::ranges::fill(into.first(get.length()), std::byte{0});
+      std::ranges::fill(into, std::byte{0});
     }
+    answers->count_one();
+  });
+}
+
+void serve_gets(Service& service, const wire::Batch& batch, wire::Request& part,
+                const std::shared_ptr<Answers>& answers) {
+  ByteSpan into = answers->pieces.span;
+  for (const wire::Get& get : batch.gets()) {
+    *part.mutable_get() = get;
+    *part.mutable_get()->mutable_slot() = batch.slot();
+    serve_part(service, part, {}, into.first(get.length()), answers);
     into = into.subspan(get.length());
   }
 }
 
 void serve_puts(Service& service, const wire::Batch& batch, wire::Request& part, ByteView from,
-                wire::Reply& replies) {
+                const std::shared_ptr<Answers>& answers) {
   for (int i = 0; i < batch.puts_size(); ++i) {
     *part.mutable_put() = batch.puts(i);
     *part.mutable_put()->mutable_slot() = batch.slot();
     const size_t size = batch.put_bytes(i);
     Bytes fragment = size > 0 ? service.receive_buffer_for(part, size) : Bytes{};
     copy_bytes(from.first(fragment.size()), fragment.span);
-    serve_part(service, part, std::move(fragment), replies);
+    serve_part(service, part, std::move(fragment), {}, answers);
     from = from.subspan(size);
   }
 }
@@ -72,11 +82,11 @@ void serve_batch(Service& service, BufferPool& buffers, const wire::Request& req
   }
   wire::Request part;
   part.set_priority(request.priority());
-  wire::Reply replies;
-  Bytes pieces = get_bytes > 0 ? buffers.take(get_bytes) : Bytes{};
-  serve_gets(service, batch, part, pieces.span, replies);
-  serve_puts(service, batch, part, payload.span, replies);
-  respond(replies, std::move(pieces));
+  const auto answers = std::make_shared<Answers>(
+      Answers{respond, get_bytes > 0 ? buffers.take(get_bytes) : Bytes{}});
+  serve_gets(service, batch, part, answers);
+  serve_puts(service, batch, part, payload.span, answers);
+  answers->count_one();
 }
 
 }  // namespace shardkeep

@@ -14,7 +14,7 @@ inline constexpr size_t kMaxBatchBytes = 16 * kKiB;
 Bytes receive_buffer_for_batch(BufferPool& buffers, size_t size);
 
 // Hands each part to `service` as a request of its own, so every check and quota that applies to a
-// Get or a Put applies to it. The service must answer those before `handle` returns.
+// Get or a Put applies to it. The batch is answered once all its parts are.
 void serve_batch(Service& service, BufferPool& buffers, const wire::Request& request,
                  const Bytes& payload, const Responder& respond);
 

@@ -14,9 +14,9 @@ target_sources(planted_scenarios INTERFACE
   $<TARGET_OBJECTS:scenarios_test> $<TARGET_OBJECTS:repair_test>)
 target_link_libraries(planted_scenarios INTERFACE sim_campaign GTest::gmock_main)
 add_library(planted_campaign OBJECT EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/sim/main.cc)
-target_link_libraries(planted_campaign PUBLIC sim_histories CLI11::CLI11)
+target_link_libraries(planted_campaign PUBLIC sim_histories sim_disks CLI11::CLI11)
 
-# `catcher` is "campaign", for its first 2,000 seeds, "histories", for the first 400, or the name of a scenario.
+# `catcher` is "campaign", for its first 2,000 seeds, "histories" or "disks", for the first 400, or the name of a scenario.
 # A sixth argument is the text of an assertion that must stop that scenario.
 function(plant name catcher file old new)
   set(bug ${CMAKE_CURRENT_BINARY_DIR}/${name})
@@ -43,6 +43,10 @@ function(plant name catcher file old new)
     add_test(NAME Planted.${name} COMMAND ${program} --histories --seeds 400 --max-failures 1
       --ignore status,stop,verdict)
     set(caught "seed [0-9]+ fails: (destroyed|lost)")
+  elseif(catcher STREQUAL disks)
+    target_link_libraries(${program} PRIVATE planted_campaign)
+    add_test(NAME Planted.${name} COMMAND ${program} --disks --seeds 400 --max-failures 1)
+    set(caught "seed [0-9]+ fails")
   elseif(ARGN)
     target_link_libraries(${program} PRIVATE planted_scenarios)
     # Without the shell, ctest would fail the test for its abort, whatever it has printed.

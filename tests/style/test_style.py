@@ -10,14 +10,14 @@ LAYERS = [
     {"base"},
     {"coding", "wire"},
     {"core/flow", "core/store"},
-    {"core/catalog"},
+    {"core/catalog", "core/disk"},
     {"core/paxos", "core/stripe", "core/placement"},
     {"core/session", "core/holder", "core/gateway"},
     {"core/repair", "core/epoch"},
     {"core/server"},
     {"io/crypto"},
     {"io/net"},
-    {"io/access", "io/etcd", "io/monitor"},
+    {"io/access", "io/etcd", "io/monitor", "io/drive"},
     {"app/client", "app/daemon"},
     {"app/cli"},
 ]
@@ -28,7 +28,7 @@ LEVEL = {folder: level for level, line in enumerate(LAYERS) for folder in line}
 PARTS = {
     "core/session/records": {"block_class", "table", "log", "log_cache"},
     "core/session/context": {"context", "catalog_client", "coalescer", "seed_poll"},
-    "core/session/log": {"log_end", "successor", "catch_up", "listing_steps"},
+    "core/session/log": {"log_end", "successor", "catch_up", "listing_steps", "revival"},
     "core/session/read": {"reader", "stream", "batch_read"},
     "core/session/write": {"writer", "change", "compactor", "outbox", "ttl_setter"},
     "core/repair/context": {

@@ -30,6 +30,10 @@ tolerance: 3
 # The arena of each node, which is taken from the machine's /dev/shm. To change it later, drain the
 # node and delete its arena.
 memoryMiB: 1024
+# What each node keeps on disk under hostDir, so that sessions outlive a power cut. The arena is then
+# a cache. It is off because it takes that space at once, and makes a write wait for two flushes. Set
+# it wherever sessions are worth more than that (journal/disks.md).
+diskGiB: 0
 # A pod requests this much on top of the arena. It has no limit, because killing the node would not
 # free the arena.
 overheadMiB: 512

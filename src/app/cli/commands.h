@@ -28,7 +28,8 @@ struct UpOptions {
   std::string dir;
   int racks = 20;
   int nodes_per_rack = 1;
-  uint64_t memory_bytes = 0;  // 0 is the default, for this and the next.
+  uint64_t memory_bytes = 0;  // 0 is the default, for this and the next two.
+  uint64_t disk_bytes = 0;
   uint32_t tolerance = 0;
   int etcd_members = 1;
   std::string tls;  // The folder of credentials, if any.

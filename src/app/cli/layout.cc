@@ -192,6 +192,9 @@ void lay_out_nodes(const UpOptions& options, const Arenas& arenas, int first_por
                     "--etcd",       fmt::format("{}", fmt::join(etcd, ",")),
                     "--cluster-id", text_of(cluster.id)};
     if (!options.tls.empty()) node.command.insert(node.command.end(), {"--tls", options.tls});
+    if (options.disk_bytes > 0) {
+      node.command.insert(node.command.end(), {"--disk", std::to_string(options.disk_bytes)});
+    }
   }
 }
 

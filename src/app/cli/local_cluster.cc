@@ -62,13 +62,21 @@ std::vector<Address> LocalCluster::seeds() const {
 std::string LocalCluster::seeds_with_id() const { return text_of_seeds(id, seeds()); }
 
 bool LocalCluster::has_remains() const {
-  return !processes_of(*this).empty() || std::ranges::any_of(nodes, [](const auto& node) {
-    return std::filesystem::exists(node.arena);
-  });
+  return is_switched_off() || !processes_of(*this).empty() ||
+         std::ranges::any_of(nodes,
+                             [](const auto& node) { return std::filesystem::exists(node.arena); });
 }
 
+bool LocalCluster::is_switched_off() const {
+  return processes_of(*this).empty() && std::ranges::any_of(nodes, [this](const auto& node) {
+           return std::filesystem::exists(data + "/" + node.name + "/disk");
+         });
+}
+
+void LocalCluster::switch_off() const { kill_and_wait(processes_of(*this)); }
+
 void LocalCluster::destroy() const {
-  kill_and_wait(processes_of(*this));
+  switch_off();
   for (const auto& node : nodes) std::filesystem::remove(node.arena);
   remove_orphaned_witnesses();
   std::filesystem::remove_all(data);

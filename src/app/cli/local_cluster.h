@@ -28,8 +28,11 @@ struct LocalCluster {
   std::vector<Address> seeds() const;
   std::string seeds_with_id() const;
 
-  // Whether a process still runs, or an arena still holds data.
+  // Whether a process still runs, or an arena or a disk still holds data.
   bool has_remains() const;
+  // Whether no process runs, and the disks are there to start from.
+  bool is_switched_off() const;
+  void switch_off() const;
   // Kills the processes, and deletes all but the logs.
   void destroy() const;
 

@@ -138,6 +138,7 @@ void add_up_and_down(CLI::App& app, Invocation& in) {
       ->capture_default_str();
   add_size(up, "--memory", in.up.memory_bytes,
            "Of each node (default: 256MiB, or less on a small machine)");
+  add_size(up, "--disk", in.up.disk_bytes, "Of each node, under --dir (default: none)");
   up.add_option("--tolerance", in.up.tolerance,
                 "How many racks a critical block outlives (default: 3)")
       ->check(CLI::Range(1, 100));
@@ -223,6 +224,9 @@ void add_node(CLI::App& app, Invocation& in) {
                   "host:port for metrics, health and the status page (default: none)");
   add_size(node, "--memory", config.memory_bytes, "The size of its arena (default: 256MiB)");
   node.add_option("--arena", config.arena, "The arena's file (default: /dev/shm/shardkeep-<id>)");
+  add_size(node, "--disk", config.disk_bytes,
+           "Keep this much on disk, with the arena as a cache (default: memory only)");
+  node.add_option("--disk-dir", config.disk_dir, "The folder for that (default: disk in --dir)");
   add_cluster_flags(node, config, "Required at a node's first start: what `found` has printed",
                     "Fixed by `found`. A node that is given another value raises an alarm");
   node.add_option("--repair-reserve", config.repair_reserve, "The share that only repair may fill")

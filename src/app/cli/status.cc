@@ -166,15 +166,30 @@ std::string seeds_of(const ClusterReport& cluster) {
                      printable(text_of_seeds(ClusterId{cluster.cluster_id}, seeds)));
 }
 
+std::string disks_of(const ClusterReport& cluster) {
+  const int disks = nodes_with_disks(cluster);
+  if (disks == 0) return "";
+  const char* verdict =
+      outlives_a_power_cut(cluster) ? "every session outlives a power cut"
+      : disks < std::ssize(cluster.nodes)
+          ? "a power cut may lose sessions until all have one"
+          : "some sessions are not whole, so a power cut would leave them less margin or none";
+  return fmt::format("disks   on {} of {} nodes: {}\ncache   {} used of {}\n", disks,
+                     cluster.nodes.size(), verdict, format_bytes(cluster.memory.cached_bytes()),
+                     format_bytes(cluster.memory.cache_capacity_bytes()));
+}
+
 std::string to_text(const ClusterReport& cluster) {
   std::string text = headline_of(cluster) + "\n\n" + table_of(cluster.nodes);
   text += fmt::format("nodes   {} of {} up, in {} of {} racks\n", cluster.nodes_up,
                       cluster.nodes.size(), cluster.racks_up, cluster.racks);
   text += seeds_of(cluster) + releases_of(cluster);
   text += fmt::format(
-      "memory  {} used of {}, with room for about {} of bulk blocks or {} of critical ones\n",
-      format_bytes(used_bytes(cluster.memory)), format_bytes(cluster.memory.capacity_bytes()),
-      format_bytes(cluster.room.bulk_bytes), format_bytes(cluster.room.critical_bytes));
+      "{:8}{} used of {}, with room for about {} of bulk blocks or {} of critical ones\n",
+      nodes_with_disks(cluster) > 0 ? "space" : "memory", format_bytes(used_bytes(cluster.memory)),
+      format_bytes(cluster.memory.capacity_bytes()), format_bytes(cluster.room.bulk_bytes),
+      format_bytes(cluster.room.critical_bytes));
+  text += disks_of(cluster);
   if (const auto code = code_for_zones(cluster.settings, cluster.racks_up_by_zone)) {
     text += fmt::format("code    critical {}+{}, bulk {}+{}, for a tolerance of {}\n", code->k(),
                         code->critical_parity(), code->k(), code->bulk_parity(), code->tolerance());

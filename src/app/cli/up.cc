@@ -144,9 +144,10 @@ void spawn_all(std::vector<LocalProcess>& processes) {
   for (LocalProcess& process : processes) process.pid = spawn(process.command, process.log);
 }
 
-// etcd starts first, because a node that starts before it logs warnings.
-void start_processes(LocalCluster& cluster, uint32_t tolerance, const std::shared_ptr<Tls>& tls,
-                     const StopSignals& signals) {
+// etcd starts first, because a node that starts before it logs warnings. A cluster that has been
+// founded already needs no tolerance.
+void start_processes(LocalCluster& cluster, std::optional<uint32_t> tolerance,
+                     const std::shared_ptr<Tls>& tls, const StopSignals& signals) {
   EventLoop loop({.tls = tls});
   const Time deadline = Time::clock::now() + kStartTimeout;
   spawn_all(cluster.etcd);
@@ -158,17 +159,20 @@ void start_processes(LocalCluster& cluster, uint32_t tolerance, const std::share
           "etcd did not become ready; see " + member.log);
   }
   Founding founding{.name = NodeConfig().cluster, .id = cluster.id};
-  founding.settings.set_tolerance(tolerance);
-  found_cluster(loop, endpoints, tls.get(), founding, deadline - Time::clock::now());
+  founding.settings.set_tolerance(tolerance.value_or(0));
+  if (tolerance) found_cluster(loop, endpoints, tls.get(), founding, deadline - Time::clock::now());
   spawn_all(cluster.nodes);
   await([&] { return all_know_each_other(loop, cluster); }, cluster, signals, deadline,
         "the cluster did not become ready; see " + cluster.nodes.front().log);
 }
 
+std::shared_ptr<Tls> tls_of(const UpOptions& options) {
+  return or_throw(options.tls.empty() ? std::shared_ptr<Tls>() : Tls::for_node(options.tls));
+}
+
 void launch(LocalCluster& cluster, const UpOptions& options, const StopSignals& signals) {
   const fs::path dir = options.dir;
-  const auto tls =
-      or_throw(options.tls.empty() ? std::shared_ptr<Tls>() : Tls::for_node(options.tls));
+  const auto tls = tls_of(options);
   cluster.save(dir / kStartingFile);
   make_directories(dir / "logs");
   make_directories(cluster.data);
@@ -177,10 +181,34 @@ void launch(LocalCluster& cluster, const UpOptions& options, const StopSignals& 
   fs::rename(dir / kStartingFile, dir / kReadyFile);
 }
 
-LocalCluster start(const UpOptions& options, const StopSignals& signals) {
+// With the flags that it had, which `options` then shows.
+void switch_on(LocalCluster& cluster, UpOptions& options, const StopSignals& signals) {
+  fmt::print(stderr, "Starting the cluster in {} from its disks, as it was.\n", options.dir);
+  const Command& command = cluster.nodes.front().command;
+  const auto flag = std::ranges::find(command, "--tls");
+  options.tls = command.end() - flag > 1 ? flag[1] : "";
+  std::set<std::string> racks;
+  for (const LocalProcess& node : cluster.nodes) racks.insert(node.rack);
+  options.racks = static_cast<int>(racks.size());
+  try {
+    start_processes(cluster, std::nullopt, tls_of(options), signals);
+  } catch (const FatalError&) {
+    cluster.switch_off();
+    throw;
+  }
+  cluster.save(fs::path(options.dir) / kReadyFile);
+}
+
+LocalCluster start(UpOptions& options, const StopSignals& signals) {
   const fs::path dir = options.dir;
   make_directories(dir);
   const auto locked = lock(dir);
+  if (fs::exists(dir / kReadyFile)) {
+    if (auto old = LocalCluster::load(dir / kReadyFile); old.is_switched_off()) {
+      switch_on(old, options, signals);
+      return old;
+    }
+  }
   clear_for_start(dir);
   auto layout = lay_out_cluster(options);
 

@@ -9,6 +9,7 @@
 
 #include "app/daemon/fatal_error.h"
 #include "core/placement/code.h"
+#include "io/drive/drive.h"
 #include "io/etcd/etcd.h"
 #include "io/net/address.h"
 #include "wire/traffic_class.h"
@@ -97,6 +98,12 @@ NodeConfig complete(NodeConfig config) {
   if (const auto marks = parse_dscp(config.dscp); !marks) throw bad("dscp", marks.error().message);
   if (config.dir.empty()) throw bad("dir", "it is required");
   if (config.memory_bytes < kMinMemoryBytes) throw bad("memory", "give at least 1MiB");
+  if (config.disk_bytes == 0 && !config.disk_dir.empty()) {
+    throw bad("disk", "--disk-dir needs a size too, such as 100GiB");
+  }
+  if (config.disk_bytes > 0 && config.disk_bytes < kMinDiskBytes)
+    throw bad("disk", "give at least 32MiB");
+  if (config.disk_dir.empty()) config.disk_dir = config.dir + "/disk";
   return config;
 }
 

@@ -32,6 +32,11 @@ struct NodeConfig {
   std::string dir;
   std::string arena;
   uint64_t memory_bytes = 256 * kMiB;
+  // With a disk, sessions outlive a power cut, and the arena is a cache. It is off because it needs
+  // a folder and a size, and makes a write wait for two flushes. Set both wherever sessions are
+  // worth more than that (journal/disks.md).
+  std::string disk_dir;
+  uint64_t disk_bytes = 0;
   std::vector<std::string> etcd = {"127.0.0.1:2379"};
   uint32_t tolerance = 0;
   uint32_t max_k = 0;

@@ -17,6 +17,7 @@
 #include "core/store/storage.h"
 #include "io/access/guard.h"
 #include "io/crypto/tls.h"
+#include "io/drive/drive.h"
 #include "io/monitor/endpoints.h"
 #include "io/monitor/log.h"
 #include "io/net/address.h"
@@ -106,7 +107,10 @@ class Node {
     if (access(identity_file_.path().c_str(), F_OK) != 0) {
       return loss("the file node-id has been removed from --dir", "its identity and its data");
     }
-    if (!arena_.is_at(config_.arena)) return loss("the arena's file has been removed", "its data");
+    if (!arena_.is_at(config_.arena)) {
+      return loss("the arena's file has been removed",
+                  config_.disk_bytes > 0 ? "its votes" : "its data");
+    }
     const Status kept = segment_ ? segment_->restore_if_removed() : segment_.error();
     return kept ? "" : loss(kept.error().message, "its votes");
   }
@@ -129,11 +133,18 @@ class Node {
 
   std::unique_ptr<Server> open_server() {
     const Incarnation last = witness().incarnation();
-    auto server = or_throw_about(
-        config_.arena, Server::open(loop_.runtime(), loop_.transport(), etcd_.for_the_server(),
+    const bool has_disk = config_.disk_bytes > 0;
+    auto disk =
+        has_disk ? or_throw(open_drive(loop_, config_.disk_dir, config_.disk_bytes)) : nullptr;
+    auto server =
+        or_throw_about(has_disk ? config_.arena + " and " + config_.disk_dir : config_.arena,
+                       Server::open(loop_.runtime(), loop_.transport(), etcd_.for_the_server(),
                                     config_.server_settings(), identity(), identity_file_,
-                                    arena_.memory(), witness()));
-    if (witness().incarnation() != last && !server->store().sessions().empty()) {
+                                    arena_.memory(), witness(), std::move(disk)));
+    if (has_disk) {
+      spdlog::info("the disk in {} has {} MiB, and parts of {} sessions", config_.disk_dir,
+                   config_.disk_bytes / kMiB, server->store().sessions().size());
+    } else if (witness().incarnation() != last && !server->store().sessions().empty()) {
       spdlog::warn(
           "the arena is a copy, is damaged, or has outlived its witness: its fragments are served, "
           "but its votes no longer count. In a container, keep the IPC namespace with the arena");
@@ -148,7 +159,10 @@ class Node {
           std::bind_front(&Server::cached_manifest, server_.get()),
           std::filesystem::path(config_.tls) / kTokenKeysFile));
     }
-    const net::MappedFile mapped{arena_.descriptor(), arena_.memory()};
+    // A cache reuses its pages at once, while a socket may still refer to them.
+    const auto mapped = config_.disk_bytes > 0
+                            ? net::MappedFile{}
+                            : net::MappedFile{arena_.descriptor(), arena_.memory()};
     listening_ = or_throw(guard_ ? loop_.listen(config_.listen, *guard_)
                                  : loop_.listen(config_.listen, *server_, mapped));
     spdlog::info("{} in rack {} listens at {}, with {} MiB in {}", config_.name, config_.rack,

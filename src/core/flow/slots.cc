@@ -35,6 +35,7 @@ void Slots::note(const wire::SessionView& view) {
 
 void Slots::note(int slot, const wire::Reply& reply) {
   if (says_gone(reply)) gone_.set(slot);
+  may_be_revived_ |= says_gone(reply) && reply.vote_on_disk() != wire::Reply::NOT_ON_DISK;
   switch (reply.status()) {
     case wire::Reply::FULL:
       full_until_[slot] = peers_.runtime().clock.now() + kFullFor;

@@ -37,6 +37,8 @@ class Slots {
   // or was forgotten. Silence never makes a slot gone, however long it lasts.
   SlotMask gone() const { return gone_ | forgotten_; }
   bool is_gone(int slot) const { return gone()[slot]; }
+  // Whether a slot that is gone has said that a disk has its vote, or may have it (R17).
+  bool may_be_revived() const { return may_be_revived_; }
   bool has_lost_its_majority() const {
     return size() - static_cast<int>(gone().count()) < majority_of(extent_);
   }
@@ -73,6 +75,7 @@ class Slots {
   SlotMask gone_;  // By their own word.
   SlotMask forgotten_;
   SlotMask denied_;
+  bool may_be_revived_ = false;
   std::vector<Time> full_until_;
   uint64_t least_free_bytes_ = UINT64_MAX;
   std::string why_full_;

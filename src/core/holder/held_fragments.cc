@@ -9,10 +9,15 @@ namespace {
 
 uint64_t charge_for(const Bytes& fragment) { return std::max(fragment.size(), kLeastHeldCharge); }
 
+// Held fragments cannot leave a cache, so they get only a part of it.
+uint64_t capacity_of(const wire::MemoryUse& use) {
+  return use.cache_capacity_bytes() > 0 ? use.cache_capacity_bytes() / 2 : use.capacity_bytes();
+}
+
 }  // namespace
 
 HeldFragments::HeldFragments(Runtime runtime, Storage& store)
-    : runtime_(runtime), store_(store), capacity_bytes_(store.memory_use().capacity_bytes()) {
+    : runtime_(runtime), store_(store), capacity_bytes_(capacity_of(store.memory_use())) {
   reclaimer_ = std::make_shared<UnlistedBytes::Reclaimer>(
       [this](const std::string& prefix) { make_room_in_quota(prefix); });
   store.unlisted().set_reclaimer(reclaimer_);

@@ -28,8 +28,11 @@ class Hearing : public Operation {
  private:
   void ask(Slots& slots) {
     const size_t index = all_.size();
-    Testimony& testimony = all_.emplace_back(Testimony{
-        .extent = slots.extent().id(), .slots = slots.size(), .highest = slots.extent().mark()});
+    Testimony& testimony = all_.emplace_back(
+        Testimony{.extent = slots.extent().id(),
+                  .slots = slots.size(),
+                  .highest = slots.extent().mark(),
+                  .tolerance = static_cast<int>(slots.extent().code().tolerance())});
     for (int slot = 0; slot < slots.size(); ++slot) {
       if (slots.is_gone(slot)) continue;
       testimony.silent.set(slot);
@@ -50,6 +53,8 @@ class Hearing : public Operation {
     if (is_ok) (asking_ == Asking::kToEndVotes ? testimony.ended : testimony.voting).set(slot);
     if (is_ok || slots_[index].is_gone(slot)) {
       testimony.silent.reset(slot);
+      testimony.on_disk[slot] = reply.vote_on_disk() == wire::Reply::ON_DISK;
+      testimony.unchecked[slot] = reply.vote_on_disk() == wire::Reply::DISK_UNCHECKED;
       remember(testimony, reply.vote());
     }
     if (--awaited_ == 0 || is_enough_(all_)) end();

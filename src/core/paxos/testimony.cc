@@ -37,8 +37,8 @@ Ruling rule_on_recovery(const Testimonies& all) {
   // Only a chosen roll leads to records, so no other slot can know better.
   if (next != 0 && continues(all[next].highest, mark)) return {Kind::kFollow, next, true};
 
-  if (open.silent.any()) return {Kind::kAwait, 0};
-  if (next != 0 && all[next].silent.any()) return {Kind::kAwait, next};
+  if ((open.silent | open.unchecked).any()) return {Kind::kAwait, 0};
+  if (next != 0 && (all[next].silent | all[next].unchecked).any()) return {Kind::kAwait, next};
   if (const size_t other = beyond_fencing(all)) return {Kind::kAwait, other};
 
   // A deletion that fewer slots remember may have failed, and the session been used since.
@@ -48,6 +48,24 @@ Ruling rule_on_recovery(const Testimonies& all) {
   const bool went_no_further = !mark.has_successor() || (next != 0 && all[next].is_exact() &&
                                                          length_of(all[next].highest) == 0);
   return {Kind::kCut, 0, open.is_exact() && went_no_further};
+}
+
+Ruling rule_on_revival(const Testimonies& all) {
+  check(!all.empty(), "a session has an open extent");
+  const wire::Mark& mark = all.front().highest;
+  const size_t next = named_by(mark, all);
+  for (const size_t extent : {size_t{0}, next}) {
+    const Testimony& of = all[extent];
+    if (!of.suffice_for_revival(of.on_disk | of.unchecked | of.silent)) return {Kind::kUnproved};
+    if (!of.suffice_for_revival(of.on_disk)) return {Kind::kAwait, extent};
+  }
+  if (const size_t other = beyond_fencing(all)) return {Kind::kAwait, other};
+
+  if (mark.deletion()) return {Kind::kDelete};
+  if (next != 0 && continues(all[next].highest, mark)) return {Kind::kFollow, next, true};
+  const bool went_no_further =
+      !mark.has_successor() || (next != 0 && length_of(all[next].highest) == 0);
+  return went_no_further ? Ruling{Kind::kCut, 0, true} : Ruling{Kind::kUnproved};
 }
 
 Ruling rule_on_deletion(const Testimonies& all) {

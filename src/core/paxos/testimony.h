@@ -17,6 +17,9 @@ struct Testimony {
   SlotMask ended;      // It has given up its vote with its memory intact, and told its last mark.
   wire::Mark highest;  // That any slot remembers, or else the one with which the extent started.
   int holding_highest = 0;  // How many slots remember just that one.
+  int tolerance = 0;
+  SlotMask on_disk;    // Whatever else it is, its node's disk has its whole vote (R17).
+  SlotMask unchecked;  // Its node does not know that yet.
 
   int majority() const { return slots / 2 + 1; }
   bool has_majority() const { return static_cast<int>(voting.count()) >= majority(); }
@@ -24,7 +27,13 @@ struct Testimony {
     return static_cast<int>((voting | silent).count()) >= majority();
   }
   // Whether `highest` includes every mark that was ever chosen: no majority avoids the ended slots.
-  bool is_exact() const { return static_cast<int>(ended.count()) > slots - majority(); }
+  bool is_exact() const {
+    return static_cast<int>(ended.count()) > slots - majority() || suffice_for_revival(on_disk);
+  }
+  // That is more than the proof needs, because a disk may have gone back unnoticed.
+  bool suffice_for_revival(SlotMask witnesses) const {
+    return static_cast<int>(witnesses.count()) >= slots - tolerance;
+  }
 };
 
 // The open extent first, and then each reserved successor, in which an owner may be writing.
@@ -35,7 +44,8 @@ struct Ruling {
     kAwait,   // The silent slots of `extent` must answer, or their nodes be forgotten.
     kFollow,  // The log went on in `extent`, straight after the highest mark.
     kDelete,
-    kCut,  // The log ends at the highest mark, and goes on in a new extent.
+    kCut,       // The log ends at the highest mark, and goes on in a new extent.
+    kUnproved,  // Too few disks can ever testify for a revival.
   };
 
   Kind kind = Kind::kAwait;
@@ -46,6 +56,9 @@ struct Ruling {
 
 // For a session whose end is lost. kCut and kDelete may be carried out only once `are_fenced`.
 Ruling rule_on_recovery(const Testimonies& all);
+// For a session without a majority (R18). It is exact, and nothing may be carried out until the
+// votes have been ended.
+Ruling rule_on_revival(const Testimonies& all);
 // kAwait or kDelete. Silent slots matter only if they could be part of a majority.
 Ruling rule_on_deletion(const Testimonies& all);
 

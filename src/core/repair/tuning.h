@@ -16,6 +16,10 @@ inline constexpr Duration kGrace = 45s;
 inline constexpr Duration kGraceWithMarginToSpare = 90s;
 // A node that stopped cleanly is probably being upgraded, and will return with its memory.
 inline constexpr Duration kGraceAfterCleanStop = 3min;
+// The first two for the sealed extents of a node with a disk, which outlives a reboot and a power
+// cut.
+inline constexpr Duration kGraceOfADisk = 5min;
+inline constexpr Duration kGraceOfADiskWithMarginToSpare = 15min;
 // A drain that finds no free rack waits this long for one, because to copy a slot moves k times
 // fewer bytes than to rebuild its fragments on the other slots.
 inline constexpr Duration kWaitForSuccessor = 3min;

@@ -11,6 +11,8 @@
 #include "core/catalog/registrar.h"
 #include "core/catalog/tuning.h"
 #include "core/catalog/write_probe.h"
+#include "core/disk/gate.h"
+#include "core/disk/tuning.h"
 #include "core/epoch/service.h"
 #include "core/gateway/gateway.h"
 #include "core/holder/garbage_collector.h"
@@ -21,6 +23,7 @@
 #include "core/repair/steward/readiness.h"
 #include "core/repair/steward/safety.h"
 #include "core/server/admission.h"
+#include "core/server/stamper.h"
 #include "core/store/store.h"
 #include "wire/batch.h"
 #include "wire/reply.h"
@@ -29,6 +32,7 @@ namespace shardkeep {
 namespace {
 
 constexpr const char* kOfAnotherEra = "only one of the two nodes has met a restore of etcd";
+constexpr const char* kDiskIsStalled = "this node's disk has not answered for seconds";
 
 wire::Holder as_holder(const wire::Member& member) {
   wire::Holder holder;
@@ -142,6 +146,7 @@ struct Server::Roles {
   repair::Repair repair;
   repair::Readiness readiness;
   std::list<Pending> listings;
+  std::optional<Stamper> stamper;
 };
 
 Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transport,
@@ -154,6 +159,31 @@ Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transpo
   if (!store) return store.error();
   return open(runtime, transport, std::move(etcd), settings, identity, disk, std::move(*store),
               witness);
+}
+
+Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transport,
+                                             std::vector<Kv*> etcd, const ServerSettings& settings,
+                                             const NodeIdentity& identity, IdentityStore& disk,
+                                             ByteSpan arena, Witness& witness,
+                                             std::unique_ptr<Disk> data) {
+  if (!data)
+    return open(runtime, transport, std::move(etcd), settings, identity, disk, arena, witness);
+  if (Status valid = check_input(settings, identity, disk); !valid) return valid.error();
+  auto opened = disk::DiskStore::open(runtime, std::move(data), arena, witness,
+                                      {identity.node, identity.cluster}, settings.repair_reserve);
+  if (!opened) return opened.error();
+  disk::DiskStore& store = **opened;
+  auto server = open(runtime, transport, std::move(etcd), settings, identity, disk,
+                     std::move(*opened), witness);
+  if (!server) return server;
+  Server* self = server->get();
+  self->self_.set_has_disk(true);
+  self->disk_store_ = &store;
+  self->gate_ = std::make_unique<disk::Gate>(
+      runtime, store, std::bind_front(&Server::dispatch, self), [self](const HoldingView& holding) {
+        return self->serving() && self->roles_->holder.held().needs(holding);
+      });
+  return server;
 }
 
 Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transport,
@@ -197,11 +227,21 @@ void Server::serve() {
   // A forget is final: sessions may have been recovered or deleted on the strength of it (R8).
   roles_->membership.on_exclusion([this](bool by_an_operator) {
     if (by_an_operator) roles_->holder.erase_all();  // Blocks may have been called lost (R11).
-    witness_.renew(runtime_.random.id<Incarnation>());
-    self_.set_incarnation(raw(witness_.incarnation()));
+    renew_incarnation();
     roles_->holder.renew(witness_.incarnation());
     return witness_.incarnation();
   });
+  if (disk_store_) roles_->stamper.emplace(runtime_, catalog_, *disk_store_, NodeId{self_.node()});
+}
+
+// This waits for the disk, because the node is about to register, and its next start would find no
+// sign in etcd that it must do all this again.
+void Server::renew_incarnation() {
+  witness_.renew(runtime_.random.id<Incarnation>());
+  self_.set_incarnation(raw(witness_.incarnation()));
+  if (!disk_store_) return;
+  disk_store_->forget_all_but(witness_.incarnation());
+  disk_store_->flush();
 }
 
 // No vote outlives a restore of etcd (R8). The roles start again too, since all that they have
@@ -210,8 +250,7 @@ void Server::serve() {
 void Server::enter_later_epoch() {
   look_ = nullptr;
   roles_.reset();
-  witness_.renew(runtime_.random.id<Incarnation>());
-  self_.set_incarnation(raw(witness_.incarnation()));
+  renew_incarnation();
   catalog_.enter_later_epoch();
   runtime_.counters.add("server.epochs_entered");
   spdlog::info("entering the epoch that began after a restore of etcd");
@@ -300,6 +339,9 @@ wire::NodeReport Server::report() const {
   if (!catalog_.alarm().empty()) report.add_alarms(catalog_.alarm());
   if (!catalog_.compaction_alarm().empty()) report.add_alarms(catalog_.compaction_alarm());
   if (!disk_alarm_.empty()) report.add_alarms(disk_alarm_);
+  if (disk_store_ && disk_store_->stalled_for() >= disk::kStalledAfter) {
+    report.add_alarms(kDiskIsStalled);
+  }
   if (serving()) {
     report.mutable_memory()->set_index_bytes(report.memory().index_bytes() +
                                              roles_->cache.index_bytes());
@@ -368,6 +410,9 @@ void Server::handle(const wire::Request& request, Bytes payload, Responder respo
   }
   if (!serving())
     return respond(reply_of(wire::Reply::UNAVAILABLE, "the node is starting or stopping"), {});
+  if (disk_store_ && disk_store_->stalled_for() >= disk::kHungAfter) {
+    return respond(reply_of(wire::Reply::UNREACHABLE, kDiskIsStalled), {});
+  }
   if (request.to_cluster() == 0 && (request.has_ping() || Gateway::serves(request))) {
     respond = adding_label(std::move(respond));
   }
@@ -390,13 +435,23 @@ void Server::list_when_idle(const wire::Request& request, Responder respond) {
   const auto place = roles_->listings.emplace(roles_->listings.end());
   *place = runtime_.clock.when_idle([this, place, request, respond = std::move(respond)] {
     roles_->listings.erase(place);
-    respond(roles_->holder.answer(request, {})->reply, {});
+    pass_gate(request, {}, respond);
   });
 }
 
 void Server::route(const wire::Request& request, const Bytes& payload, Responder respond) {
   const bool is_stewards_listing = request.list().stamp() != 0;
   if (is_stewards_listing) return list_when_idle(request, std::move(respond));
+  pass_gate(request, payload, std::move(respond));
+}
+
+void Server::pass_gate(const wire::Request& request, const Bytes& payload, Responder respond) {
+  gate_ ? gate_->handle(request, payload, std::move(respond))
+        : dispatch(request, payload, std::move(respond));
+}
+
+void Server::dispatch(const wire::Request& request, const Bytes& payload, Responder respond) {
+  if (!serving()) return respond(reply_of(wire::Reply::UNAVAILABLE, "the node is stopping"), {});
   // Stewards count on this node as up, so no survey may find it safe to stop another one yet.
   if (request.node_status().has_stopping() && roles_->admission.is_waiting()) {
     return respond(reply_of(wire::Reply::UNAVAILABLE, "this node is waiting for etcd"), {});

@@ -15,8 +15,13 @@
 
 namespace shardkeep {
 
+class Disk;
 class Storage;
 class Witness;
+namespace disk {
+class DiskStore;
+class Gate;
+}  // namespace disk
 
 struct ServerSettings {
   // The share of the arena that only repair may fill (R12).
@@ -41,6 +46,12 @@ class Server : public Service {
                                               std::vector<Kv*> etcd, const ServerSettings& settings,
                                               const NodeIdentity& identity, IdentityStore& disk,
                                               ByteSpan arena, Witness& witness);
+  // The same for a node that keeps its holdings on `data`, with the arena as its cache (R16).
+  static Result<std::unique_ptr<Server>> open(Runtime runtime, Transport& transport,
+                                              std::vector<Kv*> etcd, const ServerSettings& settings,
+                                              const NodeIdentity& identity, IdentityStore& disk,
+                                              ByteSpan arena, Witness& witness,
+                                              std::unique_ptr<Disk> data);
   // The same, on storage that is open already, with a witness that has begun.
   static Result<std::unique_ptr<Server>> open(Runtime runtime, Transport& transport,
                                               std::vector<Kv*> etcd, const ServerSettings& settings,
@@ -93,11 +104,14 @@ class Server : public Service {
   void record_cluster();
   void save_anchor();
   void enter_later_epoch();
+  void renew_incarnation();
   void look_at_etcd();
   bool is_off_for(const wire::Request& request) const;
   const wire::Safety* held_up_by() const;
   Responder adding_label(Responder respond);
   void route(const wire::Request& request, const Bytes& payload, Responder respond);
+  void pass_gate(const wire::Request& request, const Bytes& payload, Responder respond);
+  void dispatch(const wire::Request& request, const Bytes& payload, Responder respond);
   void list_when_idle(const wire::Request& request, Responder respond);
 
   Runtime runtime_;
@@ -109,6 +123,8 @@ class Server : public Service {
   std::string host_alarm_;
   wire::Member self_;
   std::unique_ptr<Storage> store_;
+  disk::DiskStore* disk_store_ = nullptr;  // The same store. These two are null without a disk.
+  std::unique_ptr<disk::Gate> gate_;
   Catalog catalog_;
   epoch::EraTransport transport_;
   std::unique_ptr<Roles> roles_;  // Null unless it is serving.

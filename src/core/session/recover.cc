@@ -4,6 +4,7 @@
 #include "core/paxos/hearing.h"
 #include "core/paxos/mark.h"
 #include "core/session/log/log_end.h"
+#include "core/session/log/revival.h"
 #include "core/session/multi_step_call.h"
 #include "core/session/sessions.h"
 #include "core/session/tuning.h"
@@ -94,20 +95,7 @@ class Recover : public MultiStepCall<Recovery> {
   }
 
   wire::Roll roll_at(const Testimonies& all, const Ruling& ruling) {
-    wire::Roll roll;
-    roll.set_extent(all.front().extent);
-    if (ruling.kind == Kind::kFollow) roll.set_successor(all[ruling.extent].extent);
-    roll.set_is_exact(ruling.is_exact);
-    wire::Mark& mark = *roll.mutable_final_mark() = all.front().highest;
-    if (length_of(mark) == 0) mark.set_blocks(open_extent(manifest()).mark().blocks());
-    roll.set_blocks_found((roll.successor() != 0 ? all[ruling.extent].highest : mark).blocks());
-    mark.set_closed(true);
-    mark.clear_sequel();
-    // This owner matches no handle. The old one would otherwise follow into the next extent,
-    // unaware that writes are missing (R7).
-    mark.set_owner(raw(context_.runtime.random.id<HandleId>()));
-    mark.clear_compacting();
-    return roll;
+    return roll_of_recovery(manifest(), all, ruling, context_.runtime.random);
   }
 
   void follow(const wire::Roll& roll) {
@@ -136,16 +124,8 @@ class Recover : public MultiStepCall<Recovery> {
     });
   }
 
-  // The new extent is never reserved, so nobody can have entered it, and no number of recoveries
-  // can use up the reservations.
   void open_new_extent(const wire::Roll& roll) {
-    wire::Request request;
-    wire::Prepare& prepare = *request.mutable_prepare();
-    prepare.set_session(manifest().name());
-    prepare.set_session_id(manifest().id());
-    prepare.set_position(open_extent(manifest()).position() + 1);
-    prepare.set_even_if_full(true);
-    *prepare.mutable_recovery() = roll;
+    wire::Request request = prepare_for_recovery(manifest(), roll);
     step_ = context_.catalog_client.ask(std::move(request), [this, roll](const wire::Reply& reply) {
       if (reply.has_view()) return look_for_the_end(reply.view());
       const Error error = reply.making_room() ? no_room_yet() : error_of(reply);

@@ -161,4 +161,8 @@ inline constexpr size_t kReadsPerReadyBlock = 4;
 // control decides what is on the wire, so this only has to keep it supplied.
 inline constexpr size_t kBatchReadBytes = size_t{64} << 20;
 
+// A revival that nodes or racks have been missing for is reported as *lost for now* after this
+// long.
+inline constexpr Duration kRevivalPatience = 10s;
+
 }  // namespace shardkeep

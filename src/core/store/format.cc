@@ -126,6 +126,12 @@ Status claim_arena(ByteSpan arena, const ArenaOwner& owner, uint64_t fresh_salt)
   return Ok{};
 }
 
+void blank_arena(ByteSpan arena) {
+  publish(arena, 0, kLabellingMagic);
+  std::ranges::fill(arena.first(4 * kKiB).subspan(sizeof kLabellingMagic), std::byte{0});
+  publish(arena, 0, 0);
+}
+
 Status check_label(ByteView arena) {
   if (arena.size() < kMinArenaBytes || load<Label>(arena, 0).magic != kMagic) {
     return unusable("holds something that shardkeep did not write");

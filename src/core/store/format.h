@@ -50,6 +50,9 @@ struct ArenaOwner {
 // Labels a blank arena, or checks that a used one is `owner`'s. Touches only the label.
 Status claim_arena(ByteSpan arena, const ArenaOwner& owner, uint64_t fresh_salt);
 
+// Takes the label away. The first 4 KiB must then be left alone.
+void blank_arena(ByteSpan arena);
+
 // Whether this is an arena that we can read, whoever owns it. The functions below rely on it.
 Status check_label(ByteView arena);
 

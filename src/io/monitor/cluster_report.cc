@@ -21,6 +21,8 @@ void add(wire::MemoryUse& sum, const wire::MemoryUse& part) {
   sum.set_header_bytes(sum.header_bytes() + part.header_bytes());
   sum.set_index_bytes(sum.index_bytes() + part.index_bytes());
   sum.set_fragments(sum.fragments() + part.fragments());
+  sum.set_cache_capacity_bytes(sum.cache_capacity_bytes() + part.cache_capacity_bytes());
+  sum.set_cached_bytes(sum.cached_bytes() + part.cached_bytes());
 }
 
 // A node that was cut off has seen the others come and go, so one node's report is not enough.
@@ -254,7 +256,19 @@ Pending collect_report(Runtime runtime, Transport& transport, const wire::Member
 }
 
 uint64_t used_bytes(const wire::MemoryUse& memory) {
-  return memory.fragment_bytes() + memory.header_bytes() + memory.index_bytes();
+  const bool is_of_disks = memory.cache_capacity_bytes() > 0;
+  return memory.fragment_bytes() + memory.header_bytes() + (is_of_disks ? 0 : memory.index_bytes());
+}
+
+int nodes_with_disks(const ClusterReport& cluster) {
+  const auto has_disk = [](const ClusterReport::Node& node) { return node.member.has_disk(); };
+  return static_cast<int>(std::ranges::count_if(cluster.nodes, has_disk));
+}
+
+// A node moves its arena to its disk before it serves. But one that came back empty has no votes
+// there until its sessions have been repaired.
+bool outlives_a_power_cut(const ClusterReport& cluster) {
+  return nodes_with_disks(cluster) == std::ssize(cluster.nodes) && repair::is_whole(cluster.safety);
 }
 
 }  // namespace shardkeep

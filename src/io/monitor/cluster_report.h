@@ -38,4 +38,8 @@ struct ClusterReport {
 
 uint64_t used_bytes(const wire::MemoryUse& memory);
 
+int nodes_with_disks(const ClusterReport& cluster);
+// Whether every session is known to have all its fragments and votes on disks.
+bool outlives_a_power_cut(const ClusterReport& cluster);
+
 }  // namespace shardkeep

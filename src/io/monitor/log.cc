@@ -64,7 +64,10 @@ void AlarmLogger::poll() {
        "etcd does not answer this node: check its members, the network and the certificates");
   note("full", is_growing(report, "holder.full"), "this node refuses data for lack of memory");
   note("corrupt_fragments", is_growing(report, "store.corrupt_fragments"),
-       "fragments have failed their checksums and were dropped; check this machine's memory");
+       "fragments have failed their checksums and were dropped; check this machine's memory and "
+       "disk");
+  note("old_disk", is_growing(report, "disk.doubted"),
+       "the disk is an old copy, so it serves its fragments but revives no session");
   note("version_mismatch", is_growing(report, "net.version_mismatches"),
        "a client or a node speaks another version of the protocol, and is refused");
 }

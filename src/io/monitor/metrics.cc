@@ -48,7 +48,8 @@ class MetricsBuilder {
 };
 
 void add_memory(MetricsBuilder& metrics, const wire::MemoryUse& memory) {
-  metrics.gauge("memory_capacity_bytes", "The size of the arena.", memory.capacity_bytes());
+  metrics.gauge("memory_capacity_bytes", "The size of the arena, or of the disk if there is one.",
+                memory.capacity_bytes());
   metrics.gauge("memory_free_bytes", "Room for new data, without the reserves.",
                 memory.free_bytes());
   const char* help = "Memory in use, by what it holds.";
@@ -58,6 +59,12 @@ void add_memory(MetricsBuilder& metrics, const wire::MemoryUse& memory) {
   metrics.gauge("fragments", "Fragments held.", memory.fragments());
   metrics.gauge("slots", "Slots of extents held. None are left once a drain is done.",
                 memory.holdings());
+  if (memory.cache_capacity_bytes() == 0) return;
+  metrics.gauge("cache_capacity_bytes", "The size of the arena, beside a disk.",
+                memory.cache_capacity_bytes());
+  metrics.gauge("cache_used_bytes", "Fragments that are in memory too.", memory.cached_bytes());
+  metrics.gauge("disk_uncommitted_bytes", "Fragments that wait for the disk.",
+                memory.uncommitted_bytes());
 }
 
 // New data needs room in many racks at once, so the sum of free memory does not show a full

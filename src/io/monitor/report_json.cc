@@ -82,6 +82,8 @@ json::object summary_of(const ClusterReport& cluster) {
           {"headline", headline_of(cluster)},
           {"racks_that_may_fail", has_margin ? json::value(safety.margin()) : nullptr},
           {"ok_to_stop_any", repair::is_safe(safety)},
+          {"nodes_with_disks", nodes_with_disks(cluster)},
+          {"outlives_a_power_cut", outlives_a_power_cut(cluster)},
           {"tolerance", tolerance_of(cluster.settings)},
           {"catalog", cluster.catalog_answers ? "available" : "unavailable"},
           {"nodes_up", cluster.nodes_up},

@@ -91,6 +91,9 @@ spec:
             - --config=/config/node.toml
             - --dir=/var/lib/shardkeep
             - --memory={{ int64 .Values.memoryMiB }}MiB
+            {{- if .Values.diskGiB }}
+            - --disk={{ int64 .Values.diskGiB }}GiB
+            {{- end }}
             {{- include "shardkeep.clusterArgs" . | nindent 12 }}
             {{- if .Values.allowInsecure }}
             - --allow-insecure

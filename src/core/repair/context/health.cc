@@ -166,6 +166,17 @@ std::optional<Time> Health::grace_ends(NodeId node, int margin) {
   return outage.cause == Cause::kPermanent ? outage.since : outage.since + grace_for(margin);
 }
 
+std::optional<Time> Health::grace_of_fragments_ends(NodeId node, int margin) {
+  const std::optional<Time> ends = grace_ends(node, margin);
+  const std::optional<Time> since = down_since(node);
+  const KnownMember* known = membership_.find(node);
+  if (!ends || !since || !known || !known->member().has_disk() || margin <= 0 ||
+      membership_.settings().repair().eager()) {
+    return ends;
+  }
+  return std::max(*ends, *since + (margin == 1 ? kGraceOfADisk : kGraceOfADiskWithMarginToSpare));
+}
+
 void Health::penalise(NodeId node) {
   const double before = penalty_of(node);
   Penalty& penalty = penalties_[node];

@@ -22,6 +22,8 @@ class Health {
   // When to stop waiting for a silent node whose weakest block can lose `margin` more fragments.
   // Empty if the member list has it as up, unless it is shut in.
   std::optional<Time> grace_ends(NodeId node, int margin);
+  // The same for its fragments alone, which a disk keeps for longer than a node keeps its votes.
+  std::optional<Time> grace_of_fragments_ends(NodeId node, int margin);
   // When this node heard that it was down. Nothing if it is up.
   std::optional<Time> down_since(NodeId node) const;
 

@@ -28,10 +28,13 @@ class DeleteRemains : public Operation {
 
   void add_questions(const wire::Extent& extent) {
     losses_to_prove_[extent.id()] = extent.slots_size() - majority_of(extent) + 1;
+    blanks_to_prove_[extent.id()] = static_cast<int>(extent.code().tolerance()) + 1;
     for (int slot = 0; slot < extent.slots_size(); ++slot) {
       const NodeId node{extent.slots(slot).holder().node()};
-      if (ctx_.manifests.departures().has_left(node, read_.changed_at))
+      if (ctx_.manifests.departures().has_left(node, read_.changed_at)) {
         --losses_to_prove_[extent.id()];
+        --blanks_to_prove_[extent.id()];
+      }
       if (!ctx_.membership.is_up(node)) continue;
       wire::Request request;
       *request.mutable_peek()->mutable_slot() = slot_ref(extent, slot);
@@ -41,12 +44,13 @@ class DeleteRemains : public Operation {
 
   void judge(const Replies& replies) {
     for (size_t i = 0; i < replies.size(); ++i) {
-      if (says_gone(replies[i])) {
-        --losses_to_prove_[questions_[i].second.peek().slot().extent()];
-      }
+      if (!says_gone(replies[i])) continue;
+      const uint64_t extent = questions_[i].second.peek().slot().extent();
+      --losses_to_prove_[extent];
+      if (replies[i].vote_on_disk() == wire::Reply::NOT_ON_DISK) --blanks_to_prove_[extent];
     }
     for (const auto& [extent, losses] : losses_to_prove_) {
-      if (losses > 0) return end(false);
+      if (losses > 0 || blanks_to_prove_[extent] > 0) return end(false);
     }
     const auto edit = [this](const wire::Manifest& latest) {
       const bool is_same =
@@ -67,6 +71,8 @@ class DeleteRemains : public Operation {
   const ManifestRead read_;
   std::function<void(const Status&)> done_;
   std::map<uint64_t, int> losses_to_prove_;  // By extent.
+  std::map<uint64_t, int>
+      blanks_to_prove_;  // Losses that no disk makes up for, so that no revival can come.
   Questions questions_;
   Pending step_;
 };

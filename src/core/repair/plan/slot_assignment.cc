@@ -167,7 +167,9 @@ class SlotAssigner : Planning {
   }
 
   bool is_worth_waiting_for(const NodeInventory& silent) {
-    const std::optional<Time> ends = ctx.health.grace_ends(silent.node, state.margin);
+    const std::optional<Time> ends =
+        state.is_open ? ctx.health.grace_ends(silent.node, state.margin)
+                      : ctx.health.grace_of_fragments_ends(silent.node, state.margin);
     if (!ends) {
       plan.unsure = true;
       return true;

@@ -9,6 +9,7 @@
 #include "core/paxos/rounds.h"
 #include "core/paxos/ttl.h"
 #include "core/session/log/end_verdict.h"
+#include "core/session/log/revival.h"
 #include "core/session/tuning.h"
 #include "core/stripe/sources.h"
 
@@ -47,6 +48,14 @@ Error unsealed_end() {
               "otherwise open it with `salvage` to read what is left, or `shardkeep recover` it"};
 }
 
+Error unrevived_end(const Error& why) {
+  return {
+      ErrorCode::kLostForNow,
+      "most of the session's nodes have restarted, and it comes back from their disks by itself "
+      "once this is over: " +
+          why.message};
+}
+
 Error deletion_in_doubt() {
   return {ErrorCode::kInDoubt,
           "most of the session's nodes stopped answering while it was being deleted, so it may yet "
@@ -82,6 +91,7 @@ class FindLogEnd : public Operation {
     step_ = nullptr;
     last_answered_ = now();
     view_ = std::move(view);
+    is_beyond_revival_ = false;
     slots_ = std::make_unique<Slots>(context_.peers, view_);
   }
 
@@ -222,11 +232,20 @@ class FindLogEnd : public Operation {
                    .is_for_an_application = is_for_an_application(),
                    .has_successors = has_successors_,
                    .awaits_recovery = awaits_recovery(latest.manifest())};
+    int presumed_dead = 0;
     for (const Source& source : sources_of(view_, slots_->extent())) {
       const bool is_gone = slots_->is_gone(source.slot);
       facts.gone += is_gone && gone_before[source.slot];
+      presumed_dead += !is_gone && !may_be_alive(view_, source.node);
       facts.given_up +=
           !is_gone && !may_still_answer(context_.peers, view_, source, last_answered_);
+    }
+    // A deletion needs no revival, since it can do without a mark (R8).
+    if (slots_->may_be_revived() && !is_beyond_revival_ && !facts.awaits_recovery &&
+        !is<Delete>() &&
+        (2 * (facts.gone + presumed_dead) >= facts.slots ||
+         verdict_on(facts) != EndVerdict::kKeepTrying)) {
+      return try_to_revive(latest, has_waited && facts.given_up > 0);
     }
     switch (verdict_on(facts)) {
       case EndVerdict::kKeepTrying:
@@ -241,6 +260,25 @@ class FindLogEnd : public Operation {
         context_.got_a_verdict_at = now();
         return end(silent_end());
     }
+  }
+
+  // A revival begins at the extent that etcd has as the open one, so a roll is sealed first.
+  void try_to_revive(const wire::SessionView& latest, bool has_given_up) {
+    const auto on_outcome = [this, has_given_up](Result<wire::SessionView> view) {
+      if (view && view->revision() > view_.revision()) return move_to(*std::move(view));
+      if (view.is(ErrorCode::kNotFound) || view.is(ErrorCode::kDenied)) return end(view.error());
+      is_beyond_revival_ = view.is(ErrorCode::kLost);
+      const bool is_overdue = (has_given_up && view.is(ErrorCode::kLostForNow)) ||
+                              now() - last_answered_ >= kRevivalPatience;
+      if (!view && !is_beyond_revival_ && is_overdue) return end(unrevived_end(view.error()));
+      after_backoff([this] { begin(); });
+    };
+    poll_ = nullptr;
+    step_ = nullptr;
+    const bool is_unsealed = open_extent(latest.manifest()).id() != slots_->extent().id();
+    step_ = is_unsealed
+                ? context_.catalog_client.seal(view_.manifest(), view_.unsealed(), on_outcome)
+                : revive(context_, latest, on_outcome);
   }
 
   // A process that hears few nodes takes 6 s over each round, and the verdict must not wait for
@@ -413,6 +451,7 @@ class FindLogEnd : public Operation {
   std::unique_ptr<Slots> slots_;
   std::unique_ptr<Slots> successor_;  // The one that a remembered mark names.
   bool has_sent_deletion_ = false;
+  bool is_beyond_revival_ = false;
   bool has_successors_ = false;  // Reserved ones, as of the last reload.
   int refusals_ = 0;
   Time last_answered_{};            // By a majority.

@@ -1,6 +1,6 @@
 // Finds where a session's log ends: R5, R8, and the read-only half of R10. It follows closed marks
-// and the manifest to the extent that is really open, and finishes a deletion that a mark has
-// decided.
+// and the manifest to the extent that is really open, finishes a deletion that a mark has
+// decided, and revives a session whose majority is left only on disks (R18).
 #pragma once
 
 #include <variant>

@@ -1,0 +1,48 @@
+// A simulated machine's disk. It takes time, tears what a dying process was writing, and can stall,
+// fail, rot, or be exchanged for an old image.
+#pragma once
+
+#include <memory>
+
+#include "core/disk/disk.h"
+#include "sim/world/world.h"
+
+namespace shardkeep::sim {
+
+// All that would outlive a power cut.
+struct DiskImage {
+  void read(uint64_t offset, ByteSpan into) const;
+
+  std::map<uint64_t, std::string> sectors;  // Of the file, by number. The others are zeros.
+  std::map<std::string, std::string, std::less<>> index;
+};
+
+class Drive {
+ public:
+  Drive(World& world, size_t bytes);
+
+  // For one run of a node. `die` must let nothing more leave the process.
+  std::unique_ptr<Disk> open(Process& process, std::function<void()> die);
+
+  const DiskImage& image() const { return image_; }
+  void set_image(DiskImage image) { image_ = std::move(image); }  // While the node is down.
+
+  // Reads and commits take between a tenth of this and all of it.
+  void set_latency(Duration longest) { latency_ = longest; }
+  void stall_for(Duration span) { stalls_until_ = world_.now() + span; }
+  void fail_next_commit(bool fails = true) { fails_ = fails; }
+  void rot(uint64_t offset);
+
+ private:
+  class Opened;
+
+  World& world_;
+  Random random_;
+  const size_t bytes_;
+  DiskImage image_;
+  Duration latency_ = 1ms;
+  Duration stalls_until_{};
+  bool fails_ = false;
+};
+
+}  // namespace shardkeep::sim

@@ -1,0 +1,66 @@
+// Uses one session through all faults, and knows every state that it may be in. A pipeline of
+// writes ends before the next call begins, so those states are a chain.
+#pragma once
+
+#include <deque>
+
+#include "sim/cluster/script.h"
+
+namespace shardkeep::sim::disks {
+
+// What the users of one run share.
+struct Stage {
+  void fail(const std::string& why);
+
+  Random random;
+  Cluster cluster;
+  int largest_block = 0;
+  int fragile_disks = 0;  // So many may lose what they have. No block's class allows fewer.
+  bool is_working = true;
+  std::string violation = {};
+};
+
+class User {
+ public:
+  User(Stage& stage, std::string name);
+
+  void work();  // Goes on by itself while the stage is working.
+  bool is_idle() const { return is_idle_; }
+  const std::string& name() const { return name_; }
+  Client& client() const { return *client_; }
+
+  // These run the world. The first needs a healed cluster, and the second follows a loss of disks
+  // beyond the tolerance, after which an answer must be right or say that it may not be.
+  void check_that_all_is_there();
+  void check_that_no_loss_is_silent();
+
+ private:
+  using Texts = std::vector<std::string>;
+
+  void go_on();
+  void judge(const Error& error, const char* call);
+  void create();
+  void remove();
+  void resume();
+  void observe();
+  void write_pipeline();
+  void use_deposed();
+  Change draw_change(Texts& state);
+  void check_disks(const Log& log, const Change& change, uint32_t index);
+  // Ends with whether it could read all blocks. The states before theirs are then ruled out.
+  void read_all(const HandlePtr& handle, std::function<void(bool)> done);
+
+  Stage& stage_;
+  const std::string name_;
+  Client* client_;
+  std::weak_ptr<Handle> owner_;
+  std::weak_ptr<Handle> deposed_;
+  std::deque<Texts> states_;  // From the latest that anybody has seen on. Empty without a session.
+  bool must_resume_ = false;
+  bool must_remove_ = false;
+  bool is_idle_ = false;
+  int texts_made_ = 0;
+  int newest_acknowledged_ = 0;  // Of the running pipeline.
+};
+
+}  // namespace shardkeep::sim::disks

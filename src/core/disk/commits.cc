@@ -1,0 +1,242 @@
+// Group commit (R16), and what the label says of the votes (R17). One commit runs at a time, and
+// the next takes all that has changed meanwhile.
+#include "base/check.h"
+#include "core/disk/disk_store.h"
+#include "core/disk/tuning.h"
+#include "wire/extent.h"
+
+namespace shardkeep::disk {
+
+// The timer lets all requests that have arrived together share the commit.
+void DiskStore::note_change() {
+  needed_ = begun_ + 1;
+  if (next_commit_ || begun_ > ended_) return;
+  next_commit_ = runtime_.clock.after({}, [this] { begin_commit(); });
+}
+
+void DiskStore::note_change_of_vote(HoldingKey key) {
+  note_change();
+  changed_holdings_[key] = {needed_, needed_};
+  needed_by_votes_ = needed_;
+}
+
+void DiskStore::note_change_of(const FragmentName& name) {
+  note_change();
+  changed_holdings_[name.holding].of_all = needed_;
+  changed_records_.insert(name);
+}
+
+DiskStore::Commits DiskStore::commits_of(HoldingKey key) const {
+  const auto found = changed_holdings_.find(key);
+  return found == changed_holdings_.end() ? Commits{} : found->second;
+}
+
+void DiskStore::begin_commit() {
+  check(begun_ == ended_ && needed_ == begun_ + 1, "one commit runs at a time");
+  next_commit_ = nullptr;
+  ++begun_;
+  commit_began_at_ = runtime_.clock.now();
+  std::vector<DiskPiece> pieces = place_fragments();
+  // Only now, because the index on the disk names these ranges until this commit has ended.
+  for (const Range range : std::exchange(released_, {})) free_map_.give_back(range);
+
+  const uint64_t token = runtime_.random.next();
+  if (witness_) witness_->prepare(label_.token() ^ token);
+  label_.set_token(token);
+  write_entries();
+  runtime_.counters.add("disk.commits");
+  disk_->commit(std::move(pieces), std::exchange(changes_, {}), [this] { end_commit(); });
+}
+
+// A holding's small fragments lie together, since they are read and freed together.
+std::vector<DiskPiece> DiskStore::place_fragments() {
+  being_written_ = std::exchange(unplaced_, {});
+  bytes_being_written_ = std::exchange(reserved_bytes_, 0);
+  label_.clear_written();
+  std::vector<DiskPiece> pieces;
+  std::map<HoldingKey, std::vector<FragmentName>> small;
+  for (const auto& [name, bytes] : being_written_) {
+    if (bytes.size() < kSharesPagesBelowBytes) {
+      small[name.holding].push_back(name);
+    } else {
+      place_together({name}, pieces);
+    }
+  }
+  for (const auto& [key, names] : small) place_together(names, pieces);
+  return pieces;
+}
+
+void DiskStore::place_together(const std::vector<FragmentName>& names,
+                               std::vector<DiskPiece>& pieces) {
+  size_t size = 0;
+  for (const FragmentName& name : names) size += being_written_.at(name).size();
+  const bool is_for_index =
+      size < kInIndexBelowBytes && sums_.index_bytes < disk_->index_bytes() / 2;
+  const size_t padded = is_for_index ? 0 : round_up(size, kDiskPageBytes);
+  const Bytes joined =
+      names.size() == 1 ? being_written_.at(names[0]) : runtime_.buffers.take(size);
+
+  std::vector<Range> ranges = free_map_.take(padded);
+  size_t offset = 0;
+  for (const auto [start, end] : ranges) {
+    pieces.push_back({start, joined.slice(offset, std::min(end - start, size - offset))});
+    offset += end - start;
+  }
+
+  auto range = ranges.begin();
+  offset = 0;
+  for (const FragmentName& name : names) {
+    const ByteView bytes = being_written_.at(name).span;
+    Record& record = *find_record(name);
+    count(name.holding, record, -1);
+    record.is_in_index = is_for_index;
+    if (is_for_index) {
+      changes_[bytes_key(name)].emplace(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    } else {
+      if (names.size() > 1) copy_bytes(bytes, joined.span.subspan(offset));
+      for (size_t left = name == names.back() ? padded - offset : bytes.size(); left > 0;) {
+        const size_t part = std::min(left, range->end - range->start);
+        record.ranges.push_back({range->start, range->start + part});
+        left -= part;
+        range->start += part;
+        if (range->start == range->end) ++range;
+      }
+      wire::DiskLabel::Fragment& written = *label_.add_written();
+      written.set_extent(raw(name.holding.extent));
+      written.set_slot(name.holding.slot);
+      *written.mutable_record() = record_ref(name.record);
+    }
+    offset += bytes.size();
+    count(name.holding, record, +1);
+  }
+}
+
+void DiskStore::write_entries() {
+  for (const FragmentName& name : std::exchange(changed_records_, {})) {
+    const Record* record = holdings_.contains(name.holding) ? find_record(name) : nullptr;
+    changes_[record_key(name)] = record ? std::optional(record->serialize()) : std::nullopt;
+  }
+  for (const auto& [key, commits] : changed_holdings_) {
+    std::optional<std::string>& value = changes_[holding_key(key)];
+    const auto found = holdings_.find(key);
+    if (found == holdings_.end()) continue;
+    const Holding& holding = found->second;
+    wire::DiskHolding stored;
+    *stored.mutable_state() = holding.state;
+    stored.set_records(holding.sums.records);
+    stored.set_fragments(holding.sums.fragments);
+    stored.set_file_bytes(holding.sums.file_bytes);
+    stored.set_index_bytes(holding.sums.index_bytes);
+    if (const auto last = holding.last_record()) *stored.mutable_last_record() = record_ref(*last);
+    value = stored.SerializeAsString();
+  }
+  for (const auto& [start, end] : free_map_.take_changes()) {
+    changes_[hole_key(start)] = end == 0 ? std::nullopt : std::optional(hole_value(end));
+  }
+  changes_[std::string(kLabelKey)] = label_.SerializeAsString();
+}
+
+void DiskStore::end_commit() {
+  if (witness_) witness_->commit();
+  ended_ = begun_;
+  runtime_.counters.add("disk.commit_microseconds",
+                        (runtime_.clock.now() - commit_began_at_) / 1us);
+  being_written_.clear();
+  bytes_being_written_ = 0;
+  std::erase_if(changed_holdings_, [&](const auto& one) { return has_ended(one.second.of_all); });
+  if (needed_ > ended_) begin_commit();
+  unload_records_soon();
+  wake_waiters();
+}
+
+Pending DiskStore::after(uint64_t commit, std::function<void()> done) {
+  const std::pair turn(commit, ++waits_);
+  waiters_[turn] = std::move(done);
+  if (has_ended(commit)) wake_waiters();
+  return on_destruction([this, turn] { waiters_.erase(turn); });
+}
+
+// From a timer, because `flush` ends commits in the middle of other work.
+void DiskStore::wake_waiters() {
+  if (waking_) return;
+  waking_ = runtime_.clock.after({}, [this] {
+    waking_ = nullptr;
+    while (!waiters_.empty() && has_ended(waiters_.begin()->first.first)) {
+      waiters_.extract(waiters_.begin()).mapped()();
+    }
+  });
+}
+
+void DiskStore::flush() {
+  if (begun_ == ended_ && needed_ > ended_) begin_commit();
+  disk_->drain();
+  check(has_ended(needed_), "a flush leaves nothing uncommitted");
+}
+
+// From a timer, so that no caller's records go while it uses them.
+void DiskStore::unload_records_soon() {
+  const uint64_t most_bytes =
+      std::min<uint64_t>(kMaxLoadedIndexBytes, cache_.capacity_bytes() / 32);
+  if (loaded_bytes_ <= most_bytes || unloading_) return;
+  unloading_ = runtime_.clock.after({}, [this, most_bytes] {
+    unloading_ = nullptr;
+    for (auto next = loaded_.begin(); loaded_bytes_ > most_bytes && *next != loaded_.back();) {
+      Holding& holding = **next++;
+      if (changed_holdings_.contains(holding.key)) continue;
+      holding.last_in_index = holding.last_record().value_or(RecordId{});
+      holding.records.reset();
+      loaded_bytes_ -= holding.sums.index_bytes;
+      loaded_.erase(holding.place_in_loaded);
+    }
+  });
+}
+
+bool DiskStore::is_backlogged() const {
+  return reserved_bytes_ + bytes_being_written_ >= kMaxUncommittedBytes;
+}
+
+Duration DiskStore::stalled_for() const {
+  const Time now = runtime_.clock.now();
+  const Time of_loads = loads_began_at_.empty() ? now : *loads_began_at_.begin();
+  return now - std::min(begun_ > ended_ ? commit_began_at_ : now, of_loads);
+}
+
+// A stub has no vote, and release 0.2.0 left closed ones that a restore of etcd has made void.
+wire::Reply::VoteOnDisk DiskStore::vote_on_disk(const wire::SlotRef& slot) const {
+  const HoldingView* holding = find({ExtentId{slot.extent()}, slot.slot()});
+  if (!holding || holding->state.incarnation() != slot.incarnation() ||
+      std::ranges::count(label_.incarnations(), slot.incarnation()) == 0) {
+    return wire::Reply::NOT_ON_DISK;
+  }
+  const wire::Vote& vote = holding->state.vote();
+  const bool is_void = vote.mark().closed() && (vote.closed_before_restore() ||
+                                                vote.restores_when_closed() != anchor().restores());
+  if (is_void || (vote.ended() && !vote.testifies())) return wire::Reply::NOT_ON_DISK;
+  const bool is_proved = is_stamp_checked_ || slot.incarnation() == raw(witness_->incarnation());
+  return is_proved ? wire::Reply::ON_DISK : wire::Reply::DISK_UNCHECKED;
+}
+
+void DiskStore::forget_all_but(Incarnation present) {
+  label_.clear_incarnations();
+  label_.add_incarnations(raw(present));
+  note_change();
+}
+
+// A swap of the last one may still be on its way, so there is no other until etcd has that.
+void DiskStore::draw_next_disk_stamp() {
+  if (label_.next_stamp() != label_.stamp()) return;
+  label_.set_next_stamp(runtime_.random.next() | 1);
+  note_change();
+}
+
+bool DiskStore::compare_disk_stamp(uint64_t in_etcd) {
+  const bool is_ours = in_etcd == label_.next_stamp();
+  if (!is_ours && label_.incarnations_size() > 1) runtime_.counters.add("disk.doubted");
+  if (!is_ours) forget_all_but(witness_->incarnation());
+  label_.set_stamp(in_etcd);
+  label_.set_next_stamp(in_etcd);
+  is_stamp_checked_ = true;
+  return is_ours;
+}
+
+}  // namespace shardkeep::disk

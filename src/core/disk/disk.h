@@ -1,0 +1,56 @@
+// What a store needs from a node's disk: a file of pages, and a sorted index. src/io/drive
+// implements this on a file system, and sim/ with torn writes and old images.
+//
+// No call fails. A disk that cannot write, flush or read its index ends the process, because nobody
+// knows what it holds after that (R16).
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace shardkeep {
+
+inline constexpr size_t kDiskPageBytes = 4 * kKiB;
+
+// Bytes and their place: the index's value for `key`, or else this offset in the file.
+struct DiskPiece {
+  uint64_t offset = 0;
+  Bytes bytes;
+  std::string key = {};
+};
+
+using IndexChanges = std::map<std::string, std::optional<std::string>>;  // None deletes the key.
+
+// Destroying a disk drops the callbacks that have not run.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual uint64_t file_bytes() const = 0;
+  virtual uint64_t index_bytes() const = 0;  // What its keys and values may add up to.
+
+  // Shows the entries in the order of their keys, and blocks meanwhile. Whatever it shows of an
+  // earlier process outlives a power cut, and so does all that this process reads of its file.
+  using See = std::function<void(std::string_view key, std::string_view value)>;
+  virtual void scan(std::string_view prefix, const See& see) = 0;
+
+  // Each piece begins at a page of the file, and the rest of its last page is overwritten too. A
+  // power cut before `done` leaves any of their sectors, and all of the changes or none. Only one
+  // commit runs at a time.
+  virtual void commit(std::vector<DiskPiece> pieces, IndexChanges changes,
+                      std::function<void()> done) = 0;
+
+  // What cannot be read is filled with anything.
+  virtual void read(std::vector<DiskPiece> pieces, std::function<void()> done) = 0;
+
+  // Blocks until every callback has run.
+  virtual void drain() = 0;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,300 @@
+#include "core/disk/disk_store.h"
+
+#include "base/check.h"
+#include "core/disk/tuning.h"
+#include "shardkeep/types.h"
+#include "wire/extent.h"
+
+namespace shardkeep::disk {
+namespace {
+
+uint64_t minus(uint64_t a, uint64_t b) { return a - std::min(a, b); }
+
+uint64_t pages_for(size_t size) { return round_up(size, kDiskPageBytes); }
+
+RecordInfo info_of(const std::pair<RecordId, Record>& entry) {
+  return {entry.first, entry.second.has_fragment, entry.second.size};
+}
+
+}  // namespace
+
+void DiskStore::Sums::add(const Record& record, int64_t times) {
+  records += times;
+  fragments += record.has_fragment ? times : 0;
+  file_bytes += times * record.file_bytes();
+  index_bytes += times * record.index_bytes();
+}
+
+std::optional<RecordInfo> DiskStore::Holding::record_from(RecordId id) const {
+  const Records& all = store->records_of(key);
+  const auto found = all.lower_bound(id);
+  return found == all.end() ? std::nullopt : std::optional(info_of(*found));
+}
+
+std::optional<RecordInfo> DiskStore::Holding::record_after(RecordId id) const {
+  const Records& all = store->records_of(key);
+  const auto found = all.upper_bound(id);
+  return found == all.end() ? std::nullopt : std::optional(info_of(*found));
+}
+
+std::optional<RecordId> DiskStore::Holding::last_record() const {
+  if (sums.records == 0) return std::nullopt;
+  return records ? records->rbegin()->first : last_in_index;
+}
+
+HoldingView::Usage DiskStore::Holding::usage() const {
+  return {sums.records, state_bytes() + sums.index_bytes + sums.file_bytes};
+}
+
+uint64_t DiskStore::Holding::state_bytes() const {
+  return kIndexEntryCharge + state.ByteSizeLong();
+}
+
+DiskStore::DiskStore(Runtime runtime, std::unique_ptr<Disk> disk, double repair_reserve)
+    : runtime_(runtime),
+      repair_reserve_bytes_(
+          static_cast<uint64_t>(static_cast<double>(disk->file_bytes()) * repair_reserve)),
+      cache_({}, runtime.buffers),
+      disk_(std::move(disk)) {}
+
+const HoldingView* DiskStore::find(HoldingKey key) const {
+  const auto found = holdings_.find(key);
+  return found == holdings_.end() ? nullptr : &found->second;
+}
+
+std::optional<HoldingKey> DiskStore::holding_from(HoldingKey key) const {
+  const auto found = holdings_.lower_bound(key);
+  return found == holdings_.end() ? std::nullopt : std::optional(found->first);
+}
+
+bool DiskStore::adopt(HoldingKey key, const wire::StoredHolding& state) {
+  if (!holdings_.contains(key)) {
+    if (index_room(Purpose::kRoll) == 0) return false;
+    add_holding(key, state).created_at = runtime_.clock.now();
+    note_change_of_vote(key);
+  }
+  Holding& holding = holdings_.at(key);
+  holding.generation = ++generations_;
+  holding.adopted_at = runtime_.clock.now();
+  return true;
+}
+
+DiskStore::Holding& DiskStore::add_holding(HoldingKey key, const wire::StoredHolding& state) {
+  Holding& holding = holdings_[key];
+  holding.store = this;
+  holding.key = key;
+  holding.state = state;
+  holding.adopted_at = runtime_.clock.now();
+  // The time only serves as a value that no earlier process or holding has had.
+  holding.integrity = runtime_.clock.wall_time().count();
+  sums_.index_bytes += holding.state_bytes();
+  sessions_[state.session()].insert(key);
+  return holding;
+}
+
+void DiskStore::erase(HoldingKey key) {
+  for (auto& [id, record] : records_of(key)) release_record({key, id}, record);
+  const Holding& holding = holdings_.at(key);
+  sums_.index_bytes -= holding.state_bytes();
+  const auto session = sessions_.find(holding.state.session());
+  session->second.erase(key);
+  if (session->second.empty()) sessions_.erase(session);
+  loaded_.erase(holding.place_in_loaded);
+  holdings_.erase(key);
+  note_change_of_vote(key);
+}
+
+// The index has no hard limit, and the reserves leave it room for all votes.
+bool DiskStore::set_vote(HoldingKey key, const wire::Vote& vote) {
+  Holding& holding = holdings_.at(key);
+  // An owner repeats its mark with every read, which must not wait for the disk.
+  if (holding.state.vote().SerializeAsString() == vote.SerializeAsString()) return true;
+  sums_.index_bytes -= holding.state_bytes();
+  *holding.state.mutable_vote() = vote;
+  sums_.index_bytes += holding.state_bytes();
+  note_change_of_vote(key);
+  return true;
+}
+
+Bytes DiskStore::receive_buffer(size_t size, Purpose purpose) {
+  const bool fits = pages_for(size) <= file_room(purpose) && index_room(purpose) > 0;
+  return size > 0 && size <= kMaxBlockBytes && fits ? cache_.allocate(size) : Bytes{};
+}
+
+bool DiskStore::put(HoldingKey key, const wire::RecordHeader& header, const Bytes& fragment,
+                    uint64_t checksum, Purpose purpose) {
+  const FragmentName name{key, id_of(header)};
+  if (has_fragment(key, name.record)) return true;
+  if (pages_for(fragment.size()) > file_room(purpose)) return false;
+  Bytes bytes = fragment;
+  if (fragment.size() > 0 && !Cache::is_a_buffer(fragment)) {
+    bytes = cache_.allocate(fragment.size());
+    if (bytes.size() == 0) return false;
+    copy_bytes(fragment.span, bytes.span);
+  }
+  if (!put_header(key, header, purpose)) return false;
+
+  Record& record = *find_record(name);
+  count(key, record, -1);
+  record.has_fragment = true;
+  record.size = bytes.size();
+  record.checksum = checksum;
+  count(key, record, +1);
+  note_change_of(name);
+  if (bytes.size() == 0) return true;
+  reserved_bytes_ += pages_for(bytes.size());
+  keep_in_cache(name, bytes, header);
+  unplaced_[name] = std::move(bytes);
+  return true;
+}
+
+// Bulk fragments go first, then critical parity, and then the critical data that resumes wait for.
+void DiskStore::keep_in_cache(const FragmentName& name, const Bytes& bytes,
+                              const wire::RecordHeader& header) {
+  const bool is_critical = header.block().tier() != wire::RecordHeader::BULK;
+  const bool is_data = name.holding.slot * bytes.size() < header.block().size();
+  cache_.keep(name, bytes, is_critical ? 1 + static_cast<int>(is_data) : 0);
+}
+
+bool DiskStore::put_header(HoldingKey key, const wire::RecordHeader& header, Purpose purpose) {
+  Records& records = records_of(key);
+  if (records.contains(id_of(header))) return true;
+  if (index_room(purpose) == 0) return false;
+  count(key, records[id_of(header)] = {.header = header.SerializeAsString()}, +1);
+  note_change_of({key, id_of(header)});
+  return true;
+}
+
+std::optional<wire::RecordHeader> DiskStore::header(HoldingKey key, RecordId id) {
+  const Record* record = find_record({key, id});
+  if (!record) return std::nullopt;
+  wire::RecordHeader header;
+  if (header.ParseFromString(record->header) && id_of(header) == id) return header;
+  runtime_.counters.add("store.corrupt_headers");
+  note_damage(key);
+  erase_record(key, id);
+  return std::nullopt;
+}
+
+bool DiskStore::has_fragment(HoldingKey key, RecordId id) const {
+  const std::optional<RecordInfo> record = holdings_.at(key).record_from(id);
+  return record && record->id == id && record->has_fragment;
+}
+
+void DiskStore::note_damage(HoldingKey key) {
+  Holding& holding = holdings_.at(key);
+  damaged_.insert(holding.state.session());
+  ++holding.integrity;
+}
+
+void DiskStore::drop_fragment(HoldingKey key, RecordId id) {
+  if (Record* record = find_record({key, id})) release_fragment({key, id}, *record);
+}
+
+void DiskStore::erase_records(HoldingKey key, const std::set<RecordId>& ids) {
+  if (ids.empty()) return;
+  Records& records = records_of(key);
+  const auto from = records.lower_bound(*ids.begin());
+  const auto is_named = [&](const auto& entry) { return ids.contains(entry.first); };
+  for (auto at = from; at != records.end(); ++at) {
+    if (is_named(*at)) release_record({key, at->first}, at->second);
+  }
+  records.erase(std::remove_if(from, records.end(), is_named), records.end());
+}
+
+void DiskStore::release_record(const FragmentName& name, Record& record) {
+  release_fragment(name, record);
+  count(name.holding, record, -1);
+  note_change_of(name);
+}
+
+void DiskStore::release_fragment(const FragmentName& name, Record& record) {
+  if (!record.has_fragment) return;
+  if (unplaced_.erase(name) > 0) reserved_bytes_ -= pages_for(record.size);
+  being_written_.erase(name);
+  loads_.erase(name);  // Such a read may find another fragment in its place.
+  cache_.erase(name);
+  released_.insert(released_.end(), record.ranges.begin(), record.ranges.end());
+  if (record.is_in_index) changes_[bytes_key(name)] = std::nullopt;
+  count(name.holding, record, -1);
+  record = {.header = std::move(record.header)};
+  count(name.holding, record, +1);
+  note_change_of(name);
+}
+
+// A holding without records is not looked up, because an erased one of the same key may still be in
+// the index.
+DiskStore::Records& DiskStore::records_of(HoldingKey key) {
+  Holding& holding = holdings_.at(key);
+  if (holding.records) {
+    loaded_.splice(loaded_.end(), loaded_, holding.place_in_loaded);
+    return *holding.records;
+  }
+  Records& records = holding.records.emplace();
+  holding.place_in_loaded = loaded_.insert(loaded_.end(), &holding);
+  if (holding.sums.records == 0) return records;
+  runtime_.counters.add("disk.holdings_loaded");
+  records.reserve(holding.sums.records);
+  disk_->scan(records_prefix(key), [&](std::string_view entry, std::string_view value) {
+    records.emplace_hint(records.end(), record_in(entry), Record::parse(value));
+  });
+  check(records.size() == holding.sums.records, "the disk's index has all of a commit or none");
+  loaded_bytes_ += holding.sums.index_bytes;
+  unload_records_soon();
+  return records;
+}
+
+Record* DiskStore::find_record(const FragmentName& name) {
+  Records& records = records_of(name.holding);
+  const auto found = records.find(name.record);
+  return found == records.end() ? nullptr : &found->second;
+}
+
+void DiskStore::count(HoldingKey key, const Record& record, int64_t times) {
+  holdings_.at(key).sums.add(record, times);
+  sums_.add(record, times);
+  loaded_bytes_ += times * record.index_bytes();
+}
+
+bool DiskStore::set_anchor(const wire::CatalogAnchor& anchor) {
+  *label_.mutable_anchor() = anchor;
+  note_change();
+  return true;
+}
+
+uint64_t DiskStore::file_room(Purpose purpose) const {
+  const uint64_t kept = purpose == Purpose::kNewData ? repair_reserve_bytes_ : 0;
+  return minus(free_map_.free_bytes(), reserved_bytes_ + kept) / kDiskPageBytes * kDiskPageBytes;
+}
+
+// Each purpose has a sixteenth more than the one before it, and votes have it all (R12).
+uint64_t DiskStore::index_room(Purpose purpose) const {
+  const int sixteenths = 16 - (static_cast<int>(Purpose::kVote) - static_cast<int>(purpose));
+  return minus(disk_->index_bytes() / 16 * sixteenths, sums_.index_bytes);
+}
+
+uint64_t DiskStore::free_bytes() const {
+  return std::min(file_room(Purpose::kNewData),
+                  kFreeBytesPerIndexByte * index_room(Purpose::kNewData));
+}
+
+wire::MemoryUse DiskStore::memory_use() const {
+  constexpr size_t kHeapOfAHoldingBytes = 1024;
+  constexpr size_t kHeapOfAnEntryBytes = 200;  // In the cache or the free map.
+  wire::MemoryUse use;
+  use.set_capacity_bytes(disk_->file_bytes() + disk_->index_bytes());
+  use.set_free_bytes(free_bytes());
+  use.set_fragment_bytes(sums_.file_bytes);
+  use.set_header_bytes(sums_.index_bytes);
+  use.set_index_bytes(kHeapOfAHoldingBytes * holdings_.size() + 2 * loaded_bytes_ +
+                      kHeapOfAnEntryBytes * (cache_.fragments() + free_map_.holes()));
+  use.set_fragments(sums_.fragments);
+  use.set_headers(sums_.records);
+  use.set_holdings(holdings_.size());
+  use.set_cache_capacity_bytes(kDiskPageBytes + cache_.capacity_bytes());
+  use.set_cached_bytes(cache_.used_bytes());
+  use.set_uncommitted_bytes(reserved_bytes_ + bytes_being_written_);
+  return use;
+}
+
+}  // namespace shardkeep::disk

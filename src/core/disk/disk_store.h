@@ -1,0 +1,214 @@
+// All that a node with a disk holds (R16). A change shows at once, and reaches the disk with the
+// next commit. So nothing that this store shows may leave the node before that commit has ended,
+// which gate.h sees to. The arena is only a cache.
+//
+// disk_store.cc has the calls of `Storage`, commits.cc the way to the disk, loads.cc the way back,
+// and opening.cc the start.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <list>
+
+#include "core/disk/cache.h"
+#include "core/disk/disk.h"
+#include "wire/disk.pb.h"
+#include "wire/message.pb.h"
+
+namespace shardkeep::disk {
+
+// The fragments that one request needs from the disk.
+struct Visit {
+  std::set<FragmentName> missed;
+  std::map<FragmentName, Bytes> loaded;  // Verified, and kept for as long as this lives.
+};
+
+class DiskStore final : public Storage {
+ public:
+  // Reads the holdings and the free map, and of the records only the last commit's. Whatever a node
+  // without a disk has left in `memory` moves to the disk. The witness then names the incarnation
+  // to serve as (R4), and must outlive the store. A failure leaves the arena as it was.
+  static Result<std::unique_ptr<DiskStore>> open(Runtime runtime, std::unique_ptr<Disk> disk,
+                                                 ByteSpan memory, Witness& witness,
+                                                 const ArenaOwner& owner, double repair_reserve);
+
+  const HoldingView* find(HoldingKey key) const override;
+  std::optional<HoldingKey> holding_from(HoldingKey key) const override;
+  const std::map<std::string, std::set<HoldingKey>>& sessions() const override { return sessions_; }
+
+  [[nodiscard]] bool adopt(HoldingKey key, const wire::StoredHolding& state) override;
+  void erase(HoldingKey key) override;
+  [[nodiscard]] bool set_vote(HoldingKey key, const wire::Vote& vote) override;
+  void set_stamp(HoldingKey key, uint64_t stamp) override { holdings_.at(key).stamp = stamp; }
+
+  Bytes receive_buffer(size_t size, Purpose purpose) override;
+  [[nodiscard]] bool put(HoldingKey key, const wire::RecordHeader& header, const Bytes& fragment,
+                         uint64_t checksum, Purpose purpose) override;
+  [[nodiscard]] bool put_header(HoldingKey key, const wire::RecordHeader& header,
+                                Purpose purpose) override;
+
+  std::optional<wire::RecordHeader> header(HoldingKey key, RecordId id) override;
+  bool has_fragment(HoldingKey key, RecordId id) const override;
+  // Gives nothing for a fragment that is only on the disk, and notes it as missed by the visit.
+  std::optional<Bytes> fragment(HoldingKey key, RecordId id) override;
+  // It is the disk's copy that counts. Unless the visit has just loaded that, the answer is yes for
+  // now, and the fragment is noted as missed. Without a visit it is checked in the background.
+  bool verify(HoldingKey key, RecordId id) override;
+  std::set<std::string> take_damaged() override { return std::exchange(damaged_, {}); }
+
+  void drop_fragment(HoldingKey key, RecordId id) override;
+  void erase_record(HoldingKey key, RecordId id) override { erase_records(key, {id}); }
+  void erase_records(HoldingKey key, const std::set<RecordId>& ids) override;
+
+  const wire::CatalogAnchor& anchor() const override { return label_.anchor(); }
+  bool set_anchor(const wire::CatalogAnchor& anchor) override;
+
+  uint64_t free_bytes() const override;
+  uint64_t largest_free_bytes() const override { return free_bytes(); }
+  wire::MemoryUse memory_use() const override;
+
+  // If `work` misses anything, its outcome is void. It is to be run again after `load`.
+  void visit(Visit& visit, const std::function<void()>& work);
+  // Afterwards each missed fragment is loaded or gone, unless the cache had no room, which `done`
+  // is told at once. Destroying the store drops the callback.
+  void load(const std::shared_ptr<Visit>& visit, std::function<void(bool had_room)> done);
+
+  // Commits are numbered. These are the ones that have the latest change of a holding.
+  struct Commits {
+    uint64_t of_vote = 0;  // Or of whether it exists.
+    uint64_t of_all = 0;
+  };
+  Commits commits_of(HoldingKey key) const;
+  uint64_t commit_of_everything() const { return needed_; }
+  uint64_t commit_of_all_votes() const { return needed_by_votes_; }
+  bool has_ended(uint64_t commit) const { return commit <= ended_; }
+  [[nodiscard]] Pending after(uint64_t commit, std::function<void()> done);
+  // Blocks until everything is committed.
+  void flush();
+
+  bool is_backlogged() const;
+  Duration stalled_for() const;  // The age of the oldest read or commit that has not ended.
+
+  // R17.
+  wire::Reply::VoteOnDisk vote_on_disk(const wire::SlotRef& slot) const;
+  // From now on the disk speaks only for this incarnation's votes.
+  void forget_all_but(Incarnation present);
+  uint64_t disk_stamp() const { return label_.stamp(); }
+  uint64_t next_disk_stamp() const { return label_.next_stamp(); }
+  void draw_next_disk_stamp();
+  // Takes what etcd has after a swap. Returns whether that is the next stamp, which shows that the
+  // disk is no old copy. Otherwise the votes of earlier incarnations are doubted for good.
+  bool compare_disk_stamp(uint64_t in_etcd);
+
+ private:
+  using Records = boost::container::flat_map<RecordId, Record>;
+  struct Sums {
+    void add(const Record& record, int64_t times);
+
+    uint64_t records = 0;
+    uint64_t fragments = 0;
+    uint64_t file_bytes = 0;
+    uint64_t index_bytes = 0;
+  };
+  struct Holding final : HoldingView {
+    std::optional<RecordInfo> record_from(RecordId id) const override;
+    std::optional<RecordInfo> record_after(RecordId id) const override;
+    std::optional<RecordId> last_record() const override;
+    Usage usage() const override;
+    uint64_t state_bytes() const;
+
+    DiskStore* store = nullptr;
+    HoldingKey key;
+    Sums sums;
+    std::optional<Records> records;  // None while they are only in the index.
+    RecordId last_in_index;
+    std::list<Holding*>::iterator place_in_loaded;
+  };
+  struct Load;
+  using Fragments = std::map<FragmentName, Bytes>;
+
+  DiskStore(Runtime runtime, std::unique_ptr<Disk> disk, double repair_reserve);
+
+  Holding& add_holding(HoldingKey key, const wire::StoredHolding& state);
+  Records& records_of(HoldingKey key);
+  Record* find_record(const FragmentName& name);
+  void count(HoldingKey key, const Record& record, int64_t times);
+  void release_fragment(const FragmentName& name, Record& record);
+  void release_record(const FragmentName& name, Record& record);
+  void note_damage(HoldingKey key);
+  uint64_t file_room(Purpose purpose) const;
+  uint64_t index_room(Purpose purpose) const;
+  void keep_in_cache(const FragmentName& name, const Bytes& bytes,
+                     const wire::RecordHeader& header);
+
+  // In commits.cc.
+  void note_change();
+  void note_change_of_vote(HoldingKey key);
+  void note_change_of(const FragmentName& name);
+  void begin_commit();
+  std::vector<DiskPiece> place_fragments();
+  void place_together(const std::vector<FragmentName>& names, std::vector<DiskPiece>& pieces);
+  void write_entries();
+  void end_commit();
+  void wake_waiters();
+  void unload_records_soon();
+
+  // In loads.cc.
+  const Bytes* find_uncommitted(const FragmentName& name) const;
+  bool passes_or_goes(const FragmentName& name, const Bytes& bytes);
+  std::vector<DiskPiece> pieces_of(const Fragments& buffers);
+  void begin_load(Fragments buffers, bool is_for_the_cache);
+  void end_load(Load& load, bool is_for_the_cache);
+
+  // In opening.cc.
+  Status read_label(const ArenaOwner& owner);
+  void read_holdings();
+  void verify_last_commit();
+  Status import(Storage& arena, std::optional<Incarnation> voter);
+  void begin_incarnation(Witness& witness, bool goes_on);
+
+  Runtime runtime_;
+  const uint64_t repair_reserve_bytes_;
+  wire::DiskLabel label_;
+  Witness* witness_ = nullptr;  // Null until the start has decided on the incarnation.
+  bool is_stamp_checked_ = false;
+
+  std::map<HoldingKey, Holding> holdings_;
+  std::map<std::string, std::set<HoldingKey>> sessions_;
+  std::list<Holding*> loaded_;  // Those that have their records, the latest used last.
+  uint64_t loaded_bytes_ = 0;
+  Pending unloading_;
+  std::set<std::string> damaged_;
+  uint64_t generations_ = 0;
+  Sums sums_;  // Its `index_bytes` include the holdings' states.
+  FreeMap free_map_;
+  Cache cache_;
+
+  // For the next commit.
+  Fragments unplaced_;
+  uint64_t reserved_bytes_ = 0;  // Pages for those.
+  std::vector<Range> released_;
+  std::set<FragmentName> changed_records_;
+  IndexChanges changes_;
+
+  // For that and the running one.
+  std::map<HoldingKey, Commits> changed_holdings_;
+  Fragments being_written_;
+  uint64_t bytes_being_written_ = 0;
+  Time commit_began_at_;
+  uint64_t needed_ = 0;
+  uint64_t needed_by_votes_ = 0;
+  uint64_t begun_ = 0;
+  uint64_t ended_ = 0;
+  Pending next_commit_;
+  std::map<std::pair<uint64_t, uint64_t>, std::function<void()>> waiters_;  // By commit and turn.
+  uint64_t waits_ = 0;
+  Pending waking_;
+
+  Visit* visit_ = nullptr;
+  std::map<FragmentName, std::shared_ptr<Load>> loads_;
+  std::multiset<Time> loads_began_at_;
+
+  std::unique_ptr<Disk> disk_;  // Last, so that its callbacks go first.
+};
+
+}  // namespace shardkeep::disk

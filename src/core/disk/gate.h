@@ -1,0 +1,41 @@
+// Stands between the network and the roles of a node that has a disk, so that they can work as they
+// do in memory. It holds each reply back until what that reveals is committed, and runs a request
+// again once the fragments that it has missed are loaded (R16).
+#pragma once
+
+#include <list>
+
+#include "core/disk/disk_store.h"
+#include "wire/transport.h"
+
+namespace shardkeep::disk {
+
+class Gate {
+ public:
+  // It answers Gets, Puts, Lists and Releases at once, and it is harmless to repeat those.
+  using Serve = std::function<void(const wire::Request&, const Bytes& payload, Responder)>;
+  // Whether a reader has asked the node to put off freeing something of that holding (R13).
+  using IsHeld = std::function<bool(const HoldingView&)>;
+
+  // Destroy it just before the store, whose loads call back into it.
+  Gate(Runtime runtime, DiskStore& store, Serve serve, IsHeld is_held);
+
+  void handle(const wire::Request& request, const Bytes& payload, Responder respond);
+
+ private:
+  struct Call;
+
+  bool is_stalled() const;
+  void attempt(const std::shared_ptr<Call>& call, const wire::Request& request,
+               const Bytes& payload);
+  void fetch_what_is_held(const wire::Release& release);
+  void answer(Call& call, wire::Reply reply, Bytes payload);
+
+  Runtime runtime_;
+  DiskStore& store_;
+  Serve serve_;
+  IsHeld is_held_;
+  std::list<Pending> held_replies_;  // The transport bounds them.
+};
+
+}  // namespace shardkeep::disk

@@ -1,0 +1,147 @@
+// Reading fragments from the disk. Each is verified as it arrives, and dropped if it is damaged.
+#include "base/check.h"
+#include "coding/checksum.h"
+#include "core/disk/disk_store.h"
+#include "core/disk/tuning.h"
+
+namespace shardkeep::disk {
+namespace {
+
+uint64_t checksum_of(const FragmentName& name, const Bytes& bytes) {
+  return fragment_checksum(name.holding.extent, static_cast<int>(name.holding.slot), name.record,
+                           bytes.span);
+}
+
+}  // namespace
+
+struct DiskStore::Load {
+  Fragments fragments;  // Once it has ended, only those that are intact.
+  std::vector<std::function<void(const Fragments&)>> waiters = {};
+};
+
+void DiskStore::visit(Visit& visit, const std::function<void()>& work) {
+  Visit* const outer = std::exchange(visit_, &visit);
+  work();
+  visit_ = outer;
+}
+
+const Bytes* DiskStore::find_uncommitted(const FragmentName& name) const {
+  for (const Fragments* some : {&unplaced_, &being_written_}) {
+    if (const auto found = some->find(name); found != some->end()) return &found->second;
+  }
+  return nullptr;
+}
+
+std::optional<Bytes> DiskStore::fragment(HoldingKey key, RecordId id) {
+  const FragmentName name{key, id};
+  if (const Bytes* cached = cache_.use(name)) return *cached;
+  const Record* record = find_record(name);
+  if (!record || !record->has_fragment) return std::nullopt;
+  if (record->size == 0) return Bytes{};
+  if (const Bytes* uncommitted = find_uncommitted(name)) return *uncommitted;
+  if (visit_ && visit_->loaded.contains(name)) return visit_->loaded.at(name);
+  if (visit_) visit_->missed.insert(name);
+  return std::nullopt;
+}
+
+bool DiskStore::verify(HoldingKey key, RecordId id) {
+  const FragmentName name{key, id};
+  const Record* record = find_record(name);
+  if (!record || !record->has_fragment) return false;
+  if (record->size == 0 || (visit_ && visit_->loaded.contains(name))) return true;
+  if (const Bytes* uncommitted = find_uncommitted(name)) return passes_or_goes(name, *uncommitted);
+  if (visit_) {
+    visit_->missed.insert(name);
+    return true;
+  }
+  const Bytes* cached = cache_.find(name);
+  if (cached && checksum_of(name, *cached) != record->checksum) cache_.erase(name);
+  if (!loads_.contains(name) && stalled_for() < kStalledAfter) {
+    begin_load({{name, runtime_.buffers.take(record->size)}}, /*is_for_the_cache=*/false);
+  }
+  return true;
+}
+
+bool DiskStore::passes_or_goes(const FragmentName& name, const Bytes& bytes) {
+  if (checksum_of(name, bytes) == find_record(name)->checksum) return true;
+  runtime_.counters.add("store.corrupt_fragments");
+  note_damage(name.holding);
+  drop_fragment(name.holding, name.record);
+  return false;
+}
+
+// Large fragments are read side by side. Small ones go together, since they are often neighbours.
+void DiskStore::load(const std::shared_ptr<Visit>& visit, std::function<void(bool)> done) {
+  const std::set<FragmentName> missed = std::exchange(visit->missed, {});
+  Fragments small;
+  for (const FragmentName& name : missed) {
+    if (loads_.contains(name) || !has_fragment(name.holding, name.record)) continue;
+    Bytes buffer = cache_.allocate(find_record(name)->size);
+    if (buffer.size() == 0) return done(false);
+    if (buffer.size() < kSharesPagesBelowBytes) {
+      small[name] = std::move(buffer);
+    } else {
+      begin_load({{name, std::move(buffer)}}, /*is_for_the_cache=*/true);
+    }
+  }
+  if (!small.empty()) begin_load(std::move(small), /*is_for_the_cache=*/true);
+
+  std::set<Load*> awaited;
+  for (const FragmentName& name : missed) {
+    if (const auto load = loads_.find(name); load != loads_.end())
+      awaited.insert(load->second.get());
+  }
+  if (awaited.empty()) return done(true);
+  const auto wait =
+      std::make_shared<std::pair<size_t, decltype(done)>>(awaited.size(), std::move(done));
+  for (Load* load : awaited) {
+    load->waiters.emplace_back([visit, wait](const Fragments& intact) {
+      visit->loaded.insert(intact.begin(), intact.end());
+      if (--wait->first == 0) wait->second(true);
+    });
+  }
+}
+
+std::vector<DiskPiece> DiskStore::pieces_of(const Fragments& buffers) {
+  std::vector<DiskPiece> pieces;
+  for (const auto& [name, buffer] : buffers) {
+    const Record& record = *find_record(name);
+    check(record.is_in_index || !record.ranges.empty(), "only a committed fragment is read");
+    if (record.is_in_index) pieces.push_back({0, buffer, bytes_key(name)});
+    size_t offset = 0;
+    for (const auto [start, end] : record.ranges) {
+      pieces.push_back(
+          {start, buffer.slice(offset, std::min(end - start, buffer.size() - offset))});
+      offset += end - start;
+    }
+    runtime_.counters.add("disk.read_bytes", buffer.size());
+  }
+  return pieces;
+}
+
+void DiskStore::begin_load(Fragments buffers, bool is_for_the_cache) {
+  const auto load = std::make_shared<Load>(Load{std::move(buffers)});
+  for (const auto& [name, buffer] : load->fragments) loads_[name] = load;
+  if (is_for_the_cache) runtime_.counters.add("disk.cache_misses", load->fragments.size());
+  const auto began = loads_began_at_.insert(runtime_.clock.now());
+  disk_->read(pieces_of(load->fragments), [=, this] {
+    loads_began_at_.erase(began);
+    end_load(*load, is_for_the_cache);
+  });
+}
+
+void DiskStore::end_load(Load& load, bool is_for_the_cache) {
+  std::erase_if(load.fragments, [&](const auto& fragment) {
+    const auto& [name, bytes] = fragment;
+    const auto wanted = loads_.find(name);
+    if (wanted == loads_.end() || wanted->second.get() != &load) return true;
+    loads_.erase(wanted);
+    if (!passes_or_goes(name, bytes)) return true;
+    const auto known = is_for_the_cache ? header(name.holding, name.record) : std::nullopt;
+    if (known) keep_in_cache(name, bytes, *known);
+    return false;
+  });
+  for (const auto& waiter : load.waiters) waiter(load.fragments);
+}
+
+}  // namespace shardkeep::disk

@@ -1,0 +1,43 @@
+// The timeouts and thresholds of a node's disk.
+#pragma once
+
+#include "base/runtime.h"
+
+namespace shardkeep::disk {
+
+// A commit's fragments of one holding share pages if they are smaller than this. So padding costs a
+// larger one at most a sixteenth.
+inline constexpr size_t kSharesPagesBelowBytes = 64 * kKiB;
+// If they would leave most of their one page empty, they go into the index while it has room.
+inline constexpr size_t kInIndexBelowBytes = 2 * kKiB;
+// What the index is charged for an entry beside its header or its state: the key and a few numbers.
+inline constexpr size_t kIndexEntryCharge = 64;
+// A node reports no more free bytes than this for each that its index has left. So it fills up
+// gradually, whichever of the two runs out.
+inline constexpr uint64_t kFreeBytesPerIndexByte = 32;
+
+// A node takes no Put while this much waits for its disk. It also bounds what a start verifies.
+inline constexpr size_t kMaxUncommittedBytes = 64 * kMiB;
+// What buffers may take from the heap while all of the cache is being written or sent.
+inline constexpr size_t kMaxCacheOverflowBytes = 2 * kMaxUncommittedBytes;
+// The cache's unit. Each cached fragment costs about a quarter of this on the heap.
+inline constexpr size_t kCacheCellBytes = kKiB;
+// A search for room in the cache spares at most so many fragments, which bounds its time.
+inline constexpr size_t kMostCachedSpared = 256;
+// The headers of holdings that were used lately stay on the heap, up to this much of the index.
+inline constexpr size_t kMaxLoadedIndexBytes = 32 * kMiB;
+
+// Healthy disks take milliseconds, and busy ones up to a second. After this long, the node refuses
+// what would wait for its disk, so that callers turn to others.
+inline constexpr Duration kStalledAfter = 2s;
+// And after this long it counts as switched off, so that repair replaces it.
+inline constexpr Duration kHungAfter = 30s;
+
+// How often a node whose votes have changed stamps its disk: the longer of these (R17). So a
+// cluster of any size costs etcd at most 33 writes a second.
+inline constexpr Duration kLeastStampPeriod = 2s;
+inline constexpr Duration kStampPeriodPerMember = 30ms;
+// Sessions wait for a node's first stamp, so it is tried again sooner.
+inline constexpr int kFirstStampTriesPerPeriod = 8;
+
+}  // namespace shardkeep::disk

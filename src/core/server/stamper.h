@@ -1,0 +1,28 @@
+// Keeps a stamp of the node's disk in etcd, so that an old copy of the disk shows (R17).
+// spec/stamp.pml checks the order of the steps.
+#pragma once
+
+#include "core/catalog/catalog.h"
+#include "core/disk/disk_store.h"
+
+namespace shardkeep {
+
+class Stamper {
+ public:
+  Stamper(Runtime runtime, Catalog& catalog, disk::DiskStore& store, NodeId self);
+
+ private:
+  void draw();
+  void swap();
+  void wait_for_votes();
+
+  Runtime runtime_;
+  Catalog& catalog_;
+  disk::DiskStore& store_;
+  const std::string key_;
+  bool has_stamped_ = false;
+  std::optional<uint64_t> covered_;  // The commit of the last vote before the latest stamp.
+  Pending step_;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,272 @@
+#include "io/drive/drive.h"
+
+#include <fcntl.h>
+#include <rocksdb/db.h>
+#include <rocksdb/table.h>
+#include <rocksdb/write_batch.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <condition_variable>
+#include <list>
+#include <mutex>
+
+#include "io/drive/page_file.h"
+
+namespace shardkeep {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Eight reads at a time take most of what an NVMe drive can give in fragments of 256 KiB.
+constexpr size_t kReadingThreads = 8;
+// The index gets this share of the folder, and may fill half of it. Compaction needs the rest.
+constexpr uint64_t kIndexOneIn = 8;
+
+constexpr const char* kFile = "fragments";
+constexpr const char* kIndex = "fragments.index";
+
+Error cannot(std::string_view action, const fs::path& path, std::string_view why) {
+  return {ErrorCode::kInvalid, fmt::format("cannot {} {}: {}", action, path.string(), why)};
+}
+
+rocksdb::Options options_for(uint64_t index_bytes) {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  // A power cut may tear the log's last write anywhere. The stamp shows if more than that is gone.
+  options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
+  options.write_buffer_size = std::clamp<uint64_t>(index_bytes / 8, 256 * kKiB, 16 * kMiB);
+  options.max_bytes_for_level_base = 4 * options.write_buffer_size;
+  options.compression = rocksdb::kNoCompression;
+  options.manifest_preallocation_size = 64 * kKiB;
+  options.max_manifest_file_size = options.write_buffer_size;
+  options.max_file_opening_threads = 1;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.max_log_file_size = 256 * kKiB;
+  options.keep_log_file_num = 2;
+  options.stats_dump_period_sec = options.stats_persist_period_sec = 0;
+  return options;
+}
+
+class Drive final : public Disk {
+ public:
+  Drive(EventLoop& loop, fs::path folder, uint64_t bytes)
+      : loop_(loop), folder_(std::move(folder)), bytes_(bytes) {}
+
+  ~Drive() override {
+    for (auto* threads : {&readers_, &writers_}) {
+      threads->stop();
+      threads->join();
+    }
+    index_.reset();
+    if (lock_ >= 0) close(lock_);
+  }
+
+  Status open() {
+    std::error_code error;
+    fs::create_directories(folder_, error);
+    if (error) return cannot("create", folder_, error.message());
+    lock_ = ::open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (lock_ < 0) return cannot("open", folder_, std::generic_category().message(errno));
+    if (flock(lock_, LOCK_EX | LOCK_NB) != 0) return cannot("use", folder_, "another node has it");
+    if (Status opened = open_file(); !opened) return opened;
+    if (Status opened = open_index(); !opened) return opened;
+    // Any of these folders may be new.
+    for (fs::path path = fs::absolute(folder_);; path = path.parent_path()) {
+      std::unique_ptr<rocksdb::Directory> folder;
+      if (index_->GetEnv()->NewDirectory(path, &folder).ok())
+        folder->Fsync().PermitUncheckedError();
+      if (!path.has_relative_path()) return Ok{};
+    }
+  }
+
+  uint64_t file_bytes() const override {
+    return (bytes_ - bytes_ / kIndexOneIn) / kDiskPageBytes * kDiskPageBytes;
+  }
+  uint64_t index_bytes() const override { return bytes_ / kIndexOneIn / 2; }
+
+  void scan(std::string_view prefix, const See& see) override {
+    const std::string end = std::string(prefix) + std::string(32, '\xff');  // No key is as long.
+    const rocksdb::Slice bound(end);
+    rocksdb::ReadOptions options;
+    options.iterate_upper_bound = &bound;
+    const std::unique_ptr<rocksdb::Iterator> entry(index_->NewIterator(options));
+    for (entry->Seek(prefix); entry->Valid(); entry->Next()) {
+      see(entry->key().ToStringView(), entry->value().ToStringView());
+    }
+    end_unless_ok(entry->status());
+  }
+
+  void commit(std::vector<DiskPiece> pieces, IndexChanges changes,
+              std::function<void()> done) override {
+    uint64_t bytes = 0;
+    for (const DiskPiece& piece : pieces) bytes += in_whole_pages(piece.bytes.size());
+    uint64_t logged = 0;
+    for (const auto& [key, value] : changes) logged += key.size() + (value ? value->size() : 0);
+    loop_.runtime().counters.add("disk.written_bytes", bytes + in_whole_pages(logged));
+
+    const int parts = pieces.empty() ? 1 : 2;
+    const auto job = jobs_.insert(jobs_.end(), {std::move(pieces), std::move(done), parts});
+    if (parts == 2) {
+      run(writers_, job, [this, job] {
+        if (const auto error = file_.write_and_flush(job->pieces)) end_process(error.message());
+      });
+    }
+    run(writers_, job, [this, changes = std::move(changes)] {
+      rocksdb::WriteBatch batch;
+      for (const auto& [key, value] : changes) {
+        end_unless_ok(value ? batch.Put(key, *value) : batch.Delete(key));
+      }
+      rocksdb::WriteOptions options;
+      options.sync = true;
+      end_unless_ok(index_->Write(options, &batch));
+    });
+  }
+
+  void read(std::vector<DiskPiece> pieces, std::function<void()> done) override {
+    const auto job = jobs_.insert(jobs_.end(), {std::move(pieces), std::move(done), 1});
+    run(readers_, job, [this, job] {
+      // A bad sector costs only its fragment. Any other error says nothing about the bytes.
+      const std::error_code error = file_.read(job->pieces);
+      if (error && error != std::errc::io_error && error != std::errc::no_message_available) {
+        end_process(error.message());
+      }
+      for (const auto& [offset, bytes, key] : job->pieces) {
+        if (key.empty()) continue;
+        std::string value;
+        const rocksdb::Status status = index_->Get({}, key, &value);
+        if (!status.IsNotFound()) end_unless_ok(status);
+        value.copy(reinterpret_cast<char*>(bytes.span.data()), bytes.size());
+      }
+    });
+  }
+
+  void drain() override {
+    while (!jobs_.empty()) {
+      std::unique_lock lock(mutex_);
+      has_ended_.wait(lock, [this] { return !ended_.empty(); });
+      lock.unlock();
+      run_callbacks();
+    }
+  }
+
+ private:
+  // Only the loop's thread makes and destroys one, because it owns buffers of the cache.
+  struct Job {
+    std::vector<DiskPiece> pieces;
+    std::function<void()> done;
+    int parts_left = 0;
+  };
+  using Jobs = std::list<Job>;
+
+  static uint64_t in_whole_pages(uint64_t bytes) {
+    return (bytes + kDiskPageBytes - 1) / kDiskPageBytes * kDiskPageBytes;
+  }
+
+  Status open_file() {
+    std::error_code error;
+    uint64_t present = fs::file_size(folder_ / kFile, error);
+    if (error && error != std::errc::no_such_file_or_directory) {
+      return cannot("use", folder_ / kFile, error.message());
+    }
+    if (error) present = 0;
+    if (present > file_bytes()) {
+      return cannot("shrink", folder_, "give the earlier --disk, or drain the node and empty it");
+    }
+    const uint64_t available = fs::space(folder_, error).available;
+    if (present < file_bytes() && available + present < bytes_) {
+      return cannot("fill", folder_, fmt::format("only {} MiB are free", available / kMiB));
+    }
+    if (present == 0) discard_index("its file of fragments is gone");
+    error = file_.open(folder_ / kFile, file_bytes());
+    return error ? Status(cannot("allocate", folder_ / kFile, error.message())) : Ok{};
+  }
+
+  Status open_index() {
+    const auto try_to_open = [this] {
+      mkdir((folder_ / kIndex).c_str(), 0700);
+      rocksdb::DB* opened = nullptr;
+      auto status = rocksdb::DB::Open(options_for(index_bytes()), folder_ / kIndex, &opened);
+      index_.reset(opened);
+      return status;
+    };
+    rocksdb::Status status = try_to_open();
+    if (status.IsCorruption() || status.IsPathNotFound()) {
+      discard_index(status.ToString());
+      status = try_to_open();
+    }
+    return status.ok() ? Status(Ok{}) : cannot("open", folder_ / kIndex, status.ToString());
+  }
+
+  void discard_index(std::string_view why) const {
+    std::error_code error;
+    if (!fs::exists(folder_ / kIndex, error)) return;
+    spdlog::warn("the disk in {} counts as blank, and repair refills it: {}", folder_.string(),
+                 why);
+    fs::remove_all(folder_ / kIndex, error);
+  }
+
+  // The next start would meet the same damage.
+  void end_unless_ok(const rocksdb::Status& status) const {
+    if (status.IsCorruption()) discard_index(status.ToString());
+    if (!status.ok()) end_process(status.ToString());
+  }
+
+  [[noreturn]] void end_process(std::string_view why) const {
+    spdlog::critical("the disk in {} has failed, so the node ends: {}", folder_.string(), why);
+    spdlog::default_logger()->flush();
+    std::_Exit(EXIT_FAILURE);
+  }
+
+  template <typename Work>
+  void run(boost::asio::thread_pool& threads, Jobs::iterator job, Work work) {
+    boost::asio::post(threads, [this, job, work = std::move(work)] {
+      work();
+      const std::scoped_lock lock(mutex_);
+      ended_.push_back(job);
+      has_ended_.notify_one();
+      if (ended_.size() > 1) return;
+      loop_.post([this, alive = std::weak_ptr(alive_)] {
+        if (!alive.expired()) run_callbacks();
+      });
+    });
+  }
+
+  void run_callbacks() {
+    std::unique_lock lock(mutex_);
+    const std::vector<Jobs::iterator> ended = std::exchange(ended_, {});
+    lock.unlock();
+    for (const auto job : ended) {
+      if (--job->parts_left > 0) continue;
+      const std::function<void()> done = std::move(job->done);
+      jobs_.erase(job);
+      done();
+    }
+  }
+
+  EventLoop& loop_;
+  const fs::path folder_;
+  const uint64_t bytes_;
+  int lock_ = -1;
+  PageFile file_;
+  std::unique_ptr<rocksdb::DB> index_;
+  Jobs jobs_;
+  const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+  std::mutex mutex_;
+  std::condition_variable has_ended_;
+  std::vector<Jobs::iterator> ended_;    // Once for each part.
+  boost::asio::thread_pool writers_{2};  // For the file and the index, side by side.
+  boost::asio::thread_pool readers_{kReadingThreads};
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> open_drive(EventLoop& loop, const fs::path& folder, uint64_t bytes) {
+  auto drive = std::make_unique<Drive>(loop, folder, bytes);
+  if (Status opened = drive->open(); !opened) return opened.error();
+  return std::unique_ptr<Disk>(std::move(drive));
+}
+
+}  // namespace shardkeep
