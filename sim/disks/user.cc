@@ -154,7 +154,7 @@ void User::check_disks(const Log& log, const Change& change, uint32_t index) {
   const wire::Code& code = find_extent(log.manifest(), version.extent)->code();
   const int fragments = slots_with_fragment(cluster, version);
   if (std::cmp_less(fragments + stage_.fragile_disks,
-                    code.k() + (change.critical ? code.tolerance() : code.bulk_parity()))) {
+                    code.k() + (change.critical == true ? code.tolerance() : code.bulk_parity()))) {
     stage_.fail(fmt::format("unflushed: block {} of {} is on {} disks", index, name_, fragments));
   }
 }
