@@ -45,6 +45,7 @@ nav:
       - operating/index.md
       - operating/containers.md
       - operating/sizing.md
+      - operating/disks.md
       - operating/scaling.md
       - operating/tuning.md
       - operating/security.md
@@ -64,6 +65,7 @@ nav:
       - internals/flow-control.md
       - internals/lateness.md
       - internals/arena.md
+      - internals/disks.md
       - internals/transport.md
       - internals/formats.md
   - Testing:

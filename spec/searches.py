@@ -114,6 +114,9 @@ WINDOW = Search("a truncation brings a block back while stewards trim it", "wind
 NOTICES = Search("a truncation brings a block back while its slot moves", "notices.pml", {})
 PARKING = Search("silent nodes make way in a slot", "parking.pml", {})
 WITNESS = Search("a node is killed at any store, and is rolled back", "witness.pml", {"STARTS": 4})
+COMMIT = Search("the power fails at any step of a commit", "commit.pml", {})
+STAMP = Search("a disk is copied and exchanged at any time", "stamp.pml", {})
+REVIVAL = Search("a revival runs beside an owner, and disks go back", "revival.pml", {})
 EXPIRY = Search("a session with no holder expires", "expiry.pml", {})
 SET_TTL = Search("owners change the time to live", "expiry.pml", {"SET_TTL": 1})
 GONE = Search("forgotten nodes start again beside a recovery", "gone.pml", {})
@@ -164,6 +167,9 @@ QUICK = [
     NOTICES,
     PARKING,
     WITNESS,
+    COMMIT,
+    STAMP,
+    REVIVAL,
 ]
 
 PLANTED = [
@@ -266,6 +272,17 @@ PLANTED = [
     WITNESS.planted("BUG_START_LEAVES_TWO_DIGESTS", "both digests still match after a start"),
     WITNESS.planted("BUG_ARENA_BEFORE_WITNESS", "the arena changes before the witness"),
     WITNESS.planted("BUG_ANSWERS_BEFORE_THE_WITNESS_KNOWS", "a node answers ahead of its witness"),
+    COMMIT.planted("BUG_PAGES_ARE_REUSED_AT_ONCE", "pages are reused before their release is safe"),
+    COMMIT.planted("BUG_A_FAILED_FLUSH_IS_REPEATED", "a failed flush is repeated"),
+    COMMIT.planted("BUG_ANSWERS_DURING_THE_COMMIT", "a Put is answered during its commit"),
+    COMMIT.planted("BUG_A_START_VERIFIES_NOTHING", "a start trusts the last commit"),
+    STAMP.planted("BUG_ETCD_BEFORE_THE_DISK", "etcd gets a stamp before the disk"),
+    STAMP.planted("BUG_A_SECOND_STAMP_IS_DRAWN_EARLY", "a stamp is drawn while one is on its way"),
+    STAMP.planted("BUG_A_DOUBT_IS_NOT_STORED", "a restart ends the doubt of a disk"),
+    REVIVAL.planted("BUG_A_BARE_OVERLAP_IS_ENOUGH", "a revival leaves no slack"),
+    REVIVAL.planted("BUG_A_MARK_IS_ACCEPTED_BEFORE_ITS_COMMIT", "an Accept is answered too soon"),
+    REVIVAL.planted("BUG_A_DOUBTED_DISK_TESTIFIES", "a doubted disk testifies"),
+    REVIVAL.planted("BUG_TESTIMONY_LEAVES_THE_VOTE", "a revival ends no vote"),
 ]
 
 LARGE = [

@@ -42,5 +42,7 @@ else()
     COMMAND ${YIELDING} $<TARGET_FILE:shardkeep-sim> --seeds 2000 --require-rare-branches)
   add_test(NAME Histories.AHundredLoseNothingThatTheirFaultsHaveLeft
     COMMAND ${YIELDING} $<TARGET_FILE:shardkeep-sim> --histories --seeds 100)
+  add_test(NAME Disks.TwoHundredSeedsOfPowerCutsLoseNothing
+    COMMAND ${YIELDING} $<TARGET_FILE:shardkeep-sim> --disks --seeds 200)
   add_subdirectory(planted)
 endif()

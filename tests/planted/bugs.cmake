@@ -464,3 +464,15 @@ plant(TheIdInTheSeedsIsIgnored AClientWithOneClustersIdAndTheOthersNameBelievesN
 plant(ANodeMayChangeItsRack campaign core/server/identity.cc [[compare("rack", record.rack, identity.rack);]] [[]])
 plant(ANodeMayChangeItsCluster campaign core/server/identity.cc
   [[compare("cluster", record.cluster, identity.cluster);]] [[]])
+
+# R16 to R18
+plant(APutIsAnsweredBeforeItsCommit disks core/disk/gate.cc
+  [[{Scope::kHolding, request.put().slot()}]] [[{Scope::kVote, request.put().slot()}]])
+plant(AMarkIsAcceptedBeforeItsCommit disks core/disk/gate.cc
+  [[{Scope::kVote, request.accept().slot()}]] [[{}]])
+plant(AnOldDiskTestifies ThatAreOldProveNothing core/disk/commits.cc
+  [[if (!is_ours) forget_all_but(witness_->incarnation());]] [[]])
+plant(AForgottenNodeRegistersBeforeItsDiskIsErased AreErasedBeforeAForgottenNodeRegisters core/server/server.cc
+  [[disk_store_->flush();]] [[]])
+plant(ARevivalLeavesAnUnsealedSuccessorOut KeepsTheWritesInASuccessorThatWasNotSealed core/session/log/revival.cc
+  [[ruling.kind == Kind::kFollow]] [[false]])

@@ -174,6 +174,20 @@ TEST(Disks, ThatAreOldProveNothing) {
   }
 }
 
+TEST(Disks, ThatAreBlankLeaveNoSessionWithoutARevival) {
+  Scenario s(with_disks({.racks = 14}));
+  Texts names;
+  for (int i = 0; i < 30; ++i) {
+    ASSERT_TRUE(ScriptedSession::create(s.client("a"), names.emplace_back(std::to_string(i))).ok());
+  }
+  for (Node& node : s.nodes()) node.power_off();
+  for (int i = 0; i < 3; ++i) s.nodes()[i].drive().set_image({});
+  for (Node& node : s.nodes()) node.power_on();
+  s.wait(30s);
+  for (const std::string& name : names) EXPECT_EQ(s.manifest(name)->recoveries(), 1);
+  EXPECT_GT(s.world().count("revival.stand_ins"), 0);
+}
+
 TEST(Disks, ThatRepairHasRefilledDoNotTestify) {
   Scenario s(with_disks({.racks = 14}));
   ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());

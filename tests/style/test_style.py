@@ -36,7 +36,7 @@ PARTS = {
     },
     "core/repair/detect": {
         *("bulk_notes", "damage_reporter", "handicap", "loss_notes", "orphan_sweeper", "scrubber"),
-        *("total_loss", "link_check"),
+        *("total_loss", "link_check", "stand_in"),
     },
     "core/repair/scan": {"block_table", "log_summary", "extent_state", "slot_zones"},
     "core/repair/plan": {"guests", "repair_plan", "slot_assignment", "task_list"},

@@ -51,6 +51,7 @@ void Repair::on_health(const std::set<NodeId>& nodes) {
   backlog_.on_health(nodes);
   steward_.on_health(nodes);
   orphans_.on_health();
+  stand_in_.on_health();
   evictor_.on_health();
   rebuilder_.forget_rate();
   for (const NodeId node : nodes) {

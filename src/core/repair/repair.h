@@ -9,6 +9,7 @@
 #include "core/repair/detect/loss_notes.h"
 #include "core/repair/detect/orphan_sweeper.h"
 #include "core/repair/detect/scrubber.h"
+#include "core/repair/detect/stand_in.h"
 #include "core/repair/eviction/evictor.h"
 #include "core/repair/rebuild/helpers.h"
 #include "core/repair/rebuild/rebuilder.h"
@@ -63,6 +64,7 @@ class Repair {
   Rebuilder rebuilder_;
   HelpService help_;
   Scrubber scrubber_;
+  StandIn stand_in_{ctx_};
   Handicap handicap_;
   LinkCheck link_check_;
   AdminService admin_;

@@ -208,8 +208,13 @@ class SlotAssigner : Planning {
       return false;
     }
     plan.roll = scan.may_swap;
-    if (plan.roll && length_of(state.mark) > 0) moves(slot, holder);
+    if (plan.roll && length_of(state.mark) > 0 && !awaits_its_disk(holder)) moves(slot, holder);
     return plan.roll;
+  }
+
+  bool awaits_its_disk(const NodeInventory& holder) {
+    return holder.is_silent() && !ctx.health.is_drained(holder.node) &&
+           ctx.health.grace_of_fragments_ends(holder.node, state.margin) > ctx.now();
   }
 
   // Whether the open extent has drained nodes, and each can be replaced without crowding a zone
