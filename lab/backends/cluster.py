@@ -118,6 +118,8 @@ class Cluster:
         }
         if host.zone is not None:
             flags["zone"] = f"zone{host.zone}"
+        if disk_bytes := self._scenario.workload.cluster.node_disk:
+            flags["disk"] = f"{disk_bytes}B"
         # The lab's networks are its own, and its etcd speaks plain HTTP even under --tls.
         command = [self._programs.node, "node", "--allow-insecure", *_as_flags(flags)]
         command += self._node_flags

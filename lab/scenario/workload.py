@@ -29,6 +29,7 @@ class Cluster:
     queue_s: float = DEFAULT_QUEUE_S  # What each queue of a link holds, at the link's rate.
     priorities: bool = False
     zone_round_trip_s: float = 0
+    node_disk: int | None = None
 
 
 @dataclass(frozen=True)
@@ -160,6 +161,8 @@ def parse(document) -> Workload:
         tuple(_event(f"event {i}", event) for i, event in enumerate(events)),
         {key: _bound(key, bound) for key, bound in expect.items()},
     )
+    if workload.cluster.node_disk and any(event.do == "corrupt" for event in workload.events):
+        raise LabError("corrupt finds fragments only in arenas, so it cannot go with node_disk")
     _check_references(workload)
     return workload
 
@@ -176,6 +179,7 @@ def _cluster(values):
             queue_s=table.get("queue", positive(units.seconds), DEFAULT_QUEUE_S),
             priorities=table.get("priorities", tables.flag, False),
             zone_round_trip_s=table.get("zone_round_trip", units.seconds, 0),
+            node_disk=table.get("node_disk", positive(units.size), None),
         )
     if cluster.zone_round_trip_s and not cluster.racks_per_zone:
         raise LabError("cluster: zone_round_trip needs zones; set racks_per_zone")

@@ -94,6 +94,8 @@ class _Simulation:
 
     def _prepare(self, threads, calls_per_sample):
         scenario, cluster = self._scenario, self._scenario.workload.cluster
+        if cluster.node_disk:
+            raise LabError("simulated nodes have no disks: leave out --sim or cluster.node_disk")
         self._execute(
             "set_up",
             seed=scenario.seed,

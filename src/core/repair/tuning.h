@@ -21,7 +21,7 @@ inline constexpr Duration kGraceAfterCleanStop = 3min;
 inline constexpr Duration kGraceOfADisk = 5min;
 inline constexpr Duration kGraceOfADiskWithMarginToSpare = 15min;
 // The pauses between a node's searches for sessions that nobody revives, after the members change.
-inline constexpr Backoff kStandInBackoff{2s, 5};
+inline constexpr Backoff kStandInBackoff{2s, 1min};
 // A drain that finds no free rack waits this long for one, because to copy a slot moves k times
 // fewer bytes than to rebuild its fragments on the other slots.
 inline constexpr Duration kWaitForSuccessor = 3min;

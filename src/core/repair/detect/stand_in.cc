@@ -56,7 +56,8 @@ void StandIn::ask_next() {
 
 void StandIn::revive(const std::string& session) {
   const ManifestRead* read = ctx_.cache.find(session);
-  if (!has_no_voter(read, ctx_.membership) || ctx_.membership.has_etcd_gone_back()) return ask_next();
+  if (!has_no_voter(read, ctx_.membership) || ctx_.membership.has_etcd_gone_back())
+    return ask_next();
   ctx_.runtime.counters.add("revival.stand_ins");
   step_ = find_log_end(ctx_.client, view_of(ctx_, *read), log_end::Observe{},
                        [this](const Result<LogEnd>&) { ask_next(); });
