@@ -67,7 +67,7 @@ plant(AnyIncarnationVotes campaign core/holder/holder.cc
   [[  if (holding->state.incarnation() != self_.incarnation() ||]] [[  if (false &&]])
 plant(AVoteOutlivesARestore RecoversASessionWithTheWritesAfterTheSnapshotAndRestartsNoProcess
   core/server/server.cc [[roles_.reset();
-  witness_.renew(runtime_.random.id<Incarnation>());]] [[roles_.reset();]])
+  renew_incarnation();]] [[roles_.reset();]])
 plant(AManifestFromASnapshotIsServed NamesTheNodesForWhichASessionWaitsAndGoesOnOnceTheyStartOrAreForgotten
   core/catalog/manifests.cc
   [[ || epoch_of(*read->manifest) != stamp.epoch]] [[]])
@@ -153,15 +153,17 @@ plant(ADeposedOwnerTakesItsBallotBack campaign core/session/log/log_end.cc
   [[if (is_deposed_by(mark))]] [[if (false)]])
 
 # R8
-plant(ARecoveryKeepsTheOwner EndsEveryHandleThatMayHaveSeenAMissingWrite core/session/recover.cc
-  [[mark.set_owner(raw(context_.runtime.random.id<HandleId>()));]] [[]])
+plant(ARecoveryKeepsTheOwner EndsEveryHandleThatMayHaveSeenAMissingWrite core/session/log/revival.cc
+  [[mark.set_owner(raw(random.id<HandleId>()));]] [[]])
 plant(ARecoveryMissesALateSuccessor
   FencesAnOwnerThatWentOnInASuccessorWhichWasReservedAfterTheRecoveryBegan core/session/recover.cc
   [[          view_ = *std::move(now);]] [[]])
 plant(ARecoveryTakesAReservedSuccessorForANewOne
   FencesAnOwnerInTheLastSuccessorThatAManifestHasRoomFor core/paxos/testimony.cc
-  [[if (next != 0 && continues(all[next].highest, mark)) return {Kind::kFollow, next, true};]]
-  [[if (all.size() > 1) return {Kind::kFollow, all.size() - 1, true};]])
+  [[better.
+  if (next != 0 && continues(all[next].highest, mark)) return {Kind::kFollow, next, true};]]
+  [[better.
+  if (all.size() > 1) return {Kind::kFollow, all.size() - 1, true};]])
 plant(ARecoveryLeavesTheOwnerInTheSuccessor
   TheSuccessorIsKeptAndItsOwnerFencedIfNothingWasWrittenBetweenThem core/session/recover.cc
   [[was_recovered ? take_over]] [[false ? take_over]])
@@ -188,7 +190,7 @@ plant(ASlotVotesAfterItHasTestified CannotCompleteAMajorityAfterTheyHaveTestifie
 plant(ADeletionWithoutAMarkFencesNobody FencesAnOwnerInASuccessorThatEtcdHasOnlyReserved
   core/session/delete.cc [[return end_votes();]] [[return erase();]])
 plant(ARecoveryDoesNotWaitForSilentSlots DecidesARecovery core/paxos/testimony.cc
-  [[if (open.silent.any()) return {Kind::kAwait, 0};]] [[]])
+  [[if ((open.silent | open.unchecked).any()) return {Kind::kAwait, 0};]] [[]])
 plant(AForgottenNodeKeepsItsVotes JoinAgainButNeverVoteInTheirOldSlots core/catalog/membership.cc
   [[if (renew_) own_]] [[if (false) own_]])
 plant(ANodeVotesBeforeItKnowsThatItWasNotForgotten AreNotVouchedForByMembersThatHaveOnlyHailedThem
@@ -329,7 +331,7 @@ plant(AStewardRepairsOnlyUpToThePromise campaign core/repair/scan/extent_state.c
 plant(AStewardLeavesARestartedSlotAlone campaign core/repair/plan/slot_assignment.cc
   [[const bool must = !votes || ]] [[const bool must = holder.is_silent() || ]])
 plant(AnEmptyExtentLeavesAFlappingNode StewardsThatDisagreeAboutWhoIsFlappingDoNotUndoEachOthersRollsForEver
-  core/repair/plan/slot_assignment.cc [[length_of(state.mark) > 0 && ]] [[]])
+  core/repair/plan/slot_assignment.cc [[should = length_of(state.mark) > 0 &&]] [[should =]])
 plant(ATrimDoesNotVerify ATrimDoesNotCountOnACorruptFragment core/repair/rebuild/trim.cc [[{.verify = true}]] [[{}]])
 plant(AnExpiryGoesByTheOwner ASessionThatIsWonBackIsInUseEvenIfTheStewardMissedTheResumeInBetween
   core/repair/steward/session_repair_state.cc [[other.ballot() == mark.ballot()]] [[other.owner() == mark.owner()]])
@@ -475,4 +477,4 @@ plant(AnOldDiskTestifies ThatAreOldProveNothing core/disk/commits.cc
 plant(AForgottenNodeRegistersBeforeItsDiskIsErased AreErasedBeforeAForgottenNodeRegisters core/server/server.cc
   [[disk_store_->flush();]] [[]])
 plant(ARevivalLeavesAnUnsealedSuccessorOut KeepsTheWritesInASuccessorThatWasNotSealed core/session/log/revival.cc
-  [[ruling.kind == Kind::kFollow]] [[false]])
+  [[else if (ruling.kind == Kind::kFollow)]] [[else if (false)]])
