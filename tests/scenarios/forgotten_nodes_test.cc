@@ -239,6 +239,25 @@ TEST_F(ForgottenNodes, IncludeOneWhoseNameANewMachineHasTaken) {
               testing::AnyOf(wire::Reply::WRONG_INCARNATION, wire::Reply::NO_SLOT));
 }
 
+// L500. A bulk block can lose two racks at once, so repair must act between these three.
+TEST(NodesThatWaitForEtcd, AreReplacedAsIfTheyWereDown) {
+  Scenario s({.racks = 22});
+  ASSERT_TRUE(s.create("a").append(std::string(2048, 'x')).ok());
+  s.wait(10s);
+  const std::vector<Node*> nodes = s.holders();
+  std::vector<Host*> etcd;
+  for (int member = 0; member < s.etcd().size(); ++member) etcd.push_back(&s.etcd().host(member));
+  std::vector<GatePtr> cuts;
+  for (int slot = 0; slot < 3; ++slot) {
+    cuts.push_back(s.network().cut({&nodes[slot]->host()}, etcd));
+    nodes[slot]->crash();
+    nodes[slot]->start();
+    s.wait(3min);
+    EXPECT_FALSE(names(s.manifest(kName)->extents(0).slots(slot), nodes[slot]->id())) << slot;
+  }
+  EXPECT_EQ((*s.resume("b")).read(0).outcome(), "ok");
+}
+
 TEST(NodesThatWaitForEtcd, HoldUpARollingRestart) {
   Scenario s({.racks = 28});
   ScriptedSession a = s.create("a");

@@ -339,6 +339,7 @@ void Holder::tell_of_rivals(wire::Priority priority, Reply& reply) {
 Answer Holder::list(const wire::List& request) {
   const HoldingKey key = key_of(request.slot());
   if (!store_.find(key)) return plain(Reply::NO_SLOT);
+  if (!may_vote_()) return not_admitted();  // Repair must not count fragments that nobody can read.
   if (request.stamp() != 0) store_.set_stamp(key, request.stamp());
   // A recovery may have made superseded fragments live again. The sender is about to count on them.
   if (request.recoveries() > vote_of(request.slot()).recoveries()) {

@@ -40,7 +40,8 @@ void Health::on_member(const KnownMember& member) {
     outages_.try_emplace(member.id(),
                          Outage{.since = now(), .registered_at = member.rumour.registered_at()});
   }
-  if (member.up && !member.replaced && (member.rumour.handicap() & kHandicapShutIn) != 0) {
+  const uint32_t handicap = member.rumour.handicap();
+  if (member.up && !member.replaced && (handicap & (kHandicapShutIn | kHandicapNotReady)) != 0) {
     shut_in_since_.try_emplace(member.id(), now());
   } else {
     shut_in_since_.erase(member.id());

@@ -38,7 +38,8 @@ class Health {
   std::set<std::string> flapping_racks() const;  // The first few racks that have such a node.
   // Whether it says that it cannot reach etcd, or some members that are up.
   bool is_handicapped(NodeId node) const;
-  // Whether it says that the other members cannot call it.
+  // Whether it says that the other members cannot call it, or that it has yet to register, without
+  // which it may serve none of them (R8).
   bool is_shut_in(NodeId node) const { return shut_in_since_.contains(node); }
   // Whether it says that the other node is up, but does not answer it.
   bool misses(NodeId node, NodeId other) const;
