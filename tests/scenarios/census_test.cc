@@ -147,6 +147,30 @@ TEST_F(Census, ListsASessionWhoseRecoveriesItCannotFollow) {
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0"));
 }
 
+// Only an empty extent is left of what came after them, and it notes the length.
+TEST_F(Census, ListsASessionThatWasTruncatedBetweenSuchRecoveries) {
+  ASSERT_TRUE(a.append("a1").ok());
+  recover_after_a_loss_of_all_votes();
+  ASSERT_TRUE((*s.resume("c")).truncate(1).ok());
+  recover_after_a_loss_of_all_votes();
+  const Future<ScriptedSession> dropper = s.resume("b");
+  s.wait(1min);
+  EXPECT_THAT(restore_etcd(s, backup).cut_short, ElementsAre(kName));
+}
+
+TEST_F(Census, ListsASessionThatGotAnotherTimeToLiveAfterSuchRecoveries) {
+  for (int i = 0; i < 2; ++i) recover_after_a_loss_of_all_votes();
+  ASSERT_TRUE((*s.resume("b")).set_ttl(24h).ok());
+  s.wait(1min);
+  EXPECT_THAT(restore_etcd(s, backup).cut_short, ElementsAre(kName));
+}
+
+TEST_F(Census, ListsNoSessionThatWasIdleSinceSuchRecoveries) {
+  for (int i = 0; i < 2; ++i) recover_after_a_loss_of_all_votes();
+  s.wait(1min);
+  EXPECT_THAT(blocks_after_a_restore(), ElementsAre("a0"));
+}
+
 // Block 0 was overwritten in that extent, and its first version has been freed.
 TEST_F(Census, EndsASessionBeforeAnExtentThatWasLostAndNotDropped) {
   ASSERT_TRUE(a.append("a1").ok());

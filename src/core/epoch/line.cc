@@ -107,35 +107,47 @@ bool is_unbroken(Links links) {
          (before.trace.position + 1 == last.position && is_surely_closed(before));
 }
 
-// Whether some extent was written later than these, and could not be joined to them.
-bool has_stray_writes(const wire::Manifest& snapshot, const Traces& traces, Links links) {
-  uint32_t recoveries = snapshot.recoveries();
-  std::set<ExtentId> joined;
-  for (const wire::Extent& extent : snapshot.extents()) joined.insert(ExtentId{extent.id()});
-  for (const Link& link : links) {
-    joined.insert(link.trace.id);
-    if (!is_empty(link.trace)) recoveries = link.trace.recoveries;
-  }
-  return std::ranges::any_of(traces, [&](const auto& entry) {
-    const Trace& trace = entry.second;
-    return !joined.contains(trace.id) && (!is_empty(trace) || trace.has_records()) &&
-           std::pair(trace.recoveries, trace.position) >=
-               std::pair(recoveries, links.back().trace.position);
-  });
+void keep_the_later(wire::TimeToLive& latest, const Trace& trace) {
+  const auto consider = [&](const wire::TimeToLive& ttl) {
+    if (ttl.serial() > latest.serial()) latest = ttl;
+  };
+  consider(trace.highest_vote.ttl());
+  if (trace.lineage) consider(trace.lineage->ttl());
+  if (trace.opening) consider(trace.opening->ttl());
 }
 
 // An owner may have changed it in an extent that has gone, or without writing anything (R12).
 wire::TimeToLive latest_ttl(Links links) {
   wire::TimeToLive latest;
-  const auto consider = [&](const wire::TimeToLive& ttl) {
-    if (ttl.serial() > latest.serial()) latest = ttl;
-  };
-  for (const Link& link : links) {
-    consider(link.trace.highest_vote.ttl());
-    if (link.trace.lineage) consider(link.trace.lineage->ttl());
-    if (link.trace.opening) consider(link.trace.opening->ttl());
-  }
+  for (const Link& link : links) keep_the_later(latest, link.trace);
   return latest;
+}
+
+// Whether some extent was written later than these, and could not be joined to them. All that is
+// left of a write may be the length or the time to live that an empty extent notes.
+bool has_stray_writes(const wire::Manifest& snapshot, const Traces& traces, const Line& line) {
+  uint32_t recoveries = snapshot.recoveries();
+  uint32_t blocks = open_extent(snapshot).mark().blocks();
+  std::set<ExtentId> joined;
+  for (const wire::Extent& extent : snapshot.extents()) joined.insert(ExtentId{extent.id()});
+  for (const auto& [trace, extent] : line.links) {
+    joined.insert(trace.id);
+    if (trace.opening) blocks = trace.opening->blocks();
+    if (is_empty(trace)) continue;
+    recoveries = trace.recoveries;
+    blocks = trace.mark().blocks();
+  }
+  return std::ranges::any_of(traces, [&](const auto& entry) {
+    const Trace& trace = entry.second;
+    wire::TimeToLive ttl;
+    keep_the_later(ttl, trace);
+    const bool shows_a_write = !is_empty(trace) || trace.has_records() ||
+                               (trace.opening && trace.opening->blocks() != blocks) ||
+                               ttl.serial() > std::max(line.ttl.serial(), snapshot.ttl_serial());
+    return !joined.contains(trace.id) && shows_a_write &&
+           std::pair(trace.recoveries, trace.position) >=
+               std::pair(recoveries, line.links.back().trace.position);
+  });
 }
 
 }  // namespace
@@ -147,8 +159,7 @@ Line find_line(const wire::Manifest& snapshot, const Traces& traces) {
   line.gone = positions_gone(line.links);
   const Link& last = line.links.back();
   const bool has_rolled = last.trace.mark().closed() && !last.trace.mark().deletion();
-  line.is_cut_short =
-      has_rolled || !is_certain(last) || has_stray_writes(snapshot, traces, line.links);
+  line.is_cut_short = has_rolled || !is_certain(last) || has_stray_writes(snapshot, traces, line);
   return line;
 }
 
