@@ -73,6 +73,24 @@ TEST_F(CompactedBlock, IsNotCalledLostWithoutItsHeadersEither) {
   expect_it_to_come_back(true);
 }
 
+// `info` and `list` answer as `find` does, from what the handle knows.
+TEST_F(CompactedBlock, IsNotCalledLostByAHandleWhoseMarkIsOlderThanTheMove) {
+  GatePtr announcement =
+      s.hold(marks_that([](const wire::Mark& mark) { return mark.compacting().end() > 0; }));
+  fill_the_extent();
+  ASSERT_TRUE(s.until_held(announcement));
+  GatePtr listings = s.hold(requests(Request::kList) & from(s.client("slow").host()));
+  const Future<ScriptedSession> opened = s.open("slow");
+  s.wait(10ms);
+  ASSERT_FALSE(opened.is_ready());
+  announcement.reset();
+  ASSERT_TRUE(s.until_held(copy));
+  lose_it(true);
+  listings.reset();
+  EXPECT_EQ(name_of((*opened).handle().find("name").error().code), "lost_for_now");
+  expect_it_to_come_back(true);
+}
+
 TEST_F(CompactedBlock, IsNotCalledLostWhileANewHandleMovesItBeforeItsFirstWrite) {
   until_it_is_read();
   owner.client().crash();
@@ -168,6 +186,33 @@ TEST(RebuildOnSpares, KeepsABlockWithoutOtherHeadersFromBeingCalledLost) {
   s.wait(1s);
   EXPECT_EQ(during.outcome(), "ok");
   EXPECT_EQ(read_block(s), "ok");
+}
+
+// The spare slots say that they have nothing, and then copy the block from holders that lose it
+// before they answer.
+TEST(RebuildOnSpares, ThatBeginsInTheMiddleOfAListingIsNotOverlooked) {
+  for (const Duration delay : {50ms, 150ms, 500ms, 2000ms}) {
+    SCOPED_TRACE(delay / 1ms);
+    Scenario s({.racks = 9});
+    ScriptedSession owner = s.create("owner");
+    ASSERT_TRUE(owner.append(std::string(2048, 'x')).ok());
+    s.wait(10s);
+    const Match listings = requests(Request::kList) & from(s.client("reader").host());
+    GatePtr to_holders = s.hold(listings & to(s.slots(0, 5)));
+    const Future<ScriptedSession> opened = s.open("reader");
+    s.wait(delay);
+    GatePtr to_spares = s.hold(listings & to(s.slots(5, 4)));
+    start_rebuild(s, owner, *s.holders()[5], 5, {0, 1, 2}, {6, 7});
+    s.wait(20ms);
+    const GatePtr no_repair = s.hold(requests(Request::kRestore) | requests(Request::kAdopt));
+    for (int slot = 0; slot < 5; ++slot)
+      drop_first_record(s, s.manifest(kName)->extents(0), slot, /*with_header=*/true);
+    to_holders.reset();
+    s.wait(5s);
+    to_spares.reset();
+    EXPECT_FALSE((*opened).handle().find("name").is(ErrorCode::kLost));
+    EXPECT_EQ(read_block(s), "ok");
+  }
 }
 
 // A block has exactly k fragments, on slots 2 to 9. The test gives out the steward's tasks.

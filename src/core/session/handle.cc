@@ -64,7 +64,12 @@ Pending Handle::start(const wire::SessionView& view, log_end::Action action, Hea
                         });
       });
     }
-    done(status);
+    if (!log_.has_unconfirmed_gaps()) return done(status);
+    // If this fails, the hidden blocks are only lost for now.
+    confirming_gaps_ = confirm([this, done](const Status&) {
+      const Pending finished = std::move(confirming_gaps_);
+      done(Ok{});
+    });
   };
   return catch_up(context_, log_, lister_, view, action, headers, std::move(on_caught_up));
 }
@@ -112,6 +117,12 @@ void Handle::on_listing_ended(const Status& outcome) {
 }
 
 Pending Handle::confirm(Callback<Ok> done) {
+  if (log_.has_unconfirmed_gaps()) {
+    done = [this, gap = log_.proven_gap(), done = std::move(done)](const Status& status) {
+      if (status) log_.confirm_gaps(gap);
+      done(status);
+    };
+  }
   if (writer_) return writer_->owner().confirm(std::move(done));
   if (observer_) return observer_->join(std::move(done));
   // A salvaged handle never advances.
@@ -227,7 +238,11 @@ Result<uint32_t> Handle::find(const std::string& name) {
 }
 
 void Handle::seek_missing_headers() {
-  if (!closed_) reader_.seek_missing_headers();
+  if (closed_) return;
+  reader_.seek_missing_headers();
+  if (confirming_gaps_ || !log_.has_unconfirmed_gaps()) return;
+  confirming_gaps_ =
+      confirm([this](const Status&) { const Pending finished = std::move(confirming_gaps_); });
 }
 
 StreamId Handle::open_stream(Blocks which, StreamOptions options,
@@ -300,6 +315,7 @@ void Handle::close() {
   const Error closed{ErrorCode::kUnavailable, "the handle was closed"};
   while (!calls_.empty()) finish(calls_.begin()->second.fail, closed);
   std::exchange(streams_, {}).clear();
+  confirming_gaps_ = nullptr;
   observer_.reset();
   listing_.reset();
   listing_watch_ = nullptr;

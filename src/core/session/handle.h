@@ -101,6 +101,7 @@ class Handle {
   std::optional<Status> listing_outcome_ = Ok{};
   std::optional<Coalescer<Ok>> listing_;
   Pending listing_watch_;
+  Pending confirming_gaps_;  // For the calls that answer from the log alone.
   std::map<StreamId, std::unique_ptr<Stream>> streams_;
   std::map<StreamId, uint64_t> awaiting_;  // The latest call on each stream.
   std::map<uint64_t, Call> calls_;

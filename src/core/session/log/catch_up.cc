@@ -38,6 +38,12 @@ class FillGaps : public Operation {
     return std::ranges::all_of(*scope_, [&](ExtentId id) { return log_.unseen(id).empty(); });
   }
 
+  // A copy may pass from a holder that has yet to answer to one that already has. So all are asked
+  // again after the last has given its first answer (R11).
+  bool has_proof(Time since) {
+    return lister_.has_heard_all(std::max(since, lister_.last_newcomer_at()));
+  }
+
   // Every holder has answered without the missing headers. There is then nothing to wait for,
   // provided that they are still the holders.
   void check_holders() {
@@ -47,10 +53,9 @@ class FillGaps : public Operation {
       if (!view) return;
       log_.update_holders(*view);
       if (std::exchange(holders_revision_, view->revision()) == view->revision() &&
-          (log_.is_frozen() || !may_explain_a_gap(view->manifest())) &&
-          lister_.has_heard_all(asked_since)) {
+          (log_.is_frozen() || !may_explain_a_gap(view->manifest())) && has_proof(asked_since)) {
         context_.runtime.counters.add("table.gaps_confirmed");
-        log_.note_gaps_final();
+        log_.note_gaps_proven();
         end(GapsFilled{.complete = is_complete()});
       }
     };
@@ -89,12 +94,14 @@ class FillGaps : public Operation {
           const bool has_new_holders = has_changed_a_gap(view.manifest());
           last_manifest_ = view.manifest();
           const Time asked_since = std::exchange(last_manifest_at_, now());
-          const bool proves_nothing = refreshed->freshness == Freshness::kMaybeStale;
+          const bool proves_nothing =
+              refreshed->freshness == Freshness::kMaybeStale ||
+              (lister_.has_heard_all(asked_since) && !has_proof(asked_since));
           if (last_lookup && (proves_nothing || has_new_holders || awaits_live_holder(view))) {
             waited_ = kSilenceBeforeLost / 2;
           } else if (last_lookup) {
             context_.runtime.counters.add("table.gaps_left");
-            if (lister_.has_heard_all(asked_since)) log_.note_gaps_final();
+            if (has_proof(asked_since)) log_.note_gaps_proven();
             end(GapsFilled{.complete = is_complete()});
           }
         });

@@ -134,6 +134,8 @@ void HeaderLister::ask_for_outline(ExtentId extent, const Source& source, uint32
     holder.note_if_unanswered(reply);
     if (holder.has_failed) return;
     wire::Listing& listing = *reply.mutable_listing();
+    if (std::exchange(holder.incarnation, listing.incarnation()) != listing.incarnation())
+      last_newcomer_at_ = now();
     if (listing.next() > from) ask_for_outline(extent, source, listing.next(), priority);
     holder.offered = holder.offered.below(from);
     holder.offered.add(numbers_in(listing.outline().headers()));

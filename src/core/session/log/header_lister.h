@@ -43,6 +43,8 @@ class HeaderLister {
   std::vector<Source> awaited(Time since);
   // Whether none is awaited, and none has answered with an error.
   bool has_heard_all(Time since);
+  // When an outline last came from a holder that had not answered before, or had lost its memory.
+  Time last_newcomer_at() const { return last_newcomer_at_; }
   bool has_asked_about(ExtentId extent) const { return extents_.contains(extent); }
 
   // Calls `on_listing` after each listing that the log has learned, until the Pending is destroyed.
@@ -60,6 +62,7 @@ class HeaderLister {
     RangeSet offered;  // Its outline, less the numbers that it has been asked for since.
     std::list<Pending> pages;
     bool has_failed = false;  // Its last outline, or a page since.
+    std::optional<uint64_t> incarnation;
   };
   struct ExtentState {
     std::map<Source, Holder> holders;
@@ -93,6 +96,7 @@ class HeaderLister {
   uint32_t recoveries_ = 0;  // Of the manifest for which outlines were last asked for.
   // When a page last brought news. While pages keep doing so, the others are only queued.
   Time last_progress_{};
+  Time last_newcomer_at_{};
   std::optional<std::vector<Answer>> held_back_;
   Subscribers<> watchers_;
 };

@@ -75,7 +75,8 @@ class ListTheRest : public Operation {
       if (!filled) return finish(done_, filled.error());
       if (filled->newer_view) return forget_dropped(*std::move(filled->newer_view));
       if (filled->complete && log_.last_gap()) return take_step();
-      finish(done_, Ok{});
+      if (!log_.has_unconfirmed_gaps()) return finish(done_, Ok{});
+      step_ = confirm_([this](const Status&) { finish(done_, Ok{}); });
     };
     step_ = fill_gaps(context_, log_, lister_, next_scope(), std::nullopt, std::move(on_filled));
   }

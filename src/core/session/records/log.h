@@ -87,7 +87,11 @@ class Log {
   // The block's version, unless a gap could have overwritten or demoted it.
   const Version* certain_version(uint32_t index) const;
   // Every node that has ever held a missing header has answered without it (R11).
-  void note_gaps_final() { final_gap_ = last_gap(); }
+  void note_gaps_proven() { proven_gap_ = last_gap(); }
+  // Only a mark that was sought after that proof shows whether the owner has made a copy.
+  bool has_unconfirmed_gaps() const { return proven_gap_ > final_gap_; }
+  std::optional<LogPlace> proven_gap() const { return proven_gap_; }
+  void confirm_gaps(std::optional<LogPlace> up_to) { final_gap_ = std::max(final_gap_, up_to); }
   bool are_gaps_final() const { return last_gap() <= final_gap_; }
   // For blocks without a certain version. They are kLost only if no record of them is left at all,
   // because a handle that has seen the missing headers may know that one which is left still
@@ -140,6 +144,7 @@ class Log {
   wire::Mark mark_;
   Table table_;
   std::optional<Shown> shown_;
+  std::optional<LogPlace> proven_gap_;
   std::optional<LogPlace> final_gap_;
   std::map<ExtentId, Seen> seen_;
 };
