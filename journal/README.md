@@ -181,6 +181,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [L191](bug-L191-wrong-erasures.md): a wrong call of the saver erased other threads.
 - [L210](bug-L210-hidden-writes-of-a-run.md): leftover writes hid a LangGraph run's write to a `DeltaChannel`.
 - [L461](bug-L461-forgotten-nodes-admit-each-other.md): forgotten nodes that remember only each other vote again without etcd. Now only etcd admits a node.
+- [L500](bug-L500-waiting-node-counts-as-a-holder.md): repair counted on a restarted node that could not reach etcd.
 - [L400](bug-L400-restore-repeats-a-forget.md): a restore of etcd made forgotten nodes that had returned erase their fragments again.
 - [L401](bug-L401-ttl-in-an-empty-extent.md): a restore of etcd lost a time to live that was set in an extent without records.
 - [L440](bug-L440-roll-on-full-nodes.md): a restore of etcd loses the writes after a roll on full nodes.
@@ -264,6 +265,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [W225](bug-W225-lead-by-the-shuffle.md): a command could go to the cluster with fewer seeds.
 - [W168](bug-W168-writes-left-by-a-repeated-erasure.md): a repeated `delete_for_runs` left writes on the erased checkpoints.
 - [W169](bug-W169-new-thread-of-the-same-length.md): a run on a deleted thread wrote into the new thread of that name.
+- [W501](bug-W501-unlisted-truncation.md): a restore undid a truncation, and did not list the session.
 - [W440](bug-W440-slots-that-moved-since-the-snapshot.md): after a restore of etcd, *lost* overlooks slots that moved since the snapshot.
 
 ### Security
@@ -343,6 +345,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H195](bug-H195-bare-oserror.md): without a free descriptor, a Python call raised a bare `OSError`.
 - [H186](bug-H186-one-live-seed.md): a new client misses the only live seed of a long list.
 - [H307, H308, H309, T301](bug-H307-others-etcd-and-tls.md): other people's etcd, authorities, hosts and editors.
+- [H503](bug-H503-restore-of-tiny-sessions.md): a cluster that is full of tiny sessions cannot finish a restore.
 - [H420, H421](bug-H420-holds-under-a-quota.md): a reader's hold kept its tenant full, and a drain from ending.
 - [H240](bug-H240-no-verdict-on-a-damaged-block.md): a read of a damaged block can time out in place of a verdict.
 - [H159](bug-H159-own-eviction.md): a promotion rolled without end while it awaited its own session's eviction.

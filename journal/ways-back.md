@@ -42,9 +42,15 @@ its ticket and the offer refuses that offer, since it may have testified meanwhi
 
 ## What the model does not cover
 
-The proof for a hidden block is a listing, which has no count of rebuilds. A rebuild could begin after its node's last answer, and still read from holders that then all lose their memory
-before they give their own. With k spare slots, the block would be back. `info` and `list` go by a mark from before their listing, which leaves an owner's move the same opening. I have
-reasoned both and reproduced neither.
+The proof for a hidden block is a listing. Two races in it were first only reasoned, and an independent tester then reproduced both in the simulator (W502).
+
+| The race | The cure | Its test |
+|---|---|---|
+| A rebuild begins after its node's last answer, and reads from holders that all lose the record before they give their own. With k spare slots, the block is back | All are asked again after the last first answer. A node with a new incarnation starts that anew | `RebuildOnSpares.ThatBegins*` |
+| `info`, `list` and `find` went by a mark from before their listing, and so missed an owner's move | A listing counts only once a mark has been confirmed after it. A handle that opens with a gap does that at once | `CompactedBlock.*OlderThanTheMove` |
+
+Each costs one round trip, and only where headers are missing (reasoned). A listing still has no count of rebuilds. So it would miss a node that gets the only copy, hands it on,
+and loses it again between two of its answers that are alike. That takes a damaged header, or a slot that is both adopted and wiped in that time, on top of the loss of all other holders.
 
 ## A stream and a block that was replaced
 

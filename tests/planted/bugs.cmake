@@ -256,6 +256,8 @@ plant(ANodeWithoutASlotReadsUnannounced IsNotCalledLostWhileANodeWithoutASlotOff
   core/repair/rebuild/rebuilder.cc [[if (only_reads) return announce(job);]] [[]])
 plant(ARebuildHidesItsHeader KeepsABlockWithoutOtherHeadersFromBeingCalledLost core/repair/rebuild/rebuilder.cc
   [[const bool has_header =]] [[const bool has_header = true ||]])
+plant(OneListingIsProof ThatBeginsInTheMiddleOfAListingIsNotOverlooked core/session/log/catch_up.cc
+  [[std::max(since, lister_.last_newcomer_at())]] [[since]])
 plant(AnOfferNeedsNoTicket StaysLostIfThoseWhoKnewOfTheOffersHaveRestarted
   core/repair/rebuild/rebuilder.cc [[!announced_.admits(job.restore)]] [[false]])
 plant(ACompactionIsOverlooked IsNotCalledLostWhileItsOwnerMayWriteItAnew
