@@ -55,7 +55,9 @@ class RivalSteward : public RepairTest {
     for (Node& node : cluster().nodes()) {
       if (&node != &first || !reaches_etcd) delayed.push_back(&node.host());
     }
-    GatePtr slow_etcd = hold(from(delayed) & [](const Packet& sent) { return !sent.request; });
+    GatePtr slow_etcd = hold(from(delayed) & [this](const Packet& sent) {
+      return !sent.request && !from(reach_etcd_again)(sent);
+    });
     verifying.reset();
     run_for(500ms);
     meanwhile();
@@ -68,6 +70,7 @@ class RivalSteward : public RepairTest {
       bool reaches_etcd, const std::function<void()>& meanwhile = [] {}) {
     GatePtr slow_etcd = delay_a_rivals_swap(reaches_etcd, meanwhile);
     ASSERT_EQ(*truncation(*owner, 4), "protected");
+    EXPECT_TRUE(reaches_etcd || moves() > 0) << "the swap is still on its way";
 
     GatePtr no_repair = hold(requests(Request::kRestore));
     slow_etcd.reset();
@@ -93,6 +96,13 @@ class RivalSteward : public RepairTest {
     return gate;
   }
 
+  void restart_the_spare_nodes() {
+    for (size_t slot = kFirstSpareSlot; slot < old.size(); ++slot) {
+      old[slot]->crash();
+      old[slot]->start();
+    }
+  }
+
   int racks_of_the_window() {
     const std::vector<int> racks = racks_of(cluster(), *owner);
     return std::min(racks.at(2), racks.at(3));
@@ -100,6 +110,7 @@ class RivalSteward : public RepairTest {
 
   std::optional<ScriptedSession> owner;
   std::vector<Node*> old;
+  std::vector<Host*> reach_etcd_again;
   bool has_sent_a_notice = false;
 };
 
@@ -109,11 +120,19 @@ TEST_F(RivalSteward, CallsNoWindowProtectedOnHoldersThatAreLeaving) {
 
 TEST_F(RivalSteward, NorIfTheyRestartMeanwhile) {
   truncate_beside_a_late_swap(/*reaches_etcd=*/false, [&] {
-    for (size_t slot = kFirstSpareSlot; slot < old.size(); ++slot) {
-      old[slot]->crash();
-      old[slot]->start();
-    }
+    reach_etcd_again = hosts_of(old, kFirstSpareSlot);
+    restart_the_spare_nodes();
   });
+}
+
+// Nobody can read their fragments (L500).
+TEST_F(RivalSteward, NorOnHoldersThatWaitForEtcd) {
+  GatePtr slow_etcd =
+      delay_a_rivals_swap(/*reaches_etcd=*/false, [&] { restart_the_spare_nodes(); });
+  EXPECT_EQ(*truncation(*owner, 4), "unprotected");
+  slow_etcd.reset();
+  EXPECT_TRUE(protection(*owner).ok());
+  EXPECT_TRUE(within(1min, [&] { return moves() == 0 && racks_of_the_window() == 12; }));
 }
 
 // In the tests above, the voters tell the steward of the moves before it adds any parity.
