@@ -40,7 +40,7 @@ inline constexpr Duration kTurnTime = 1ms;
 // A smaller job is done in less time than it takes to wake another thread for it.
 inline constexpr size_t kMinSharedJobBytes = 32 * kKiB;
 // What a worker reads from one socket before it reports to the loop, and turns to the next.
-inline constexpr size_t kStepBytes = 500 * kKiB;
+inline constexpr size_t kStepBytes = 1000 * kKiB;
 // The load that decides the number of threads is measured over this period. It is longer than the
 // work on one usual block, so that a single call starts no thread.
 inline constexpr Duration kLoadPeriod = 4ms;

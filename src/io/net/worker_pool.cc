@@ -84,8 +84,7 @@ struct WorkerPool::Watch final : Task, Executor {
   Pending run(size_t bytes, std::function<void()> body, std::function<void()> done) override {
     Lock lock(pool.mutex_);
     check(job == nullptr, "a watch has one job at a time");
-    if (!is_running && bytes < kMinSharedJobBytes) {
-      if (queued.is_linked()) pool.queued_.erase(pool.queued_.iterator_to(*this));
+    if (!is_running && !queued.is_linked() && bytes < kMinSharedJobBytes) {
       is_running = true;
       without(lock, body);
       is_running = false;
