@@ -6,7 +6,6 @@
 #endif
 
 #include "base/check.h"
-#include "io/crypto/avx2_gcm.h"
 #include "io/crypto/openssl.h"
 
 namespace shardkeep {
@@ -125,13 +124,12 @@ class VaesGcm128 final : public Aead {
 
 // OpenSSL 3.0 does not use VAES. A host in FIPS mode allows no other library.
 std::unique_ptr<Aead> make_aead(const EVP_CIPHER* cipher, ByteView key, Aead::Direction direction) {
-  if (EVP_CIPHER_get_nid(cipher) == NID_aes_128_gcm &&
-      EVP_default_properties_is_fips_enabled(nullptr) == 0) {
 #ifdef SHARDKEEP_HAS_IPSEC_MB
-    if (has_vaes()) return std::make_unique<VaesGcm128>(key, direction);
-#endif
-    if (auto faster = make_avx2_gcm(key.first<16>(), direction)) return faster;
+  if (EVP_CIPHER_get_nid(cipher) == NID_aes_128_gcm && has_vaes() &&
+      EVP_default_properties_is_fips_enabled(nullptr) == 0) {
+    return std::make_unique<VaesGcm128>(key, direction);
   }
+#endif
   return std::make_unique<OpenSslAead>(cipher, key, direction);
 }
 

@@ -1,8 +1,8 @@
-// Holds the faster ciphers to OpenSSL's AES-128-GCM.
+// Holds the cipher that this processor uses to OpenSSL's AES-128-GCM.
 #include <gtest/gtest.h>
 
 #include "base/runtime.h"
-#include "io/crypto/avx2_gcm.h"
+#include "io/crypto/aead.h"
 #include "io/crypto/openssl.h"
 
 namespace shardkeep {
@@ -11,18 +11,10 @@ namespace {
 using Key = std::array<std::byte, 16>;
 using Tag = std::array<std::byte, Aead::kTagBytes>;
 using Text = std::vector<std::byte>;
-using Maker = std::unique_ptr<Aead> (*)(std::span<const std::byte, 16>, Aead::Direction);
 
-std::unique_ptr<Aead> make_fastest(std::span<const std::byte, 16> key, Aead::Direction direction) {
-  return make_aead(EVP_aes_128_gcm(), key, direction);
-}
-
-class Gcm : public testing::TestWithParam<Maker> {
+class Gcm : public testing::Test {
  protected:
-  void SetUp() override {
-    change_key();
-    if (!sealer) GTEST_SKIP() << "this processor lacks VAES";
-  }
+  Gcm() { change_key(); }
 
   void scramble(ByteSpan bytes) {
     for (std::byte& byte : bytes) byte = static_cast<std::byte>(random.next());
@@ -30,8 +22,8 @@ class Gcm : public testing::TestWithParam<Maker> {
 
   void change_key() {
     scramble(key);
-    sealer = GetParam()(key, Aead::Direction::kSeal);
-    opener = GetParam()(key, Aead::Direction::kOpen);
+    sealer = make_aead(EVP_aes_128_gcm(), key, Aead::Direction::kSeal);
+    opener = make_aead(EVP_aes_128_gcm(), key, Aead::Direction::kOpen);
   }
 
   void draw_message(size_t size, size_t associated_size) {
@@ -79,19 +71,19 @@ class Gcm : public testing::TestWithParam<Maker> {
   std::unique_ptr<Aead> sealer, opener;
 };
 
-TEST_P(Gcm, AgreesWithOpenSslOnEveryShortLength) {
+TEST_F(Gcm, AgreesWithOpenSslOnEveryShortLength) {
   for (size_t size = 0; size < 2100 && !HasFailure(); ++size) {
     change_key();
     for (int message = 0; message < 3; ++message) expect_agreement(size);
   }
 }
 
-TEST_P(Gcm, AgreesWithOpenSslOnLongMessages) {
+TEST_F(Gcm, AgreesWithOpenSslOnLongMessages) {
   for (int i = 0; i < 200 && !HasFailure(); ++i) expect_agreement(random.below(20 * kKiB));
   expect_agreement(kMiB + kKiB);  // The counter carries into its third byte.
 }
 
-TEST_P(Gcm, RejectsAMessageWithAnyByteChanged) {
+TEST_F(Gcm, RejectsAMessageWithAnyByteChanged) {
   draw_message(700, 5);
   for (const ByteSpan part :
        {ByteSpan(nonce), ByteSpan(associated), ByteSpan(sealed), ByteSpan(tag)}) {
@@ -106,9 +98,6 @@ TEST_P(Gcm, RejectsAMessageWithAnyByteChanged) {
   run(*opener, sealed);
   EXPECT_TRUE(opener->finish(tag));
 }
-
-INSTANTIATE_TEST_SUITE_P(Ciphers, Gcm, testing::Values(make_fastest, make_avx2_gcm),
-                         [](const auto& info) { return info.index == 0 ? "Fastest" : "Avx2"; });
 
 }  // namespace
 }  // namespace shardkeep
