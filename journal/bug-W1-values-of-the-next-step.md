@@ -7,8 +7,13 @@
 LangGraph is at the next step and changes some objects in place.
 
 **The fix.** A run's checkpoint takes the bytes of each unchanged value from its parent. A large value that has become bulk is
-copied from its record, and not serialised again either. A value that did change is serialised as in every other saver, so
-LangGraph's own race for those remains.
+copied from its record, and not serialised again either.
+
+**W504, the rest of it.** A value that did change was serialised when its turn came, as in every other saver. At a load of 200 on 22 cores, a
+save took longer than two steps, and the test below lost its join again. A storm can delay a save as much. LangGraph gives a saver no call between
+making a checkpoint and going on, so the saver wraps that step of the run's loop, and gives joins and reducers shallow copies to go on with.
+An object that a node itself changes deep inside the state is still shared, as with any saver. The test is
+`test_checkpoints_that_wait_for_a_slow_save_keep_the_values_of_their_steps`.
 
 **Tests.** `test_a_join_runs_after_an_interrupt`, `test_a_reducer_that_works_in_place_gets_each_write_once`, and the differential
 test `test_a_random_graph_behaves_as_with_langgraphs_own_saver`.

@@ -3,7 +3,7 @@
 LangGraph streams an interrupt without waiting until it is stored, and goes on saving a stream that
 was left. Whoever begins at once would read an older state, and give its answer to an older question.
 
-LangGraph shows a saver no queue, so this file alone looks at its loop. It only delays or refuses
+LangGraph shows a saver no queue, so this file finds and looks at its loop. It only delays or refuses
 runs, and the rule of _runs.py holds without it. The loop also tells what _answers.py needs: whether
 a run is an answer or a stream, and when it ends. If a later LangGraph hides it, no answer is held back.
 """
@@ -24,6 +24,7 @@ from langgraph.checkpoint.serde.types import INTERRUPT
 
 from .. import Unavailable
 from ._answers import Answer
+from ._live_values import part_from_checkpoints
 from ._runs import Run, runtime_of
 
 _PAUSE_S = 0.002
@@ -144,6 +145,7 @@ class Queues:
     def pauses(self, run: Run, *, is_blocking: bool) -> Iterator[float]:
         """Yields the seconds to sleep before a read."""
         loop, is_streaming = _entering_loop() if run.runtime else (None, False)
+        part_from_checkpoints(loop)
         if run.version is None and (loop or run.is_an_update):
             queues = self._of.copy()
             earlier = {it: queues[it] for it in queues if it.thread_id == run.thread_id}

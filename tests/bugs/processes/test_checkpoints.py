@@ -86,6 +86,31 @@ def test_a_reducer_that_works_in_place_gets_each_write_once(saver):
     assert ask_beside_a_branch(saver, InPlace).count("late") == 1
 
 
+@pytest.mark.parametrize("reducer", [operator.add, operator.iadd])
+def test_checkpoints_that_wait_for_a_slow_save_keep_the_values_of_their_steps(cluster, reducer):
+    class Log(TypedDict):
+        log: Annotated[list, reducer]
+
+    has_joined = threading.Event()
+
+    class Stalled(ShardkeepSaver):
+        def put(self, *arguments):
+            assert has_joined.wait(120)
+            return super().put(*arguments)
+
+    builder = StateGraph(Log)
+    for name in ("early", "late"):
+        builder.add_node(name, lambda _, name=name: {"log": [name]})
+    builder.add_node("join", lambda _: has_joined.set() or {"log": ["join"]})
+    builder.add_edge(START, "early").add_edge("early", "late").add_edge(["early", "late"], "join")
+    graph = builder.compile(checkpointer=Stalled(cluster.connect()))
+    graph.invoke({"log": []}, thread("t") | {"max_concurrency": 32})
+
+    (middle,) = (it for it in graph.get_state_history(thread("t")) if it.metadata["step"] == 1)
+    assert (middle.values["log"], middle.next) == (["early"], ("late",))
+    assert graph.invoke(None, middle.config)["log"] == ["early", "late", "join"]
+
+
 # ---- skip_lost_history hands a subgraph an older checkpoint, or none ---------------------------
 
 
