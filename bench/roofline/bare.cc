@@ -214,9 +214,9 @@ void serve_bare(size_t arena_bytes) {
   std::cin.ignore(std::numeric_limits<std::streamsize>::max());
 }
 
-void pull_bare(BareServer server, ByteSpan into, int decoded) {
+void pull_bare(BareServer server, ByteSpan into, int decoded, int times) {
   madvise(into.data(), into.size(), MADV_HUGEPAGE);
-  share_out(server, into.size() / kUsualBlockBytes, [=](Share& share) {
+  share_out(server, times * into.size() / kUsualBlockBytes, [=](Share& share) {
     std::vector<std::byte> parity(decoded * kFragmentBytes);
     const std::vector gets(kDataFragments / share.lines.size(), kGet);
     size_t asked = share.first_block;
@@ -224,7 +224,8 @@ void pull_bare(BareServer server, ByteSpan into, int decoded) {
       for (; asked < std::min(block + 1 + kBlocksAhead, share.end_block); ++asked) {
         for (const Line& line : share.lines) line.send_all(gets);
       }
-      receive_block(share, into.subspan(block * kUsualBlockBytes, kUsualBlockBytes), parity);
+      receive_block(share, into.subspan(block * kUsualBlockBytes % into.size(), kUsualBlockBytes),
+                    parity);
     }
   });
 }

@@ -22,7 +22,7 @@ struct BareServer {
 
 // Both take a whole number of usual blocks, and use a thread for each core, up to one for each
 // connection. `decoded` is how many of each block's fragments are computed from parity.
-void pull_bare(BareServer server, ByteSpan into, int decoded);
+void pull_bare(BareServer server, ByteSpan into, int decoded, int times);
 void push_bare(BareServer server, ByteView from);
 
 }  // namespace shardkeep::bench

@@ -92,10 +92,8 @@ void move_bare(const Options& options) {
   const ByteSpan memory = options.memory();
   const BareServer server{static_cast<uint16_t>(std::stoul(options.peer)), options.connections};
   measure(options.times * memory.size(), [&] {
-    for (int i = 0; i < options.times; ++i) {
-      options.command == "pull" ? pull_bare(server, memory, options.decoded)
-                                : push_bare(server, memory);
-    }
+    options.command == "pull" ? pull_bare(server, memory, options.decoded, options.times)
+                              : push_bare(server, memory);
   });
 }
 

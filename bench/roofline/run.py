@@ -27,7 +27,7 @@ UNITS: dict[str, Callable[[Sample], float]] = {
     "CPU ms at both ends": lambda sample: (sample.client_cpu_s + sample.server_cpu_s) * 1e3,
 }
 DEAD_RACKS = 3
-READERS, READER_MIB = 12, 128
+READERS, READER_MIB = 12, 32  # Together they fit in one extent, and so have the same holders.
 SMALL_SESSION_MIB = 256
 MOST_OVER_LARGE_BLOCKS = {256: 1.25, 64: 1.5, 16: 2.5}  # By the KiB in a block.
 
@@ -70,7 +70,7 @@ class Roofline:
             rig.measure("restore", [self._others], session="s", mib=READER_MIB)
             rig.kill_busiest(1)
             samples = self._read(
-                rig, readers, mib=READER_MIB, times=2 * count, read_only=True, connections=1
+                rig, readers, mib=READER_MIB, times=8 * count, read_only=True, connections=1
             )
             name = f"a node on {count} cores"
             self._show(name, "Gbit/s of one node", samples, least=least)
