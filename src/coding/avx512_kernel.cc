@@ -23,7 +23,7 @@ namespace {
 
 constexpr size_t kVectorBytes = 64;
 // The processor's own prefetcher stops at the end of each page.
-constexpr size_t kPrefetchBytes = 1 * kKiB;
+constexpr size_t kPrefetchBytes = 512;
 // This covers the parity of the usual codes.
 constexpr size_t kOutputsPerPass = 4;
 constexpr int kXorOfThree = 0x96;
@@ -45,17 +45,18 @@ struct alignas(kVectorBytes) Vector {
                                    kXorOfThree);
 }
 
-// Computes the outputs' vectors at offset `at`, and gives each vector of input to `visit`. Only the
-// bytes in `mask` are loaded and stored.
+// Computes the outputs' vectors at offset `at`, and shows each vector. Only the bytes in `mask` are
+// loaded and stored. If it returned the sums, the compiler would keep them in memory.
 template <size_t kOutputs, typename Visit>
-[[SHARDKEEP_AVX512, gnu::always_inline]] inline std::array<Vector, kOutputs> code_vector(
-    const Kernel::Pass& pass, size_t at, __mmask64 mask, Visit visit) {
+[[SHARDKEEP_AVX512, gnu::always_inline]] inline void code_vector(const Kernel::Pass& pass,
+                                                                 size_t at, __mmask64 mask,
+                                                                 Visit on_input, Visit on_output) {
   const size_t k = pass.inputs.size();
   std::array<Vector, kOutputs> sums{};
   for (size_t column = 0; column < k; ++column) {
     __builtin_prefetch(pass.inputs[column] + at + kPrefetchBytes);
     const __m512i input = _mm512_maskz_loadu_epi8(mask, pass.inputs[column] + at);
-    visit(column, input);
+    on_input(column, input);
 #pragma GCC unroll 4
     for (size_t row = 0; row != kOutputs; ++row) {
       const __m512i factor = _mm512_set1_epi64(static_cast<int64_t>(pass.tables[row * k + column]));
@@ -66,12 +67,12 @@ template <size_t kOutputs, typename Visit>
   for (size_t row = 0; row != kOutputs; ++row) {
     __builtin_prefetch(pass.outputs[row] + at + kPrefetchBytes, 1);
     _mm512_mask_storeu_epi8(pass.outputs[row] + at, mask, sums[row].bits);
+    on_output(row, sums[row].bits);
   }
-  return sums;
 }
 
-// Folds the vectors of input into their remainders, if there are any.
-struct FoldInputs {
+// Folds vectors into their remainders, if there are any.
+struct Fold {
   [[SHARDKEEP_AVX512]] void operator()(size_t column, __m512i input) const {
     if (remainders != nullptr)
       remainders[column].bits = fold(remainders[column].bits, factors, input);
@@ -88,18 +89,16 @@ template <size_t kOutputs>
   std::vector<Vector> of_inputs(pass.input_checksums.size(), start);
   std::array<Vector, kOutputs> of_outputs;
   of_outputs.fill(start);
-  FoldInputs folding{_mm512_set4_epi64(0, 1, 0, 1), of_inputs.empty() ? nullptr : of_inputs.data()};
+  Vector* const inputs = of_inputs.empty() ? nullptr : of_inputs.data();
+  __m512i factors = _mm512_set4_epi64(0, 1, 0, 1);
   size_t at = 0;
   for (; at + kVectorBytes <= pass.bytes; at += kVectorBytes) {
-    const auto outputs = code_vector<kOutputs>(pass, at, UINT64_MAX, folding);
-#pragma GCC unroll 4
-    for (size_t row = 0; row != kOutputs; ++row) {
-      of_outputs[row].bits = fold(of_outputs[row].bits, folding.factors, outputs[row].bits);
-    }
-    folding.factors = fold_factors();
+    code_vector<kOutputs>(pass, at, UINT64_MAX, Fold{factors, inputs},
+                          Fold{factors, of_outputs.data()});
+    factors = fold_factors();
   }
   const size_t rest = pass.bytes - at;
-  if (rest > 0) code_vector<kOutputs>(pass, at, (uint64_t{1} << rest) - 1, FoldInputs{});
+  if (rest > 0) code_vector<kOutputs>(pass, at, (uint64_t{1} << rest) - 1, Fold{}, Fold{});
 
   const auto finish = [at, rest](const Vector& remainder, const std::byte* piece) {
     const ByteView folded = std::as_bytes(std::span(&remainder, 1));
