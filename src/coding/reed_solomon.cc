@@ -89,6 +89,13 @@ std::vector<uint64_t> code(std::span<const KnownPiece> known, std::span<const Wa
   return checksums;
 }
 
+// What that slot's fragment has of the block itself. That is nothing for parity.
+template <typename Span>
+Span part_of(Span block, int slot, size_t fragment_bytes) {
+  const size_t start = std::min(block.size(), slot * fragment_bytes);
+  return block.subspan(start, std::min(fragment_bytes, block.size() - start));
+}
+
 }  // namespace
 
 std::vector<uint64_t> reconstruct(std::span<const KnownPiece> known,
@@ -98,6 +105,47 @@ std::vector<uint64_t> reconstruct(std::span<const KnownPiece> known,
   std::vector<KnownPiece> sorted(known.begin(), known.end());
   std::ranges::sort(sorted, {}, &KnownPiece::slot);
   return code(sorted, wanted, {});
+}
+
+// Each block is finished while it is in the core's cache.
+void decode_joined(std::span<const KnownPiece> known, std::span<JoinedBlock> blocks) {
+  std::vector<KnownPiece> sorted(known.begin(), known.end());
+  std::ranges::sort(sorted, {}, &KnownPiece::slot);
+  const int k = static_cast<int>(known.size());
+  std::vector<WantedPiece> missing;
+  for (int slot = 0; slot < k; ++slot) {
+    if (std::ranges::count(known, slot, &KnownPiece::slot) == 0) missing.push_back({slot});
+  }
+  const Kernel& kernel = fastest_kernel();
+  const Kernel::Tables& tables = tables_for(sorted, missing);
+  std::vector<const std::byte*> inputs(known.size());
+  std::vector<std::byte*> outputs(missing.size());
+  std::vector<uint64_t> unused(missing.size());
+  std::vector<std::byte> padded;
+  size_t offset = 0;
+  for (JoinedBlock& block : blocks) {
+    const size_t size = block.fragment_bytes;
+    check(offset + size <= known.front().bytes.size(), "the pieces have all the fragments");
+    for (int i = 0; i < k; ++i) inputs[i] = sorted[i].bytes.data() + offset;
+    offset += size;
+    if (block.into.empty()) continue;
+    const auto place_of = [&](int slot) { return part_of(block.into, slot, size); };
+    const auto fill = [&](int slot, const std::byte* from) {
+      const ByteSpan place = place_of(slot);
+      if (from != place.data()) copy_bytes({from, place.size()}, place);
+    };
+    for (int i = 0; i < k; ++i) fill(sorted[i].slot, inputs[i]);
+    if (!missing.empty()) {
+      for (size_t i = 0; i < missing.size(); ++i) {
+        const ByteSpan place = place_of(missing[i].slot);
+        if (place.size() < size) padded.resize(std::max(padded.size(), missing.size() * size));
+        outputs[i] = place.size() < size ? &padded[i * size] : place.data();
+      }
+      kernel.run({tables, inputs, outputs, size, {}, unused});
+      for (size_t i = 0; i < missing.size(); ++i) fill(missing[i].slot, outputs[i]);
+    }
+    block.checksum = kernel.checksum(block.into, 0);
+  }
 }
 
 Fragments::Fragments(ByteView block, int k, BufferPool& buffers)

@@ -31,6 +31,16 @@ struct WantedPiece {
 std::vector<uint64_t> reconstruct(std::span<const KnownPiece> known,
                                   std::span<const WantedPiece> wanted);
 
+// One of several blocks whose whole fragments follow one another in each piece.
+struct JoinedBlock {
+  size_t fragment_bytes = 0;
+  ByteSpan into;  // The block is passed over if this is empty.
+  uint64_t checksum = 0;
+};
+
+// Makes the blocks, and their checksums, from k pieces of distinct slots.
+void decode_joined(std::span<const KnownPiece> known, std::span<JoinedBlock> blocks);
+
 // The fragments of one block. Data fragments point into the block, which must outlive this; parity
 // and checksums are computed when they are first asked for.
 class Fragments {

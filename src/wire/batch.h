@@ -5,10 +5,10 @@
 
 namespace shardkeep {
 
-// A node serves a batch in one event, and holds its payload on the heap. Batches of 64 KiB made
-// reads slower (journal/batches.md).
-inline constexpr int kMaxBatchParts = 64;
-inline constexpr size_t kMaxBatchBytes = 16 * kKiB;
+// These bound a Get of several records too. A node serves either in one event, and holds its
+// payload on the heap. The bytes are those of a usual block's fragment.
+inline constexpr int kMaxBatchParts = 256;
+inline constexpr size_t kMaxBatchBytes = 256 * kKiB;
 
 // Returns no memory if the payload is too large.
 Bytes receive_buffer_for_batch(BufferPool& buffers, size_t size);

@@ -5,6 +5,7 @@
 // taken.
 #pragma once
 
+#include <algorithm>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -18,8 +19,9 @@ namespace shardkeep {
 class ReadyBlocks {
  public:
   void offer(std::vector<Block> blocks) {
+    std::ranges::reverse(blocks);
     const std::lock_guard lock(mutex_);
-    last_first_.assign(blocks.rbegin(), blocks.rend());
+    last_first_ = std::move(blocks);
     stale_at_ = Time::clock::now() + kFreshFor;
   }
 

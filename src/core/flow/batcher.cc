@@ -46,7 +46,7 @@ class Batcher::Batch : public std::enable_shared_from_this<Batch> {
   Batch(Peer& peer, Route route) : peer_(peer), route_(std::move(route)) {}
 
   bool takes(const Route& route, size_t bytes) const {
-    return route == route_ && parts_.size() < kMaxBatchParts && bytes_ + bytes <= kMaxBatchBytes;
+    return route == route_ && parts_.size() < kMaxBatchParts && bytes_ + bytes <= 16 * kKiB;
   }
 
   void add(Part& part) {
@@ -132,7 +132,9 @@ Batcher::Part::~Part() { batch->remove(*this); }
 
 bool Batcher::takes(const wire::Request& request, CallBuffers buffers) const {
   // A Get without bytes is a probe, which stays out after it is cancelled.
-  const bool has_the_kind = request.has_put() || (request.has_get() && bytes_of(buffers) > 0);
+  const bool has_the_kind =
+      request.has_put() ||
+      (request.has_get() && request.get().further().empty() && bytes_of(buffers) > 0);
   return is_collecting_ && has_the_kind && bytes_of(buffers) <= flow::kLargestBatchedBytes;
 }
 

@@ -11,6 +11,7 @@
 #include "core/holder/tuning.h"
 #include "core/paxos/mark.h"
 #include "shardkeep/types.h"
+#include "wire/batch.h"
 #include "wire/extent.h"
 #include "wire/notice.h"
 #include "wire/reply.h"
@@ -302,15 +303,51 @@ Answer Holder::get(const wire::Get& request, wire::Priority priority) {
   if (!store_.find(key)) return plain(Reply::NO_SLOT);
   if (!may_vote_()) return not_admitted();  // It would then have to erase the fragment.
   if (request.for_verdict()) note_testimony(key, id);
-  if (request.verify() && !store_.verify(key, id)) return plain(Reply::NO_FRAGMENT);
-  auto fragment = store_.fragment(key, id);
-  // Repair must not count on what is only held.
-  if (!fragment && !is_background(priority)) fragment = held_.find(key, id);
-  if (!fragment) return plain(Reply::NO_FRAGMENT);
-  Answer answer = piece_of(*fragment, request);
+  Answer answer;
+  if (!request.further().empty()) {
+    answer = join_fragments(request, priority);
+  } else if (const auto fragment = fragment_for(request, id.number, priority)) {
+    answer = piece_of(*fragment, request);
+  } else {
+    return plain(Reply::NO_FRAGMENT);
+  }
   runtime_.counters.add("holder.served_bytes", answer.payload.size());
   tell_of_rivals(priority, answer.reply);
   return answer;
+}
+
+std::optional<Bytes> Holder::fragment_for(const wire::Get& request, uint32_t number,
+                                          wire::Priority priority) {
+  const HoldingKey key = key_of(request.slot());
+  const RecordId id{number, Ballot{request.ballot()}};
+  if (request.verify() && !store_.verify(key, id)) return std::nullopt;
+  auto fragment = store_.fragment(key, id);
+  // Repair must not count on what is only held.
+  if (!fragment && !is_background(priority)) fragment = held_.find(key, id);
+  return fragment;
+}
+
+Answer Holder::join_fragments(const wire::Get& request, wire::Priority priority) {
+  if (request.further_size() >= kMaxBatchParts || request.length() > kMaxBatchBytes ||
+      request.offset() != 0 || request.verify() || request.for_verdict()) {
+    return plain(Reply::INVALID, "a Get of several records is for a few small, whole fragments");
+  }
+  const Bytes joined = runtime_.buffers.take(request.length());
+  size_t bytes = 0;
+  bool has_all = true;
+  // It goes on after a miss, so that a store which has to load fragments learns of them all.
+  for (int i = 0; i <= request.further_size(); ++i) {
+    const uint32_t number = i == 0 ? request.number() : request.further(i - 1);
+    const auto fragment = fragment_for(request, number, priority);
+    has_all &= fragment.has_value();
+    if (!has_all) continue;
+    const size_t offset = std::exchange(bytes, bytes + fragment->size());
+    if (bytes <= joined.size()) copy_bytes(fragment->span, joined.span.subspan(offset));
+  }
+  if (!has_all) return plain(Reply::NO_FRAGMENT);
+  // The buffer is recycled, so any rest of it may hold another tenant's bytes.
+  if (bytes != joined.size()) return plain(Reply::INVALID, "the fragments have another length");
+  return {{}, joined};
 }
 
 // The record is in the log, and so are all before it. A Put of them can only be a straggler.

@@ -52,6 +52,9 @@ class Holder {
   Answer put_piece(const wire::Put& request, const Bytes& piece);
   Answer store(const wire::Put& request, const Bytes& payload);
   Answer get(const wire::Get& request, wire::Priority priority);
+  std::optional<Bytes> fragment_for(const wire::Get& request, uint32_t number,
+                                    wire::Priority priority);
+  Answer join_fragments(const wire::Get& request, wire::Priority priority);
   // Lets a flow know that a more urgent class is about, to which it then yields.
   void tell_of_rivals(wire::Priority priority, wire::Reply& reply);
   Answer list(const wire::List& request);

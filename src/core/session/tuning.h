@@ -154,6 +154,8 @@ inline constexpr Duration kStreamConfirmPeriod = 1s;
 // A stream hands out at most one in this many of its reads in advance. A block stays in the
 // read-ahead window until it is consumed, and the other reads keep the link busy meanwhile.
 inline constexpr size_t kReadsPerReadyBlock = 4;
+// It reads on once this part of its room is free, so that the requests to a holder leave together.
+inline constexpr size_t kRefillsOfReadAhead = 8;
 
 // Batches of reads (batch_read.cc).
 

@@ -6,40 +6,86 @@
 #pragma once
 
 #include <functional>
-#include <vector>
+#include <memory>
 
 #include "core/flow/flow.h"
+#include "core/stripe/forming.h"
 #include "core/stripe/sources.h"
 #include "shardkeep/result.h"
 
 namespace shardkeep {
 
-struct GatherPlan {
+class Convoy;
+
+// Of a stream or a batch, so that the shorter may be served first.
+struct StreamSize {
+  uint64_t bytes = 0;
+  uint64_t bytes_done = 0;
+};
+
+// Small blocks share their requests (convoy.h) if they agree in all of this.
+struct GatherRoute {
+  bool operator==(const GatherRoute&) const = default;
+
   ExtentId extent{};
+  Ballot ballot{};
   int k = 0;
-  wire::RecordHeader header;
-  std::vector<Source> sources;
+  SharedSources sources;
   SlotMask likely;  // These are asked first, and the others only if they do not suffice.
-  // Optional. It is kept up to date, and carries over from one gather of the record to the next.
-  LackingHolders* lacking = nullptr;
   wire::Priority priority = wire::PACED;
-  // Optional. It takes the place in the queue that it would have had if it had come then.
-  std::optional<Time> waiting_since;
-  ByteSpan into;  // Of exactly the block's size.
+  const StreamSize* stream = nullptr;  // Optional. It must outlive the gather.
   // Added to every source's slot. With it, one fragment can be read as a block whose k is 1.
   int first_slot = 0;
   // A source in this very process. It is always asked, and its pieces take no room in the window.
   std::optional<int> own_slot;
+};
+
+struct GatherPlan {
+  GatherRoute route;
+  uint32_t number = 0;
+  uint64_t checksum = 0;
+  ByteSpan into;  // Of exactly the block's size.
+  // Optional. It is kept up to date, and carries over from one gather of the record to the next.
+  LackingHolders* lacking = nullptr;
+  // Optional. It takes the place in the queue that it would have had if it had come then.
+  std::optional<Time> waiting_since;
+  Forming<Convoy>* forming = nullptr;  // Without this, it travels alone.
   // Optional. Runs once if holders are lacking for more than a moment, which may mean that the list
   // of them is out of date. It runs again and again while they deny the token. It must not destroy
-  // the gather.
+  // any gather.
   std::function<void()> on_short;
 };
 
-// Ends with the block verified against its checksum; with kLost if so many of these sources deny
-// having a fragment that fewer than k are left, and with kLostForNow if that takes silent ones too
-// (neither is a verdict yet: R11); or with kUnavailable if fragments that are sound by themselves
-// keep making a block that is not. It has no deadline of its own.
-[[nodiscard]] std::unique_ptr<Fetch> gather(Flow& flow, GatherPlan plan, Callback<Ok> done);
+class Gather final : public Fetch {
+ public:
+  // Ends with the block verified against its checksum; with kLost if so many of these sources deny
+  // having a fragment that fewer than k are left, and with kLostForNow if that takes silent ones
+  // too (neither is a verdict yet: R11); or with kUnavailable if fragments that are sound by
+  // themselves keep making a block that is not. It has no deadline of its own.
+  Gather(Flow& flow, GatherPlan plan, Callback<Ok> done);
+  ~Gather() override { leave(); }
+
+  void hurry() override;
+
+ private:
+  friend class Convoy;
+
+  size_t fragment_bytes() const;
+  void go_alone();
+  void leave();
+  void verify(uint64_t checksum);
+  void end(Status status);
+
+  Flow& flow_;
+  const GatherPlan plan_;
+  Callback<Ok> done_;
+  wire::Priority urgency_;  // In this process's queue.
+  Time waiting_since_;
+  std::optional<Time> searching_since_;  // Of a convoy that has disbanded.
+  int mismatches_ = 0;
+  std::shared_ptr<Convoy> convoy_;
+  size_t seat_ = 0;
+  Pending timer_;
+};
 
 }  // namespace shardkeep

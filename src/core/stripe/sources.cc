@@ -67,9 +67,12 @@ Sources::Sources(Peers& peers, const std::vector<Source>& sources, SlotMask like
   }
 }
 
-Pending Sources::get(Holder& holder, size_t offset, CallBuffers buffers, ReplyHandler on_reply) {
+Pending Sources::get(Holder& holder, std::span<const uint32_t> numbers, size_t offset,
+                     CallBuffers buffers, ReplyHandler on_reply) {
   wire::Get& get = *get_.mutable_get();
   get.mutable_slot()->set_slot(first_slot_ + holder.slot);
+  get.set_number(numbers.front());
+  get.mutable_further()->Assign(numbers.begin() + 1, numbers.end());
   get.set_offset(offset);
   get.set_length(buffers.receive_buffer.size());
   return holder.peer->call(get_, std::move(on_reply), std::move(buffers));
@@ -97,18 +100,19 @@ bool Sources::is_usable(Holder& holder, Time now) {
 
 // A holder that is late still owes an answer, and is asked once it has given that. One that has
 // said no is asked again, because repair may have rebuilt its fragment.
-void Sources::search(Time now) {
+void Sources::search(uint32_t number, Time now) {
   if (!searching_since_) peers_.runtime().counters.add("read.searches");
   searching_since_ = searching_since_.value_or(now);
   for (Holder& holder : holders_) {
     if (holder.probe || now < holder.next_probe) continue;
     if (holder.peer->health(now) >= PeerHealth::kOverdue) continue;
-    if (peers_.may_react(1, now - std::max(*searching_since_, holder.next_probe))) probe(holder);
+    if (peers_.may_react(1, now - std::max(*searching_since_, holder.next_probe)))
+      probe(holder, number);
   }
 }
 
-void Sources::probe(Holder& holder) {
-  holder.probe = get(holder, 0, {}, [this, &holder](const wire::Reply& reply) {
+void Sources::probe(Holder& holder, uint32_t number) {
+  holder.probe = get(holder, {&number, 1}, 0, {}, [this, &holder](const wire::Reply& reply) {
     const Pending finished = std::move(holder.probe);
     holder.next_probe = clock_.now() + flow::kPingPeriod;
     note(holder, reply);

@@ -1,4 +1,4 @@
-// The nodes that may have a fragment of one record, and what a reader has found out about them.
+// The nodes that may have a fragment of a convoy, and what a reader has found out about them.
 #pragma once
 
 #include <functional>
@@ -16,6 +16,8 @@ struct Source {
   NodeId node{};
   auto operator<=>(const Source&) const = default;
 };
+
+using SharedSources = std::shared_ptr<const std::vector<Source>>;
 
 // Every holder of the extent, incoming and parked ones included.
 std::vector<Source> sources_of(const wire::SessionView& view, const wire::Extent& extent);
@@ -58,22 +60,24 @@ class Sources {
     Pending probe;
   };
 
-  // `get` names the record. `on_news` runs when a probe is answered, and may destroy this.
+  // `get` names the extent and the ballot. `on_news` runs when a probe is answered, and may destroy
+  // this.
   Sources(Peers& peers, const std::vector<Source>& sources, SlotMask likely,
           LackingHolders* lacking, wire::Request get, std::function<void()> on_news);
 
   std::vector<Holder>& holders() { return holders_; }
 
-  Pending get(Holder& holder, size_t offset, CallBuffers buffers, ReplyHandler on_reply);
-  void verify_from_now_on() { get_.mutable_get()->set_verify(true); }
+  Pending get(Holder& holder, std::span<const uint32_t> numbers, size_t offset, CallBuffers buffers,
+              ReplyHandler on_reply);
   void note(Holder& holder, const wire::Reply& reply);
 
   // Worth asking for bytes. One that has confirmed its fragment stays so through a short silence.
   static bool is_usable(Holder& holder, Time now);
 
-  // Asks every holder that answers, likely or not, whether it has the fragment. Call it on every
-  // tick for as long as the usable holders do not suffice.
-  void search(Time now);
+  // Asks every holder that answers, likely or not, whether it has that record's fragment. Call it
+  // on every tick for as long as the usable holders do not suffice.
+  void search(uint32_t number, Time now);
+  void backdate_search(Time since) { searching_since_ = since; }
   void stop_searching() { searching_since_.reset(); }
   std::optional<Time> searching_since() const { return searching_since_; }
 
@@ -81,7 +85,7 @@ class Sources {
   SlotMask not_denied() const;  // Have not said no.
 
  private:
-  void probe(Holder& holder);
+  void probe(Holder& holder, uint32_t number);
 
   Peers& peers_;
   Clock& clock_;

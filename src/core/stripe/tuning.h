@@ -13,6 +13,15 @@ inline constexpr Duration kRetryHolderAfter = 100ms;
 // keys one after another, so a gateway that has just accepted the token may deny it next time.
 inline constexpr Duration kRecheckDenialAfter = 1s;
 
+// Smaller fragments share messages. That copies them once more at each end, which up to this size
+// costs less than a message of their own (journal/batches.md).
+inline constexpr size_t kLargestSmallFragmentBytes = 64 * kKiB;
+// Overwrites spread neighbouring blocks over several extents, each of which needs its own group.
+inline constexpr size_t kMostFormingGroups = 32;
+// Blocks whose common holders have been too few for this long go on one by one. Some may be on a
+// spare slot that the others are not.
+inline constexpr Duration kDisbandAfter = 500ms;
+
 // A fragment does not count towards the promise if its holder has been silent for this long since.
 inline constexpr Duration kDistrustSilenceOf = 1s;
 // A block that fails its checksum this often, from fragments that pass theirs, is given up.

@@ -127,6 +127,26 @@ class HolderTest : public testing::Test {
   std::optional<Holder> holder_;
 };
 
+TEST_F(HolderTest, JoinsTheFragmentsOfSeveralRecordsOrSendsNone) {
+  for (uint32_t number = 0; number < 3; ++number) ASSERT_EQ(put(number, 100 + number), Reply::OK);
+  const auto get_with = [&](uint32_t further, uint32_t length, int times = 1) {
+    Request request = get(2, 0, length);
+    request.mutable_get()->mutable_further()->Resize(times, further);
+    return ask(request);
+  };
+  const Answer both = get_with(0, 202);
+  ASSERT_EQ(both.payload.size(), 202);
+  EXPECT_TRUE(is_filled(both.payload.span.first(102), 2));
+  EXPECT_TRUE(is_filled(both.payload.span.last(100), 0));
+
+  EXPECT_EQ(get_with(3, 205).reply.status(), Reply::NO_FRAGMENT);
+  for (const Answer& refused : {get_with(0, 201), get_with(0, 203), get_with(0, UINT32_MAX),
+                                get_with(0, 102 + 100 * 2000, 2000)}) {
+    EXPECT_EQ(refused.reply.status(), Reply::INVALID);
+    EXPECT_EQ(refused.payload.size(), 0);
+  }
+}
+
 TEST_F(HolderTest, ServesARangeStraightFromTheArena) {
   ASSERT_EQ(put(0, 1000), Reply::OK);
   const Answer whole = ask(get(0, 0, 1000));

@@ -172,13 +172,11 @@ void Rebuilder::copy(Job& job) {
   const NodeId source{job.restore.sources(0).node()};
   const auto on_reply = [this, &job, source](const Reply& reply) {
     if (reply.status() != Reply::OK) return end(job, Reply::NO_FRAGMENT);
-    GatherPlan plan{.k = 1,
-                    .header = job.restore.header(),
-                    .sources = {{0, ctx_.address_of(source), source}},
-                    .into = job.fragment.span,
-                    .first_slot = static_cast<int>(job.restore.slot())};
-    plan.header.mutable_block()->set_checksum(reply.checksum());
-    fetch(job, std::move(plan), [this, &job] { end(job, keep(job)); });
+    GatherPlan plan{.route = {.k = 1, .first_slot = static_cast<int>(job.restore.slot())},
+                    .checksum = reply.checksum(),
+                    .into = job.fragment.span};
+    fetch(job, std::move(plan), {{0, ctx_.address_of(source), source}},
+          [this, &job] { end(job, keep(job)); });
   };
   job.steps[job.restore.slot()] = ask(ctx_, source, request, flow::kSilenceBeforeLost, on_reply);
 }
@@ -211,15 +209,16 @@ void Rebuilder::announce(Job& job) {
 
 void Rebuilder::rebuild(Job& job) {
   job.block = ctx_.runtime.buffers.take(job.restore.header().block().size());
-  GatherPlan plan{.k = static_cast<int>(job.restore.k()),
-                  .header = job.restore.header(),
+  GatherPlan plan{.route = {.k = static_cast<int>(job.restore.k())},
+                  .checksum = job.restore.header().block().checksum(),
                   .into = job.block.span};
+  std::vector<Source> sources;
   for (const auto& site : job.restore.sources()) {
     const NodeId node{site.node()};
-    plan.sources.push_back({static_cast<int>(site.slot()), ctx_.address_of(node), node});
-    if (node == ctx_.self()) plan.own_slot = static_cast<int>(site.slot());
+    sources.push_back({static_cast<int>(site.slot()), ctx_.address_of(node), node});
+    if (node == ctx_.self()) plan.route.own_slot = static_cast<int>(site.slot());
   }
-  fetch(job, std::move(plan), [this, &job] {
+  fetch(job, std::move(plan), std::move(sources), [this, &job] {
     ctx_.runtime.counters.add("repair.bytes_decoded", job.block.size());
     encode(job);
     const Reply::Status status = job.lacks_own ? keep(job) : Reply::OK;
@@ -232,17 +231,21 @@ void Rebuilder::rebuild(Job& job) {
   });
 }
 
-void Rebuilder::fetch(Job& job, GatherPlan plan, std::function<void()> then) {
-  plan.extent = ExtentId{job.restore.extent()};
-  plan.priority = job.priority();
-  plan.likely.set();
+void Rebuilder::fetch(Job& job, GatherPlan plan, std::vector<Source> sources,
+                      std::function<void()> then) {
+  plan.number = job.restore.header().number();
+  plan.route.extent = ExtentId{job.restore.extent()};
+  plan.route.ballot = Ballot{job.restore.header().ballot()};
+  plan.route.sources = std::make_shared<std::vector<Source>>(std::move(sources));
+  plan.route.priority = job.priority();
+  plan.route.likely.set();
   if (ctx_.settings().unpaced()) job.own_flows = std::make_unique<Flows>(ctx_.client.peers);
-  Flow& flow = (job.own_flows ? *job.own_flows : ctx_.client.flows).of(plan.priority);
+  Flow& flow = (job.own_flows ? *job.own_flows : ctx_.client.flows).of(job.priority());
   const auto on_fetched = [this, &job, then = std::move(then)](const Status& status) {
     job.has_fetched = status.ok();
     status ? then() : end(job, Reply::NO_FRAGMENT);
   };
-  job.steps[job.restore.slot()] = gather(flow, std::move(plan), on_fetched);
+  job.steps[job.restore.slot()] = std::make_unique<Gather>(flow, std::move(plan), on_fetched);
 }
 
 // The block has passed its checksum, so the fragments encoded here equal the writer's.

@@ -73,7 +73,7 @@ class Rebuilder {
   void copy(Job& job);
   void announce(Job& job);
   void rebuild(Job& job);
-  void fetch(Job& job, GatherPlan plan, std::function<void()> then);
+  void fetch(Job& job, GatherPlan plan, std::vector<Source> sources, std::function<void()> then);
   void encode(Job& job);
   wire::Reply::Status keep(Job& job);
   wire::Request offer_to(const Job& job, const wire::Restore::Site& site) const;

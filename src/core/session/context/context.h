@@ -32,7 +32,7 @@ struct Limits {
   size_t client_pipeline_bytes = 128 * kMiB;
   size_t queued_writes = size_t{1} << 20;
 
-  size_t read_ahead_blocks = 1024;
+  size_t read_ahead_blocks = 4096;
 
   // A slot with no more headers to list than this sends them at once, which saves a round trip.
   uint32_t headers_without_outline = 8;

@@ -15,6 +15,10 @@ class BatchRead : public Operation {
     if (batch_->blocks.empty()) {
       timer_ = context.runtime.clock.after({}, [this] { finish(done_, Ok{}); });
     }
+    for (const BlockToRead& block : batch_->blocks) {
+      if (const Version* version = reader.log().table().version(block.index))
+        size_.bytes += version->size;
+    }
     fill_window();
   }
 
@@ -34,7 +38,8 @@ class BatchRead : public Operation {
     ReadRequest request{.index = block.index,
                         .priority = info.critical ? wire::RESUME_CRITICAL : wire::RESUME_BULK,
                         .place = [into = block.into](const BlockInfo&) { return into; },
-                        .confirmed = confirmed_};
+                        .confirmed = confirmed_,
+                        .stream = &size_};
     read_bytes_ += info.size;
     reads_[number] =
         reader_.read(std::move(request), [this, number, bytes = info.size](Result<Block> read) {
@@ -45,6 +50,7 @@ class BatchRead : public Operation {
   void on_read(size_t number, size_t bytes, Result<Block> read) {
     const auto finished = reads_.extract(number);
     read_bytes_ -= bytes;
+    size_.bytes_done += bytes;
     batch_->results[number] = read ? Result<BlockInfo>(std::move(read->info)) : read.error();
     // That read was confirmed by a round that began after the batch did, which serves the rest too.
     confirmed_ |= read.ok();
@@ -58,6 +64,7 @@ class BatchRead : public Operation {
   Callback<Ok> done_;
   bool confirmed_ = false;
   size_t read_bytes_ = 0;
+  StreamSize size_;
   std::map<size_t, Pending> reads_;  // By their place in the batch.
   Pending timer_;
 };

@@ -8,7 +8,6 @@
 #include "base/check.h"
 #include "core/session/read/hold.h"
 #include "core/session/read/loss_proof.h"
-#include "core/stripe/gather.h"
 
 namespace shardkeep {
 
@@ -46,7 +45,9 @@ class Reader::Read : public Fetch, Backlog::Call {
   void begin() {
     const Version* version = log_.certain_version(request_.index);
     if (version && !is_too_new() && !request_.is_for_a_move) fetch(*version);
-    if (request_.confirmed) {
+    if (request_.confirmed && gather_) {
+      confirmed_ = true;
+    } else if (request_.confirmed) {
       step_ = reader_.context_.runtime.clock.after({}, [this] { on_confirmed(); });
     } else {
       confirm([this] { on_confirmed(); });
@@ -78,7 +79,7 @@ class Reader::Read : public Fetch, Backlog::Call {
     if (is_too_new()) return end(changed_error(request_.index));
     if (is_overtaken_by(*version) && is_time_for_a_hold()) return hold_and_confirm(version->place);
     confirmed_ = true;
-    if (!is_under_way(*version) && !is_going_well(*version)) fetch(*version);
+    if (!is_going_well(*version) && !is_under_way(*version)) fetch(*version);
     if (fetched_) on_fetched();
   }
 
@@ -96,13 +97,13 @@ class Reader::Read : public Fetch, Backlog::Call {
   // A read that was merely held up is overtaken once, and a hold costs three messages to each node.
   bool is_time_for_a_hold() {
     Context& context = reader_.context_;
-    const auto messages = static_cast<int>(3 * sources_.size());
+    const auto messages = static_cast<int>(3 * sources_->size());
     return std::exchange(was_overtaken_, true) &&
            context.peers.may_react(messages, context.runtime.clock.now() - began_);
   }
 
   void hold_and_confirm(LogPlace from) {
-    gather_ = nullptr;
+    gather_.reset();
     reload_ = nullptr;
     version_.reset();
     hold_.emplace(reader_.context_, log_, from);
@@ -115,14 +116,9 @@ class Reader::Read : public Fetch, Backlog::Call {
     });
   }
 
-  std::vector<Source> sources_for(const Version& version, WhomToAsk asking) const {
-    const wire::Extent* extent = find_extent(log_.manifest(), version.extent);
-    return extent ? sources_to_ask(log_.view(), *extent, asking) : std::vector<Source>{};
-  }
-
   bool is_under_way(const Version& version) const {
     if (!version_ || version_->place != version.place) return false;
-    return (fetched_ && fetched_->ok()) || sources_ == sources_for(version, asking_);
+    return (fetched_ && fetched_->ok()) || *sources_ == *log_.sources(version.extent, asking_);
   }
 
   // Such a fetch is not restarted just because repair has named other holders.
@@ -133,7 +129,7 @@ class Reader::Read : public Fetch, Backlog::Call {
   void fetch(const Version& version) {
     is_short_ = false;
     fetching_since_ = reader_.context_.runtime.clock.now();
-    gather_ = nullptr;
+    gather_.reset();
     reload_ = nullptr;
     fetched_.reset();
     is_proven_ = false;
@@ -142,7 +138,7 @@ class Reader::Read : public Fetch, Backlog::Call {
       lacking_.clear();
     }
     version_ = version;
-    sources_ = sources_for(version, asking_);
+    sources_ = log_.sources(version.extent, asking_);
     const wire::Extent* extent = find_extent(log_.manifest(), version.extent);
     if (!extent) {
       fetched_ = Error{ErrorCode::kLost, "its extent is gone"};
@@ -166,15 +162,19 @@ class Reader::Read : public Fetch, Backlog::Call {
   }
 
   void start_gather(const wire::Extent& extent, const Version& version) {
-    GatherPlan plan{.extent = version.extent,
-                    .k = static_cast<int>(extent.code().k()),
-                    .header = version.header(),
-                    .sources = sources_,
-                    .likely = log_.likely_holders(version),
-                    .lacking = &lacking_,
-                    .priority = request_.priority,
-                    .waiting_since = waiting_since_,
+    GatherPlan plan{.route = {.extent = version.extent,
+                              .ballot = version.ballot,
+                              .k = static_cast<int>(extent.code().k()),
+                              .sources = sources_,
+                              .likely = log_.likely_holders(version),
+                              .priority = request_.priority,
+                              .stream = request_.stream},
+                    .number = version.place.number,
+                    .checksum = version.checksum,
                     .into = block_.data,
+                    .lacking = &lacking_,
+                    .waiting_since = waiting_since_,
+                    .forming = &reader_.convoys_,
                     .on_short = [this] { find_new_holders(); }};
     Context& context = reader_.context_;
     auto on_gathered = [this](Status status) {
@@ -183,7 +183,7 @@ class Reader::Read : public Fetch, Backlog::Call {
       if (!*fetched_) note_failed_holders();
       if (confirmed_) on_fetched();
     };
-    gather_ = gather(context.flows.of(request_.priority), std::move(plan), on_gathered);
+    gather_.emplace(context.flows.of(request_.priority), std::move(plan), on_gathered);
   }
 
   // Reloads the mark and the holders without waiting for the old holders to time out. The version
@@ -223,7 +223,7 @@ class Reader::Read : public Fetch, Backlog::Call {
   // What the gather has heard may be out of date, so all are asked once more. That stands between
   // two reads of the manifest, so that no slot can have moved to a node that was not asked.
   void judge() {
-    std::vector<Source> witnesses = sources_for(*version_, WhomToAsk::kFormerHoldersToo);
+    std::vector<Source> witnesses = *log_.sources(version_->extent, WhomToAsk::kFormerHoldersToo);
     if (is_proven_ && witnesses == witnesses_) return conclude();
     witnesses_ = std::move(witnesses);
     const wire::Extent* extent = find_extent(log_.manifest(), version_->extent);
@@ -301,7 +301,7 @@ class Reader::Read : public Fetch, Backlog::Call {
   void note_failed_holders() {
     Context& context = reader_.context_;
     failed_holders_.clear();
-    for (const Source& source : sources_) {
+    for (const Source& source : *sources_) {
       if (lacking_.contains({source.slot, source.node})) continue;
       Peer& peer = context.peers.at(source.address, source.node);
       if (peer.has_failed(fetching_since_, context.runtime.clock.now())) {
@@ -321,7 +321,7 @@ class Reader::Read : public Fetch, Backlog::Call {
   }
 
   void resolve_gaps() {
-    gather_ = nullptr;
+    gather_.reset();
     reload_ = nullptr;
     version_.reset();
     step_ = reader_.gaps_.join([this](const Result<GapsFilled>& filled) {
@@ -359,7 +359,7 @@ class Reader::Read : public Fetch, Backlog::Call {
 
   void end(Result<Block> result) {
     check(!result || (fetched_ && fetched_->ok()), "only a block that was verified is served");
-    gather_ = nullptr;
+    gather_.reset();
     reload_ = nullptr;
     step_ = nullptr;
     hold_.reset();
@@ -385,7 +385,7 @@ class Reader::Read : public Fetch, Backlog::Call {
   bool is_short_ = false;  // The gather has lacked holders.
   std::optional<Version> version_;
   WhomToAsk asking_ = WhomToAsk::kHolders;
-  std::vector<Source> sources_;
+  SharedSources sources_;
   LackingHolders lacking_;
   Block block_;
   std::optional<Status> fetched_;
@@ -395,7 +395,7 @@ class Reader::Read : public Fetch, Backlog::Call {
   Time wanted_since_;       // The first fetch of this version.
   Time fetching_since_;
   std::optional<Hold> hold_;
-  std::unique_ptr<Fetch> gather_;
+  std::optional<Gather> gather_;
   Pending reload_;
   Pending step_;
 };

@@ -6,6 +6,7 @@
 
 #include "core/session/context/coalescer.h"
 #include "core/session/log/catch_up.h"
+#include "core/stripe/gather.h"
 
 namespace shardkeep {
 
@@ -24,6 +25,7 @@ struct ReadRequest {
   // If this has a value by the time of the confirmation, bytes that were written at that place or
   // later are refused with `changed_error`. It must outlive the read.
   const std::optional<LogPlace>* written_before = nullptr;
+  const StreamSize* stream = nullptr;  // Optional. It must outlive the read.
 };
 
 class Reader {
@@ -51,6 +53,7 @@ class Reader {
   Confirm confirm_;
   Coalescer<Freshness> holders_;
   Coalescer<GapsFilled> gaps_;
+  Forming<Convoy> convoys_;
 };
 
 // The memory for a block, as the request asks for it.

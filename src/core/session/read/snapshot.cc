@@ -25,15 +25,19 @@ class Snapshot::Read : public Fetch {
     }
     block_ = *std::move(placed);
     context.runtime.counters.add("read.superseded_versions");
-    gather_ = gather(context.flows.of(request.priority),
-                     {.extent = version.extent,
-                      .k = static_cast<int>(extent->code().k()),
-                      .header = version.header(),
-                      .sources = sources_of(view, *extent),
-                      .likely = likely,
-                      .priority = request.priority,
-                      .into = block_.data},
-                     [this](const Status& status) { end(status); });
+    GatherPlan plan{
+        .route = {.extent = version.extent,
+                  .ballot = version.ballot,
+                  .k = static_cast<int>(extent->code().k()),
+                  .sources = std::make_shared<std::vector<Source>>(sources_of(view, *extent)),
+                  .likely = likely,
+                  .priority = request.priority,
+                  .stream = request.stream},
+        .number = version.place.number,
+        .checksum = version.checksum,
+        .into = block_.data};
+    gather_.emplace(context.flows.of(request.priority), std::move(plan),
+                    [this](const Status& status) { end(status); });
   }
 
   void hurry() override {
@@ -51,7 +55,7 @@ class Snapshot::Read : public Fetch {
   const bool is_placed_;
   Callback<Block> done_;
   Block block_;
-  std::unique_ptr<Fetch> gather_;
+  std::optional<Gather> gather_;
   Pending timer_;
 };
 

@@ -56,6 +56,7 @@ void Stream::choose() {
       bytes += log.table().info(index).size;
     }
   }
+  size_.bytes += bytes;
   if (is_owners_) context_.flows.of(wire::RESUME_CRITICAL).expect_resume(bytes);
 }
 
@@ -124,15 +125,21 @@ void Stream::on_confirmed() {
   deliver_soon();
 }
 
+// It waits for room for a convoy, or a slow caller would have each small block read by itself.
 void Stream::read_ahead() {
+  const size_t most_reads = context_.limits.read_ahead_blocks;
+  const size_t most_bytes = options_.read_ahead_bytes;
+  if (!reads_.empty() && (reads_.size() > most_reads - most_reads / kRefillsOfReadAhead ||
+                          read_bytes_ > most_bytes - most_bytes / kRefillsOfReadAhead)) {
+    return;
+  }
   for (; !error_ && !chosen_.empty(); chosen_.pop_front()) {
     if (!out_of_turn_.empty() && out_of_turn_.front().index == chosen_.front()) {
       reads_.splice(reads_.end(), out_of_turn_, out_of_turn_.begin());
       continue;
     }
     const BlockInfo info = snapshot_.info(chosen_.front());
-    const bool full = reads_.size() >= context_.limits.read_ahead_blocks ||
-                      read_bytes_ + info.size > options_.read_ahead_bytes;
+    const bool full = reads_.size() >= most_reads || read_bytes_ + info.size > most_bytes;
     if (full && !reads_.empty()) return;
     start_read(reads_, info);
   }
@@ -160,7 +167,7 @@ void Stream::start_read(std::list<Read>& reads, const BlockInfo& info) {
   read.work = reader_.read(request_for(read, info.critical), [this, &read](Result<Block> block) {
     const auto keep = [this, &read](Result<Block> outcome) {
       read.result = std::move(outcome);
-      deliver_soon();
+      if (!reads_.empty() && &read == &reads_.front()) deliver_soon();
     };
     if (block || block.is(ErrorCode::kFenced)) return keep(std::move(block));
     if (snapshot_.has_missed(read.index)) return keep(missed_error(read.index));
@@ -174,7 +181,8 @@ ReadRequest Stream::request_for(Read& read, bool is_critical) {
   ReadRequest request{.index = read.index,
                       .priority = is_critical ? wire::RESUME_CRITICAL : wire::RESUME_BULK,
                       .confirmed = confirmed_,
-                      .written_before = &snapshot_.log_end()};
+                      .written_before = &snapshot_.log_end(),
+                      .stream = &size_};
   if (options_.place) {
     request.place = [this, &read](const BlockInfo& block) { return place(read, block); };
   }
@@ -213,7 +221,7 @@ std::vector<Block> Stream::ready_blocks() {
   for (const Read& read : reads_) {
     if (error_ || !confirmed_ || !read.result || !*read.result) break;
     blocks.push_back(**read.result);
-    if (blocks.size() * kReadsPerReadyBlock >= reads_.size()) break;
+    if (!chosen_.empty() && blocks.size() * kReadsPerReadyBlock >= reads_.size()) break;
   }
   offered_ = std::max(offered_, blocks.size());
   return blocks;
@@ -222,12 +230,13 @@ std::vector<Block> Stream::ready_blocks() {
 void Stream::skip_to(uint32_t index) {
   while (!reads_.empty() && reads_.front().index < index) {
     drop_first();
-    read_ahead();
+    if (reads_.empty() || reads_.front().index >= index) read_ahead();
   }
 }
 
 void Stream::drop_first() {
   read_bytes_ -= reads_.front().bytes;
+  size_.bytes_done += reads_.front().bytes;
   reads_.pop_front();
   offered_ -= std::min<size_t>(offered_, 1);
 }

@@ -84,6 +84,7 @@ class Stream {
   int rounds_for_hold_ = 0;
   uint32_t chosen_below_ = 0;
   std::deque<uint32_t> chosen_;  // Those that have not had their turn.
+  StreamSize size_;
   bool confirmed_ = false;
   Time confirmed_at_{};
   std::optional<Error> error_;

@@ -7,7 +7,6 @@
 #include "base/check.h"
 #include "core/paxos/mark.h"
 #include "core/stripe/scatter.h"
-#include "core/stripe/sources.h"
 
 namespace shardkeep {
 namespace {
@@ -36,6 +35,7 @@ std::vector<Version> Log::advance(const LogEnd& end) {
     if (passed && extent.mark().closed() && !find_extent(manifest(), id)) dropped.push_back(id);
   }
   view_ = end.view;
+  sources_.clear();
   table_.set_window(window_of(manifest()));
   if (newest_view_.revision() > view_.revision()) update_holders(wire::SessionView(newest_view_));
   forget_extents(dropped);
@@ -76,12 +76,14 @@ Log Log::reopened(const wire::SessionView& view) const {
   Log copy = *this;
   copy.view_ = view;
   copy.newest_view_.Clear();
+  copy.sources_.clear();
   return copy;
 }
 
 void Log::update_holders(const wire::SessionView& newer) {
   if (newer.revision() < newest_revision()) return;
   newest_view_ = newer;
+  sources_.clear();
   for (wire::Extent& extent : *view_.mutable_manifest()->mutable_extents()) {
     const wire::Extent* same = find_extent(newer.manifest(), ExtentId{extent.id()});
     // The slots of the extent that this log takes as open are its voters, so they must not change.
@@ -116,6 +118,7 @@ void Log::forget_extents(const std::vector<ExtentId>& dropped) {
   };
   extents.erase(std::remove_if(extents.begin(), extents.end(), is_dropped), extents.end());
   for (const ExtentId extent : dropped) seen_.erase(extent);
+  sources_.clear();
   manifest_bytes_ = manifest().ByteSizeLong();
 }
 
@@ -281,6 +284,14 @@ const RangeSet& Log::blocks_written_in(ExtentId extent) const {
 RangeSet Log::blocks_maybe_written_in(const wire::Extent& extent) const {
   if (last_gap_in(extent)) return {mark_of(extent).unchanged_below(), UINT32_MAX};
   return blocks_written_in(ExtentId{extent.id()});
+}
+
+const SharedSources& Log::sources(ExtentId extent, WhomToAsk asking) const {
+  SharedSources& sources = sources_[{extent, asking}];
+  if (sources) return sources;
+  const wire::Extent* found = find_extent(manifest(), extent);
+  return sources = std::make_shared<std::vector<Source>>(
+             found ? sources_to_ask(view_, *found, asking) : std::vector<Source>{});
 }
 
 SlotMask Log::known_holders(const Version& version) const {

@@ -8,6 +8,7 @@
 
 #include "core/paxos/runs.h"
 #include "core/session/records/table.h"
+#include "core/stripe/sources.h"
 #include "shardkeep/result.h"
 
 namespace shardkeep {
@@ -106,6 +107,8 @@ class Log {
   // The same, and all that its missing records may have written.
   RangeSet blocks_maybe_written_in(const wire::Extent& extent) const;
 
+  // As `sources_to_ask`, and none if the extent is gone. It is one list until the view changes.
+  const SharedSources& sources(ExtentId extent, WhomToAsk asking) const;
   // The slots that were seen to hold it.
   SlotMask known_holders(const Version& version) const;
   // The slots to ask first. These are the slots seen to hold the version, and among those not
@@ -147,6 +150,7 @@ class Log {
   std::optional<LogPlace> proven_gap_;
   std::optional<LogPlace> final_gap_;
   std::map<ExtentId, Seen> seen_;
+  mutable std::map<std::pair<ExtentId, WhomToAsk>, SharedSources> sources_;
 };
 
 }  // namespace shardkeep
