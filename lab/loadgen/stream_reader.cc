@@ -33,8 +33,12 @@ void StreamReader::ask() {
   stream_.next_async(
       backend_.on_answer<Next>([this, self = shared_from_this()](Result<Next> next, Time time) {
         if (next && *next) {
-          ask();  // First, so that the check holds nothing up.
+          std::vector<Block> ready;
+          while (auto block = stream_.next_if_ready()) ready.push_back(*std::move(block));
+          const Time taken = Clock::now();
+          ask();  // First, so that the checks hold nothing up.
           record(**next, time);
+          for (const Block& block : ready) record(block, taken);
           return;
         }
         backend_.record(call_, next, time);
