@@ -12,7 +12,6 @@ namespace shardkeep::sim {
 // A batch counts as being of the kind of its parts too.
 inline bool is_of_kind(const wire::Request& request, wire::Request::BodyCase kind) {
   return request.body_case() == kind ||
-         (kind == wire::Request::kGet && !request.batch().gets().empty()) ||
          (kind == wire::Request::kPut && !request.batch().puts().empty());
 }
 

@@ -148,6 +148,17 @@ void decode_joined(std::span<const KnownPiece> known, std::span<JoinedBlock> blo
   }
 }
 
+uint64_t join_block(ByteView block, int k, ByteSpan joined, size_t offset) {
+  const size_t size = fragment_size(block.size(), k);
+  for (int slot = 0; slot < k; ++slot) {
+    const ByteView from = part_of(block, slot, size);
+    const ByteSpan to = part_of(joined, slot, joined.size() / k).subspan(offset, size);
+    copy_bytes(from, to);
+    std::ranges::fill(to.subspan(from.size()), std::byte{0});
+  }
+  return checksum(block);
+}
+
 Fragments::Fragments(ByteView block, int k, BufferPool& buffers)
     : block_(block), size_(fragment_size(block.size(), k)), buffers_(buffers) {
   const size_t whole = size_ == 0 ? k : block.size() / size_;

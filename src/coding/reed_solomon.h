@@ -41,6 +41,10 @@ struct JoinedBlock {
 // Makes the blocks, and their checksums, from k pieces of distinct slots.
 void decode_joined(std::span<const KnownPiece> known, std::span<JoinedBlock> blocks);
 
+// The other way: copies the block's data fragments to that offset in each of the k equal parts of
+// `joined`, and returns its checksum. The parity of `joined` then has the block's at that offset.
+uint64_t join_block(ByteView block, int k, ByteSpan joined, size_t offset);
+
 // The fragments of one block. Data fragments point into the block, which must outlive this; parity
 // and checksums are computed when they are first asked for.
 class Fragments {

@@ -1,4 +1,4 @@
-// The limits of a Batch, and how a node serves one. core/flow/batcher.h makes them.
+// The limits of a Batch, and how a node serves one. core/stripe/cargo.h makes them.
 #pragma once
 
 #include "wire/transport.h"
@@ -14,8 +14,11 @@ inline constexpr size_t kMaxBatchBytes = 256 * kKiB;
 Bytes receive_buffer_for_batch(BufferPool& buffers, size_t size);
 
 // Hands each part to `service` as a request of its own, so every check and quota that applies to a
-// Get or a Put applies to it. The batch is answered once all its parts are.
-void serve_batch(Service& service, BufferPool& buffers, const wire::Request& request,
-                 const Bytes& payload, const Responder& respond);
+// Put applies to it.
+void serve_batch(Service& service, const wire::Request& request, const Bytes& payload,
+                 const Responder& respond);
+
+// The one reply that stands for all of a batch's parts. It is OK only if each was stored.
+wire::Reply verdict_on_batch(const wire::Reply& reply, int parts);
 
 }  // namespace shardkeep

@@ -11,8 +11,8 @@ plant(AWithdrawnNumberIsUsedAgain campaign core/session/write/writer.cc
   [[if (records_.size() < in_flight && owner_.is_open()) owner_.retake();]] [[]])
 
 # R2
-plant(EveryPartOfABatchCountsAsStored campaign core/flow/batcher.cc
-  [[own.set_sent_ns(whole.sent_ns());]] [[own.set_status(wire::Reply::OK);]])
+plant(EveryPartOfABatchCountsAsStored campaign wire/batch.cc
+  [[part.status() != wire::Reply::OK || part.partial()]] [[part.status() == wire::Reply::OK]])
 plant(AFragmentWithLostPiecesCountsAsStored IsNotNeededAfterHoldersRestartBetweenThePiecesOfAWrite
   core/stripe/upload.cc [[reply.set_status(wire::Reply::UNAVAILABLE);]] [[]])
 plant(CriticalBlocksAreSpreadLikeBulk campaign core/session/write/plan.cc
@@ -317,7 +317,7 @@ plant(AnUnpublishedExtentIsFreedEarly campaign core/holder/garbage_collector.cc
 plant(DeletedSessionsKeepTheirMemory campaign core/holder/garbage_collector.cc
   [[return state.position() > 0 || snapshot.used || snapshot.overdue;]] [[return state.position() > 0;]])
 plant(RecordsInDoubtAreReleased campaign core/session/write/writer.cc
-  [[ && !records_.back().proposed) drop_last_record();]] [[) drop_last_record();]])
+  [[ && !records_[kept - 1].proposed) --kept;]] [[) --kept;]])
 
 # R14
 plant(ARivalProvesThatACreateFailed ACreateWhoseSessionWasDeletedAndReplacedIsInDoubt core/gateway/gateway.cc

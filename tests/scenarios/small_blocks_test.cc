@@ -91,5 +91,15 @@ TEST_F(SmallBlocks, AreEachVerifiedAndOnlyADamagedOneIsReadAgain) {
   EXPECT_EQ(gets, 16);
 }
 
+TEST_F(SmallBlocks, AreWrittenTogetherToSpareSlotsAndThenOutliveThreeMoreRacks) {
+  for (const int slot : {1, 9}) holders[slot]->power_off();
+  std::vector<Future<uint32_t>> writes;
+  for (uint32_t i = 0; i < kBlocks; ++i) writes.push_back(a.write(i, text_of(i)));
+  for (const auto& write : writes) ASSERT_TRUE(write.ok());
+  for (const int slot : {0, 3, 7}) holders[slot]->crash();
+  EXPECT_THAT(blocks_that_fail(), ElementsAre());
+  EXPECT_EQ(gets, 8);
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

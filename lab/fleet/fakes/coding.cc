@@ -49,6 +49,11 @@ void decode_joined(std::span<const KnownPiece> known, std::span<JoinedBlock> blo
   for (JoinedBlock& block : blocks) block.checksum = checksum(block.into);
 }
 
+uint64_t join_block(ByteView block, int /*k*/, ByteSpan /*joined*/, size_t /*offset*/) {
+  charge_coding(1, 1, block.size());
+  return checksum(block);
+}
+
 Fragments::Fragments(ByteView block, int k, BufferPool& buffers)
     : block_(block), size_(fragment_size(block.size(), k)), buffers_(buffers), data_(k) {}
 

@@ -107,7 +107,8 @@ bool Flow::has_room() const {
 }
 
 bool Flow::takes_a_call() {
-  if (!wanting_.empty()) return false;
+  const bool wants_company = wanting_.size() == 1 && wanting_.begin()->second->wants_company();
+  if (!wanting_.empty() && !wants_company) return false;
   // Calls that are late already get only what new calls and writes leave of the holders' time.
   const bool is_all_late = !backlog_.has_call_since(now() - kLongestQueueing);
   if (is_all_late && !due_.empty() && rtt_.mean() > path_ + longest_wait_) return false;
@@ -226,20 +227,18 @@ void Flow::pump() {
   }
   if (due_.empty() && began - arrived_at_ > kBaseDelayPeriod) window_.restart();
   if (!is_draining(began) && !pause_) {
-    peers_.batcher().begin_collecting();
     while (has_room() && (!wanting_.empty() || (!backlog_.empty() && takes_a_call()))) {
       if (pacer_.next() > began) {
         pause_for(pacer_.next() - began);
         break;
       }
-      if (wanting_.empty()) {
+      if (wanting_.empty() || (!backlog_.empty() && takes_a_call())) {
         backlog_.start_next(began);
       } else if (!wanting_.begin()->second->pull()) {
         auto idle = wanting_.extract(wanting_.begin());
         if (!late_.empty()) parked_.insert(std::move(idle));
       }
     }
-    peers_.batcher().send_collected();
     // As in TCP's slow start, a window may grow to twice what is used. One block at a time then
     // still moves in whole fragments.
     if (2 * due_bytes_ >= window_.bytes()) window_used_at_ = now();

@@ -30,6 +30,8 @@ class Flow {
     virtual ~Consumer() = default;
     // Begins one flight, or returns false if it has none to begin now. It must not end anything.
     virtual bool pull() = 0;
+    // Whether its pieces are so small that a call which is waiting should first get to share them.
+    virtual bool wants_company() const { return false; }
   };
 
   // A consumer's place in the queue: the more urgent first, and among equals the older.

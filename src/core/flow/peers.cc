@@ -14,8 +14,7 @@ constexpr Duration kWatchTick = kPingPeriod / 2;
 
 bool is_question(const wire::Request& request) {
   return request.has_get() || request.has_accept() || request.has_promise() || request.has_peek() ||
-         request.has_end() || request.has_list() || request.has_ping() ||
-         !request.batch().gets().empty();
+         request.has_end() || request.has_list() || request.has_ping();
 }
 
 // Whether a healthy node answers within a round trip, so that silence means something. Repair's
@@ -55,7 +54,7 @@ class Peer::Call : public Operation, public OrderedCall {
         caller_(std::make_shared<Caller>(Caller{this, std::move(on_reply)})) {
     priority = request.priority();
     sent = peer.peers_.runtime_.clock.now();
-    may_be_slow = !is_probe(request) || request.has_batch();
+    may_be_slow = !is_probe(request);
     if (prompt_) {
       peer.peers_.add_witness(peer, sent);
       ++peer.prompt_calls_;
@@ -123,9 +122,6 @@ class Peer::Call : public Operation, public OrderedCall {
 };
 
 Pending Peer::call(const wire::Request& request, ReplyHandler on_reply, CallBuffers buffers) {
-  if (peers_.batcher_.takes(request, buffers)) {
-    return peers_.batcher_.add(*this, request, std::move(on_reply), buffers);
-  }
   last_wanted_ = peers_.runtime_.clock.now();
   if (waiting_since_) start_watching();
   if (!is_background(request.priority()) && !std::exchange(in_use_, true)) {

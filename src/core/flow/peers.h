@@ -13,7 +13,6 @@
 
 #include "base/runtime.h"
 #include "core/flow/base_delay.h"
-#include "core/flow/batcher.h"
 #include "core/flow/rtt.h"
 #include "wire/transport.h"
 
@@ -154,7 +153,6 @@ class Peers {
 
   Runtime& runtime() { return runtime_; }
   Transport& transport() { return transport_; }  // For calls that no verdict should rest on.
-  Batcher& batcher() { return batcher_; }
   void reconnect(const Address& seed) { transport_.reconnect(seed); }
 
   // The time after a probe from which a peer may be overdue.
@@ -205,7 +203,6 @@ class Peers {
 
   Runtime runtime_;
   Transport& transport_;
-  Batcher batcher_{runtime_};
   RttEstimator rtt_;
   RttEstimator probe_rtt_;  // From a probe to the next sign of life.
   double budget_ = flow::kBudgetMessages;

@@ -152,8 +152,4 @@ inline constexpr Duration kFullFor = 500ms;
 // A refusal by a quota is remembered long enough for a waiting record to be refused several times.
 inline constexpr Duration kAtQuotaFor = 4 * kFullFor;
 
-// Pieces up to this size share a message with others for the same slot. That copies them once more
-// at each end, which costs less than a message of their own.
-inline constexpr size_t kLargestBatchedBytes = 8 * kKiB;
-
 }  // namespace shardkeep::flow

@@ -402,7 +402,7 @@ void Server::handle(const wire::Request& request, Bytes payload, Responder respo
     const std::string& alarm = catalog_.alarm();
     return respond(reply_of(wire::Reply::UNREACHABLE, alarm.empty() ? kOfAnotherEra : alarm), {});
   }
-  if (request.has_batch()) return serve_batch(*this, runtime_.buffers, request, payload, respond);
+  if (request.has_batch()) return serve_batch(*this, request, payload, respond);
   if (request.has_node_status() && !request.node_status().has_stopping()) {
     wire::Reply reply;
     *reply.mutable_report() = report();

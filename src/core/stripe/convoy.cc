@@ -26,6 +26,10 @@ bool Convoy::takes(const Gather& gather) const {
          left_bytes_ + gather.fragment_bytes() <= kMaxBatchBytes;
 }
 
+bool Convoy::wants_company() const {
+  return is_forming() && left_bytes_ < kSharedReadBytes && seats_.size() < kSharedReads;
+}
+
 void Convoy::add(Gather& gather) {
   gather.convoy_ = shared_from_this();
   gather.seat_ = seats_.size();

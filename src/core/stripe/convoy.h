@@ -35,6 +35,7 @@ class Convoy final : Flow::Consumer, public std::enable_shared_from_this<Convoy>
   };
 
   bool pull() override;
+  bool wants_company() const override;
   void depart();
   SlotMask usable_slots(Time now);
   Row& add_row();

@@ -4,31 +4,29 @@
 #include <memory>
 #include <vector>
 
-#include "coding/checksum.h"
-#include "coding/reed_solomon.h"
 #include "core/stripe/tuning.h"
 #include "core/stripe/upload.h"
+#include "wire/batch.h"
 
 namespace shardkeep {
 namespace {
 
 class Scatter : public Operation, Flow::Consumer {
  public:
-  Scatter(Slots& slots, Flow& flow, const wire::RecordHeader& header, ByteView block, Spread spread,
+  Scatter(Slots& slots, Flow& flow, std::vector<RecordToWrite> records, Spread spread,
           std::function<void(const Scattered&)> done)
       : slots_(slots),
         flow_(flow),
         ticket_(flow.ticket(wire::WRITE)),
         runtime_(slots.peers().runtime()),
         spread_(spread),
-        fragments_(block, static_cast<int>(slots.extent().code().k()), runtime_.buffers),
-        block_bytes_(block.size()),
-        has_payload_(!block.empty()),
+        cargo_(slots.extent(), std::move(records), runtime_.buffers),
+        has_payload_(cargo_.bytes_for_each_slot() > 0),
         puts_(slots.size()),
         done_(std::move(done)),
         started_(ticket_.waiting_since) {
-    request_.set_priority(wire::WRITE);
-    *request_.mutable_put()->mutable_header() = header;
+    if (cargo_.records().size() > 1)
+      runtime_.counters.add("write.blocks_joined", cargo_.records().size());
     flow_.want(ticket_, *this);
   }
 
@@ -110,15 +108,14 @@ class Scatter : public Operation, Flow::Consumer {
   }
 
   // Returns whether the fragments are ready. If not, it asks the flow for a turn once they are.
-  bool encode(const std::vector<int>& slots) {
+  bool encode(std::vector<int> slots) {
     if (encoding_) return false;
-    if (std::ranges::all_of(slots, [&](int slot) { return encoded_[slot]; })) return true;
+    std::erase_if(slots, [&](int slot) { return encoded_[slot]; });
+    if (slots.empty()) return true;
     for (const int slot : slots) encoded_.set(slot);
-    const auto work = [this, slots] {
-      fragments_.prepare(slots);
-      if (!block_checksum_) block_checksum_ = fragments_.block_checksum();
-    };
-    encoding_ = runtime_.executor.run(block_bytes_, work, [this] {
+    const size_t bytes = cargo_.bytes_for_each_slot() * slots_.extent().code().k();
+    const auto work = [this, slots] { cargo_.encode(slots); };
+    encoding_ = runtime_.executor.run(bytes, work, [this] {
       encoding_ = nullptr;
       flow_.want(ticket_, *this);
     });
@@ -127,18 +124,10 @@ class Scatter : public Operation, Flow::Consumer {
 
   void send(int slot) {
     sent_.set(slot);
-    const ByteView fragment = fragments_.of(slot);
-    auto& put = *request_.mutable_put();
-    if (has_payload_) {
-      put.mutable_header()->mutable_block()->set_checksum(block_checksum_.value_or(0));
-    }
-    *put.mutable_slot() = slot_ref(slots_.extent(), slot);
-    put.set_checksum(fragment_checksum(ExtentId{slots_.extent().id()}, slot, id_of(put.header()),
-                                       fragments_.checksum_of(slot), fragment.size()));
     auto on_reply = [this, slot](const wire::Reply& reply) { on_put(slot, reply); };
     puts_[slot] = {.state = State::kSent,
                    .upload = std::make_unique<Upload>(
-                       flow_, slots_.peer(slot), request_, fragment, started_,
+                       flow_, slots_.peer(slot), cargo_, slot, started_,
                        [this, slot] { on_pace(slot); }, on_reply)};
   }
 
@@ -146,6 +135,10 @@ class Scatter : public Operation, Flow::Consumer {
     const Time now = runtime_.clock.now();
     slots_.note(slot, reply);
     if (reply.status() == wire::Reply::REFUSED) return end({.refusal = reply.vote()});
+    if (reply.status() == wire::Reply::FULL && cargo_.records().size() > 1) {
+      runtime_.counters.add("write.cargoes_split");
+      return end({.must_go_alone = true});
+    }
     Put& put = puts_[slot];
     const bool stored = reply.status() == wire::Reply::OK;
     put = {.state = stored ? State::kStored : State::kUnsent,
@@ -197,7 +190,9 @@ class Scatter : public Operation, Flow::Consumer {
     }
     stop();
     result.sent = sent_;
-    result.block_checksum = block_checksum_.value_or(0);
+    for (const RecordToWrite& record : cargo_.records()) {
+      result.block_checksums.push_back(record.header.block().checksum());
+    }
     finish(done_, result);
   }
 
@@ -206,14 +201,11 @@ class Scatter : public Operation, Flow::Consumer {
   const Flow::Ticket ticket_;
   Runtime& runtime_;
   const Spread spread_;
-  Fragments fragments_;
-  const size_t block_bytes_;
+  Cargo cargo_;
   const bool has_payload_;
-  std::optional<uint64_t> block_checksum_;
   SlotMask encoded_;
   SlotMask sent_;
-  Pending encoding_;  // While this is set, `fragments_` and `block_checksum_` are the executor's.
-  wire::Request request_;
+  Pending encoding_;
   std::vector<Put> puts_;
   std::function<void(const Scattered&)> done_;
   const Time started_;
@@ -232,9 +224,17 @@ Spread bulk_spread(const wire::Code& code) {
   return {fragments, fragments};
 }
 
-Pending scatter(Slots& slots, Flow& flow, const wire::RecordHeader& header, ByteView block,
-                Spread spread, std::function<void(const Scattered&)> done) {
-  return std::make_unique<Scatter>(slots, flow, header, block, spread, std::move(done));
+bool can_join(size_t block_bytes, size_t records_before, size_t bytes_before,
+              const wire::Code& code) {
+  // Each fragment may be one byte longer, for its padding.
+  const size_t bytes_for_each_slot = (bytes_before + block_bytes) / code.k() + records_before + 1;
+  return block_bytes > 0 && block_bytes < kLargestSmallFragmentBytes * code.k() &&
+         records_before < kMaxBatchParts && bytes_for_each_slot <= kMaxBatchBytes;
+}
+
+Pending scatter(Slots& slots, Flow& flow, std::vector<RecordToWrite> records, Spread spread,
+                std::function<void(const Scattered&)> done) {
+  return std::make_unique<Scatter>(slots, flow, std::move(records), spread, std::move(done));
 }
 
 }  // namespace shardkeep

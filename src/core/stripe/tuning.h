@@ -16,6 +16,11 @@ inline constexpr Duration kRecheckDenialAfter = 1s;
 // Smaller fragments share messages. That copies them once more at each end, which up to this size
 // costs less than a message of their own (journal/batches.md).
 inline constexpr size_t kLargestSmallFragmentBytes = 64 * kKiB;
+// About what a record's header and its reply add to a batch, so that tiny ones fill a window too.
+inline constexpr size_t kBatchedPutBytes = 64;
+// Single reads share pieces only up to these bounds, so that a backlog can still be reordered.
+inline constexpr size_t kSharedReadBytes = 8 * kKiB;
+inline constexpr size_t kSharedReads = 64;
 // Overwrites spread neighbouring blocks over several extents, each of which needs its own group.
 inline constexpr size_t kMostFormingGroups = 32;
 // Blocks whose common holders have been too few for this long go on one by one. Some may be on a

@@ -1,13 +1,16 @@
 #include "core/stripe/upload.h"
 
+#include "core/stripe/tuning.h"
+#include "wire/batch.h"
+
 namespace shardkeep {
 
-Upload::Upload(Flow& flow, Peer& peer, wire::Request request, ByteView fragment, Time waiting_since,
+Upload::Upload(Flow& flow, Peer& peer, Cargo& cargo, int slot, Time waiting_since,
                std::function<void()> on_pace, ReplyHandler done)
     : flow_(flow),
       peer_(peer),
-      request_(std::move(request)),
-      fragment_(fragment),
+      cargo_(cargo),
+      slot_(slot),
       ticket_(flow.ticket(wire::WRITE, waiting_since)),
       on_pace_(std::move(on_pace)),
       done_(std::move(done)) {
@@ -24,17 +27,17 @@ void Upload::lose_to_hedge() {
 
 bool Upload::pull() {
   if (is_all_sent_ || is_late()) return false;
-  const size_t size = flow_.window().next_piece_bytes(fragment_.size() - sent_bytes_);
-  if (size < fragment_.size()) {
-    request_.mutable_put()->set_fragment_bytes(fragment_.size());
-    request_.mutable_put()->set_offset(sent_bytes_);
-  }
+  const ByteView rest = cargo_.bytes_for(slot_).subspan(sent_bytes_);
+  const size_t size = cargo_.piece_bytes(sent_bytes_, flow_.window().next_piece_bytes(rest.size()));
+  const wire::Request& request = cargo_.request_for(slot_, sent_bytes_, size);
   const auto piece = pieces_.emplace(pieces_.end());
-  piece->flight.emplace(flow_, peer_, wire::WRITE, size, on_pace_);
-  piece->call = peer_.call(request_, [this, piece](wire::Reply& reply) { on_reply(piece, reply); },
-                           {.payload = fragment_.subspan(sent_bytes_, size)});
+  piece->batched_records = request.batch().puts_size();
+  piece->flight.emplace(flow_, peer_, wire::WRITE, size + piece->batched_records * kBatchedPutBytes,
+                        on_pace_);
+  piece->call = peer_.call(request, [this, piece](wire::Reply& reply) { on_reply(piece, reply); },
+                           {.payload = rest.first(size)});
   sent_bytes_ += size;
-  is_all_sent_ = sent_bytes_ == fragment_.size();
+  is_all_sent_ = size == rest.size();
   // It goes to the back of its record's line.
   flow_.withdraw(ticket_);
   ticket_ = flow_.ticket(wire::WRITE, ticket_.waiting_since);
@@ -45,7 +48,10 @@ bool Upload::pull() {
 void Upload::on_reply(std::list<Piece>::iterator piece, wire::Reply& reply) {
   const bool was_late = piece->flight->is_late();
   if (reply.status() == wire::Reply::OK) piece->flight->arrive(reply);
-  if (reply.status() != wire::Reply::OK || !reply.partial()) return finish(done_, reply);
+  if (piece->batched_records > 0) reply = verdict_on_batch(reply, piece->batched_records);
+  if (reply.status() != wire::Reply::OK) return finish(done_, reply);
+  if (!reply.partial()) stored_records_ += std::max(piece->batched_records, 1);
+  if (stored_records_ == cargo_.records().size()) return finish(done_, reply);
   pieces_.erase(piece);
   if (is_all_sent_ && pieces_.empty()) {
     reply.set_status(wire::Reply::UNAVAILABLE);  // The holder has dropped the earlier pieces.

@@ -71,7 +71,7 @@ class Guard::GuardedService final : public ConnectionService {
     }
     if (const auto refusal = refusal_of(request)) return refuse(*refusal, respond);
     if (request.has_batch()) {
-      return serve_batch(*this, guard_.runtime_.buffers, request, payload, respond);
+      return serve_batch(*this, request, payload, respond);
     }
     if (!claims_ || claims_->tenant.empty()) {
       if (request.has_node_status()) {

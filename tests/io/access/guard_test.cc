@@ -7,7 +7,6 @@
 #include "core/store/store.h"
 #include "sim/world/world.h"
 #include "tests/io/access/folder.h"
-#include "wire/batch.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
@@ -201,30 +200,26 @@ TEST_F(GuardTest, LetsNoTokenDoWhatOnlyNodesDo) {
 }
 
 TEST_F(GuardTest, ServesABatchOnlyForTheTenantsOwnSlotWhateverItsPartsName) {
-  ASSERT_EQ(put(*as({"bob"}), kBobsExtent, 100), Reply::OK);
   const auto alice = as({"alice"});
+  const Bytes payload = runtime_.buffers.copy(std::vector<std::byte>(100));
   Request request;
-  wire::Get& get = *request.mutable_batch()->add_gets();
-  get.mutable_slot()->set_extent(kBobsExtent);
-  get.set_length(100);
+  *request.mutable_batch()->add_puts() = put_request(kBobsExtent, 0, 100).put();
+  request.mutable_batch()->add_put_bytes(100);
+  const auto bob_has_it = [&] {
+    Request get;
+    *get.mutable_get()->mutable_slot() = request.batch().puts(0).slot();
+    get.mutable_get()->set_ballot(request.batch().puts(0).header().ballot());
+    return ask(*as({"bob"}), get).status() == Reply::OK;
+  };
+  request.mutable_batch()->mutable_slot()->set_extent(kAlicesExtent);
+  EXPECT_EQ(ask(*alice, request, payload).parts(0).status(), Reply::CORRUPT);
   request.mutable_batch()->mutable_slot()->set_extent(kBobsExtent);
-  EXPECT_EQ(ask(*alice, request).status(), Reply::DENIED);
-  EXPECT_EQ(ask(*with_token(""), request).status(), Reply::DENIED);
+  EXPECT_EQ(ask(*alice, request, payload).status(), Reply::DENIED);
+  EXPECT_EQ(ask(*with_token(""), request, payload).status(), Reply::DENIED);
   EXPECT_EQ(alice->receive_buffer_for(request, 100).size(), 0);
-  EXPECT_EQ(ask(*as({"bob"}), request).parts(0).status(), Reply::OK);
-  request.mutable_batch()->mutable_slot()->set_extent(kAlicesExtent);
-  EXPECT_EQ(ask(*alice, request).parts(0).status(), Reply::NO_FRAGMENT);
-}
-
-TEST_F(GuardTest, GivesZerosForAFailedGetOfABatchAndNotWhatItsBufferHeldBefore) {
-  constexpr size_t kBytes = kMaxBatchBytes;
-  std::ranges::fill(runtime_.buffers.take(kBytes).span, std::byte{'s'});
-  Request request;
-  request.mutable_batch()->mutable_slot()->set_extent(kAlicesExtent);
-  request.mutable_batch()->add_gets()->set_length(kBytes);
-  Bytes payload;
-  as({"alice"})->handle(request, {}, [&](const Reply&, Bytes bytes) { payload = bytes; });
-  EXPECT_EQ(std::ranges::count(payload.span, std::byte{0}), kBytes);
+  EXPECT_FALSE(bob_has_it());
+  EXPECT_EQ(ask(*as({"bob"}), request, payload).parts(0).status(), Reply::OK);
+  EXPECT_TRUE(bob_has_it());
 }
 
 TEST_F(GuardTest, HoldsEachPutOfABatchToTheQuota) {

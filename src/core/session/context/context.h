@@ -27,7 +27,7 @@ struct Limits {
   uint32_t session_blocks = kMaxBlocks;  // Nodes refuse more than that in any case.
 
   // Records that are sent and not yet acknowledged. A session may always have one.
-  size_t pipeline_records = 64;
+  size_t pipeline_records = 1024;
   size_t pipeline_bytes = 16 * kMiB;
   size_t client_pipeline_bytes = 128 * kMiB;
   size_t queued_writes = size_t{1} << 20;

@@ -84,9 +84,12 @@ Status WritePlanner::check_name(const std::string& name, uint32_t index) const {
   const auto has_name = [&](uint32_t block) {
     return block < size() && name_of(block) == name && is_certain(block);
   };
+  const auto gives_name = [&](const Plan* plan) {
+    return plan->header.block().name() == name && has_name(plan->index);
+  };
   if (has_name(index)) return Ok{};
   if (std::ranges::any_of(log_.table().named(name), has_name) ||
-      std::ranges::any_of(in_flight_, has_name, &Plan::index)) {
+      std::ranges::any_of(in_flight_, gives_name)) {
     return Error{ErrorCode::kExists, fmt::format("another block is named '{}'", name)};
   }
   std::vector<uint32_t> hidden = log_.hidden_blocks();

@@ -2,8 +2,8 @@
 // with.
 #pragma once
 
+#include <deque>
 #include <optional>
-#include <vector>
 
 #include "core/session/records/log.h"
 #include "core/session/write/change.h"
@@ -23,8 +23,8 @@ struct Plan {
 // Plans against the session as it will be once the records in flight are acknowledged.
 class WritePlanner {
  public:
-  WritePlanner(const Log& log, std::vector<const Plan*> in_flight, uint32_t max_blocks)
-      : log_(log), in_flight_(std::move(in_flight)), max_blocks_(max_blocks) {}
+  WritePlanner(const Log& log, const std::deque<const Plan*>& in_flight, uint32_t max_blocks)
+      : log_(log), in_flight_(in_flight), max_blocks_(max_blocks) {}
 
   // The result is empty if the change would have no effect.
   Result<std::optional<Plan>> plan(const Change& change) const;
@@ -46,7 +46,7 @@ class WritePlanner {
   Plan plan_demotion(uint32_t index) const;
 
   const Log& log_;
-  std::vector<const Plan*> in_flight_;
+  const std::deque<const Plan*>& in_flight_;
   uint32_t max_blocks_;
 };
 

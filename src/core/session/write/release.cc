@@ -51,10 +51,13 @@ void Releaser::flush() {
   pause_ = peers_.runtime().clock.after(kReleaseBatchDelay, [this] { flush(); });
 }
 
-void release_abandoned(Peers& peers, const Log& log, ExtentId extent, RecordId record) {
-  check(!log.includes(extent, record), "a record of the log is not abandoned");
+void release_abandoned(Peers& peers, const Log& log, ExtentId extent,
+                       const std::vector<RecordId>& records) {
   wire::Request request;
-  *request.mutable_release()->add_abandoned() = record_ref(record);
+  for (const RecordId record : records) {
+    check(!log.includes(extent, record), "a record of the log is not abandoned");
+    *request.mutable_release()->add_abandoned() = record_ref(record);
+  }
   tell_all(peers, log, extent, request);
 }
 

@@ -26,7 +26,8 @@ class Releaser {
   Pending pause_;
 };
 
-// Frees a withdrawn record. The caller must ensure that no mark can ever include it.
-void release_abandoned(Peers& peers, const Log& log, ExtentId extent, RecordId record);
+// Frees withdrawn records. The caller must ensure that no mark can ever include them.
+void release_abandoned(Peers& peers, const Log& log, ExtentId extent,
+                       const std::vector<RecordId>& records);
 
 }  // namespace shardkeep

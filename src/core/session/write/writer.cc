@@ -15,14 +15,14 @@ Spread spread_of(const Plan& plan, const wire::Code& code) {
 }
 
 // A block that is stored as critical although it is bulk has fragments to be trimmed.
-Owner::Fit fit_of(const Plan& plan, const wire::Code& code, const Scattered& result) {
+Owner::Fit fit_of(const Plan& plan, const wire::Code& code, SlotMask holders, SlotMask sent) {
   using enum Owner::Fit;
-  const auto held = static_cast<int>(result.held.count());
+  const auto held = static_cast<int>(holders.count());
   check(held >= spread_of(plan, code).least, "a record enters the mark only once it is on n slots");
   if (held < spread_of(plan, code).target || plan.makes_blocks_critical) return kShort;
   if (plan.makes_a_block_bulk) return kMayHaveSurplus;
   const bool is_bulk = plan.header.block().tier() == wire::RecordHeader::BULK;
-  const bool has_no_more = static_cast<int>(result.sent.count()) == spread_of(plan, code).target;
+  const bool has_no_more = static_cast<int>(sent.count()) == spread_of(plan, code).target;
   return has_no_more && is_bulk != plan.stored_as_critical ? kExact : kMayHaveSurplus;
 }
 
@@ -129,12 +129,6 @@ std::string Writer::why_late() {
          (slots.why_full().empty() ? "the session's own are full" : slots.why_full());
 }
 
-WritePlanner Writer::planner() const {
-  std::vector<const Plan*> plans;
-  for (const Record& record : records_) plans.push_back(&record.plan);
-  return {log_, std::move(plans), context_.limits.session_blocks};
-}
-
 void Writer::pump_soon() {
   if (!pump_) pump_ = context_.runtime.clock.after({}, [this] { pump(); });
 }
@@ -143,6 +137,7 @@ void Writer::pump() {
   pump_ = nullptr;
   // A roll that is due and has its successor goes before a burst of writes, rather than after it.
   if (records_.empty() && !queue_.empty() && owner_.is_open()) roller_.consider(false, true);
+  const size_t scattered = records_.size();
   while (!queue_.empty()) {
     arm(queue_.front());
     if (holds_callers_ && queue_.front().timeout) break;
@@ -154,6 +149,7 @@ void Writer::pump() {
     start_next(std::move(plan));
   }
   if (!owner_.is_open()) return;
+  scatter_from(scattered);
   if (is_held_up_by_housekeeping()) {
     return give_up_housekeeping({ErrorCode::kUnavailable, "too few slots have taken the record"});
   }
@@ -201,7 +197,7 @@ Result<std::optional<Plan>> Writer::plan_next() const {
     return Error{ErrorCode::kUnavailable,
                  "the session's open extent has as many records as it may"};
   }
-  return planner().plan(change);
+  return WritePlanner(log_, plans_, context_.limits.session_blocks).plan(change);
 }
 
 // A plan assumes that the records in flight will be chosen. If they are not, the write is not
@@ -209,7 +205,8 @@ Result<std::optional<Plan>> Writer::plan_next() const {
 bool Writer::puts_off_refusal(Write& write, const Error& refusal) {
   if (!write.timeout || refusal.code == ErrorCode::kFull) return false;
   if (!records_.empty()) {
-    const WritePlanner without_them{log_, {}, context_.limits.session_blocks};
+    const std::deque<const Plan*> none;
+    const WritePlanner without_them{log_, none, context_.limits.session_blocks};
     return refusal.code != ErrorCode::kInvalid ||
            !without_them.plan(write.change).is(ErrorCode::kInvalid);
   }
@@ -248,10 +245,10 @@ void Writer::start_next(Result<std::optional<Plan>> plan) {
     return fail_queued(0, last_failure_);
   }
   if (!*plan) return outbox_.post(std::move(write.done), write.change.index);
-  send(std::move(write), **std::move(plan));
+  add_record(std::move(write), **std::move(plan));
 }
 
-void Writer::send(Write write, Plan plan) {
+void Writer::add_record(Write write, Plan plan) {
   // A slot that was too full for an earlier block may still take this one, which may be smaller.
   if (records_.empty()) owner_.slots().forget_who_is_full();
   const wire::Extent& extent = owner_.slots().extent();
@@ -267,20 +264,56 @@ void Writer::send(Write write, Plan plan) {
   roller_.on_record(write.change);
   if (!write.first_sent) write.first_sent = context_.runtime.clock.now();
 
-  Record& record = records_.emplace_back(Record{
-      std::move(write), std::move(plan), ExtentId{extent.id()}, context_.runtime.clock.now()});
-  record.scatter =
-      scatter(owner_.slots(), context_.flows.of(wire::WRITE), record.plan.header, data,
-              spread_of(record.plan, extent.code()), [this, &record](const Scattered& result) {
-                if (result.refusal) return owner_.on_refused(result.refusal->mark());
-                record.held = result.held;
-                record.fit = fit_of(record.plan, owner_.slots().extent().code(), result);
-                if (record.plan.header.has_block()) {
-                  record.plan.header.mutable_block()->set_checksum(result.block_checksum);
-                }
-                propose_stored();
-                record.scatter = nullptr;
-              });
+  records_.push_back(Record{std::move(write), std::move(plan), ExtentId{extent.id()}});
+  plans_.push_back(&records_.back().plan);
+}
+
+// Small records that follow each other go together, if they need the same spread.
+void Writer::scatter_from(size_t first) {
+  while (first < records_.size()) {
+    const bool is_critical = records_[first].plan.stored_as_critical;
+    std::vector<Record*> group;
+    for (size_t bytes = 0; first + group.size() < records_.size();) {
+      Record& next = records_[first + group.size()];
+      const size_t size = next.write.change.data.size();
+      const bool joins = next.plan.stored_as_critical == is_critical &&
+                         can_join(size, group.size(), bytes, owner_.slots().extent().code());
+      if (joins || group.empty()) group.push_back(&next);
+      if (!joins) break;
+      bytes += size;
+    }
+    scatter_together(group);
+    first += group.size();
+  }
+}
+
+void Writer::scatter_together(const std::vector<Record*>& group) {
+  std::vector<RecordToWrite> records;
+  records.reserve(group.size());
+  for (Record* record : group) records.push_back({record->plan.header, record->write.change.data});
+  group.back()->scatter =
+      scatter(owner_.slots(), context_.flows.of(wire::WRITE), std::move(records),
+              spread_of(group.back()->plan, owner_.slots().extent().code()),
+              [this, group](const Scattered& result) { on_scattered(group, result); });
+}
+
+void Writer::on_scattered(const std::vector<Record*>& group, const Scattered& result) {
+  if (result.refusal) return owner_.on_refused(result.refusal->mark());
+  const Pending finished = std::move(group.back()->scatter);
+  for (size_t i = 0; i < group.size(); ++i) {
+    Record& record = *group[i];
+    record.sent |= result.sent;
+    if (result.must_go_alone) {
+      scatter_together({&record});
+      continue;
+    }
+    record.held = result.held;
+    record.fit = fit_of(record.plan, owner_.slots().extent().code(), result.held, record.sent);
+    if (record.plan.header.has_block()) {
+      record.plan.header.mutable_block()->set_checksum(result.block_checksums[i]);
+    }
+  }
+  propose_stored();
 }
 
 void Writer::propose_stored() {
@@ -338,6 +371,7 @@ void Writer::on_chosen(std::vector<Version> truncated) {
     record_bytes_ -= header.block().size();
     context_.pipeline_bytes -= header.block().size();
     records_.pop_front();
+    plans_.pop_front();
   }
   if (records_.size() == in_flight) return;
   is_trying_for_room_ = false;
@@ -366,12 +400,11 @@ void Writer::acknowledge(Record& record) {
 
 void Writer::on_open() {
   is_trying_for_room_ = met_quota_;
-  while (!records_.empty()) {
+  for (auto record = records_.rbegin(); record != records_.rend(); ++record) {
     context_.runtime.counters.add("write.sent_again");
-    Record& record = records_.back();
-    if (!record.given_up) queue_.push_front(std::move(record.write));
-    drop_last_record();
+    if (!record->given_up) queue_.push_front(std::move(record->write));
   }
+  drop_records_from(0);
   roller_.on_open();
   pump_soon();
   on_progress_();
@@ -388,6 +421,7 @@ void Writer::on_fenced() {
   protection_.cancel({0, UINT64_MAX}, *owner_.fenced());
   fail(0, 0, *owner_.fenced());
   records_.clear();
+  plans_.clear();
   context_.pipeline_bytes -= std::exchange(record_bytes_, 0);
 }
 
@@ -396,13 +430,20 @@ void Writer::fail_queued(size_t first, const Error& error) {
   queue_.resize(first);
 }
 
-// The caller must ensure that no mark can ever include the record.
-void Writer::drop_last_record() {
-  const Record& record = records_.back();
-  release_abandoned(context_.peers, log_, record.extent, id_of(record.plan.header));
-  record_bytes_ -= record.plan.header.block().size();
-  context_.pipeline_bytes -= record.plan.header.block().size();
-  records_.pop_back();
+// The caller must ensure that no mark can ever include them. Earlier records that share a scatter
+// with them stop too, and are sent again under the next ballot.
+void Writer::drop_records_from(size_t first) {
+  if (first == records_.size()) return;
+  const ExtentId extent = records_.back().extent;
+  std::vector<RecordId> dropped;
+  for (; records_.size() > first; records_.pop_back(), plans_.pop_back()) {
+    const wire::RecordHeader& header = records_.back().plan.header;
+    check(records_.back().extent == extent, "the records in flight are of one extent");
+    dropped.push_back(id_of(header));
+    record_bytes_ -= header.block().size();
+    context_.pipeline_bytes -= header.block().size();
+  }
+  release_abandoned(context_.peers, log_, extent, dropped);
 }
 
 // Fails the stuck write. Housekeeping is abandoned too, because it must not block a truncation,
@@ -455,7 +496,9 @@ void Writer::fail(size_t first_record, size_t first_queued, const Error& error) 
   fail_queued(first_queued, error);
 
   const size_t in_flight = records_.size();
-  while (records_.size() > first_record && !records_.back().proposed) drop_last_record();
+  size_t kept = in_flight;
+  while (kept > first_record && !records_[kept - 1].proposed) --kept;
+  drop_records_from(kept);
   if (records_.size() < in_flight && owner_.is_open()) owner_.retake();
 }
 

@@ -12,6 +12,7 @@
 #include "core/session/write/protection.h"
 #include "core/session/write/release.h"
 #include "core/session/write/roller.h"
+#include "core/stripe/scatter.h"
 
 namespace shardkeep {
 
@@ -55,8 +56,8 @@ class Writer : Owner::Listener {
     Write write;
     Plan plan;
     ExtentId extent{};
-    Time sent{};
-    Pending scatter;
+    Pending scatter;  // Of records that go together, the last has it.
+    SlotMask sent;
     std::optional<SlotMask> held;
     Owner::Fit fit{};
     bool proposed = false;
@@ -78,12 +79,14 @@ class Writer : Owner::Listener {
   bool is_beyond_extent_limit(const Write& write) const;
   bool waits_for_roll() const;
   bool has_room_for(const Write& write) const;
-  WritePlanner planner() const;
   Result<std::optional<Plan>> plan_next() const;
   bool puts_off_refusal(Write& write, const Error& refusal);
   bool confirms_first(Write& write);
   void start_next(Result<std::optional<Plan>> plan);
-  void send(Write write, Plan plan);
+  void add_record(Write write, Plan plan);
+  void scatter_from(size_t first);
+  void scatter_together(const std::vector<Record*>& group);
+  void on_scattered(const std::vector<Record*>& group, const Scattered& result);
   void propose_stored();
   bool is_stuck();
   bool is_held_up_by_housekeeping();
@@ -95,7 +98,7 @@ class Writer : Owner::Listener {
   void fail_from(uint64_t id, const Error& error);
   void fail(size_t first_record, size_t first_queued, const Error& error);
   void fail_queued(size_t first, const Error& error);
-  void drop_last_record();
+  void drop_records_from(size_t first);
 
   Context& context_;
   Log& log_;
@@ -109,6 +112,7 @@ class Writer : Owner::Listener {
   uint64_t next_id_ = 1;
   std::deque<Write> queue_;
   std::deque<Record> records_;
+  std::deque<const Plan*> plans_;  // Theirs.
   size_t record_bytes_ = 0;
   uint64_t callers_writes_ = 0;
   uint64_t failures_ = 0;
