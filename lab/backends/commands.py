@@ -53,5 +53,6 @@ def resume_buffer_bytes(plan, move, at_s) -> int:
     critical_bytes += (critical.first + critical.last + 1) * block_bytes
     bulk_bytes = _READ_AHEAD_BYTES + block_bytes if move.read_all else 0
     held = min(critical_bytes + bulk_bytes, plan.preload_bytes + grown + block_bytes)
-    rounding = 1 if plan.group.block[0] == block_bytes else 1.5  # Buffers are powers of two.
+    buffer_bytes = 1 << (max(block_bytes, 4096) - 1).bit_length()  # As in loadgen/buffers.cc.
+    rounding = buffer_bytes / block_bytes if plan.group.block[0] == block_bytes else 1.5
     return int(held * rounding) + load_buffer_bytes(plan)
