@@ -22,10 +22,10 @@ from .record import load
 
 SCENES = ["storm", "beyond", "full", "catalog", "partition", "secure", "restored"]
 SCENES += ["interrupted", "outage", "stranded", "overtaken", "quota", "turns", "buffers"]
-SCENES += ["eviction", "reboots", "bystanders", "flood"]
+SCENES += ["eviction", "reboots", "bystanders", "flood", "blackout"]
 MODULES = ["storm", "limits", "network", "restore", "outage", "tenants", "turns", "eviction"]
-MODULES += ["reboots", "bystanders", "flood"]
-UNDER_TLS = {"secure", "quota", "reboots"}
+MODULES += ["reboots", "bystanders", "flood", "blackout"]
+UNDER_TLS = {"secure", "quota", "reboots", "blackout"}
 IN_OWN_NETWORK = {"flood"}
 VIOLATIONS_SHOWN = 4
 

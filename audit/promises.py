@@ -31,6 +31,7 @@ PROMISES = {
     "latency": "Working sessions are not held up by restarts, by etcd, or by 3 racks' failure",
     "clean-restart": "A clean restart of every node loses nothing",
     "crash": "A crash of every node, with its memory intact, loses nothing",
+    "power-cut": "With disks, a power cut of every node and of etcd loses nothing",
     "salvage": "With old memory on every node, only salvage opens a session",
     "full": "A full cluster refuses appends, evicts nothing, and can be resumed and truncated",
     "no-etcd": "Without etcd's majority sessions go on, but none is created or deleted",
@@ -59,6 +60,7 @@ class Findings:
 
 def judge(calls: list[dict], findings: Findings) -> None:
     damage = [call for call in calls if call["op"] == "damage"]
+    blackouts = [call for call in calls if call["op"] == "blackout"]
     sessions = defaultdict(list)
     for call in calls:
         if call["op"] in ("fault", "death"):
@@ -90,7 +92,7 @@ def judge(calls: list[dict], findings: Findings) -> None:
             judge_expiry(session, findings)
         else:
             judge_pipelines(session, findings)
-            judge_fencing(session, findings)
+            judge_fencing(session, blackouts, findings)
             judge_losses(session, findings)
             judge_finality(session, findings)
             judge_order(session, findings)
@@ -159,7 +161,7 @@ def judge_pipelines(calls: list[dict], findings: Findings) -> None:
             latest[call["handle"], call["batch"]] = call
 
 
-def judge_fencing(calls: list[dict], findings: Findings) -> None:
+def judge_fencing(calls: list[dict], blackouts: list[dict], findings: Findings) -> None:
     takers = [call for call in calls if call["op"] in ("resume", "delete")]
     owners = {call["id"]: call for call in calls if call["op"] in ("create", "resume")}
     deposed_at = {
@@ -177,6 +179,7 @@ def judge_fencing(calls: list[dict], findings: Findings) -> None:
             findings.check("fencing", not got_through, call, "a deposed owner got through")
         elif call["outcome"] == "fenced":
             has_rival = any(t is not owner and may_fall_between(owner, t, call) for t in takers)
+            has_rival |= any(may_fall_between(owner, cut, call) for cut in blackouts)  # A revival.
             findings.check("fencing", has_rival, call, "fenced by nobody")
             deposed_at[owner["id"]] = min(deposed_at[owner["id"]], call["end"])
 

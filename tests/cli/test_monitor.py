@@ -76,7 +76,7 @@ def test_prometheus_scrapes_the_nodes_and_notices_the_loss_of_a_rack(shell):
 
 
 def test_every_query_of_the_dashboard_finds_series_with_the_labels_of_its_legend(shell):
-    nodes = shell.up_small("--nodes-per-rack", 2)["nodes"]
+    nodes = shell.up_small("--nodes-per-rack", 2, "--disk", "32MiB")["nodes"]
     query = start_prometheus(shell, nodes)
     # A counter appears only once it has counted something.
     shell.run("put", "s", "-", "--critical", stdin=b"x" * 100_000)

@@ -480,3 +480,5 @@ plant(AForgottenNodeRegistersBeforeItsDiskIsErased AreErasedBeforeAForgottenNode
   [[disk_store_->flush();]] [[]])
 plant(ARevivalLeavesAnUnsealedSuccessorOut KeepsTheWritesInASuccessorThatWasNotSealed core/session/log/revival.cc
   [[else if (ruling.kind == Kind::kFollow)]] [[else if (false)]])
+plant(ASessionIsEvictedBeforeItsRevival LetsNoSessionBeEvictedForTheVotesThatItHasLost core/repair/eviction/remains.cc
+  [[ || blanks_to_prove_[extent] > 0]] [[]])

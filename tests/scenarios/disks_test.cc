@@ -1,4 +1,5 @@
 // Clusters whose nodes have disks (R16 to R18).
+#include "core/repair/steward/safety.h"
 #include "core/store/storage.h"
 #include "io/monitor/cluster_report.h"
 #include "tests/scenarios/restores.h"
@@ -48,6 +49,14 @@ Recovery recover(Scenario& s) {
   return *recovered;
 }
 
+bool is_ok_to_stop(Scenario& s, Node& asked, const std::string& name) {
+  Request request;
+  request.mutable_ok_to_stop()->set_name(name);
+  const wire::Reply reply = ask(s.client("operator"), asked, request);
+  EXPECT_TRUE(reply.has_safety());
+  return repair::is_safe(reply.safety());
+}
+
 TEST(PowerCut, OfAllNodesAndEtcdLeavesEveryAcknowledgedWrite) {
   Scenario s(with_disks(with_extents_of(4)));
   ScriptedSession a = s.create("a");
@@ -83,6 +92,8 @@ TEST(PowerCut, LeavesASessionLostOnlyForNowWhileAFourthRackIsOff) {
   for (Node* node : late) node->power_off();
   s.wait(5s);
   EXPECT_TRUE(s.resume("b").wait().is(ErrorCode::kLostForNow));
+  s.wait(20min);
+  EXPECT_FALSE(is_ok_to_stop(s, *s.holders()[5], s.holders()[5]->name()));
   for (Node* node : late) node->power_on();
   EXPECT_THAT(revived_blocks(s), ElementsAre("a0"));
 }
@@ -141,6 +152,32 @@ TEST(PowerCut, OfAFullClusterLeavesItsSessionsAndTheirSpace) {
   ASSERT_TRUE(b.truncate(0).ok());
   s.wait(10s);
   fill(b, 40, 100'000);
+}
+
+TEST(PowerCut, LetsNoSessionBeEvictedForTheVotesThatItHasLost) {
+  Scenario s({.racks = 14, .disk_bytes = kMiB});
+  ScriptedSession a = s.create("a", {.evictable = true});
+  while (a.append(std::string(100'000, 'x'), kCritical).ok()) continue;
+  const std::vector<Node*> late = holders(s, 10, 4);
+  power_cycle(all_of(s));
+  for (Node* node : late) node->power_off();
+  for (int i = 0; i < 10; ++i) {
+    s.wait(30s);
+    ScriptedSession::create(s.client("b"), "another").ok();
+  }
+  EXPECT_TRUE(s.manifest(kName));
+}
+
+TEST(Zone, MayBeStoppedOnlyIfEveryBlockCanDoWithoutIt) {
+  for (const int zones : {3, 9}) {
+    Scenario s(with_disks({.zones = zones}));
+    ScriptedSession a = s.create("a");
+    ASSERT_TRUE(a.append("a0").ok());
+    s.wait(1min);
+    Node& holder = *s.holders()[0];
+    ASSERT_EQ(is_ok_to_stop(s, holder, holder.zone()), zones == 9);
+    EXPECT_TRUE(is_ok_to_stop(s, holder, holder.rack()));
+  }
 }
 
 TEST(Disks, LetNodesKeepTheirVotesOverACrash) {

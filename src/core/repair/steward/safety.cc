@@ -17,7 +17,7 @@ namespace {
 constexpr const char* kUnchecked = "its steward has yet to check it: ask again in a moment";
 constexpr const char* kPaused = "repair is paused: run `shardkeep repair --resume`";
 constexpr const char* kInGrace =
-    "repair waits up to 3 minutes for a node that is down: start that node, or `shardkeep drain` "
+    "repair waits up to 3 minutes for a node that is down, or 15 if it has a disk: start that node, or `shardkeep drain` "
     "it to end the wait";
 constexpr const char* kOrphaned =
     "no node that has its vote is up: bring them back, or `shardkeep forget` them";
@@ -27,6 +27,7 @@ constexpr const char* kDamagedManifest =
 constexpr const char* kLastHope =
     "a lost block can come back only if it loses no further fragment: start the nodes that are "
     "down, `shardkeep forget` them, or `shardkeep drain` what is to stop";
+constexpr const char* kTooMuchInZone = "the zone has more of its racks than a bulk block can do without: stop one rack at a time";
 constexpr const char* kUnderRepair = "it is being repaired: wait";
 
 uint64_t digest_of(const wire::Member& member) { return mix(member.node(), member.incarnation()); }
@@ -62,6 +63,15 @@ const char* why_short(const RepairContext& ctx, const SessionRepairState& state,
 const char* why_remains_are_short(const SessionRepairState& state) {
   if (state.waiting) return kInGrace;
   return state.busy && !state.schedule.has_setback() ? kUnderRepair : nullptr;
+}
+
+// Such a session has lost its votes, but not for good (R18).
+bool has_disks_to_revive(const wire::Extent& open, const Membership& membership) {
+  const auto has_no_disk = [&](const wire::Slot& slot) {
+    const KnownMember* known = membership.find(NodeId{slot.holder().node()});
+    return !known || !known->member().has_disk();
+  };
+  return std::ranges::count_if(open.slots(), has_no_disk) <= open.code().tolerance();
 }
 
 void add_short(const std::string& session, const char* why, wire::Safety& safety) {
@@ -298,11 +308,29 @@ std::string why_not_safe(const wire::Safety& safety, bool with_names) {
 
 std::set<NodeId> nodes_called(const std::string& name, const Membership& membership) {
   std::set<NodeId> nodes;
+  std::set<NodeId> zone;
   for (const auto& [own_name, known] : membership.member_list().by_name()) {
     if (!known.replaced && (own_name == name || known.member().rack() == name))
       nodes.insert(known.id());
+    if (!known.replaced && !name.empty() && known.member().zone() == name) zone.insert(known.id());
   }
-  return nodes;
+  return nodes.empty() ? zone : nodes;
+}
+
+void judge_racks(const wire::Manifest& manifest, const std::set<NodeId>& stopping, wire::Safety& safety) {
+  const auto loses_too_many = [&](const wire::Extent& extent) {
+    std::set<std::string_view> racks;
+    for (const wire::Slot& slot : extent.slots()) {
+      for (const wire::Holder* named : named_in(slot)) {
+        if (stopping.contains(NodeId{named->node()})) racks.insert(true_rack_of(*named));
+      }
+    }
+    return racks.size() > extent.code().bulk_parity();
+  };
+  if (stopping.size() > 1 && (std::ranges::any_of(manifest.extents(), loses_too_many) ||
+                              std::ranges::any_of(manifest.successors(), loses_too_many))) {
+    add_short(manifest.name(), kTooMuchInZone, safety);
+  }
 }
 
 // The list may still have this node's earlier incarnation, which it knows to be out of date.
@@ -326,7 +354,7 @@ void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
   if (state->end == LogEndState::kUnreachable)
     safety.set_unreachable_sessions(safety.unreachable_sessions() + 1);
   if (state->end == LogEndState::kLost ||
-      (state->end == LogEndState::kUnreachable && !may_regain_a_majority(open, ctx.membership))) {
+      (state->end == LogEndState::kUnreachable && !may_regain_a_majority(open, ctx.membership) && !has_disks_to_revive(open, ctx.membership))) {
     return add_short(manifest.name(), why_remains_are_short(*state), safety);
   }
 

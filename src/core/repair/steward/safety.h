@@ -52,7 +52,7 @@ std::string why_not_safe(const wire::Safety& safety, bool with_names);
 
 // The rest is for one member's answer.
 
-// The node of this name, or the nodes of this rack.
+// The node of this name, or the nodes of this rack, or else those of this zone.
 std::set<NodeId> nodes_called(const std::string& name, const Membership& membership);
 
 // A digest of the members that are up, and of their incarnations.
@@ -61,6 +61,8 @@ uint64_t view_of(const Membership& membership);
 // `state` is null if the steward has yet to take the session on.
 void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
                    const SessionRepairState* state, wire::Safety& safety);
+// Objects if the nodes are in more of an extent's racks than every block can do without.
+void judge_racks(const wire::Manifest& manifest, const std::set<NodeId>& stopping, wire::Safety& safety);
 void lower_margin(int margin, wire::Safety& safety);
 // For a session that has no steward now, but whose majority may return.
 void add_orphan(const std::string& session, wire::Safety& safety);

@@ -437,8 +437,10 @@ void Steward::judge(const std::set<NodeId>& stopping, wire::Safety& safety) cons
   const auto judge_one = [&](const std::string& session, const SessionRepairState* state) {
     const ManifestRead* read = ctx_.cache.find(session);
     if (!read || !read->manifest || !names_any(*read->manifest, is_stopping)) return;
-    if (state || steward_of(*read->manifest, ctx_.membership) == ctx_.self())
-      judge_session(ctx_, *read->manifest, state, safety);
+    if (!state && steward_of(*read->manifest, ctx_.membership) != ctx_.self()) return;
+    const uint64_t short_before = safety.short_sessions();
+    judge_session(ctx_, *read->manifest, state, safety);
+    if (safety.short_sessions() == short_before) judge_racks(*read->manifest, stopping, safety);
   };
   safety.set_epoch(epoch_);
   for (const std::string& session : to_reconsider_) {
