@@ -205,7 +205,9 @@ void run_forget(const ClientOptions& cluster, const std::vector<std::string>& na
 void run_ok_to_stop(const ClientOptions& cluster, const std::string& name) {
   EventLoop loop(or_throw(find_credentials(cluster)));
   const wire::Members members = list_members(loop, cluster);
-  const auto is_meant = [&](const auto& entry) { return is_called(entry.member(), name) || (!name.empty() && entry.member().zone() == name); };
+  const auto is_meant = [&](const auto& entry) {
+    return is_called(entry.member(), name) || (!name.empty() && entry.member().zone() == name);
+  };
   if (std::ranges::none_of(members.entries(), is_meant)) throw no_such_name();
 
   wire::Safety safety;

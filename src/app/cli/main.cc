@@ -354,9 +354,8 @@ void add_commands_about_nodes(CLI::App& app, Invocation& in) {
     in.steer.set_undrain(in.node_or_rack);
     run_admin(in.client, in.steer);
   });
-  add("ok-to-stop", "Exit with 0 only if it is safe to stop a node, rack or zone now")->callback([&in] {
-    run_ok_to_stop(named(in.client), in.node_or_rack);
-  });
+  add("ok-to-stop", "Exit with 0 only if it is safe to stop a node, rack or zone now")
+      ->callback([&in] { run_ok_to_stop(named(in.client), in.node_or_rack); });
   CLI::App& forget = add_client_command(
       app, in, "forget", "Give up nodes or racks that are off, and their data, for good");
   forget.add_option("NODE|RACK", in.nodes_or_racks)->required();

@@ -54,6 +54,10 @@ std::optional<uint64_t> Cache::make_room(uint64_t cell_bytes) {
   if (cell_bytes > memory_.size() / 2) return std::nullopt;
   const size_t most_steps = by_start_.size() + kMostCachedSpared;
   std::optional<uint64_t> start = space_->cells.take(cell_bytes, memory_.size());
+  while (!start && passing_bytes_ > memory_.size() / kPassingCachedOneIn) {
+    erase(FragmentName(passing_.begin()->second));
+    start = space_->cells.take(cell_bytes, memory_.size());
+  }
   for (size_t step = 0; !start && !by_start_.empty() && step < most_steps; ++step) {
     auto next = by_start_.lower_bound(hand_);
     if (next == by_start_.end()) next = by_start_.begin();
@@ -61,8 +65,7 @@ std::optional<uint64_t> Cache::make_room(uint64_t cell_bytes) {
     Entry& entry = next->second->second;
     if (entry.bytes.owner.use_count() > 1) continue;
     if (step < kMostCachedSpared && entry.rounds_left-- > 0) continue;
-    entries_.erase(next->second);
-    by_start_.erase(next);
+    erase(FragmentName(next->second->first));
     start = space_->cells.take(cell_bytes, memory_.size());
   }
   return start;
@@ -73,6 +76,18 @@ void Cache::keep(const FragmentName& name, const Bytes& buffer, int worth) {
   const Return& cell = *std::get_deleter<Return>(buffer.owner);
   if (cell.on_heap) return;
   by_start_[cell.start] = entries_.emplace(name, Entry{buffer, cell.start, worth, worth}).first;
+}
+
+void Cache::keep_in_passing(const FragmentName& name, const Bytes& buffer) {
+  if (const auto known = entries_.find(name); known != entries_.end() && known->second.turn == 0) {
+    return keep(name, buffer, known->second.worth);
+  }
+  keep(name, buffer, 0);
+  const auto kept = entries_.find(name);
+  if (kept == entries_.end()) return;
+  kept->second.turn = ++turns_;
+  passing_[turns_] = name;
+  passing_bytes_ += round_up(buffer.size(), kCacheCellBytes);
 }
 
 const Bytes* Cache::use(const FragmentName& name) {
@@ -88,7 +103,12 @@ const Bytes* Cache::find(const FragmentName& name) const {
 }
 
 void Cache::erase(const FragmentName& name) {
-  if (const auto erased = entries_.extract(name)) by_start_.erase(erased.mapped().start);
+  const auto erased = entries_.extract(name);
+  if (!erased) return;
+  const Entry& entry = erased.mapped();
+  by_start_.erase(entry.start);
+  if (passing_.erase(entry.turn) > 0)
+    passing_bytes_ -= round_up(entry.bytes.size(), kCacheCellBytes);
 }
 
 uint64_t Cache::used_bytes() const { return space_->cells.used_bytes(); }

@@ -21,6 +21,9 @@ class Cache {
   // A hand goes round the memory, and evicts the fragment after passing it `worth` times. A use
   // begins that anew, with one more round.
   void keep(const FragmentName& name, const Bytes& buffer, int worth);
+  // For one that is probably read only once. Beyond a share of the cache, the oldest of those go
+  // first.
+  void keep_in_passing(const FragmentName& name, const Bytes& buffer);
   const Bytes* use(const FragmentName& name);
   const Bytes* find(const FragmentName& name) const;
   void erase(const FragmentName& name);
@@ -37,6 +40,7 @@ class Cache {
     uint64_t start = 0;
     int worth = 0;
     int rounds_left = 0;
+    uint64_t turn = 0;  // Among those that are kept in passing.
   };
   using Entries = std::map<FragmentName, Entry>;
 
@@ -48,6 +52,9 @@ class Cache {
   Entries entries_;
   std::map<uint64_t, Entries::iterator> by_start_;
   uint64_t hand_ = 0;
+  std::map<uint64_t, FragmentName> passing_;  // By turn.
+  uint64_t passing_bytes_ = 0;
+  uint64_t turns_ = 0;
 };
 
 }  // namespace shardkeep::disk

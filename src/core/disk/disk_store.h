@@ -18,8 +18,9 @@ namespace shardkeep::disk {
 
 // The fragments that one request needs from the disk.
 struct Visit {
-  std::set<FragmentName> missed;
-  std::map<FragmentName, Bytes> loaded;  // Verified, and kept for as long as this lives.
+  wire::Priority priority = wire::CONTROL;
+  std::set<FragmentName> missed = {};
+  std::map<FragmentName, Bytes> loaded = {};  // Verified, and kept for as long as this lives.
 };
 
 class DiskStore final : public Storage {
@@ -156,8 +157,9 @@ class DiskStore final : public Storage {
   const Bytes* find_uncommitted(const FragmentName& name) const;
   bool passes_or_goes(const FragmentName& name, const Bytes& bytes);
   std::vector<DiskPiece> pieces_of(const Fragments& buffers);
-  void begin_load(Fragments buffers, bool is_for_the_cache);
-  void end_load(Load& load, bool is_for_the_cache);
+  void queue_load(Fragments buffers, wire::Priority priority);
+  void begin_loads();
+  void end_load(Load& load);
 
   // In opening.cc.
   Status read_label(const ArenaOwner& owner);
@@ -207,6 +209,10 @@ class DiskStore final : public Storage {
   Visit* visit_ = nullptr;
   std::map<FragmentName, std::shared_ptr<Load>> loads_;
   std::multiset<Time> loads_began_at_;
+  // One that a more urgent request has joined is here twice.
+  std::multimap<wire::Priority, std::shared_ptr<Load>> queued_loads_;
+  uint64_t bytes_to_read_ = 0;  // Including those that are being read.
+  uint64_t bytes_being_read_ = 0;
 
   std::unique_ptr<Disk> disk_;  // Last, so that its callbacks go first.
 };

@@ -59,7 +59,7 @@ Reply busy() { return reply_of(Reply::UNAVAILABLE, "this node's disk cannot keep
 struct Gate::Call {
   Scope scope;
   Responder respond;
-  Visit visit = {};
+  Visit visit;
 };
 
 Gate::Gate(Runtime runtime, DiskStore& store, Serve serve, IsHeld is_held)
@@ -79,7 +79,8 @@ void Gate::handle(const Request& request, const Bytes& payload, Responder respon
   }
   Scope scope = scope_of(request);
   if (scope.kind == Scope::kNothing) return serve_(request, payload, std::move(respond));
-  attempt(std::make_shared<Call>(Call{std::move(scope), std::move(respond)}), request, payload);
+  attempt(std::make_shared<Call>(Call{std::move(scope), std::move(respond), {request.priority()}}),
+          request, payload);
 }
 
 void Gate::attempt(const std::shared_ptr<Call>& call, const Request& request,

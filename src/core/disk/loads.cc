@@ -16,6 +16,9 @@ uint64_t checksum_of(const FragmentName& name, const Bytes& bytes) {
 
 struct DiskStore::Load {
   Fragments fragments;  // Once it has ended, only those that are intact.
+  wire::Priority priority;
+  std::vector<DiskPiece> pieces = {};  // Until it begins.
+  uint64_t bytes = 0;
   std::vector<std::function<void(const Fragments&)>> waiters = {};
 };
 
@@ -56,8 +59,8 @@ bool DiskStore::verify(HoldingKey key, RecordId id) {
   }
   const Bytes* cached = cache_.find(name);
   if (cached && checksum_of(name, *cached) != record->checksum) cache_.erase(name);
-  if (!loads_.contains(name) && stalled_for() < kStalledAfter) {
-    begin_load({{name, runtime_.buffers.take(record->size)}}, /*is_for_the_cache=*/false);
+  if (!loads_.contains(name) && bytes_to_read_ < kMaxBytesBeforeScrub) {
+    queue_load({{name, runtime_.buffers.take(record->size)}}, wire::MAINTENANCE);
   }
   return true;
 }
@@ -81,15 +84,18 @@ void DiskStore::load(const std::shared_ptr<Visit>& visit, std::function<void(boo
     if (buffer.size() < kSharesPagesBelowBytes) {
       small[name] = std::move(buffer);
     } else {
-      begin_load({{name, std::move(buffer)}}, /*is_for_the_cache=*/true);
+      queue_load({{name, std::move(buffer)}}, visit->priority);
     }
   }
-  if (!small.empty()) begin_load(std::move(small), /*is_for_the_cache=*/true);
+  if (!small.empty()) queue_load(std::move(small), visit->priority);
 
   std::set<Load*> awaited;
   for (const FragmentName& name : missed) {
-    if (const auto load = loads_.find(name); load != loads_.end())
-      awaited.insert(load->second.get());
+    const auto found = loads_.find(name);
+    if (found == loads_.end()) continue;
+    Load& load = **awaited.insert(found->second.get()).first;
+    if (visit->priority < load.priority) queued_loads_.emplace(visit->priority, found->second);
+    load.priority = std::min(load.priority, visit->priority);
   }
   if (awaited.empty()) return done(true);
   const auto wait =
@@ -119,29 +125,55 @@ std::vector<DiskPiece> DiskStore::pieces_of(const Fragments& buffers) {
   return pieces;
 }
 
-void DiskStore::begin_load(Fragments buffers, bool is_for_the_cache) {
-  const auto load = std::make_shared<Load>(Load{std::move(buffers)});
-  for (const auto& [name, buffer] : load->fragments) loads_[name] = load;
-  if (is_for_the_cache) runtime_.counters.add("disk.cache_misses", load->fragments.size());
-  const auto began = loads_began_at_.insert(runtime_.clock.now());
-  disk_->read(pieces_of(load->fragments), [=, this] {
-    loads_began_at_.erase(began);
-    end_load(*load, is_for_the_cache);
-  });
+void DiskStore::queue_load(Fragments buffers, wire::Priority priority) {
+  const auto load = std::make_shared<Load>(Load{std::move(buffers), priority});
+  load->pieces = pieces_of(load->fragments);
+  for (const auto& [name, buffer] : load->fragments) {
+    loads_[name] = load;
+    load->bytes += buffer.size();
+    if (Cache::is_a_buffer(buffer)) runtime_.counters.add("disk.cache_misses");
+  }
+  bytes_to_read_ += load->bytes;
+  queued_loads_.emplace(priority, load);
+  begin_loads();
 }
 
-void DiskStore::end_load(Load& load, bool is_for_the_cache) {
+void DiskStore::begin_loads() {
+  const Time now = runtime_.clock.now();
+  const size_t most_bytes = now - commit_began_at_ < kCommitsExpectedFor
+                                ? kReadingBesideCommitsBytes
+                                : kReadingAloneBytes;
+  while (!queued_loads_.empty() && bytes_being_read_ < most_bytes) {
+    const std::shared_ptr<Load> load = queued_loads_.extract(queued_loads_.begin()).mapped();
+    if (load->pieces.empty()) continue;
+    bytes_being_read_ += load->bytes;
+    disk_->read(std::exchange(load->pieces, {}), [this, load, began = loads_began_at_.insert(now)] {
+      loads_began_at_.erase(began);
+      bytes_being_read_ -= load->bytes;
+      bytes_to_read_ -= load->bytes;
+      begin_loads();
+      end_load(*load);
+    });
+  }
+}
+
+void DiskStore::end_load(Load& load) {
   std::erase_if(load.fragments, [&](const auto& fragment) {
     const auto& [name, bytes] = fragment;
     const auto wanted = loads_.find(name);
     if (wanted == loads_.end() || wanted->second.get() != &load) return true;
     loads_.erase(wanted);
     if (!passes_or_goes(name, bytes)) return true;
-    const auto known = is_for_the_cache ? header(name.holding, name.record) : std::nullopt;
-    if (known) keep_in_cache(name, bytes, *known);
+    if (!Cache::is_a_buffer(bytes)) return false;  // It is the scrubber's.
+    if (load.priority >= wire::RESUME_BULK) {
+      cache_.keep_in_passing(name, bytes);
+    } else if (const auto known = header(name.holding, name.record)) {
+      keep_in_cache(name, bytes, *known);
+    }
     return false;
   });
-  for (const auto& waiter : load.waiters) waiter(load.fragments);
+  const Fragments intact = std::exchange(load.fragments, {});
+  for (const auto& waiter : std::exchange(load.waiters, {})) waiter(intact);
 }
 
 }  // namespace shardkeep::disk

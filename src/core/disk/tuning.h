@@ -24,8 +24,19 @@ inline constexpr size_t kMaxCacheOverflowBytes = 2 * kMaxUncommittedBytes;
 inline constexpr size_t kCacheCellBytes = kKiB;
 // A search for room in the cache spares at most so many fragments, which bounds its time.
 inline constexpr size_t kMostCachedSpared = 256;
+// What bulk streams and repair have loaded displaces other fragments from only this share of the
+// cache.
+inline constexpr uint64_t kPassingCachedOneIn = 8;
 // The headers of holdings that were used lately stay on the heap, up to this much of the index.
 inline constexpr size_t kMaxLoadedIndexBytes = 32 * kMiB;
+
+// A commit waits in the device behind the reads that have begun. So a node that has lately written
+// begins no further read while so much is being read, and any other node at eight times that.
+inline constexpr size_t kReadingBesideCommitsBytes = 512 * kKiB;
+inline constexpr size_t kReadingAloneBytes = 8 * kReadingBesideCommitsBytes;
+inline constexpr Duration kCommitsExpectedFor = 1s;
+// The scrubber passes over fragments while so much waits to be read.
+inline constexpr size_t kMaxBytesBeforeScrub = 32 * kMiB;
 
 // Healthy disks take milliseconds, and busy ones up to a second. After this long, the node refuses
 // what would wait for its disk, so that callers turn to others.

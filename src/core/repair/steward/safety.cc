@@ -17,7 +17,8 @@ namespace {
 constexpr const char* kUnchecked = "its steward has yet to check it: ask again in a moment";
 constexpr const char* kPaused = "repair is paused: run `shardkeep repair --resume`";
 constexpr const char* kInGrace =
-    "repair waits up to 3 minutes for a node that is down, or 15 if it has a disk: start that node, or `shardkeep drain` "
+    "repair waits up to 3 minutes for a node that is down, or 15 if it has a disk: start that "
+    "node, or `shardkeep drain` "
     "it to end the wait";
 constexpr const char* kOrphaned =
     "no node that has its vote is up: bring them back, or `shardkeep forget` them";
@@ -27,7 +28,8 @@ constexpr const char* kDamagedManifest =
 constexpr const char* kLastHope =
     "a lost block can come back only if it loses no further fragment: start the nodes that are "
     "down, `shardkeep forget` them, or `shardkeep drain` what is to stop";
-constexpr const char* kTooMuchInZone = "the zone has more of its racks than a bulk block can do without: stop one rack at a time";
+constexpr const char* kTooMuchInZone =
+    "the zone has more of its racks than a bulk block can do without: stop one rack at a time";
 constexpr const char* kUnderRepair = "it is being repaired: wait";
 
 uint64_t digest_of(const wire::Member& member) { return mix(member.node(), member.incarnation()); }
@@ -317,7 +319,8 @@ std::set<NodeId> nodes_called(const std::string& name, const Membership& members
   return nodes.empty() ? zone : nodes;
 }
 
-void judge_racks(const wire::Manifest& manifest, const std::set<NodeId>& stopping, wire::Safety& safety) {
+void judge_racks(const wire::Manifest& manifest, const std::set<NodeId>& stopping,
+                 wire::Safety& safety) {
   const auto loses_too_many = [&](const wire::Extent& extent) {
     std::set<std::string_view> racks;
     for (const wire::Slot& slot : extent.slots()) {
@@ -354,7 +357,8 @@ void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
   if (state->end == LogEndState::kUnreachable)
     safety.set_unreachable_sessions(safety.unreachable_sessions() + 1);
   if (state->end == LogEndState::kLost ||
-      (state->end == LogEndState::kUnreachable && !may_regain_a_majority(open, ctx.membership) && !has_disks_to_revive(open, ctx.membership))) {
+      (state->end == LogEndState::kUnreachable && !may_regain_a_majority(open, ctx.membership) &&
+       !has_disks_to_revive(open, ctx.membership))) {
     return add_short(manifest.name(), why_remains_are_short(*state), safety);
   }
 

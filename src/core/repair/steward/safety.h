@@ -62,7 +62,8 @@ uint64_t view_of(const Membership& membership);
 void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
                    const SessionRepairState* state, wire::Safety& safety);
 // Objects if the nodes are in more of an extent's racks than every block can do without.
-void judge_racks(const wire::Manifest& manifest, const std::set<NodeId>& stopping, wire::Safety& safety);
+void judge_racks(const wire::Manifest& manifest, const std::set<NodeId>& stopping,
+                 wire::Safety& safety);
 void lower_margin(int margin, wire::Safety& safety);
 // For a session that has no steward now, but whose majority may return.
 void add_orphan(const std::string& session, wire::Safety& safety);
