@@ -49,3 +49,41 @@ bound. Only those that would leave over half of their one page empty go there.
   nothing else did, and nothing repaired it. The other holders now stand in (`Disks.ThatAreBlankLeaveNoSessionWithoutARevival`).
 - A longer grace alone spared no rebuild, because a roll also began to move the slots of the silent nodes.
 - The oracle's first 30 failures were its own: it took an optional `false` for a critical block.
+
+## What an attack on real processes found
+
+- Cutting 40 bytes off RocksDB's own manifest made it forget one table and keep the later log. The newest label then lay over stale votes, and the node aborted
+  at every start. A digest of the holdings was proposed, but it would not have covered the records. Each commit now replaces a link, so any gap shows.
+- With the index full of tiny sessions, 128 of 901 never revived, because each needs a new slot, and `status` called them lost. Such slots may now pass the limit.
+- A copy of etcd's folder that is put back within a second of a revival goes unnoticed, and the second revival lacks the writes in between. Saving the
+  revision sooner would not cure that, since a restored etcd's revision catches up. The guarantees state it.
+
+## Measured
+
+`workloads/disks.toml` with TLS, on ten cores of a machine that was otherwise overloaded. All 14 nodes and etcd shared one virtual drive, on which fio
+read 1.7 GB/s and took 3 ms for a write with its flush. The nodes stored ten times their 48 MiB. Times are in ms, for three seeds. In the second, everything was disturbed.
+
+| | Memory only | Disks | Disks, with reads by priority |
+|---|---|---|---|
+| Append of 2 MiB, median | 2.4, 7.1, 3.5 | 5.6, 10.4, 6.1 | not run, 12.1, 6.5 |
+| Cold resume of 1 GiB | 248, 590, 325 | 443, 869, 392 | not run, 1,084, 442 |
+| Others' reads meanwhile, p99 | 3.3, 115, 5.3 | 12.5, 29, 9.1 | not run, 73, 9.3 |
+| Others' appends meanwhile, p99 | 6.8, 190, 9.5 | 49, 50, 25 | not run, 95, 24 |
+
+- An append takes about 3 ms longer. The file and the index's log took 1.016 bytes for each byte of fragments, by the node's own count, which leaves out RocksDB's compaction.
+- fio would need 620 ms for the cold session.
+- **Working sessions do not keep their latency beside a cold resume.** Reading by priority, and only 512 KiB at a time beside commits, gained nothing here and may
+  have cost the resume a tenth or more. It stays because repair must not queue ahead of reads, and because 14 nodes on one drive still have 7 MiB in its queue. That a drive for each
+  node cures it is only reasoned.
+- 2,000 small sessions on 16 nodes were all revived 7 s after `shardkeep up` began, with no client (one run).
+
+## What remains
+
+- Measure the storm against a cluster without disks, a node's start and heap with many fragments, and all the above with a drive for each node.
+- The fleet simulator has no disks. The lab's `corrupt` and its ledger read only arenas, and its `power_off` keeps unflushed pages.
+- A holding's headers are read on the node's thread. A start reads all holdings and the free map, which grows with fragmentation.
+- A revival needs a new extent, so a cluster with no rack to spare revives nothing while one is dead. A reader could do without it.
+- A slow disk that stays under 2 s is hedged around, but gets new slots as before. Flow control has no rule of its own for time on a disk.
+- The scrubber still reads 16 MiB a second, which is 11 hours for 640 GB. Ten times the sessions also need smaller manifests.
+- The campaign with disks has no forget, restore, expiry, eviction or mixed cluster. Only scenarios cover some of those.
+- The portable wheel links RocksDB statically, which `make test-dist` has yet to try.

@@ -168,6 +168,24 @@ def test_one_bad_disk_in_a_power_cut_costs_no_answer(shell, harm):
     assert_all_are_there(shell, contents)
 
 
+def test_an_index_that_has_lost_commits_before_its_last_counts_as_blank(shell):
+    cluster = up(shell, racks=3)
+    node = cluster["nodes"][0]
+    index = disk_of(cluster, node) / "fragments.index"
+    first_log = min(index.glob("*.log"))
+    content = b""
+    while first_log.exists():  # RocksDB has yet to turn it into a table.
+        content += (more := os.urandom(100_000))
+        shell.run("put", "s", "-", "--critical", "--block-size", "100", stdin=more)
+    shell.run("put", "s", "-", "--critical", stdin=b"last")
+    shell.stop(node, signal.SIGKILL)
+    manifest = max(index.glob("MANIFEST-*"))
+    os.truncate(manifest, manifest.stat().st_size - 40)
+    shell.start_nodes([node])
+    assert "commits are missing" in (shell.home / "others.log").read_text()
+    assert shell.run("get", "s") == content + b"last"
+
+
 def test_a_node_refuses_a_disk_that_is_not_its_own_or_does_not_fit(shell):
     cluster = up(shell, racks=3)
     one, other, _ = cluster["nodes"]

@@ -482,3 +482,5 @@ plant(ARevivalLeavesAnUnsealedSuccessorOut KeepsTheWritesInASuccessorThatWasNotS
   [[else if (ruling.kind == Kind::kFollow)]] [[else if (false)]])
 plant(ASessionIsEvictedBeforeItsRevival LetsNoSessionBeEvictedForTheVotesThatItHasLost core/repair/eviction/remains.cc
   [[ || blanks_to_prove_[extent] > 0]] [[]])
+plant(ABulkStreamEmptiesTheCache KeepAWorkingSessionCachedWhileAColdOneStreams core/disk/loads.cc
+  [[load.priority >= wire::RESUME_BULK]] [[false]])

@@ -154,6 +154,27 @@ TEST(PowerCut, OfAFullClusterLeavesItsSessionsAndTheirSpace) {
   fill(b, 40, 100'000);
 }
 
+TEST(PowerCut, OfAClusterWhoseIndexesAreFullOfTinySessionsLeavesThemAll) {
+  Scenario s({.racks = 9, .disk_bytes = kMiB / 4});
+  Texts names;
+  while (true) {
+    const std::string name = std::to_string(names.size()) + std::string(200, 'n');
+    const Future<ScriptedSession> created = ScriptedSession::create(s.client("a"), name);
+    if (!created.ok() || !(*created).append("x").ok()) break;
+    names.push_back(name);
+  }
+  ASSERT_GT(names.size(), 20);
+  for (int cut = 0; cut < 3; ++cut) {
+    power_cycle(all_of(s));
+    s.wait(1min);
+    for (const std::string& name : names) {
+      const Future<ScriptedSession> resumed = ScriptedSession::resume(s.client("b"), name);
+      ASSERT_EQ(resumed.outcome(), "ok");
+      EXPECT_THAT((*resumed).blocks(), ElementsAre("x"));
+    }
+  }
+}
+
 TEST(PowerCut, LetsNoSessionBeEvictedForTheVotesThatItHasLost) {
   Scenario s({.racks = 14, .disk_bytes = kMiB});
   ScriptedSession a = s.create("a", {.evictable = true});
@@ -309,6 +330,24 @@ TEST(Disks, HoldTenTimesTheMemory) {
   EXPECT_GE(stored, 10 * s.shape().arena_bytes * 10);
   EXPECT_EQ((*s.resume("b")).blocks(), texts);
   EXPECT_GT(s.world().count("disk.cache_misses"), 1000);
+}
+
+TEST(Disks, KeepAWorkingSessionCachedWhileAColdOneStreams) {
+  Scenario s({.racks = 14, .arena_bytes = 4 * kMiB, .disk_bytes = 32 * kMiB});
+  ScriptedSession cold = *ScriptedSession::create(s.client("b"), "cold");
+  fill(cold, 24, 4 * kMiB);
+  ScriptedSession a = s.create("a");
+  const Texts texts = fill(a, 4, 100'000);
+  const StreamId stream = cold.handle().open_stream(Blocks::kAll, {.read_ahead_bytes = kMiB});
+  for (int i = 0; i < 24; ++i) {
+    const Future<std::optional<Block>> next(s.world());
+    cold.handle().next(stream, kScriptTimeout, next.callback());
+    ASSERT_TRUE(next.ok());
+  }
+  const uint64_t misses = s.world().count("disk.cache_misses");
+  EXPECT_GT(misses, 100);
+  EXPECT_EQ(a.blocks(), texts);
+  EXPECT_EQ(s.world().count("disk.cache_misses"), misses);
 }
 
 TEST(Disks, LetAStreamHoldWhatIsNotInTheCache) {

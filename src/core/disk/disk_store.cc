@@ -69,7 +69,10 @@ std::optional<HoldingKey> DiskStore::holding_from(HoldingKey key) const {
 
 bool DiskStore::adopt(HoldingKey key, const wire::StoredHolding& state) {
   if (!holdings_.contains(key)) {
-    if (index_room(Purpose::kRoll) == 0) return false;
+    // After a power cut every session needs a new slot, however full the index was.
+    const bool revives =
+        state.lineage().by_recovery() && sums_.index_bytes < 2 * disk_->index_bytes();
+    if (!revives && index_room(Purpose::kRoll) == 0) return false;
     add_holding(key, state).created_at = runtime_.clock.now();
     note_change_of_vote(key);
   }

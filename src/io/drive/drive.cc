@@ -9,6 +9,7 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <charconv>
 #include <condition_variable>
 #include <list>
 #include <mutex>
@@ -27,6 +28,12 @@ constexpr uint64_t kIndexOneIn = 8;
 
 constexpr const char* kFile = "fragments";
 constexpr const char* kIndex = "fragments.index";
+
+// RocksDB takes damage at the end of its own manifest for a torn write, and may then forget some
+// commits but keep later ones. So each commit adds a link and deletes the one before, except for
+// link 0, which the first commit adds too. A gap leaves a link too many, or takes that one away.
+constexpr std::string_view kLinkPrefix = "C";
+std::string link_of(uint64_t commit) { return fmt::format("{}{:020}", kLinkPrefix, commit); }
 
 Error cannot(std::string_view action, const fs::path& path, std::string_view why) {
   return {ErrorCode::kInvalid, fmt::format("cannot {} {}: {}", action, path.string(), why)};
@@ -107,6 +114,8 @@ class Drive final : public Disk {
     for (const auto& [key, value] : changes) logged += key.size() + (value ? value->size() : 0);
     loop_.runtime().counters.add("disk.written_bytes", bytes + in_whole_pages(logged));
 
+    changes[link_of(commits_)] = commits_ == 0 ? std::optional<std::string>("") : std::nullopt;
+    changes[link_of(++commits_)] = "";
     const int parts = pieces.empty() ? 1 : 2;
     const auto job = jobs_.insert(jobs_.end(), {std::move(pieces), std::move(done), parts});
     if (parts == 2) {
@@ -190,6 +199,8 @@ class Drive final : public Disk {
       rocksdb::DB* opened = nullptr;
       auto status = rocksdb::DB::Open(options_for(index_bytes()), folder_ / kIndex, &opened);
       index_.reset(opened);
+      if (status.ok() && !has_no_gap()) status = rocksdb::Status::Corruption("commits are missing");
+      if (!status.ok()) index_.reset();
       return status;
     };
     rocksdb::Status status = try_to_open();
@@ -198,6 +209,15 @@ class Drive final : public Disk {
       status = try_to_open();
     }
     return status.ok() ? Status(Ok{}) : cannot("open", folder_ / kIndex, status.ToString());
+  }
+
+  bool has_no_gap() {
+    std::vector<uint64_t> links;
+    scan(kLinkPrefix, [&](std::string_view key, std::string_view /*value*/) {
+      std::from_chars(key.begin() + kLinkPrefix.size(), key.end(), links.emplace_back());
+    });
+    commits_ = links.empty() ? 0 : links.back();
+    return links.empty() || (links.front() == 0 && links.size() == 2);
   }
 
   void discard_index(std::string_view why) const {
@@ -253,6 +273,7 @@ class Drive final : public Disk {
   PageFile file_;
   std::unique_ptr<rocksdb::DB> index_;
   Jobs jobs_;
+  uint64_t commits_ = 0;
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::mutex mutex_;
   std::condition_variable has_ended_;

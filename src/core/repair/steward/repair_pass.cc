@@ -22,6 +22,8 @@ constexpr const char* kEndLost =
     "unknown: open it with `salvage`, `shardkeep recover` it, or delete it";
 constexpr const char* kEndUnreachable =
     "most nodes of its open extent do not answer: bring them back";
+constexpr const char* kUnrevived =
+    "it is on its nodes' disks, and its revival needs etcd and racks with room for a new extent";
 constexpr const char* kBlind =
     "some of its nodes are up, but do not answer its steward: check the network between them";
 constexpr const char* kNodesFull = "nodes are too full to take its fragments: free or add memory";
@@ -43,6 +45,16 @@ bool is_untouched_and_sound(const RepairContext& ctx, const wire::Extent& open) 
     is_untouched = own && !own->state.has_vote() && !own->last_record();
   }
   return is_untouched && votes_of(open, ctx.membership) == open.slots_size();
+}
+
+// Unless the disks say otherwise, such a session lacks nothing but a new extent (R18).
+bool awaits_only_its_revival(const RepairContext& ctx, const wire::Extent& open) {
+  const auto cannot_testify = [&](const wire::Slot& slot) {
+    const KnownMember* known = ctx.membership.find(NodeId{slot.holder().node()});
+    return !known || !known->up || !known->member().has_disk();
+  };
+  return !may_regain_a_majority(open, ctx.membership) &&
+         std::ranges::count_if(open.slots(), cannot_testify) <= open.code().tolerance();
 }
 
 // Whether no majority can form without nodes that are gone for good, or have been down for longer
@@ -302,6 +314,10 @@ void RepairPass::note_plan() {
   if (scan_->end() != SessionScan::End::kKnown) {
     const bool lost = scan_->end() == SessionScan::End::kLost;
     repair_state_.blocked_reason = lost ? kEndLost : kEndUnreachable;
+    if (!lost && awaits_only_its_revival(ctx_, open_extent(scan_->view().manifest()))) {
+      repair_state_.blocked_reason = kUnrevived;
+      return;
+    }
     // The length may never have been known here. Report at least one block, so that the alarm
     // fires.
     const uint32_t blocks = std::max({table.size(), repair_state_.mark.blocks(), 1U});
