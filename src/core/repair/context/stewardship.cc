@@ -54,6 +54,15 @@ bool may_regain_a_majority(const wire::Extent& open, const Membership& membershi
   return std::ranges::count_if(open.slots(), may_vote) >= majority_of(open);
 }
 
+bool awaits_only_its_revival(const wire::Extent& open, const Membership& membership) {
+  const auto cannot_testify = [&](const wire::Slot& slot) {
+    const KnownMember* known = membership.find(NodeId{slot.holder().node()});
+    return !known || !known->up || !known->member().has_disk();
+  };
+  return !may_regain_a_majority(open, membership) &&
+         std::ranges::count_if(open.slots(), cannot_testify) <= open.code().tolerance();
+}
+
 bool has_a_majority(const wire::Manifest& manifest, const Membership& membership) {
   const wire::Extent& open = open_extent(manifest);
   return votes_of(open, membership) >= majority_of(open);

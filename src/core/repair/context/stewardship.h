@@ -45,4 +45,7 @@ bool names_any(const wire::Manifest& manifest, Predicate matches) {
   });
 }
 
+// Unless the disks say otherwise, such a session lacks nothing but a new extent (R18).
+bool awaits_only_its_revival(const wire::Extent& open, const Membership& membership);
+
 }  // namespace shardkeep::repair

@@ -47,16 +47,6 @@ bool is_untouched_and_sound(const RepairContext& ctx, const wire::Extent& open) 
   return is_untouched && votes_of(open, ctx.membership) == open.slots_size();
 }
 
-// Unless the disks say otherwise, such a session lacks nothing but a new extent (R18).
-bool awaits_only_its_revival(const RepairContext& ctx, const wire::Extent& open) {
-  const auto cannot_testify = [&](const wire::Slot& slot) {
-    const KnownMember* known = ctx.membership.find(NodeId{slot.holder().node()});
-    return !known || !known->up || !known->member().has_disk();
-  };
-  return !may_regain_a_majority(open, ctx.membership) &&
-         std::ranges::count_if(open.slots(), cannot_testify) <= open.code().tolerance();
-}
-
 // Whether no majority can form without nodes that are gone for good, or have been down for longer
 // than any grace. A node that has most members as down may be the one that is cut off, so it goes
 // only by the former.
@@ -314,7 +304,7 @@ void RepairPass::note_plan() {
   if (scan_->end() != SessionScan::End::kKnown) {
     const bool lost = scan_->end() == SessionScan::End::kLost;
     repair_state_.blocked_reason = lost ? kEndLost : kEndUnreachable;
-    if (!lost && awaits_only_its_revival(ctx_, open_extent(scan_->view().manifest()))) {
+    if (!lost && awaits_only_its_revival(open_extent(scan_->view().manifest()), ctx_.membership)) {
       repair_state_.blocked_reason = kUnrevived;
       return;
     }
