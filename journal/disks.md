@@ -55,8 +55,11 @@ bound. Only those that would leave over half of their one page empty go there.
 - Cutting 40 bytes off RocksDB's own manifest made it forget one table and keep the later log. The newest label then lay over stale votes, and the node aborted
   at every start. A digest of the holdings was proposed, but it would not have covered the records. Each commit now replaces a link, so any gap shows.
 - With the index full of tiny sessions, 128 of 901 never revived, because each needs a new slot, and `status` called them lost. Such slots may now pass the limit.
-- A copy of etcd's folder that is put back within a second of a revival goes unnoticed, and the second revival lacks the writes in between. Saving the
-  revision sooner would not cure that, since a restored etcd's revision catches up. The guarantees state it.
+- A copy of etcd's folder that is put back within a second of a revival went unnoticed, and the second revival lacked the writes in between. Saving the
+  revision sooner would not cure that, since a restored etcd's revision catches up. The slots now refuse to testify if they know of a later recovery. A session whose old extent was empty, and shares few nodes with the new one, stays
+  exposed, and the guarantees say so.
+- A session with a blank steward was in nobody's survey, so `/readyz` said yes before its revival, and a second bad disk then lost it. Its holders now object.
+- RocksDB outgrew its eighth on a file system of exactly `--disk`, because it allocated whole tables ahead.
 
 ## Measured
 

@@ -241,7 +241,8 @@ TEST(Disks, ThatAreBlankLeaveNoSessionWithoutARevival) {
   for (Node& node : s.nodes()) node.power_off();
   for (int i = 0; i < 3; ++i) s.nodes()[i].drive().set_image({});
   for (Node& node : s.nodes()) node.power_on();
-  s.wait(30s);
+  const auto is_any_ready = [&] { return std::ranges::any_of(s.nodes(), &Node::is_caught_up); };
+  ASSERT_TRUE(s.world().run_until(is_any_ready, 30s));
   for (const std::string& name : names) EXPECT_EQ(s.manifest(name)->recoveries(), 1);
   EXPECT_GT(s.world().count("revival.stand_ins"), 0);
 }
@@ -271,6 +272,25 @@ TEST(Disks, DoNotProveASessionWholeAfterARestoreOfEtcd) {
   EXPECT_THAT(recovered_blocks(s), ElementsAreArray(texts));
   power_cycle(all_of(s));
   EXPECT_THAT(recovered_blocks(s, "later"), ElementsAreArray(texts));
+}
+
+TEST(Disks, DoNotReviveASessionAgainForAnEtcdThatWentBackUnnoticed) {
+  for (const int blocks : {0, 1}) {
+    Scenario s(with_disks());
+    ScriptedSession a = s.create("a");
+    fill(a, blocks, 10);
+    std::vector<KvWrite> undo;
+    const KeySpace& keys = s.etcd().keys();
+    for (const KvEntry& entry : keys.range({"shardkeep/", "shardkeep0"}, keys.revision()).entries) {
+      if (entry.key.ends_with("/sessions/" + kName)) undo.push_back({entry.key, entry.value});
+    }
+    power_cycle(all_of(s));
+    ASSERT_TRUE((*s.resume("b")).append("after the revival").ok());
+    for (Node& node : s.nodes()) node.power_off();
+    s.etcd().commit({.writes = undo});
+    for (Node& node : s.nodes()) node.power_on();
+    EXPECT_EQ(s.resume("c").outcome(), "lost");
+  }
 }
 
 TEST(Disks, AreErasedBeforeAForgottenNodeRegisters) {

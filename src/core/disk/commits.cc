@@ -212,6 +212,16 @@ wire::Reply::VoteOnDisk DiskStore::vote_on_disk(const wire::SlotRef& slot) const
   const bool is_void = vote.mark().closed() && (vote.closed_before_restore() ||
                                                 vote.restores_when_closed() != anchor().restores());
   if (is_void || (vote.ended() && !vote.testifies())) return wire::Reply::NOT_ON_DISK;
+  // Such an extent has been opened, so only an etcd that went back could revive this one again.
+  const auto has_revived_it = [&](HoldingKey key) {
+    const HoldingView& later = *find(key);
+    return later.state.lineage().by_recovery() &&
+           later.state.lineage().follows() == slot.extent() && later.last_record();
+  };
+  const bool votes = slot.incarnation() == raw(witness_->incarnation()) && !vote.ended();
+  if (!votes && std::ranges::any_of(sessions_.at(holding->state.session()), has_revived_it)) {
+    return wire::Reply::NOT_ON_DISK;
+  }
   const bool is_proved = is_stamp_checked_ || slot.incarnation() == raw(witness_->incarnation());
   return is_proved ? wire::Reply::ON_DISK : wire::Reply::DISK_UNCHECKED;
 }

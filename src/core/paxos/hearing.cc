@@ -55,6 +55,7 @@ class Hearing : public Operation {
       testimony.silent.reset(slot);
       testimony.on_disk[slot] = reply.vote_on_disk() == wire::Reply::ON_DISK;
       testimony.unchecked[slot] = reply.vote_on_disk() == wire::Reply::DISK_UNCHECKED;
+      testimony.is_overtaken |= reply.vote().recoveries() > slots_[index].recoveries();
       remember(testimony, reply.vote());
     }
     if (--awaited_ == 0 || is_enough_(all_)) end();

@@ -20,6 +20,8 @@ struct Testimony {
   int tolerance = 0;
   SlotMask on_disk;    // Whatever else it is, its node's disk has its whole vote (R17).
   SlotMask unchecked;  // Its node does not know that yet.
+  // A slot has heard of a recovery that the manifest lacks, so the log may have gone on elsewhere.
+  bool is_overtaken = false;
 
   int majority() const { return slots / 2 + 1; }
   bool has_majority() const { return static_cast<int>(voting.count()) >= majority(); }
@@ -32,7 +34,7 @@ struct Testimony {
   }
   // That is more than the proof needs, because a disk may have gone back unnoticed.
   bool suffice_for_revival(SlotMask witnesses) const {
-    return static_cast<int>(witnesses.count()) >= slots - tolerance;
+    return !is_overtaken && static_cast<int>(witnesses.count()) >= slots - tolerance;
   }
 };
 

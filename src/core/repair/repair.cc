@@ -100,6 +100,7 @@ wire::Safety Repair::judge(const std::string& stopping) {
   }
   safety.set_covers_orphans(orphans_.knows_all());
   if (const auto parity = bulk_notes_.least_parity()) lower_margin(*parity, safety);
+  for (const std::string& session : stand_in_.unattended()) add_unchecked(session, safety);
   add_sessions_in_doubt(safety);
   return safety;
 }

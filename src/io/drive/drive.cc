@@ -44,14 +44,19 @@ rocksdb::Options options_for(uint64_t index_bytes) {
   options.create_if_missing = true;
   // A power cut may tear the log's last write anywhere. The stamp shows if more than that is gone.
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
-  options.write_buffer_size = std::clamp<uint64_t>(index_bytes / 8, 256 * kKiB, 16 * kMiB);
+  options.write_buffer_size = std::clamp<uint64_t>(index_bytes / 32, 64 * kKiB, 16 * kMiB);
+  // Small steps of compaction, and no space taken ahead, keep the index within its share.
+  options.target_file_size_base = options.write_buffer_size;
+  options.max_compaction_bytes = 8 * options.write_buffer_size;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.allow_fallocate = false;
   options.max_bytes_for_level_base = 4 * options.write_buffer_size;
   options.compression = rocksdb::kNoCompression;
-  options.manifest_preallocation_size = 64 * kKiB;
+  options.max_open_files = 128;
   options.max_manifest_file_size = options.write_buffer_size;
   options.max_file_opening_threads = 1;
   options.info_log_level = rocksdb::WARN_LEVEL;
-  options.max_log_file_size = 256 * kKiB;
+  options.max_log_file_size = 64 * kKiB;
   options.keep_log_file_num = 2;
   options.stats_dump_period_sec = options.stats_persist_period_sec = 0;
   return options;

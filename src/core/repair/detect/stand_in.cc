@@ -14,23 +14,46 @@ bool has_no_voter(const ManifestRead* read, const Membership& membership) {
 
 }  // namespace
 
+StandIn::StandIn(RepairContext& ctx)
+    : ctx_(ctx),
+      subscription_(ctx.cache.on_change([this](const std::string& name) { note(name); })) {}
+
+// Any session may have another steward now, so an answer that is on its way counts for nothing.
 void StandIn::on_health() {
   if (!ctx_.membership.self().has_disk()) return;
-  const bool is_in_a_long_pause = std::exchange(rounds_, 0) > 1 && left_.empty();
-  if (!step_ || is_in_a_long_pause) pause();
+  if (std::exchange(rounds_, 0) > 0) {
+    step_ = nullptr;
+    deadline_ = nullptr;
+  }
+  for (const auto& [session, holdings] : ctx_.store.sessions()) note(session);
+}
+
+void StandIn::note(const std::string& session) {
+  if (!ctx_.membership.self().has_disk() ||
+      !has_no_voter(ctx_.cache.find(session), ctx_.membership))
+    return;
+  unattended_.insert(session);
+  if (!step_) pause();
+}
+
+const std::set<std::string>& StandIn::unattended() {
+  std::erase_if(unattended_, [this](const std::string& session) {
+    return !has_no_voter(ctx_.cache.find(session), ctx_.membership);
+  });
+  return unattended_;
 }
 
 void StandIn::pause() {
   deadline_ = nullptr;
-  const Duration pause = ctx_.runtime.random.around(kStandInBackoff.delay(rounds_++));
+  if (unattended_.empty()) return step_.reset();
+  const Duration pause = ctx_.runtime.random.around(kStandInBackoff.delay(rounds_));
   step_ = ctx_.runtime.clock.after(pause, [this] { begin_round(); });
 }
 
 // Each holder takes its own order, so that they share the work.
 void StandIn::begin_round() {
-  for (const auto& [session, holdings] : ctx_.store.sessions()) {
-    if (has_no_voter(ctx_.cache.find(session), ctx_.membership)) left_.push_back(session);
-  }
+  ++rounds_;
+  left_.assign(unattended_.begin(), unattended_.end());
   std::ranges::shuffle(left_, ctx_.runtime.random.engine());
   ask_next();
 }
@@ -41,12 +64,16 @@ void StandIn::ask_next() {
     const std::string session = std::move(left_.back());
     left_.pop_back();
     const ManifestRead* read = ctx_.cache.find(session);
-    if (!has_no_voter(read, ctx_.membership)) continue;
+    if (!has_no_voter(read, ctx_.membership)) {
+      unattended_.erase(session);
+      continue;
+    }
     const std::optional<NodeId> steward = steward_of(*read->manifest, ctx_.membership);
     if (!steward) continue;
     wire::Request request;
     request.mutable_alert()->set_session(session);
     step_ = ask(ctx_, *steward, request, kLogEndTimeout, [this, session](const wire::Reply& reply) {
+      if (reply.status() == wire::Reply::OK) unattended_.erase(session);
       reply.status() == wire::Reply::NOT_FOUND ? revive(session) : ask_next();
     });
     return;
@@ -60,7 +87,11 @@ void StandIn::revive(const std::string& session) {
     return ask_next();
   ctx_.runtime.counters.add("revival.stand_ins");
   step_ = find_log_end(ctx_.client, view_of(ctx_, *read), log_end::Observe{},
-                       [this](const Result<LogEnd>&) { ask_next(); });
+                       [this, session](const Result<LogEnd>& end) {
+                         if (end) learn(ctx_, end->view);
+                         if (end.is(ErrorCode::kLost)) unattended_.erase(session);
+                         ask_next();
+                       });
   deadline_ = ctx_.runtime.clock.after(kLogEndTimeout, [this] { ask_next(); });
 }
 

@@ -3,6 +3,7 @@
 // has a steward that votes.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -12,11 +13,14 @@ namespace shardkeep::repair {
 
 class StandIn {
  public:
-  explicit StandIn(RepairContext& ctx) : ctx_(ctx) {}
+  explicit StandIn(RepairContext& ctx);
 
   void on_health();
+  // Those without a voter for which no steward is known to answer, and which may yet be revived.
+  const std::set<std::string>& unattended();
 
  private:
+  void note(const std::string& session);
   void pause();
   void begin_round();
   void ask_next();
@@ -24,9 +28,11 @@ class StandIn {
 
   RepairContext& ctx_;
   int rounds_ = 0;  // Since the members last changed.
-  std::vector<std::string> left_;
+  std::set<std::string> unattended_;
+  std::vector<std::string> left_;  // Of this round.
   Pending step_;
   Pending deadline_;
+  Pending subscription_;
 };
 
 }  // namespace shardkeep::repair
