@@ -32,7 +32,7 @@ finished experiments that have been removed since.
 - [removals](removals.md): mechanisms for speed, switched off one at a time, and the four that were not missed.
 - [transport](transport.md): Asio for readiness, and our own reads and writes, against io_uring.
 - [cheap-bytes](cheap-bytes.md): where the CPU goes, and what fewer messages and larger buffers saved.
-- [batches](batches.md): small blocks share messages, which speeds reads more than writes.
+- [batches](batches.md): small blocks travel as one large block, and why a storm of pages took seconds.
 - [zero-copy](zero-copy.md): copying, against `MSG_ZEROCOPY`, `splice` and `sendfile`.
 - [shared-connections](shared-connections.md): one connection to a peer, until traffic is long.
 - [tls-records](tls-records.md): our own TLS records, a faster cipher, and a node's workers.

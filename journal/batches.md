@@ -1,6 +1,58 @@
-# Small blocks share messages
+# Small blocks travel as one large block
 
-**A flow merges the small requests that it begins together, up to 16 KiB.** That makes small reads about 1.5 times as fast, and does little for writes.
+**Small blocks are grouped where a read or a write begins, and a group costs one request for each holder and one job.** The first design merged
+only their messages, and is described further down. All figures here were measured with TLS on ten cores of a busy machine, once each unless a range is given.
+
+## Why a storm of pages took seconds
+
+storm-pages.toml resumes 768 MiB in blocks of 72 KiB, for which the wire needs 0.26 s. The cost of each block explained a factor of four.
+
+| step, each with those above | slowest resume, s | what then limited it |
+|---|--:|---|
+| `8134435` | 7.06 | The client's thread: 78% busy, at 0.5 ms for a block, with wake-ups at the top of its profile |
+| Convoys | 2.10 | The caller's trip to the client's thread for each block |
+| `next_if_ready`, which the lab now calls. This build also had the nodes' scheduler and watched sockets | 1.38 | Page faults in the lab, 35% of all cores |
+| The lab touches all its buffers first | 0.86 | The ten cores, which were 88% to 93% busy in the first 0.7 s of a profiled run |
+
+The first row is the whole workload, and the others have its faults at 2 s of 8. The last step mends the instrument and not the product: the lab rounds
+buffers up to 128 KiB, and had touched only 72 for each. Once the other resumes were over, each large one moved up to 120 to 141 MiB in 50 ms, of the wire's 148.
+
+The explanation is reasoned from those steps. An asynchronous caller got one block for each turn of the client's loop, and each block that it
+took made room for one more. So after the first 64 MiB every block was asked for alone, with eight system calls that each woke a node. `restore`
+took many blocks in a turn, which is why a healthy resume looked so much better. A stream now refills only when an eighth of its room is free.
+
+Two guesses were wrong or unneeded. Repair began after 3.7 s, so it did not cause this. Searches for holders did not show in the profile.
+
+## The choices
+
+| | |
+|---|---|
+| A second, fast read path for streams, which falls back to the first | Reasoned. It saves each block's two allocations, but repeats the rules for versions and confirmations |
+| **Grouping beneath the read** | Single reads, streams and batches all get it, and the verdicts of R11 stay with one block |
+| Scattered buffers in the transport | Reasoned, not built. A record of TLS that straddles two buffers is copied anyway, and cancelling one block would cancel its neighbours' requests |
+| **One copy at each end** | The transport is unchanged, and never touches a small block's memory |
+| A status for each record of a Get | Reasoned. Each block would need its own set of holders and its own matrix |
+| **All or nothing, and disbanding** | Trouble costs what every block used to cost |
+
+`bench/roofline/run.py --only pages` restores 256 MiB on a healthy cluster. Bare TCP with the cipher took 27 to 33 ms.
+
+| blocks | ms, median (range) | over 2 MiB | wanted |
+|---|--:|--:|--:|
+| 2 MiB | 48 (47 to 54) | | |
+| 256 KiB | 75 (66 to 79) | **1.56** | 1.25 |
+| 64 KiB | 72 (68 to 76) | 1.50 | 1.5 |
+| 16 KiB | 119 (96 to 123) | 2.46 | 2.5 |
+
+Blocks of 256 and 64 KiB cost the same, so what is left there is probably the two copies. Scattered buffers, or a lower `kLargestSmallFragmentBytes`, are
+the next things to try: that threshold was reasoned and not swept.
+
+Writes are grouped by the writer, since records that fail do so together. Its pipeline grew from 64 records to 1,024, or pages of 16 KiB would keep only 1 MiB
+in flight. Repair still moves one block at a time, and took more than five cores for 14 s in the first run above.
+
+## The first design: merging messages
+
+A flow merged the small requests that it began together, up to 16 KiB. That made small reads about 1.5 times as fast, and did little for writes.
+Commit 2587a579 ("Write small blocks as one cargo, and delete the batcher") removed it.
 
 A block of any size took 8 requests to read and 10 to 12 to write. These were the places where they could be merged:
 

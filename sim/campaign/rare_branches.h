@@ -65,7 +65,6 @@ inline constexpr std::array kRareBranches{
     "peer.reactions_put_off",
     "read.blocks_joined",
     "read.checksum_mismatches",
-    "read.convoys_disbanded",
     "read.hedges",
     "read.lost",
     "read.lost_for_now",

@@ -12,7 +12,7 @@ plant(AWithdrawnNumberIsUsedAgain campaign core/session/write/writer.cc
 
 # R2
 plant(EveryPartOfABatchCountsAsStored campaign wire/batch.cc
-  [[part.status() != wire::Reply::OK || part.partial()]] [[part.status() == wire::Reply::OK]])
+  [[part.partial()) return part;]] [[part.partial()) return reply;]])
 plant(AFragmentWithLostPiecesCountsAsStored IsNotNeededAfterHoldersRestartBetweenThePiecesOfAWrite
   core/stripe/upload.cc [[reply.set_status(wire::Reply::UNAVAILABLE);]] [[]])
 plant(CriticalBlocksAreSpreadLikeBulk campaign core/session/write/plan.cc
