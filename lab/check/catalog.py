@@ -58,7 +58,9 @@ def load_catalog(run: Path, observations: Iterable[dict] = ()) -> Catalog:
         session = line["key"].split("/", 4)[4]
         deletions[session] += not line["value"]
         manifest, now = _value_of(line), set()
-        for name, position, code, slots in map(read_extent, manifest[3] + manifest[10]):
+        numbered: list[int] = []
+        for name, position, code, packed in map(read_extent, manifest[3] + manifest[10]):
+            slots = [[_unpack(*holder, numbered) for holder in slot] for slot in packed]
             now |= {(name, j, names[node]) for j, nodes in enumerate(slots) for node in nodes}
             holders = [names[nodes[0]] if nodes else "" for nodes in slots]  # A slot may be vacant.
             catalog.holders[name].update(enumerate(holders))
@@ -103,13 +105,21 @@ def _value_of(line: dict) -> dict[int, list]:
     return _fields(_fields(b64decode(line["value"]))[1][0] if line["value"] else b"")
 
 
-def _read_extent(message: bytes) -> tuple[str, int, dict, list[list[int]]]:
+def _unpack(node: int, repeats: int, numbered: list[int]) -> int:
+    """The node of the manifest's next holder, as src/wire/packed.h describes."""
+    if not node:
+        return numbered[repeats - 1]
+    numbered.append(node)
+    return node
+
+
+def _read_extent(message: bytes) -> tuple[str, int, dict, list[list[tuple[int, int]]]]:
     """The id, the position, the code, and each slot's holder followed by its other nodes."""
     extent = _fields(message)
     parities = _fields(extent[3][0])
     code = {name: sum(parities[number]) for name, number in _CODE_FIELDS.items()}
     slots = [
-        [_fields(holder)[1][0] for holder in slot[1] + slot[2] + slot[6]]
+        [(sum(holder[1]), sum(holder[4])) for holder in map(_fields, slot[1] + slot[2] + slot[6])]
         for slot in map(_fields, extent[4])
     ]
     return str(extent[1][0]), sum(extent[2]), code, slots

@@ -4,6 +4,7 @@
 #include "core/stripe/scatter.h"
 #include "wire/cluster.pb.h"
 #include "wire/extent.h"
+#include "wire/packed.h"
 
 namespace shardkeep::fleet {
 namespace {
@@ -56,6 +57,7 @@ std::map<std::string, std::string> stored_manifests(const Cluster& cluster) {
 }
 
 Finding check_fragments(const Cluster& cluster, const Log& log, wire::Manifest manifest) {
+  unpack(manifest);
   // An owner writes to a successor before etcd has the seal (R6). Others find it there too, but
   // only if etcd's manifest reserves it and still has the extent that was closed.
   if (log.view().has_unsealed()) seal_reserved(manifest, log.view().unsealed());

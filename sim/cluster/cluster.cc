@@ -7,6 +7,7 @@
 #include "core/catalog/registrar.h"
 #include "core/store/format.h"
 #include "wire/cluster.pb.h"
+#include "wire/packed.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -21,6 +22,7 @@ Message unwrap(const std::string& value) {
   Message message;
   check(stored.ParseFromString(value) && message.ParseFromString(stored.value()),
         "a value in etcd can be parsed");
+  if constexpr (std::is_same_v<Message, wire::Manifest>) unpack(message);
   return message;
 }
 

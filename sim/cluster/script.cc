@@ -2,6 +2,7 @@
 
 #include "core/catalog/member_list.h"
 #include "wire/extent.h"
+#include "wire/packed.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -111,7 +112,9 @@ wire::Reply ask(Client& client, Node& node, const wire::Request& request) {
   const Future<wire::Reply> reply(world_of(client));
   const Pending call = client.process().call(
       node.host().address, request, {}, [done = reply.callback()](auto& answer) { done(answer); });
-  return *reply;
+  wire::Reply answer = *reply;
+  if (answer.has_view()) unpack(*answer.mutable_view()->mutable_manifest());
+  return answer;
 }
 
 bool forget(Cluster& cluster, const std::vector<Node*>& nodes) {

@@ -20,12 +20,12 @@ bool is_well_formed(const wire::Code& code) {
          code.critical_parity() <= 2 * code.tolerance();
 }
 
-// Only the nodes of one slot may share a rack.
+// Only the nodes of one slot may share a rack. A holder that is still packed names none.
 bool has_distinct_racks(const wire::Extent& extent) {
   std::map<std::string_view, const wire::Slot*> taken;
   return std::ranges::all_of(extent.slots(), [&](const wire::Slot& slot) {
     const auto takes_rack = [&](const wire::Holder& named) {
-      return taken.try_emplace(named.rack(), &slot).first->second == &slot;
+      return named.repeats() == 0 && taken.try_emplace(named.rack(), &slot).first->second == &slot;
     };
     return takes_rack(slot.holder()) && (!slot.has_incoming() || takes_rack(slot.incoming())) &&
            std::ranges::all_of(slot.parked(), takes_rack);

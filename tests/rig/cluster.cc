@@ -13,6 +13,7 @@
 
 #include "app/cli/ask.h"
 #include "wire/extent.h"
+#include "wire/packed.h"
 
 namespace shardkeep::rig {
 namespace {
@@ -168,7 +169,9 @@ wire::Manifest Cluster::manifest(const std::string& session) {
   wire::Request request;
   request.mutable_lookup()->set_session(session);
   request.mutable_lookup()->set_linearizable(true);
-  return cli::ask_any(loop_, record_.seeds(), request, 60s).view().manifest();
+  wire::Manifest manifest = cli::ask_any(loop_, record_.seeds(), request, 60s).view().manifest();
+  unpack(manifest);
+  return manifest;
 }
 
 Names Cluster::first_racks(const std::string& session, int count) {

@@ -8,6 +8,7 @@
 #include "core/catalog/share.h"
 #include "core/catalog/tuning.h"
 #include "wire/extent.h"
+#include "wire/packed.h"
 
 namespace shardkeep {
 namespace {
@@ -34,12 +35,18 @@ std::string tombstone_value() {
   return stored.SerializeAsString();
 }
 
+bool parse_value(const std::string& value, wire::Manifest& manifest) {
+  if (!manifest.ParseFromString(value)) return false;
+  unpack(manifest);
+  return is_well_formed(manifest);
+}
+
 Result<ManifestRead> parse_any(const Catalog::Item& item, ErrorCode if_damaged) {
   ManifestRead read{.changed_at = item.changed_at, .as_of = item.as_of};
   if (!item.value) return read;
   google::protobuf::Arena arena;
   auto& manifest = *google::protobuf::Arena::CreateMessage<wire::Manifest>(&arena);
-  if (!manifest.ParseFromString(*item.value) || !is_well_formed(manifest)) {
+  if (!parse_value(*item.value, manifest)) {
     if (!is_of_a_later_format(manifest)) return Error{if_damaged, item.key + " is damaged in etcd"};
     return Error{ErrorCode::kUnavailable,
                  item.key + " is in the format of a later release: upgrade the nodes"};
@@ -75,7 +82,7 @@ wire::Request hint_of(const std::string& name, const ManifestRead& read) {
   wire::ManifestChanged& hint = *request.mutable_manifest_changed();
   hint.set_session(name);
   hint.set_revision(read.manifest ? read.changed_at : read.as_of);
-  if (read.manifest) *hint.mutable_manifest() = *read.manifest;
+  if (read.manifest) pack(*hint.mutable_manifest() = *read.manifest);
   return request;
 }
 
@@ -89,12 +96,14 @@ struct Manifests::Attempt {
                                            const std::vector<KvCondition>& only_if) {
     if (!is_well_formed(manifest)) {
       error = {ErrorCode::kInvalid, "the change would leave the manifest malformed"};
-    } else if (manifest.ByteSizeLong() > kMaxManifestBytes) {
-      error = {ErrorCode::kInvalid,
-               "the session has too many extents; truncate it or start another"};
-    } else {
-      return Catalog::Change{manifest.SerializeAsString(), only_if};
+      return std::nullopt;
     }
+    google::protobuf::Arena arena;
+    auto& packed = *google::protobuf::Arena::CreateMessage<wire::Manifest>(&arena);
+    pack(packed = manifest);
+    if (std::max(nominal_bytes(manifest), packed.ByteSizeLong()) <= kMaxManifestBytes)
+      return Catalog::Change{packed.SerializeAsString(), only_if};
+    error = {ErrorCode::kInvalid, "the session has too many extents; truncate it or start another"};
     return std::nullopt;
   }
 };
@@ -210,8 +219,8 @@ Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgenc
     *attempt = {};
     google::protobuf::Arena arena;
     auto& manifest = *google::protobuf::Arena::CreateMessage<wire::Manifest>(&arena);
-    if (!item.value || !manifest.ParseFromString(*item.value) || !is_well_formed(manifest) ||
-        SessionId{manifest.id()} != id || epoch_of(manifest) != epoch) {
+    if (!item.value || !parse_value(*item.value, manifest) || SessionId{manifest.id()} != id ||
+        epoch_of(manifest) != epoch) {
       return std::nullopt;
     }
     attempt->old_holders = nodes_of(manifest);

@@ -7,6 +7,7 @@
 #include "core/epoch/tuning.h"
 #include "core/session/multi_step_call.h"
 #include "core/session/sessions.h"
+#include "wire/packed.h"
 
 namespace shardkeep::epoch {
 namespace {
@@ -181,7 +182,7 @@ class Procedure : public Operation {
       return put_off(name, "part of it is on no member");
     }
     wire::Request request;
-    *request.mutable_retrace()->mutable_retraced() = std::move(retraced.manifest);
+    pack(*request.mutable_retrace()->mutable_retraced() = std::move(retraced.manifest));
     request.mutable_retrace()->set_replaces(old.revision());
     ask(name, std::move(request),
         [this, name](const auto&) { put_off(name, "its manifest has changed in etcd"); });

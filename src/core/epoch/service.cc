@@ -5,6 +5,7 @@
 #include "core/epoch/holdings.h"
 #include "core/epoch/tuning.h"
 #include "wire/extent.h"
+#include "wire/packed.h"
 
 namespace shardkeep::epoch {
 namespace {
@@ -19,7 +20,7 @@ Reply refusal_for(const Error& error) {
 Reply with_manifest(const ManifestRead& read) {
   if (!read.manifest) return reply_of(Reply::NOT_FOUND);
   Reply reply;
-  *reply.mutable_view()->mutable_manifest() = *read.manifest;
+  pack(*reply.mutable_view()->mutable_manifest() = *read.manifest);
   reply.mutable_view()->set_revision(read.changed_at);
   return reply;
 }
@@ -82,7 +83,8 @@ void Service::retrace(JobRef job, const wire::Retrace& request) {
         read->changed_at != request.replaces()) {
       return answer(job, with_manifest(*read));
     }
-    const wire::Manifest& retraced = request.retraced();
+    wire::Manifest retraced = request.retraced();
+    unpack(retraced);
     if (!is_well_formed(retraced) || epoch_of(retraced) != epoch ||
         retraced.name() != request.session() || retraced.id() != read->manifest->id()) {
       return answer(job, reply_of(Reply::INVALID, "the retraced manifest is malformed"));

@@ -14,6 +14,7 @@
 #include "core/placement/code.h"
 #include "shardkeep/types.h"
 #include "wire/extent.h"
+#include "wire/packed.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
@@ -505,10 +506,11 @@ void Gateway::list_members(Job& job) {
   answer(job, reply);
 }
 
-void Gateway::answer(Job& job, const Reply& reply) {
+void Gateway::answer(Job& job, Reply reply) {
   end_placing(job);
   if (reply.status() == Reply::NOT_FOUND && !job.has_read_surely) return prove_absence(job);
   const auto ended = jobs_.extract(job.number);
+  if (reply.has_view()) pack(*reply.mutable_view()->mutable_manifest());
   ended.mapped().respond(reply, {});
 }
 

@@ -66,7 +66,7 @@ class Gateway {
   void list_sessions(Job& job);
   void list_members(Job& job);
 
-  void answer(Job& job, const wire::Reply& reply);
+  void answer(Job& job, wire::Reply reply);
   wire::SessionView view_of(const wire::Manifest& manifest,
                             std::optional<Revision> changed_at) const;
   wire::Reply with_view(wire::Reply::Status status, const ManifestRead& read) const;

@@ -5,6 +5,7 @@
 #include "core/catalog/share.h"
 #include "core/holder/tuning.h"
 #include "wire/extent.h"
+#include "wire/packed.h"
 
 namespace shardkeep {
 
@@ -139,7 +140,10 @@ bool ManifestCache::is_current_as_of(const std::string& session, Time time) cons
 
 bool ManifestCache::hear(const wire::ManifestChanged& hint) {
   const auto held = store_.sessions().find(hint.session());
-  if (held == store_.sessions().end() || !is_well_formed(hint.manifest()) ||
+  google::protobuf::Arena arena;
+  auto& manifest = *google::protobuf::Arena::CreateMessage<wire::Manifest>(&arena);
+  unpack(manifest = hint.manifest());
+  if (held == store_.sessions().end() || !is_well_formed(manifest) ||
       hint.manifest().name() != hint.session() || hint.revision() <= 0) {
     return false;
   }
@@ -147,8 +151,7 @@ bool ManifestCache::hear(const wire::ManifestChanged& hint) {
     return store_.find(key)->state.session_id() == hint.manifest().id();
   });
   if (ours)
-    learn(hint.session(),
-          {share(hint.manifest(), hint.revision()), hint.revision(), hint.revision()});
+    learn(hint.session(), {share(manifest, hint.revision()), hint.revision(), hint.revision()});
   return ours;
 }
 

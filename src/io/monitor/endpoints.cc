@@ -16,6 +16,7 @@ namespace {
 
 constexpr const char* kPage =
 #include "io/monitor/page.inc"
+#include "wire/packed.h"
     ;
 
 // The name is a part of the path, because kubectl rewrites queries.
@@ -116,7 +117,9 @@ class Endpoints : public Operation {
       if (reply.status() == wire::Reply::INVALID)
         return respond(refusal(400, "that is not a session's name"));
       if (reply.status() != wire::Reply::OK) return respond(refusal(503, "etcd does not answer"));
-      respond(json_answer(boost::json::serialize(session_json(reply.view(), known))));
+      wire::SessionView view = reply.view();
+      unpack(*view.mutable_manifest());
+      respond(json_answer(boost::json::serialize(session_json(view, known))));
     });
   }
 

@@ -4,6 +4,7 @@
 #include "core/paxos/mark.h"
 #include "tests/core/catalog/rig.h"
 #include "wire/extent.h"
+#include "wire/packed.h"
 
 namespace shardkeep {
 
@@ -14,7 +15,10 @@ struct GatewayTest : ClusterTest {
         *std::ranges::find_if(nodes, [](auto& n) { return n->process.is_running(); });
     const Duration began = world.now();
     const auto reply = await<wire::Reply>([&](auto done) {
-      return client.call(node->self.address(), request, {}, [done](wire::Reply& r) { done(r); });
+      return client.call(node->self.address(), request, {}, [done](wire::Reply& r) {
+        if (r.has_view()) unpack(*r.mutable_view()->mutable_manifest());
+        done(r);
+      });
     });
     took = world.now() - began;
     return *reply;

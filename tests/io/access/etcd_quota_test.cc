@@ -4,6 +4,7 @@
 #include "core/paxos/mark.h"
 #include "tests/io/access/secure_cluster.h"
 #include "wire/extent.h"
+#include "wire/packed.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -21,12 +22,18 @@ class EtcdQuota : public testing::Test {
 
   void wait(Duration span) { cluster_.world().run_for(span); }
 
+  // As if packing saved nothing, which a quota has to allow for.
   uint64_t bytes_in_etcd() {
     const KeySpace& keys = cluster_.etcd().keys();
     uint64_t bytes = 0;
     for (const KvEntry& entry : keys.range({"a", "z"}, keys.revision()).entries) {
       if (entry.key.find("/sessions/") == std::string::npos) continue;
-      bytes += entry.key.size() + entry.value.size();
+      wire::Stored stored;
+      wire::Manifest manifest;
+      EXPECT_TRUE(stored.ParseFromString(entry.value) && manifest.ParseFromString(stored.value()));
+      unpack(manifest);
+      bytes +=
+          entry.key.size() + entry.value.size() - stored.value().size() + manifest.ByteSizeLong();
     }
     return bytes;
   }

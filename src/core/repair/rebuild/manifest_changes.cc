@@ -13,6 +13,7 @@
 #include "core/repair/tuning.h"
 #include "core/session/log/log_end.h"
 #include "core/session/log/successor.h"
+#include "wire/packed.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -251,7 +252,7 @@ Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire:
     if (ctx.now() > expires) return EditAction::kLeave;
     // A copy leaves out superseded fragments, which a recovery may have made live again (R8).
     if (latest.recoveries() != before.recoveries()) return EditAction::kLeave;
-    const bool has_room = latest.ByteSizeLong() < kManifestBytesForFormerHolders;
+    const bool has_room = nominal_bytes(latest) < kManifestBytesForFormerHolders;
     bool has_changed = unsealed && seal_reserved(latest, *unsealed);
     for (int i = 0; i < before.extents_size(); ++i) {
       wire::Extent* extent = extent_in(latest, before.extents(i).id());

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "core/session/tuning.h"
 #include "wire/extent.h"
+#include "wire/packed.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
@@ -165,6 +166,7 @@ class CatalogClient::HedgedRequest : public Operation {
     }
     // A gateway that got as far as waiting for etcd has accepted the token.
     if (reply.status() == wire::Reply::UNAVAILABLE) denials_ = 0;
+    if (reply.has_view()) unpack(*reply.mutable_view()->mutable_manifest());
     const bool doubted =
         reply.status() == wire::Reply::DENIED && ++denials_ < kDenialsBeforeFailure;
     if (doubted || !is_definite(reply)) {

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "core/paxos/mark.h"
 #include "core/stripe/scatter.h"
+#include "wire/packed.h"
 
 namespace shardkeep {
 namespace {
@@ -119,7 +120,7 @@ void Log::forget_extents(const std::vector<ExtentId>& dropped) {
   extents.erase(std::remove_if(extents.begin(), extents.end(), is_dropped), extents.end());
   for (const ExtentId extent : dropped) seen_.erase(extent);
   sources_.clear();
-  manifest_bytes_ = manifest().ByteSizeLong();
+  manifest_bytes_ = nominal_bytes(manifest());
 }
 
 void Log::forget_dropped(const wire::SessionView& newer) {

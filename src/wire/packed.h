@@ -1,0 +1,23 @@
+// The form in which a manifest is stored and sent. A session's extents lie on much the same nodes,
+// so each holder and each rack's label is spelt out only once.
+//
+// Holders are taken in order: those of the extents and then of the successors, and within a slot
+// the holder, the incoming one and the parked ones. Those that have a `node` are numbered from 1. A
+// holder with only `repeats` is the one of that number. One that has a `node` too has that one's
+// rack. So a manifest that was never packed, as release 0.2.0 stored them, unpacks as itself.
+#pragma once
+
+#include "wire/log.pb.h"
+
+namespace shardkeep {
+
+// The manifest must be well formed.
+void pack(wire::Manifest& manifest);
+// Leaves a `repeats` in place that it cannot follow. The manifest is then not well formed.
+void unpack(wire::Manifest& manifest);
+
+// The unpacked size, if no label were longer than "rack-07". Limits apply to this, so that how long
+// a session can get depends neither on the labels nor on how well it packs.
+size_t nominal_bytes(const wire::Manifest& manifest);
+
+}  // namespace shardkeep
