@@ -16,6 +16,14 @@ void pack(wire::Manifest& manifest);
 // Leaves a `repeats` in place that it cannot follow. The manifest is then not well formed.
 void unpack(wire::Manifest& manifest);
 
+// What an extent adds to its manifest at most.
+struct ExtentSize {
+  uint64_t id = 0;
+  uint32_t bytes = 0;
+  uint16_t slots = 0;
+  bool is_sealed = false;
+};
+
 // The unpacked size, if no label were longer than "rack-07". Limits apply to this, so that how long
 // a session can get depends neither on the labels nor on how well it packs.
 size_t nominal_bytes(const wire::Manifest& manifest);

@@ -30,7 +30,7 @@ class TwoTenants : public testing::Test {
     guard_of_[&node] = *Guard::open(
         node.process().runtime(), node.server(), node.server().store(),
         [&node] { return node.server().fleet_size(); },
-        std::bind_front(&Server::cached_manifest, &node.server()), folder_.path / "keys");
+        std::bind_front(&Server::cached_extents, &node.server()), folder_.path / "keys");
     node.process().serve_by_caller([this, &node](const Host& caller) -> Service& {
       Guard& guard = *guard_of_.at(reached_(caller, &node));
       auto& service = services_[{&guard, caller.name}];

@@ -156,7 +156,7 @@ class Node {
     if (tls_ != nullptr) {
       guard_ = or_throw(Guard::open(
           loop_.runtime(), *server_, server_->store(), [this] { return server_->fleet_size(); },
-          std::bind_front(&Server::cached_manifest, server_.get()),
+          std::bind_front(&Server::cached_extents, server_.get()),
           std::filesystem::path(config_.tls) / kTokenKeysFile));
     }
     // A cache reuses its pages at once, while a socket may still refer to them.

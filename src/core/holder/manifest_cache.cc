@@ -1,13 +1,45 @@
 #include "core/holder/manifest_cache.h"
 
 #include <algorithm>
+#include <boost/container/flat_set.hpp>
 
+#include "base/check.h"
 #include "core/catalog/share.h"
 #include "core/holder/tuning.h"
 #include "wire/extent.h"
 #include "wire/packed.h"
 
 namespace shardkeep {
+namespace {
+
+int64_t parsed_bytes(const wire::Manifest& manifest) {
+  constexpr int64_t kParsedSlotBytes = 160;
+  int64_t bytes = 0;
+  for (const auto& extent : manifest.extents())
+    bytes += kParsedSlotBytes * (extent.slots_size() + 2);
+  return bytes;
+}
+
+std::vector<ExtentSize> sizes_in(const wire::Manifest& manifest) {
+  std::vector<ExtentSize> sizes;
+  for (const wire::Extent& extent : manifest.extents()) {
+    sizes.push_back({extent.id(), static_cast<uint32_t>(extent.ByteSizeLong()),
+                     static_cast<uint16_t>(extent.slots_size()), extent.mark().closed()});
+  }
+  return sizes;
+}
+
+std::vector<NodeId> nodes_in_log(const wire::Manifest& manifest) {
+  boost::container::flat_set<NodeId> nodes;
+  for (const wire::Extent& extent : manifest.extents()) {
+    for (const wire::Slot& slot : extent.slots()) {
+      for (const wire::Holder* holder : named_in(slot)) nodes.insert(NodeId{holder->node()});
+    }
+  }
+  return {nodes.begin(), nodes.end()};
+}
+
+}  // namespace
 
 ManifestCache::ManifestCache(Runtime runtime, const Storage& store, Manifests& manifests,
                              const Membership& membership)
@@ -18,22 +50,79 @@ ManifestCache::ManifestCache(Runtime runtime, const Storage& store, Manifests& m
 
 const ManifestRead* ManifestCache::find(const std::string& session) const {
   const auto found = known_.find(session);
-  return found == known_.end() ? nullptr : &found->second.read;
+  if (found == known_.end()) return nullptr;
+  Entry& entry = found->second;
+  if (!entry.shelved.empty()) {
+    runtime_.counters.add("manifest_cache.unshelved");
+    google::protobuf::Arena arena;
+    auto& manifest = *google::protobuf::Arena::CreateMessage<wire::Manifest>(&arena);
+    check(manifest.ParseFromString(entry.shelved), "a shelved manifest can be parsed");
+    unpack(manifest);
+    entry.read.manifest = share(manifest, entry.read.changed_at);
+    index_bytes_ += parsed_bytes(manifest) - std::ssize(entry.shelved);
+    std::string().swap(entry.shelved);
+  }
+  note_use(session, entry);
+  return &entry.read;
+}
+
+void ManifestCache::note_use(const std::string& session, Entry& entry) const {
+  entry.used_at = runtime_.clock.now();
+  const wire::Manifest* manifest = entry.read.manifest.get();
+  if (entry.is_listed || !manifest || manifest->extents_size() > kMaxShelvedExtents) return;
+  entry.is_listed = true;
+  in_use_.emplace_back(entry.used_at + kShelveManifestAfter, session);
+  if (!shelving_) shelving_ = runtime_.clock.after(kShelveManifestAfter, [this] { shelve_some(); });
+}
+
+void ManifestCache::shelve_some() const {
+  const Time now = runtime_.clock.now();
+  for (size_t left = kManifestsShelvedPerStep;
+       left > 0 && !in_use_.empty() && in_use_.front().first <= now; --left) {
+    const auto found = known_.find(in_use_.front().second);
+    in_use_.pop_front();
+    if (found == known_.end()) continue;
+    Entry& entry = found->second;
+    entry.is_listed = false;
+    if (now - entry.used_at < kShelveManifestAfter / 2) {
+      note_use(found->first, entry);
+    } else if (entry.read.manifest.use_count() == 1) {  // Otherwise nothing would be freed.
+      wire::Manifest manifest = *std::exchange(entry.read.manifest, nullptr);
+      index_bytes_ -= parsed_bytes(manifest);
+      pack(manifest);
+      entry.shelved = manifest.SerializeAsString();
+      index_bytes_ += std::ssize(entry.shelved);
+    }
+  }
+  shelving_ = in_use_.empty() ? nullptr
+                              : runtime_.clock.after(
+                                    in_use_.front().first <= now ? 0s : kShelveManifestAfter / 8,
+                                    [this] { shelve_some(); });
+}
+
+std::span<const ExtentSize> ManifestCache::extents_of(const std::string& session) const {
+  const auto found = known_.find(session);
+  if (found == known_.end()) return {};
+  return found->second.extents;
 }
 
 std::vector<std::string> ManifestCache::sessions_naming(const std::set<NodeId>& nodes) const {
-  const auto is_on_one = [&](const wire::Slot& slot) {
-    return std::ranges::any_of(named_in(slot), [&](const wire::Holder* holder) {
-      return nodes.contains(NodeId{holder->node()});
-    });
-  };
-  const auto names_one = [&](const wire::Extent& extent) {
-    return std::ranges::any_of(extent.slots(), is_on_one);
+  std::vector<std::string> sessions;
+  for (const auto& [session, entry] : known_) {
+    if (std::ranges::any_of(entry.nodes, [&](NodeId node) { return nodes.contains(node); }))
+      sessions.push_back(session);
+  }
+  return sessions;
+}
+
+std::vector<std::string> ManifestCache::sessions_that_may_lack_voters() const {
+  const auto votes = [this](const std::pair<NodeId, uint64_t>& voter) {
+    const KnownMember* known = membership_.find(voter.first);
+    return known && known->up && known->member().incarnation() == voter.second;
   };
   std::vector<std::string> sessions;
   for (const auto& [session, entry] : known_) {
-    if (entry.read.manifest && std::ranges::any_of(entry.read.manifest->extents(), names_one))
-      sessions.push_back(session);
+    if (std::ranges::none_of(entry.first_voters, votes)) sessions.push_back(session);
   }
   return sessions;
 }
@@ -65,22 +154,28 @@ void ManifestCache::learn(const std::string& session, const ManifestRead& read) 
       first || (read.as_of >= entry.read.as_of && read.changed_at != entry.read.changed_at);
   entry.read.as_of = std::max(entry.read.as_of, read.as_of);
   if (is_news) {
-    if (!first) count(session, entry, -1);
+    if (!first) count(session, -1);
     entry.read = read;
-    count(session, entry, 1);
+    entry.nodes = read.manifest ? nodes_in_log(*read.manifest) : std::vector<NodeId>();
+    entry.extents = read.manifest ? sizes_in(*read.manifest) : std::vector<ExtentSize>();
+    entry.first_voters = {};
+    if (read.manifest) {
+      const auto& slots = open_extent(*read.manifest).slots();
+      for (int i = 0; i < std::min<ptrdiff_t>(slots.size(), std::ssize(entry.first_voters)); ++i)
+        entry.first_voters[i] = {NodeId{slots[i].holder().node()}, slots[i].holder().incarnation()};
+    }
+    count(session, 1);
   }
   if (is_news || unsettled_.contains(session)) note_whether_settled(session);
   if (is_news) subscribers_.notify(session);
 }
 
-void ManifestCache::count(const std::string& session, const Entry& entry, int sign) {
-  constexpr int64_t kParsedSlotBytes = 160;
-  index_bytes_ += sign * static_cast<int64_t>(sizeof entry + 2 * session.size());
-  if (!entry.read.manifest) return;
-  for (const auto& extent : entry.read.manifest->extents()) {
-    index_bytes_ += kParsedSlotBytes * sign * (extent.slots_size() + 2);
-  }
-  const auto& slots = open_extent(*entry.read.manifest).slots();
+void ManifestCache::count(const std::string& session, int sign) {
+  const wire::Manifest* manifest = find(session)->manifest.get();
+  index_bytes_ += sign * static_cast<int64_t>(sizeof(Entry) + 2 * session.size());
+  if (!manifest) return;
+  index_bytes_ += sign * parsed_bytes(*manifest);
+  const auto& slots = open_extent(*manifest).slots();
   open_slots_ += sign * std::ranges::count(slots, membership_.self().node(),
                                            [](const auto& slot) { return slot.holder().node(); });
   widest_open_extent_ = std::max(widest_open_extent_, slots.size());
@@ -178,7 +273,7 @@ void ManifestCache::forget_unless_held(const std::string& session) {
   unreadable_.erase(session);
   const auto found = known_.find(session);
   if (found == known_.end()) return;
-  count(session, found->second, -1);
+  count(session, -1);
   known_.erase(found);
   subscribers_.notify(session);
 }

@@ -3,16 +3,20 @@
 // for lost hints.
 #pragma once
 
+#include <array>
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "core/catalog/manifests.h"
 #include "core/catalog/subscribers.h"
 #include "core/store/storage.h"
+#include "wire/packed.h"
 
 namespace shardkeep {
 
@@ -22,11 +26,15 @@ class ManifestCache {
                 const Membership& membership);
 
   // Null until the session has first been read. A result without a manifest means that it did not
-  // exist then.
+  // exist then. To keep it beyond this event, copy it.
   const ManifestRead* find(const std::string& session) const;
   size_t size() const { return known_.size(); }
+  // Unlike `find`, these three are cheap enough to be asked of every session.
+  std::span<const ExtentSize> extents_of(const std::string& session) const;
   // Those whose log has a slot on any of these nodes.
   std::vector<std::string> sessions_naming(const std::set<NodeId>& nodes) const;
+  // Has all those of whose open extent no holder is up with its vote, and few others.
+  std::vector<std::string> sessions_that_may_lack_voters() const;
   // How many open extents have a slot on this node, and the most slots that any has had.
   int64_t open_slots() const { return open_slots_; }
   int widest_open_extent() const { return widest_open_extent_; }
@@ -69,7 +77,14 @@ class ManifestCache {
 
  private:
   struct Entry {
+    // While the manifest is *shelved*, `read` has none, and only its bytes are kept.
     ManifestRead read;
+    std::string shelved;
+    std::vector<NodeId> nodes;  // That its log names, sorted.
+    std::vector<ExtentSize> extents;
+    std::array<std::pair<NodeId, uint64_t>, 3> first_voters{};  // With their incarnations.
+    bool is_listed = false;                                     // In `in_use_`.
+    Time used_at;
     Revision latest_change = 0;
     std::optional<Time> current_at;  // When the latest linearizable read of it began.
   };
@@ -81,7 +96,9 @@ class ManifestCache {
   // `current_at` is when the read began, if it was linearizable.
   void take(const std::vector<std::string>& sessions, const ManifestReads& reads,
             std::optional<Time> current_at);
-  void count(const std::string& session, const Entry& entry, int sign);
+  void count(const std::string& session, int sign);
+  void note_use(const std::string& session, Entry& entry) const;
+  void shelve_some() const;
   void note_whether_settled(const std::string& session);
   void sweep();
   void read(std::vector<std::string> sessions, Consistency consistency, bool catching_up);
@@ -96,13 +113,16 @@ class ManifestCache {
   const Storage& store_;
   Manifests& manifests_;
   const Membership& membership_;
-  std::map<std::string, Entry> known_;
+  // These four change when a manifest is shelved or taken off the shelf, which no caller can tell.
+  mutable std::map<std::string, Entry> known_;
+  mutable std::deque<std::pair<Time, std::string>> in_use_;  // With the time of the next check.
+  mutable Pending shelving_;
+  mutable int64_t index_bytes_ = 0;
   std::set<std::string> unsettled_;
   std::map<std::string, Unreadable> unreadable_;  // Only of sessions that are held here.
   Subscribers<const std::string&> subscribers_;
   std::string swept_up_to_;  // Empty between sweeps.
   size_t catch_up_batch_ = 0;
-  int64_t index_bytes_ = 0;
   int64_t open_slots_ = 0;
   int widest_open_extent_ = 1;
   Pending step_;

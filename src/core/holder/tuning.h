@@ -33,6 +33,12 @@ inline constexpr Duration kQuickCatchUpRead = 50ms;
 inline constexpr Duration kRefreshSweepPause = 3s;
 // A manifest that cannot be parsed is read again after this long, so that the sweep can go on.
 inline constexpr Duration kRetryUnreadableAfter = 30s;
+// A parsed manifest takes six times the memory of its bytes. So only those are kept of one that
+// nothing has looked at for this long, which is checked for so many in one event.
+inline constexpr Duration kShelveManifestAfter = 2s;
+inline constexpr size_t kManifestsShelvedPerStep = 64;
+// One with more extents stays parsed. Its session's data dwarfs it, and parsing would delay reads.
+inline constexpr int kMaxShelvedExtents = 16;
 // The first read comes soon after the start, because a steward can do nothing without manifests.
 inline constexpr Duration kFirstRefreshDelay = 500ms;
 

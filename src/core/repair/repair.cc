@@ -41,9 +41,11 @@ Repair::Repair(Context& client, Catalog& catalog, Membership& membership, Manife
 }
 
 void Repair::on_health(const std::set<NodeId>& nodes) {
+  bool has_one_lost_its_votes = false;
   // A machine that reboots closes no connection, so the first call on each would fail.
   for (const NodeId node : nodes) {
     const KnownMember* known = ctx_.membership.find(node);
+    has_one_lost_its_votes |= !known || known->emptied_at >= members_changed_at_;
     if (known && known->emptied_at >= members_changed_at_)
       ctx_.client.peers.reconnect(known->member().address());
   }
@@ -52,7 +54,7 @@ void Repair::on_health(const std::set<NodeId>& nodes) {
   steward_.on_health(nodes);
   orphans_.on_health();
   stand_in_.on_health();
-  evictor_.on_health();
+  evictor_.on_health(has_one_lost_its_votes);
   rebuilder_.forget_rate();
   for (const NodeId node : nodes) {
     if (ctx_.membership.is_up(node)) notify_its_rack(*ctx_.membership.find(node));

@@ -311,9 +311,8 @@ bool Server::ready() const { return serving() && roles_->membership.ready(); }
 
 size_t Server::fleet_size() const { return ready() ? roles_->membership.member_list().size() : 0; }
 
-const wire::Manifest* Server::cached_manifest(const std::string& session) const {
-  const ManifestRead* read = serving() ? roles_->cache.find(session) : nullptr;
-  return read ? read->manifest.get() : nullptr;
+std::span<const ExtentSize> Server::cached_extents(const std::string& session) const {
+  return serving() ? roles_->cache.extents_of(session) : std::span<const ExtentSize>();
 }
 
 std::string Server::waiting_for() const {

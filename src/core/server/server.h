@@ -11,6 +11,7 @@
 #include "core/epoch/era.h"
 #include "core/server/identity.h"
 #include "shardkeep/result.h"
+#include "wire/packed.h"
 #include "wire/transport.h"
 
 namespace shardkeep {
@@ -70,8 +71,8 @@ class Server : public Service {
   std::string waiting_for() const;
   // How many members there are, up or down. 0 until it is ready.
   size_t fleet_size() const;
-  // The manifest of a session of which this node holds a part. It may be stale, or null.
-  const wire::Manifest* cached_manifest(const std::string& session) const;
+  // The extents of a session of which this node holds a part. They may be stale, or missing.
+  std::span<const ExtentSize> cached_extents(const std::string& session) const;
 
   // Stops answering, then leaves a notice that makes repair wait longer for this node. Gives up on
   // the notice after a few seconds without the catalog.

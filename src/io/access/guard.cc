@@ -208,10 +208,10 @@ class Guard::GuardedService final : public ConnectionService {
 };
 
 Result<std::unique_ptr<Guard>> Guard::open(Runtime runtime, Service& node, const Storage& store,
-                                           FleetSize fleet_size, FindManifest find_manifest,
+                                           FleetSize fleet_size, FindExtents find_extents,
                                            const std::filesystem::path& keys_file) {
   std::unique_ptr<Guard> guard(
-      new Guard(runtime, node, store, std::move(fleet_size), std::move(find_manifest), keys_file));
+      new Guard(runtime, node, store, std::move(fleet_size), std::move(find_extents), keys_file));
   auto keys = TokenKeys::load(keys_file);
   if (!keys) return keys.error();
   guard->keys_ = *std::move(keys);
@@ -219,13 +219,13 @@ Result<std::unique_ptr<Guard>> Guard::open(Runtime runtime, Service& node, const
 }
 
 Guard::Guard(Runtime runtime, Service& node, const Storage& store, FleetSize fleet_size,
-             FindManifest find_manifest, const std::filesystem::path& keys_file)
+             FindExtents find_extents, const std::filesystem::path& keys_file)
     : runtime_(runtime),
       node_(node),
       store_(store),
       keys_file_(keys_file),
       watch_({keys_file}),
-      quotas_(runtime.clock, store, std::move(fleet_size), std::move(find_manifest)) {}
+      quotas_(runtime.clock, store, std::move(fleet_size), std::move(find_extents)) {}
 
 std::unique_ptr<ConnectionService> Guard::admit(std::function<bool()> is_node) {
   return std::make_unique<GuardedService>(*this, std::move(is_node));

@@ -17,7 +17,7 @@ class Guard final : public Authenticator {
  public:
   // `store` is the one behind `node`. The keys are loaded again whenever their file changes.
   static Result<std::unique_ptr<Guard>> open(Runtime runtime, Service& node, const Storage& store,
-                                             FleetSize fleet_size, FindManifest find_manifest,
+                                             FleetSize fleet_size, FindExtents find_extents,
                                              const std::filesystem::path& keys_file);
 
   std::unique_ptr<ConnectionService> admit(std::function<bool()> is_node) override;
@@ -27,7 +27,7 @@ class Guard final : public Authenticator {
   class GuardedService;
 
   Guard(Runtime runtime, Service& node, const Storage& store, FleetSize fleet_size,
-        FindManifest find_manifest, const std::filesystem::path& keys_file);
+        FindExtents find_extents, const std::filesystem::path& keys_file);
   void refresh_keys();
 
   Runtime runtime_;

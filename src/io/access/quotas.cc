@@ -36,14 +36,14 @@ constexpr uint64_t kSessionBytes = 1536;
 constexpr uint64_t kFramingBytes = 4;
 
 // What a tenant is charged in etcd for one slot of `extent`. An extent's bytes are divided among
-// its slots, so that each node can count its own part. `manifest` is null if this node does not
-// know it. A sealed extent cannot grow. The open one is charged for the largest mark that can seal
-// it, because sealing is never refused.
-uint64_t etcd_charge(const wire::Manifest* manifest, ExtentId extent) {
-  const wire::Extent* named = manifest ? find_extent(*manifest, extent) : nullptr;
-  if (!named) return kUnpublishedSlotBytes;
-  const uint64_t reserved = named->mark().closed() ? 0 : kMaxMarkBytes + kSessionBytes;
-  return (kFramingBytes + named->ByteSizeLong() + reserved) / named->slots_size() + 1;
+// its slots, so that each node can count its own part. `extents` is empty if this node does not
+// know them. A sealed extent cannot grow. The open one is charged for the largest mark that can
+// seal it, because sealing is never refused.
+uint64_t etcd_charge(std::span<const ExtentSize> extents, ExtentId extent) {
+  const auto named = std::ranges::find(extents, raw(extent), &ExtentSize::id);
+  if (named == extents.end()) return kUnpublishedSlotBytes;
+  const uint64_t reserved = named->is_sealed ? 0 : kMaxMarkBytes + kSessionBytes;
+  return (kFramingBytes + named->bytes + reserved) / named->slots + 1;
 }
 
 }  // namespace
@@ -130,9 +130,9 @@ void Quotas::recount_if_due(const std::string& tenant, bool is_in_the_way) {
   for (auto at = sessions.lower_bound(prefix); at != sessions.end(); ++at) {
     if (!at->first.starts_with(prefix)) break;
     account.slots += at->second.size();
-    const wire::Manifest* manifest = find_manifest_(at->first);
+    const auto extents = find_extents_(at->first);
     for (const HoldingKey key : at->second) {
-      account.etcd_bytes += etcd_charge(manifest, key.extent);
+      account.etcd_bytes += etcd_charge(extents, key.extent);
       if (account.counts_bytes) account.held_bytes += bytes_of(*store_.find(key));
     }
   }

@@ -8,24 +8,25 @@
 #include "core/store/storage.h"
 #include "io/crypto/token.h"
 #include "wire/message.pb.h"
+#include "wire/packed.h"
 
 namespace shardkeep {
 
 // How many nodes the cluster has, or 0 while that is not known.
 using FleetSize = std::function<size_t()>;
-// The manifest that this node has cached for a session, or null.
-using FindManifest = std::function<const wire::Manifest*(const std::string& session)>;
+// The extents of the manifest that this node has cached for a session, or none.
+using FindExtents = std::function<std::span<const ExtentSize>(const std::string& session)>;
 
 // Limits each tenant to this node's even share of its quota, so that no node has to ask another.
 // The store knows nothing of tenants, so this adds up what it admits, and counts again when that
 // sum would cause a refusal or has grown old.
 class Quotas {
  public:
-  Quotas(const Clock& clock, const Storage& store, FleetSize fleet_size, FindManifest find_manifest)
+  Quotas(const Clock& clock, const Storage& store, FleetSize fleet_size, FindExtents find_extents)
       : clock_(clock),
         store_(store),
         fleet_size_(std::move(fleet_size)),
-        find_manifest_(std::move(find_manifest)) {}
+        find_extents_(std::move(find_extents)) {}
 
   bool knows_shares() const { return fleet_size_() > 0; }
 
@@ -62,7 +63,7 @@ class Quotas {
   const Clock& clock_;
   const Storage& store_;
   FleetSize fleet_size_;
-  FindManifest find_manifest_;
+  FindExtents find_extents_;
   std::map<std::string, Account> accounts_;  // As many as there are tenants with a signed token.
 };
 

@@ -1,6 +1,7 @@
 // Idle sessions cost no work, and do not keep urgent ones waiting.
 #include "core/repair/steward/pass_queue.h"
 #include "core/repair/tuning.h"
+#include "core/store/storage.h"
 #include "tests/core/repair/rig.h"
 
 namespace shardkeep::sim {
@@ -45,6 +46,18 @@ TEST_F(ManySessions, ThatAreIdleAreNeitherWalkedNorVisitedMoreOftenThanAFew) {
   EXPECT_LT(since("repair.schedules_examined"), 3 * allowed);
   EXPECT_EQ(since("manifest_cache.sessions_examined"), 0);
   EXPECT_EQ(since("repair.doubts_examined"), 0);
+}
+
+TEST_F(ManySessions, ThatAreIdleKeepOnlyTheBytesOfTheirManifests) {
+  start({.racks = 15, .arena_bytes = 4 * kMiB});
+  constexpr int kSessions = 1000;
+  park(kSessions);
+  run_for(20s);
+  const Server& server = cluster().nodes()[0].server();
+  const uint64_t cached =
+      server.report().memory().index_bytes() - server.store().memory_use().index_bytes();
+  EXPECT_LT(cached, kSessions * 850);
+  EXPECT_EQ(server.cached_extents("parked/7")[0].id, manifest("parked/7").extents(0).id());
 }
 
 TEST_F(ManySessions, AreAllCheckedAfterARestartWithoutWaitingForTurnsAtEtcd) {

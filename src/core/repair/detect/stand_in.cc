@@ -25,7 +25,9 @@ void StandIn::on_health() {
     step_ = nullptr;
     deadline_ = nullptr;
   }
-  for (const auto& [session, holdings] : ctx_.store.sessions()) note(session);
+  for (const std::string& session : ctx_.cache.sessions_that_may_lack_voters()) {
+    if (ctx_.store.sessions().contains(session)) note(session);
+  }
 }
 
 void StandIn::note(const std::string& session) {

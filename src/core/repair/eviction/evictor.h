@@ -21,7 +21,7 @@ class Evictor {
 
   void on_accept(const std::string& session) { idle_.on_accept(session); }
   void on_touch(const std::string& session) { idle_.on_touch(session); }
-  void on_health() { idle_.on_health(); }
+  void on_health(bool has_a_node_lost_its_votes) { idle_.on_health(has_a_node_lost_its_votes); }
 
   // Call this when no new extent could be placed for a tenant, whose sessions have this prefix. If
   // `at_quota`, the cluster itself may have room. Ends with whether memory is being freed, so

@@ -31,9 +31,10 @@ void IdleSessions::on_touch(const std::string& session) {
   if (idle && !idle->is_deleted) idle->since = ctx_.now();
 }
 
-void IdleSessions::on_health() {
+void IdleSessions::on_health(bool has_a_node_lost_its_votes) {
   for (auto& [session, idle] : sessions_) {
-    if (!idle.is_deleted) note_loss(*ctx_.cache.find(session)->manifest, idle);
+    if (!idle.is_deleted && (has_a_node_lost_its_votes || idle.lost_since))
+      note_loss(*ctx_.cache.find(session)->manifest, idle);
   }
 }
 

@@ -39,7 +39,7 @@ class IdleSessions {
   void on_accept(const std::string& session);
   void on_touch(const std::string& session);
   // Call this when members have changed.
-  void on_health();
+  void on_health(bool has_a_node_lost_its_votes);
 
   bool empty() const { return sessions_.empty(); }
   IdleSession* find(const std::string& session);
