@@ -53,6 +53,7 @@ inline constexpr Duration kGiveUpOnSilentHost = 3s;
 inline constexpr Duration kSchedulerSlice = 2ms;
 
 inline constexpr Duration kEtcdPerKey = 10us;
+inline constexpr Duration kEtcdPerPart = 60us;
 inline constexpr double kEtcdNsPerByte = 15;
 inline constexpr Duration kEtcdElection = 900ms;
 inline constexpr int kEtcdMaxUnappliedWrites = 5000;  // etcd refuses further ones.

@@ -134,7 +134,8 @@ Time Etcd::queue_at_leader(Exchange& exchange, Time ready) {
     return ready;
   }
   return std::max(ready,
-                  queue(leader_free_at_, *members_[leader_].host, costs.etcd_leader_per_write));
+                  queue(leader_free_at_, *members_[leader_].host,
+                        costs.etcd_leader_per_write + exchange.txn.parts.size() * kEtcdPerPart));
 }
 
 // Whatever needs a leader and finds none is never answered.

@@ -9,15 +9,19 @@
 namespace shardkeep::sim {
 namespace {
 
-constexpr size_t kMaxOperations = 128;  // etcd's default limit for one transaction.
 constexpr Duration kRequestTimeout = 6s;
 constexpr Duration kRetryInterval = 250ms;
 
 bool is_valid(const KvTxn& txn) {
   std::set<std::string_view> keys;
   for (const KvWrite& write : txn.writes) keys.insert(write.key);
-  return keys.size() == txn.writes.size() && !keys.contains("") &&
-         std::max(txn.conditions.size(), txn.writes.size() + txn.reads.size()) <= kMaxOperations;
+  size_t largest_part = 0;
+  for (const KvTxn::Part part : txn.parts)
+    largest_part = std::max({largest_part, part.conditions, part.writes});
+  const size_t steps = txn.parts.empty()
+                           ? std::max(txn.conditions.size(), txn.writes.size() + txn.reads.size())
+                           : txn.parts.size() + txn.reads.size() + largest_part;
+  return keys.size() == txn.writes.size() && !keys.contains("") && steps <= kMaxKvSteps;
 }
 
 bool has_put(const KvTxn& txn) {
@@ -118,10 +122,11 @@ KvReply Etcd::commit(const KvTxn& txn) {
     lags_until = std::max(lags_until, world_.now() + spread(random_, 1ms, behaviour_.longest_lag));
   }
   const Revision before = keys_.revision();
+  const KvTxn effect = taps_.empty() ? KvTxn() : keys_.effect_of(txn);
   KvReply reply = keys_.commit(txn);
   if (reply.revision == before) return reply;
   world_.trace().say("etcd commits revision {}", reply.revision);
-  for (const auto& see : taps_) see(txn);
+  for (const auto& see : taps_) see(effect);
   for (int member = 0; member < size(); ++member) catch_up(member);
   return reply;
 }

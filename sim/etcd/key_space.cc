@@ -6,7 +6,14 @@ namespace shardkeep::sim {
 
 KvReply KeySpace::commit(const KvTxn& txn) {
   const Revision before = revision_;
-  const bool succeeded = conditions_hold(txn, before);
+  if (!txn.parts.empty()) {
+    const std::vector<bool> outcomes = test_parts(txn);
+    KvReply reply = commit(effect_of(txn));
+    reply.succeeded = std::count(outcomes.begin(), outcomes.end(), true) > 0;
+    reply.parts_succeeded = outcomes;
+    return reply;
+  }
+  const bool succeeded = conditions_hold(txn.conditions, before);
   if (succeeded) {
     for (const KvWrite& write : txn.writes) {
       if (!write.value && revision_of(write.key, before) == 0) continue;
@@ -19,8 +26,31 @@ KvReply KeySpace::commit(const KvTxn& txn) {
   return reply;
 }
 
+std::vector<bool> KeySpace::test_parts(const KvTxn& txn) const {
+  std::vector<bool> outcomes;
+  std::span left(txn.conditions);
+  for (const KvTxn::Part part : txn.parts) {
+    outcomes.push_back(conditions_hold(left.first(part.conditions), revision_));
+    left = left.subspan(part.conditions);
+  }
+  return outcomes;
+}
+
+KvTxn KeySpace::effect_of(const KvTxn& txn) const {
+  if (txn.parts.empty()) return txn;
+  KvTxn effect{.reads = txn.reads};
+  const std::vector<bool> outcomes = test_parts(txn);
+  auto write = txn.writes.begin();
+  for (size_t part = 0; part < outcomes.size(); ++part) {
+    for (size_t left = txn.parts[part].writes; left > 0; --left, ++write) {
+      if (outcomes[part]) effect.writes.push_back(*write);
+    }
+  }
+  return effect;
+}
+
 KvReply KeySpace::read_at(const KvTxn& txn, Revision revision) const {
-  KvReply reply{.revision = revision, .succeeded = conditions_hold(txn, revision)};
+  KvReply reply{.revision = revision, .succeeded = conditions_hold(txn.conditions, revision)};
   for (const KvRange& read : txn.reads) reply.pages.push_back(range(read, revision));
   return reply;
 }
@@ -56,8 +86,8 @@ Revision KeySpace::revision_of(const std::string& key, Revision revision) const 
   return version == nullptr ? 0 : version->revision;
 }
 
-bool KeySpace::conditions_hold(const KvTxn& txn, Revision revision) const {
-  return std::ranges::all_of(txn.conditions, [&](const KvCondition& condition) {
+bool KeySpace::conditions_hold(std::span<const KvCondition> conditions, Revision revision) const {
+  return std::ranges::all_of(conditions, [&](const KvCondition& condition) {
     using Is = KvCondition::Is;
     const Revision actual = revision_of(condition.key, revision);
     if (condition.is == Is::kAt) return actual == condition.revision;

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -16,7 +17,9 @@ class KeySpace {
 
   // Fills in all of the reply but the cluster's id and the term.
   KvReply commit(const KvTxn& txn);
-  // The same for a transaction without writes, on the copy as it was at `revision`.
+  // Without the parts that would fail now, and their writes.
+  KvTxn effect_of(const KvTxn& txn) const;
+  // As `commit` for a transaction without writes, on the copy as it was at `revision`.
   KvReply read_at(const KvTxn& txn, Revision revision) const;
 
   KvPage range(const KvRange& range, Revision revision) const;
@@ -34,7 +37,8 @@ class KeySpace {
   // Null if the key did not exist then.
   static const Version* version_at(const History& history, Revision revision);
   Revision revision_of(const std::string& key, Revision revision) const;
-  bool conditions_hold(const KvTxn& txn, Revision revision) const;
+  bool conditions_hold(std::span<const KvCondition> conditions, Revision revision) const;
+  std::vector<bool> test_parts(const KvTxn& txn) const;
 
   Revision revision_ = 1;
   std::map<std::string, History> keys_;

@@ -416,6 +416,10 @@ plant(AHoldingIsFreedInOneStep TakesNoLongerStepsWithOneHugeExtentAndTheLongestN
 plant(AnyChangeOfTheManifestEndsALook IsRepairedWhileItsOwnerKeepsChangingTheManifest
   core/repair/steward/session_scan.cc [[later_ && !is_batch_as_in(later_->manifest())]] [[later_]])
 
+# Many sessions
+plant(PassesStartWhateverTheMargin WaitForThoseWhoseBlocksHaveLessMargin core/repair/steward/steward.cc
+  [[return std::min(margin - lost, undamaged);]] [[return std::max(margin - lost, undamaged);]])
+
 # Sessions with no holder
 plant(NobodyReportsASessionWithNoHolder campaign core/repair/repair.cc [[orphans_.report(report);]] [[]])
 plant(ASessionWithNoHolderNeverExpires campaign core/repair/detect/orphan_sweeper.cc

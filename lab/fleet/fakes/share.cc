@@ -8,7 +8,6 @@
 namespace shardkeep {
 
 std::shared_ptr<const wire::Manifest> share(const wire::Manifest& manifest, Revision changed_at) {
-  // A revision changes one manifest.
   struct Place {
     std::mutex mutex;
     Revision changed_at = 0;
@@ -16,10 +15,11 @@ std::shared_ptr<const wire::Manifest> share(const wire::Manifest& manifest, Revi
   };
   static std::array<Place, 1 << 20> places;
 
-  Place& place = places[changed_at % places.size()];
+  Place& place = places[(manifest.id() + changed_at) % places.size()];
   const std::lock_guard lock(place.mutex);
   auto shared = place.changed_at == changed_at ? place.manifest.lock() : nullptr;
-  if (!shared) place.manifest = shared = std::make_shared<const wire::Manifest>(manifest);
+  if (!shared || shared->name() != manifest.name())
+    place.manifest = shared = std::make_shared<const wire::Manifest>(manifest);
   place.changed_at = changed_at;
   return shared;
 }

@@ -169,11 +169,13 @@ class Catalog::Accepting : public Operation {
 
 class Catalog::Update : public Operation {
  public:
-  Update(Catalog& catalog, std::string key, Edit edit, Urgency urgency, Callback<Outcome> done)
+  Update(Catalog& catalog, std::string key, Edit edit, Urgency urgency, size_t company,
+         Callback<Outcome> done)
       : catalog_(catalog),
         key_(std::move(key)),
         edit_(std::move(edit)),
         urgency_(urgency),
+        company_(company),
         done_(std::move(done)) {
     step_ = catalog_.runtime_.clock.after(0s, [this] { guess(); });
   }
@@ -186,10 +188,19 @@ class Catalog::Update : public Operation {
   void guess() {
     const Time now = catalog_.runtime_.clock.now();
     const auto* recent = catalog_.recent_.find(key_, now - lifetime_of_guess(urgency_));
-    if (recent && take(recent->page, recent->as_of)) {
-      if (auto change = edit_(item_); change && change->value) return swap(*std::move(change));
-    }
-    run({}, [this](bool /*succeeded*/) { edit(); });
+    if (!recent || !take(recent->page, recent->as_of)) return read();
+    if (company_ > 0) return in_company(&Update::guess);
+    std::optional<Change> change = edit_(item_);
+    change && change->value ? swap(*std::move(change)) : read();
+  }
+
+  void read() {
+    run({}, [this](bool /*succeeded*/) { company_ > 0 ? in_company(&Update::edit) : edit(); });
+  }
+
+  void in_company(void (Update::*then)()) {
+    step_ = catalog_.group_commit_.gather(std::exchange(company_, 0),
+                                          [this, then] { (this->*then)(); });
   }
 
   Status take(const KvPage& page, Revision as_of) {
@@ -267,6 +278,7 @@ class Catalog::Update : public Operation {
   std::string key_;
   Edit edit_;
   Urgency urgency_;
+  size_t company_;  // 0 once it has waited.
   Callback<Outcome> done_;
   Item item_;
   std::string head_;
@@ -338,9 +350,10 @@ Pending Catalog::scan(const Scan& scan, Consistency consistency, Callback<Page> 
   });
 }
 
-Pending Catalog::update(std::string key, Edit edit, Urgency urgency, Callback<Outcome> done) {
+Pending Catalog::update(std::string key, Edit edit, Urgency urgency, Callback<Outcome> done,
+                        size_t company) {
   const auto begin = [=, this, key = std::move(key), edit = std::move(edit)]() -> Pending {
-    return std::make_unique<Update>(*this, key, edit, urgency, done);
+    return std::make_unique<Update>(*this, key, edit, urgency, company, done);
   };
   return urgency == Urgency::kBackground ? in_turn(urgency, begin) : begin();
 }
@@ -439,7 +452,7 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
     if (only_key) recent_.note({*only_key, reply->pages[0], reply->revision, runtime_.clock.now()});
     done(std::move(reply));
   };
-  return client_.txn(std::move(txn), urgency, std::move(on_reply));
+  return group_commit_.txn(std::move(txn), urgency, std::move(on_reply));
 }
 
 // Compacts with a probability proportional to the bytes written, because every write leaves its

@@ -9,6 +9,7 @@
 
 #include "base/ids.h"
 #include "core/catalog/founding.h"
+#include "core/catalog/group_commit.h"
 #include "core/catalog/kv_client.h"
 #include "core/catalog/recent_values.h"
 #include "wire/cluster.pb.h"
@@ -115,8 +116,10 @@ class Catalog {
 
   // Reads, edits and swaps, and repeats that while other writers get in between. The change is not
   // applied if the edit returns nothing or `also_if` fails. After an error it may still be applied
-  // later. The first edit may see a stale value, but the last one never does.
-  [[nodiscard]] Pending update(std::string key, Edit edit, Urgency urgency, Callback<Outcome> done);
+  // later. The first edit may see a stale value, but the last one never does. With `company`, it
+  // waits a little for that many changes to go together (group_commit.h).
+  [[nodiscard]] Pending update(std::string key, Edit edit, Urgency urgency, Callback<Outcome> done,
+                               size_t company = 0);
 
   // For a value that may be damaged, which then reads as empty. The read passes through etcd's log.
   [[nodiscard]] Pending get_even_if_damaged(std::string key, Callback<Item> done);
@@ -148,6 +151,7 @@ class Catalog {
 
   Runtime runtime_;
   KvClient client_;
+  GroupCommit group_commit_{runtime_, client_};
   std::string name_;
   CatalogStamp stamp_;
   CatalogStamp later_;  // What the last reply of a later epoch has shown.

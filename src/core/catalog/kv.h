@@ -47,7 +47,19 @@ struct KvTxn {
   std::vector<KvRange> reads;
   // Only without writes: answer from the member's own copy, however stale, even with no leader.
   bool serializable = false;
+
+  // So many of the next conditions, which guard only so many of the next writes.
+  struct Part {
+    size_t conditions = 0;
+    size_t writes = 0;
+  };
+  // If there are any, each succeeds or fails by itself. All conditions are tested before any write.
+  std::vector<Part> parts = {};
 };
+
+// etcd's default limit for the steps of a transaction. With parts, it covers the parts, the reads,
+// and the conditions or writes of the largest part together.
+inline constexpr size_t kMaxKvSteps = 128;
 
 struct KvEntry {
   std::string key;
@@ -68,6 +80,7 @@ struct KvReply {
   std::vector<KvPage> pages;  // One for each read.
   // Set by KvClient. Another copy of the transaction may have had a different outcome.
   bool was_resent = false;
+  std::vector<bool> parts_succeeded = {};  // `succeeded` then says whether any has.
 };
 
 // Every error leaves the outcome open. It is kFull if etcd has reached its quota, and otherwise

@@ -265,7 +265,8 @@ Pending Manifests::swap(std::string name, std::shared_ptr<Attempt> attempt, Cata
     }
     done(ManifestOutcome{outcome->applied, *std::move(now), outcome->was_resent});
   };
-  return catalog_.update(key_of(name), std::move(edit), urgency, std::move(on_outcome));
+  return catalog_.update(key_of(name), std::move(edit), urgency, std::move(on_outcome),
+                         company_of_ ? company_of_(name) : 0);
 }
 
 Pending Manifests::list(std::string_view prefix, std::string_view after,

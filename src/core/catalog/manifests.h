@@ -84,6 +84,11 @@ class Manifests {
                                Callback<ManifestOutcome> done,
                                std::vector<KvCondition> only_if = {});
 
+  // Asked before each change of a session: for how many changes it should wait, as in Catalog.
+  void find_company_by(std::function<size_t(std::string_view)> ask) {
+    company_of_ = std::move(ask);
+  }
+
   // For `only_if`: the manifest's last change is the one of this revision.
   static KvCondition is_still_at(std::string_view name, Revision changed_at);
 
@@ -121,6 +126,7 @@ class Manifests {
                              Urgency urgency, Callback<ManifestOutcome> done);
 
   Catalog& catalog_;
+  std::function<size_t(std::string_view)> company_of_;
   Announcer announcer_;
   Departures departures_;
   NameLister lister_{catalog_};

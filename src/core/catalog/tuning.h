@@ -45,11 +45,17 @@ inline constexpr Duration kRefusedCompactionRetryDelay = 10s;
 // A compare-and-swap gives up after losing this many races, rather than retrying without end.
 inline constexpr int kMaxSwapTries = 32;
 // A node remembers this many recent values, of at most this size, so that a swap can start without
-// a read. Together they take at most 1 MiB.
-inline constexpr size_t kMaxRecentValues = 64;
+// a read. Together they take at most 4 MiB.
+inline constexpr size_t kMaxRecentValues = 256;
 inline constexpr size_t kMaxRecentValueBytes = 16 * kKiB;
 // How long a background swap may start from such a value. A stale one only costs a failed swap.
 inline constexpr Duration kBackgroundGuessLifetime = 20s;
+// In a large repair, a change waits this long for others that can share its transaction, or until
+// so many wait. That is about what etcd's limit of steps allows, and the bytes are well within its
+// limit for a request.
+inline constexpr Duration kGroupCommitWait = 500ms;
+inline constexpr size_t kFullGroup = 48;
+inline constexpr size_t kMaxGroupBytes = 512 * kKiB;
 // The session names in one page of a listing, which bounds the size of etcd's reply.
 inline constexpr uint32_t kNamesPerPage = 1000;
 // A node remembers how dense the names of so many pages were, to guess the ranges of the next.

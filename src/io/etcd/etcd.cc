@@ -50,12 +50,18 @@ KvPage page_from(etcd::TxnResponse::Range& range) {
 
 std::string encode_txn(const KvTxn& txn) {
   Request request;
-  for (const KvCondition& condition : txn.conditions) fill(*request.add_compare(), condition);
-  for (const KvWrite& write : txn.writes) fill(*request.add_success(), write);
+  auto condition = txn.conditions.begin();
+  auto write = txn.writes.begin();
+  const auto fill_next = [&](Request& to, KvTxn::Part part) {
+    for (; part.conditions > 0; --part.conditions) fill(*to.add_compare(), *condition++);
+    for (; part.writes > 0; --part.writes) fill(*to.add_success(), *write++);
+  };
+  if (txn.parts.empty()) fill_next(request, {txn.conditions.size(), txn.writes.size()});
+  for (const KvTxn::Part part : txn.parts) fill_next(*request.add_success()->mutable_txn(), part);
   for (const KvRange& read : txn.reads) {
     Request::Step& step = *request.add_success();
     fill(*step.mutable_range(), read, txn.serializable);
-    if (!txn.conditions.empty()) *request.add_failure() = step;
+    if (!request.compare().empty()) *request.add_failure() = step;
   }
   return request.SerializeAsString();
 }
@@ -67,8 +73,9 @@ class EtcdMember : public Kv {
         grpc_(io, {std::string(host), std::to_string(port), tls}) {}
 
   Pending txn(const KvTxn& txn, Callback<KvReply> done) override {
-    auto on_answer = [this, done, reads = txn.reads.size()](const Result<std::string>& answer) {
-      auto reply = answer ? decode_reply(*answer, reads) : answer.error();
+    auto on_answer = [this, done, reads = txn.reads.size(),
+                      parts = txn.parts.size()](const Result<std::string>& answer) {
+      auto reply = answer ? decode_reply(*answer, reads, parts) : answer.error();
       done(reply ? std::move(reply) : named(reply.error()));
     };
     return grpc_.call("/etcdserverpb.KV/Txn", encode_txn(txn), std::move(on_answer));
@@ -121,7 +128,7 @@ Result<std::unique_ptr<Kv>> etcd_member(boost::asio::io_context& io, std::string
   return {std::make_unique<EtcdMember>(io, member->host, member->port, secure ? tls : nullptr)};
 }
 
-Result<KvReply> decode_reply(const std::string& bytes, size_t reads) {
+Result<KvReply> decode_reply(const std::string& bytes, size_t reads, size_t parts) {
   etcd::TxnResponse response;
   const bool parsed = response.ParseFromString(bytes);
   KvReply reply{.cluster_id = response.header().cluster_id(),
@@ -130,9 +137,13 @@ Result<KvReply> decode_reply(const std::string& bytes, size_t reads) {
                 .succeeded = response.succeeded()};
   for (auto& step : *response.mutable_steps()) {
     if (step.has_range()) reply.pages.push_back(page_from(*step.mutable_range()));
+    if (step.has_txn()) reply.parts_succeeded.push_back(step.txn().succeeded());
   }
+  const auto& outcomes = reply.parts_succeeded;
+  if (parts > 0) reply.succeeded = std::count(outcomes.begin(), outcomes.end(), true) > 0;
   // Rejects a reply with a page missing, which would otherwise look like a key that does not exist.
-  if (parsed && reply.pages.size() == reads && reply.revision > 0) return reply;
+  if (parsed && reply.pages.size() == reads && outcomes.size() == parts && reply.revision > 0)
+    return reply;
   return Error{ErrorCode::kUnavailable, "its answer is not that of etcd's v3 API"};
 }
 

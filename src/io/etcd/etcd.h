@@ -24,6 +24,6 @@ Result<std::unique_ptr<Kv>> etcd_member(boost::asio::io_context& io, std::string
 Result<HostPort> parse_etcd_endpoint(std::string_view endpoint);
 
 // `reads` is the number of reads in the transaction that this answers.
-Result<KvReply> decode_reply(const std::string& bytes, size_t reads);
+Result<KvReply> decode_reply(const std::string& bytes, size_t reads, size_t parts = 0);
 
 }  // namespace shardkeep

@@ -33,6 +33,41 @@ TEST_F(CatalogTest, OfTwoFoundingsUnderOneNameTheFirstHoldsHoweverOftenEitherIsS
   }
 }
 
+TEST_F(CatalogTest, ChangesThatGoTogetherEachApplyOnceOrNotAtAll) {
+  constexpr size_t kChanges = 40;
+  const auto key_of = [](size_t i) { return "key" + std::to_string(i % (kChanges - 1)); };
+  int transactions = 0;
+  etcd.tap([&](const KvTxn&) { ++transactions; });
+  std::map<size_t, bool> applied;
+  std::vector<Pending> changes;
+  for (size_t i = 0; i < kChanges; ++i) {
+    const auto edit = [i](const Catalog::Item& item) {
+      Catalog::Change change{item.value.value_or("") + "x"};
+      if (i == 5) change.also_if = {{"absent", KvCondition::Is::kAt, 1}};
+      return change;
+    };
+    const auto done = [&, i](const Result<Catalog::Outcome>& outcome) {
+      applied[i] = outcome->applied;
+      if (i == 1) changes[2] = nullptr;
+    };
+    changes.push_back(catalog().update(key_of(i), edit, Urgency::kForeground, done, kChanges));
+  }
+  // The first answers are late, so the transactions are sent again.
+  auto gate = world.network().hold(sim::etcd_write_replies());
+  world.run_for(2s);
+  gate = nullptr;
+  ASSERT_TRUE(world.run_until([&] { return applied.size() == kChanges - 1; }));
+  EXPECT_LE(transactions, 3);
+  for (const auto& [i, was_applied] : applied) {
+    EXPECT_EQ(was_applied, i != 5);
+    const std::string key = key_of(i);
+    const auto read = await<std::vector<Catalog::Item>>(
+        [&](auto done) { return catalog().get({key}, Consistency::kLinearizable, done); });
+    EXPECT_EQ(read->front().value.value_or(""), i == 5 ? "" : key == "key0" ? "xx" : "x");
+  }
+  EXPECT_EQ(catalog().alarm(), "");
+}
+
 TEST_F(CatalogTest, ARefusedCompactionIsAnAlarmUntilEtcdAllowsIt) {
   struct Strict : Kv {
     Strict(Kv& member, Clock& clock) : member(member), clock(clock) {}

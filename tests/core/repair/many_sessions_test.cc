@@ -24,6 +24,14 @@ class ManySessions : public RepairTest {
     shape.arena_bytes = 16 * kMiB;
     start(shape);
   }
+
+  // Here a failure leaves a margin, and a rack to rebuild in.
+  void start_six_nodes() {
+    Shape shape{.racks = 6, .arena_bytes = 16 * kMiB};
+    shape.server.founding.set_tolerance(2);
+    shape.server.founding.set_max_k(1);
+    start(shape);
+  }
 };
 
 TEST_F(ManySessions, ThatAreIdleAreNeitherWalkedNorVisitedMoreOftenThanAFew) {
@@ -87,19 +95,72 @@ TEST_F(ManySessions, WaitForThoseWhoseBlocksHaveLessMargin) {
            std::ranges::count(victims, &steward(session)) > 0;
   });
   ASSERT_GE(weak.size(), 10);
-  std::map<std::string, size_t> place_of;
+  std::map<std::string, const Node*> steward_of;
+  for (const std::string& session : weak) steward_of[session] = &steward(session);
+  for (int i = 0; i < 1500; ++i) {
+    const std::string session = "parked/" + std::to_string(i);
+    steward_of[session] = &steward(session);
+  }
+  std::map<const Node*, size_t> begun;
+  std::map<std::string, size_t> place_of;  // Among the 90 or so of its steward.
   cluster().etcd().tap([&](const KvTxn& txn) {
     constexpr std::string_view kFolder = "/sessions/";
     for (const KvWrite& write : txn.writes) {
-      if (const size_t at = write.key.find(kFolder); at != std::string::npos)
-        place_of.try_emplace(write.key.substr(at + kFolder.size()), place_of.size());
+      const size_t at = write.key.find(kFolder);
+      if (at == std::string::npos) continue;
+      const std::string session = write.key.substr(at + kFolder.size());
+      if (!place_of.contains(session)) place_of[session] = begun[steward_of[session]]++;
     }
   });
   for (Node* victim : victims) victim->power_off();
   ASSERT_TRUE(within(1min, [&] { return place_of.size() > 1400; }));
   for (const std::string& session : weak) {
     ASSERT_TRUE(place_of.contains(session));
-    EXPECT_LT(place_of.at(session), 500) << session;
+    EXPECT_LT(place_of.at(session), repair::kPassesAtOnce) << session;
+  }
+}
+
+TEST_F(ManySessions, AreRepairedWithOneTransactionForTen) {
+  constexpr int kSessions = 1500;
+  start_six_nodes();
+  park(kSessions);
+  leave("s", 1, 1);
+  run_for(1min);
+  uint64_t transactions = 0;
+  cluster().etcd().tap([&](const KvTxn&) { ++transactions; });
+  holders("s")[0]->power_off();
+  ASSERT_TRUE(within(5min, [&] {
+    return count("repair.rolls") > kSessions * 3 / 4 && status().busy_sessions() == 0 &&
+           status().waiting_sessions() == 0;
+  }));
+  EXPECT_EQ(status().degraded_blocks(), 0);
+  EXPECT_LE(transactions, count("repair.rolls") / 10);
+  expect_intact("s");
+}
+
+TEST_F(ManySessions, AreRepairedTogetherThoughEtcdCommitsLateAndSomeAreDeletedMeanwhile) {
+  constexpr int kSessions = 600;
+  start_six_nodes();
+  park(kSessions);
+  run_for(1min);
+  cluster().etcd().behaviour() = {.lag_chance = 0.05, .late_chance = 0.1, .error_chance = 0.1};
+  cluster().nodes()[1].power_off();
+  ASSERT_TRUE(cluster().world().run_until([&] { return count("catalog.groups") > 0; }, 5min));
+  for (int i = 0; i < kSessions; i += 20)
+    std::ignore =
+        ScriptedSession::remove(cluster().client("parker"), "parked/" + std::to_string(i)).ok();
+  run_for(1min);
+  cluster().etcd().behaviour() = {};
+  ASSERT_TRUE(within(5min, [&] { return status().busy_sessions() == 0; }));
+  EXPECT_GT(count("catalog.changes_in_groups"), kSessions);
+  EXPECT_GT(count("catalog.own_write_recognised"), 0);
+  EXPECT_EQ(count("catalog.alarm"), 0);
+  for (int i = 0; i < kSessions; ++i) {
+    if (i % 20 == 0) continue;
+    const std::string session = "parked/" + std::to_string(i);
+    EXPECT_FALSE(names(session, cluster().nodes()[1]));
+    EXPECT_EQ((*ScriptedSession::resume(cluster().client("heir"), session)).blocks(),
+              Texts{"text"});
   }
 }
 

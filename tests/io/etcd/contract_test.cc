@@ -69,6 +69,40 @@ TYPED_TEST(KvContract, EachTransactionThatChangesSomethingIsOneRevision) {
   EXPECT_EQ(this->read({"b"}).entries.at(0).revision, 2);
 }
 
+TYPED_TEST(KvContract, PartsSucceedOrFailByThemselvesWithinOneRevision) {
+  const Revision at = this->put("a", "old");
+  const KvTxn txn{
+      .conditions = {{"a", Is::kAt, at}, {"b", Is::kAt, 0}, {"b", Is::kAt, at}, {"c", Is::kAt, 0}},
+      .writes = {{"a", "new"}, {"b", "new"}, {"c", "new"}, {"d", "new"}},
+      .reads = {{"a"}, {"b"}, {"d"}},
+      .parts = {{1, 1}, {2, 1}, {1, 2}}};
+  const KvReply reply = this->run(txn);
+  EXPECT_TRUE(reply.succeeded);
+  EXPECT_EQ(reply.parts_succeeded, (std::vector{true, false, true}));
+  EXPECT_EQ(reply.revision, at + 1);
+  EXPECT_EQ(reply.pages.at(0).entries.at(0).value, "new");
+  EXPECT_TRUE(reply.pages.at(1).entries.empty());
+  EXPECT_EQ(reply.pages.at(2).entries.at(0).revision, at + 1);
+  const KvReply again = this->run(txn);
+  EXPECT_FALSE(again.succeeded);
+  EXPECT_EQ(again.revision, at + 1);
+  EXPECT_EQ(again.pages.size(), 3);
+}
+
+TYPED_TEST(KvContract, PartsReadsAndTheLargestPartShareTheLimitOfSteps) {
+  KvTxn txn;
+  for (int i = 0; i < 55; ++i) {
+    const std::string key = std::to_string(i);
+    txn.conditions.insert(txn.conditions.end(), 18, {key, Is::kAt, 0});
+    txn.writes.push_back({key, "v"});
+    txn.reads.push_back({key});
+    txn.parts.push_back({18, 1});
+  }
+  EXPECT_TRUE(this->attempt(txn).ok());
+  txn.reads.push_back({"one more"});
+  EXPECT_FALSE(this->attempt(txn).ok());
+}
+
 TYPED_TEST(KvContract, AFailedConditionWritesNothingAndStillReads) {
   const Revision at = this->put("a", "old");
   const KvReply reply = this->run({.conditions = {{"b", Is::kAt, 0}, {"a", Is::kAt, at - 1}},

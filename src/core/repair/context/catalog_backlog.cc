@@ -30,7 +30,11 @@ void CatalogBacklog::on_health(const std::set<NodeId>& nodes) {
 
 Time CatalogBacklog::turn_to_rebuild(SessionId session) const {
   const Time now = clock_.now();
-  return now + place_within(std::max(ends_, now) - now, raw(session));
+  const Duration period = std::max(ends_, now) - now;
+  const int64_t damaged = period / (kWritesPerRepair * kCatalogTimePerWrite);
+  if (damaged < kSessionsForGroups * std::ssize(membership_.member_list().by_name()))
+    return now + place_within(period, raw(session));
+  return now + place_within(period / kSpeedupOfGroups, membership_.self().node());
 }
 
 }  // namespace shardkeep::repair

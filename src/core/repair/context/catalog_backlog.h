@@ -21,6 +21,7 @@ class CatalogBacklog {
   void on_health(const std::set<NodeId>& nodes);
 
   // When to roll a damaged session and name its new holders, after which its blocks are rebuilt.
+  // If they are very many, those of one steward have the same turn, so that they can go together.
   Time turn_to_rebuild(SessionId session) const;
 
  private:

@@ -24,6 +24,7 @@ class PassQueue {
   Time first_wait_ends() const { return waiting_.empty() ? Time::max() : waiting_.begin()->first; }
   std::string_view first_waiting() const { return waiting_.begin()->second; }
 
+  size_t due() const { return due_by_age_.size(); }
   // Removes the session whose pass is next. Now and then that is the one which has been due for
   // longest, whatever its rank, so that none starves.
   std::optional<std::string_view> take_due();

@@ -64,6 +64,7 @@ class Steward {
   void wake_by(Time time);
   void tell_of_loss(const std::string& session, ManagedSession& managed);
   void wake();
+  size_t find_company(std::string_view session);
   void start_passes();
 
   RepairContext& ctx_;
@@ -78,6 +79,7 @@ class Steward {
   Time next_routine_pass_ = Time::min();
   std::map<std::string, ManagedSession, std::less<>> managed_;
   PassQueue queue_;
+  bool has_a_backlog_ = false;
   std::map<std::string_view, const RepairPass*> passes_;
   std::set<std::string> to_reconsider_;
   std::map<std::string, Pending> handed_over_;  // Lately, and before they were known to be whole.
@@ -85,6 +87,7 @@ class Steward {
   Pending timer_;
   Pending manifest_subscription_;
   Pending settings_subscription_;
+  Pending company_;
 };
 
 }  // namespace shardkeep::repair

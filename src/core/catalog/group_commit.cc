@@ -1,0 +1,134 @@
+#include "core/catalog/group_commit.h"
+
+#include <set>
+
+#include "base/bytes.h"
+#include "core/catalog/tuning.h"
+
+namespace shardkeep {
+namespace {
+
+size_t bytes_written(const KvTxn& txn) {
+  size_t bytes = 0;
+  for (const KvWrite& write : txn.writes) bytes += write.value ? write.value->size() : 0;
+  return bytes;
+}
+
+std::vector<std::string> keys_of(const KvTxn& txn) {
+  std::vector<std::string> keys;
+  keys.reserve(txn.conditions.size() + txn.writes.size() + txn.reads.size());
+  for (const KvCondition& condition : txn.conditions) keys.push_back(condition.key);
+  for (const KvWrite& write : txn.writes) keys.push_back(write.key);
+  for (const KvRange& read : txn.reads) keys.push_back(read.key);
+  return keys;
+}
+
+// With a put, its success is sure to raise the revision.
+bool may_be_a_part(const KvTxn& txn) {
+  return std::ranges::any_of(txn.writes,
+                             [](const auto& write) { return write.value.has_value(); }) &&
+         std::ranges::all_of(txn.reads, [](const KvRange& read) { return read.end.empty(); });
+}
+
+}  // namespace
+
+// It lives, and its call goes on, for as long as any of its parts is wanted.
+struct GroupCommit::Batch {
+  struct Rider {
+    std::vector<size_t> pages;  // The places of its reads among the batch's.
+    Callback<KvReply> done;     // Null once it is cancelled.
+  };
+
+  bool has_room_for(const KvTxn& part) const {
+    const size_t largest = std::max({largest_part, part.conditions.size(), part.writes.size()});
+    return riders.size() + 1 + txn.reads.size() + part.reads.size() + largest <= kMaxKvSteps &&
+           bytes_written(txn) + bytes_written(part) <= kMaxGroupBytes &&
+           std::ranges::none_of(keys_of(part),
+                                [&](const auto& key) { return written.contains(key); }) &&
+           std::ranges::none_of(part.writes,
+                                [&](const auto& write) { return used.contains(write.key); });
+  }
+
+  void add(KvTxn part, Callback<KvReply> done) {
+    for (std::string& key : keys_of(part)) used.insert(std::move(key));
+    for (const KvWrite& write : part.writes) written.insert(write.key);
+    largest_part = std::max({largest_part, part.conditions.size(), part.writes.size()});
+    txn.parts.push_back({part.conditions.size(), part.writes.size()});
+    std::ranges::move(part.conditions, std::back_inserter(txn.conditions));
+    std::ranges::move(part.writes, std::back_inserter(txn.writes));
+    Rider& rider = riders.emplace_back(Rider{.done = std::move(done)});
+    for (const KvRange& read : part.reads) {
+      const auto same = std::ranges::find(txn.reads, read.key, &KvRange::key);
+      rider.pages.push_back(same - txn.reads.begin());
+      if (same == txn.reads.end()) txn.reads.push_back(read);
+    }
+  }
+
+  KvTxn txn;
+  Urgency urgency = Urgency::kBackground;
+  std::vector<Rider> riders;
+  std::set<std::string> used;
+  std::set<std::string> written;
+  size_t largest_part = 0;
+  Pending call;
+};
+
+Pending GroupCommit::gather(size_t company, std::function<void()> depart) {
+  if (waiting_.empty()) timer_ = runtime_.clock.after(kGroupCommitWait, [this] { this->depart(); });
+  waiting_.emplace(++tickets_, std::move(depart));
+  if (waiting_.size() >= std::min(company, kFullGroup))
+    timer_ = runtime_.clock.after({}, [this] { this->depart(); });
+  return on_destruction([this, ticket = tickets_] { waiting_.erase(ticket); });
+}
+
+void GroupCommit::depart() {
+  is_departing_ = true;
+  for (const uint64_t last = tickets_; !waiting_.empty() && waiting_.begin()->first <= last;) {
+    waiting_.extract(waiting_.begin()).mapped()();
+  }
+  is_departing_ = false;
+  for (const auto& batch : std::exchange(departing_, {})) {
+    runtime_.counters.add("catalog.groups");
+    runtime_.counters.add("catalog.changes_in_groups", batch->riders.size());
+    batch->call = client_.txn(std::move(batch->txn), batch->urgency,
+                              [weak = std::weak_ptr(batch)](const Result<KvReply>& reply) {
+                                hand_out(weak.lock(), reply);
+                              });
+  }
+}
+
+Pending GroupCommit::txn(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
+  if (!is_departing_ || !may_be_a_part(txn))
+    return client_.txn(std::move(txn), urgency, std::move(done));
+  if (departing_.empty() || !departing_.back()->has_room_for(txn))
+    departing_.push_back(std::make_shared<Batch>());
+  const std::shared_ptr<Batch> batch = departing_.back();
+  batch->urgency = std::min(batch->urgency, urgency);
+  batch->add(std::move(txn), std::move(done));
+  return on_destruction(
+      [batch, place = batch->riders.size() - 1] { batch->riders[place].done = nullptr; });
+}
+
+// A part that has failed counts as having come just before the others, which wrote none of its
+// keys. So every reply shows the revision that etcd had before, from which a rollback is noticed
+// (R13).
+void GroupCommit::hand_out(const std::shared_ptr<Batch>& batch, const Result<KvReply>& reply) {
+  for (size_t i = 0; i < batch->riders.size(); ++i) {
+    Batch::Rider& rider = batch->riders[i];
+    if (!rider.done) continue;
+    if (!reply) {
+      finish(rider.done, reply.error());
+      continue;
+    }
+    const bool succeeded = reply->parts_succeeded[i];
+    KvReply own{.cluster_id = reply->cluster_id,
+                .term = reply->term,
+                .revision = reply->revision - (reply->succeeded && !succeeded ? 1 : 0),
+                .succeeded = succeeded,
+                .was_resent = reply->was_resent};
+    for (const size_t page : rider.pages) own.pages.push_back(reply->pages[page]);
+    finish(rider.done, std::move(own));
+  }
+}
+
+}  // namespace shardkeep
