@@ -2,3 +2,4 @@
 add_subdirectory(python)
 add_subdirectory(resume)
 add_subdirectory(roofline)
+add_subdirectory(scale)
