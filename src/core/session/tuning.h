@@ -36,6 +36,9 @@ inline constexpr int kGatewayScouts = 3;
 // Once one of those has answered, the first gateway has this many more of its round trips to answer
 // a ping. The quickest of three is well below the usual round trip.
 inline constexpr int kGatewayGraceRoundTrips = 2;
+// For this long, a request whose scouts are all silent sends more scouts, and asks no more
+// gateways.
+inline constexpr Duration kOnlyScoutsFor = 500ms;
 // How long to wait, for each attempt in flight, for a gateway that answers pings but not the
 // request. It is probably waiting for a busy etcd, and any other gateway would wait too.
 inline constexpr Duration kGatewaySlowAfter = 1s;

@@ -1,6 +1,7 @@
 #include "core/session/context/catalog_client.h"
 
 #include <algorithm>
+#include <bit>
 #include <list>
 #include <memory>
 #include <numeric>
@@ -57,7 +58,7 @@ class CatalogClient::HedgedRequest : public Operation {
     ask(first, now);
     catalog_client.poll_.begin();
     if (is_cheap() && peer(first).last_heard() < now - catalog_client.peers_.silence_timeout()) {
-      send_scouts(now);
+      for (int i = 0; i < kGatewayScouts; ++i) send_scout();
     }
     set_timer();
   }
@@ -104,30 +105,38 @@ class CatalogClient::HedgedRequest : public Operation {
   }
 
   // A cold client has no round trip to go by, and its first gateway may be dead. So it pings a few
-  // others, which costs etcd nothing, and the first answer shows how long to wait.
-  void send_scouts(Time now) {
-    wire::Request ping;
-    ping.mutable_ping();
+  // others, which costs etcd nothing.
+  void send_scout() {
     const size_t count = catalog_client_.gateways_.size();
-    for (size_t i = 0; i < std::min<size_t>(kGatewayScouts, count - 1); ++i) {
-      const size_t gateway = (next_ + i) % count;
-      scouts_.push_back(peer(gateway).call(ping, [this, gateway, now](const wire::Reply& reply) {
-        if (reply.status() == wire::Reply::OK) on_scout(gateway, clock_.now() - now);
-      }));
-    }
+    if (scouts_.size() + 1 >= count) return;
+    scouts_.push_back(scout((next_ + scouts_.size()) % count, kGatewayGraceRoundTrips));
   }
 
-  void on_scout(size_t gateway, Duration round_trip) {
-    scouts_.clear();
-    const Duration grace = attempts_.empty() ? Duration{} : kGatewayGraceRoundTrips * round_trip;
-    scouts_.push_back(clock_.after(grace, [this, gateway] {
+  // The first to answer is asked if it answers `more` pings too before the first gateway is heard.
+  // Its first answer is no measure of a round trip, because it has waited for the handshakes.
+  Pending scout(size_t gateway, int more) {
+    wire::Request ping;
+    ping.mutable_ping();
+    return peer(gateway).call(ping, [this, gateway, more](const wire::Reply& reply) {
+      if (reply.status() != wire::Reply::OK) return;
+      scouts_.clear();
       const auto will_do = [&](const Attempt& attempt) {
         return attempt.gateway == gateway || attempt.peer->last_heard() >= attempt.sent;
       };
       if (std::ranges::any_of(attempts_, will_do)) return;
+      if (more > 0 && !attempts_.empty()) {
+        grace_ = scout(gateway, more - 1);
+        return;
+      }
       catalog_client_.peers_.runtime().counters.add("directory.hedges");
       ask(gateway, clock_.now());
-    }));
+    });
+  }
+
+  // If not even a scout has answered, this process or all nodes are probably just busy, as in a
+  // storm. More lookups would add to that.
+  bool awaits_scouts(Time now) const {
+    return !scouts_.empty() && !attempts_.empty() && now - began_ < kOnlyScoutsFor;
   }
 
   void ask(size_t gateway, Time now) {
@@ -186,6 +195,7 @@ class CatalogClient::HedgedRequest : public Operation {
     catalog_client_.learn_gateways(reply.view());
     attempts_.clear();
     scouts_.clear();
+    grace_ = nullptr;
     timer_ = nullptr;
     if (asked_ > 1) reply.set_was_resent(true);
     finish(done_, reply);
@@ -288,7 +298,9 @@ class CatalogClient::HedgedRequest : public Operation {
       const Time now = clock_.now();
       search_if_unheard(now);
       search_seeds_if_unheard(now);
-      if (needs_another(now) && is_affordable(now)) {
+      if (awaits_scouts(now)) {
+        if (needs_another(now) && std::has_single_bit(++scout_ticks_)) send_scout();
+      } else if (needs_another(now) && is_affordable(now)) {
         catalog_client_.peers_.runtime().counters.add("directory.hedges");
         ++hedges_;
         ask(next_gateway(now), now);
@@ -310,7 +322,9 @@ class CatalogClient::HedgedRequest : public Operation {
   int denials_ = 0;
   int hedges_ = 0;
   std::list<Attempt> attempts_;
-  std::vector<Pending> scouts_;
+  std::vector<Pending> scouts_;  // Until one of them has answered.
+  unsigned scout_ticks_ = 0;     // Another is sent each time that this has doubled.
+  Pending grace_;
   std::vector<size_t> searched_;  // The gateways of a search that is under way.
   Pending timer_;
 };
