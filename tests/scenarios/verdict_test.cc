@@ -151,6 +151,9 @@ class FloodedLink : public Verdict {
   void SetUp() override {
     Verdict::SetUp();
     no_repair = s.hold(requests(Request::kGet) & ~from(a.host()) & ~from(other.host()));
+    // The append ended at a majority. If this holder's answer to it were held, its ten seconds
+    // would begin now, and not with a test's read.
+    s.wait(1ms);
     queue = s.hold(from(holders[2]->host()));
   }
 
