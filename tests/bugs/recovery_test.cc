@@ -87,16 +87,18 @@ TEST(EndedSuccessor, LosesNoWriteIfItIsSealedAfterAll) {
   ASSERT_EQ(recover(s).outcome(), "in_doubt");
   cut_short->drop();
   cut_short.reset();
+  // If the owner reserved a successor before the resume, the end would be lost only for now.
+  GatePtr no_successor = s.hold(requests(Request::kPrepare) & from(a.host()));
   late_seal.reset();
   ASSERT_TRUE(s.until_rolled_to(1));
 
   // Nobody has taken over, so the owner is not told that (W242), and no restore is blamed.
-  // It reads first. A write might reserve a successor, and the end would then be lost only for now.
   EXPECT_EQ(a.read(1).outcome(), "lost");
   EXPECT_EQ(a.append("a2").outcome(), "lost");
   const Result<ScriptedSession> resumed = s.resume("b").wait();
   ASSERT_TRUE(resumed.is(ErrorCode::kLost));
   EXPECT_THAT(resumed.error().message, testing::Not(testing::HasSubstr("snapshot")));
+  no_successor.reset();
   const Recovery recovery = *recover(s);
   EXPECT_FALSE(recovery.writes_may_be_missing);
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre(testing::StartsWith("<lost"), "a1"));
