@@ -118,13 +118,13 @@ def asks_for_huge_pages(buffer, offset):
 @pytest.mark.parametrize("is_fresh", [False, True])
 def test_only_fresh_memory_that_is_filled_gets_huge_pages(session, is_batch, is_fresh):
     mib = 1 << 20
-    data = os.urandom(40 * mib)
+    data = os.urandom(6 * mib)
     session.extend(data, block_bytes=mib)
-    buffer = mmap.mmap(-1, 48 * mib, mmap.MAP_PRIVATE)
+    buffer = mmap.mmap(-1, 12 * mib, mmap.MAP_PRIVATE)
     if not is_fresh:
         buffer.write(bytes(len(buffer)))
     if is_batch:
-        session.read_batch(range(40), [memoryview(buffer)[i * mib :][:mib] for i in range(40)])
+        session.read_batch(range(6), [memoryview(buffer)[i * mib :][:mib] for i in range(6)])
     else:
         session.restore(buffer)
     assert buffer[: len(data)] == data

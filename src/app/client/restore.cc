@@ -3,7 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <array>
+
+#include "app/client/fresh_memory.h"
 
 namespace shardkeep {
 namespace {
@@ -49,7 +50,7 @@ Status Restore::lay_out() {
   }
   is_laid_out_ = offsets_.back() <= into_.size();
   if (is_laid_out_) {
-    fresh_memory_.emplace(std::array{into_.first(offsets_.back())});
+    FreshMemory().will_fill(into_.first(offsets_.back()));
     return Ok{};
   }
   return Error{ErrorCode::kInvalid,
@@ -102,7 +103,6 @@ bool Restore::accept(const BlockInfo& block) {
 
 void Restore::end(Result<size_t> result) {
   handle_->close_stream(stream_);
-  fresh_memory_.reset();
   // The stream may have left unverified bytes where it was reading ahead.
   if (touched_bytes_ > 0 && touched_bytes_ > offsets_[arrived_]) {
     std::ranges::fill(into_.first(touched_bytes_).subspan(offsets_[arrived_]), std::byte{0});

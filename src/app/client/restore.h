@@ -5,7 +5,6 @@
 #include <memory>
 #include <vector>
 
-#include "app/client/fresh_memory.h"
 #include "core/session/handle.h"
 
 namespace shardkeep {
@@ -36,7 +35,6 @@ class Restore : public std::enable_shared_from_this<Restore> {
   std::vector<size_t> offsets_;  // Where each block begins, and where the last one ends.
   size_t arrived_ = 0;           // In blocks.
   size_t touched_bytes_ = 0;
-  std::optional<FreshMemory> fresh_memory_;
   StreamId stream_{};
   CallRange step_;
   bool is_laid_out_ = false;

@@ -172,15 +172,13 @@ Error report_hidden(Handle& handle, const std::vector<uint32_t>& blocks) {
           blocks};
 }
 
-std::shared_ptr<std::optional<FreshMemory>> prepare_buffers(
-    const Handle& handle, const std::vector<BlockToRead>& blocks) {
+void prepare_buffers(const Handle& handle, const std::vector<BlockToRead>& blocks) {
   const Table& table = handle.log().table();
-  std::vector<ByteSpan> places;
+  FreshMemory memory;
   for (const auto& [index, into] : blocks) {
     const Version* known = index < table.size() ? table.version(index) : nullptr;
-    if (known != nullptr && known->size <= into.size()) places.push_back(into.first(known->size));
+    if (known != nullptr && known->size <= into.size()) memory.will_fill(into.first(known->size));
   }
-  return std::make_shared<std::optional<FreshMemory>>(std::in_place, places);
 }
 
 }  // namespace
@@ -317,12 +315,8 @@ Call Session::read_batch_async(std::vector<BlockToRead> blocks, Timeout timeout,
   return launch(
       impl_, "read_batch", timeout, std::move(done),
       [blocks = std::move(blocks)](Handle& handle, Duration limit, auto end) {
-        handle.read_batch(
-            blocks, limit,
-            [memory = prepare_buffers(handle, blocks), end = std::move(end)](auto results) {
-              memory->reset();
-              end(std::move(results));
-            });
+        prepare_buffers(handle, blocks);
+        handle.read_batch(blocks, limit, std::move(end));
       },
       count);
 }
