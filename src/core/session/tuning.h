@@ -36,6 +36,8 @@ inline constexpr int kGatewayScouts = 3;
 // Once one of those has answered, the first gateway has this many more of its round trips to answer
 // a ping. The quickest of three is well below the usual round trip.
 inline constexpr int kGatewayGraceRoundTrips = 2;
+// A scout's first answer that takes longer than this has probably waited for a full handshake.
+inline constexpr Duration kScoutMeasuresAgainAfter = 1ms;
 // For this long, a request whose scouts are all silent sends more scouts, and asks no more
 // gateways.
 inline constexpr Duration kOnlyScoutsFor = 500ms;

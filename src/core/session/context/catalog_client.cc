@@ -109,27 +109,33 @@ class CatalogClient::HedgedRequest : public Operation {
   void send_scout() {
     const size_t count = catalog_client_.gateways_.size();
     if (scouts_.size() + 1 >= count) return;
-    scouts_.push_back(scout((next_ + scouts_.size()) % count, kGatewayGraceRoundTrips));
+    scouts_.push_back(scout((next_ + scouts_.size()) % count, /*is_first=*/true));
   }
 
-  // The first to answer is asked if it answers `more` pings too before the first gateway is heard.
-  // Its first answer is no measure of a round trip, because it has waited for the handshakes.
-  Pending scout(size_t gateway, int more) {
+  // The first answer shows how long to wait for the first gateway. If it has waited for handshakes,
+  // it is no measure of a round trip, and a second ping takes that.
+  Pending scout(size_t gateway, bool is_first) {
     wire::Request ping;
     ping.mutable_ping();
-    return peer(gateway).call(ping, [this, gateway, more](const wire::Reply& reply) {
+    return peer(gateway).call(ping, [=, this, sent = clock_.now()](const wire::Reply& reply) {
       if (reply.status() != wire::Reply::OK) return;
       scouts_.clear();
-      const auto will_do = [&](const Attempt& attempt) {
-        return attempt.gateway == gateway || attempt.peer->last_heard() >= attempt.sent;
-      };
-      if (std::ranges::any_of(attempts_, will_do)) return;
-      if (more > 0 && !attempts_.empty()) {
-        grace_ = scout(gateway, more - 1);
+      const Duration round_trip = attempts_.empty() ? Duration{} : clock_.now() - sent;
+      if (is_first && round_trip > kScoutMeasuresAgainAfter && !will_an_attempt_do(gateway)) {
+        grace_ = scout(gateway, /*is_first=*/false);
         return;
       }
-      catalog_client_.peers_.runtime().counters.add("directory.hedges");
-      ask(gateway, clock_.now());
+      grace_ = clock_.after(kGatewayGraceRoundTrips * round_trip, [this, gateway] {
+        if (will_an_attempt_do(gateway)) return;
+        catalog_client_.peers_.runtime().counters.add("directory.hedges");
+        ask(gateway, clock_.now());
+      });
+    });
+  }
+
+  bool will_an_attempt_do(size_t scouted) const {
+    return std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
+      return attempt.gateway == scouted || attempt.peer->last_heard() >= attempt.sent;
     });
   }
 
