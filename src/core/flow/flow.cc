@@ -1,6 +1,9 @@
 #include "core/flow/flow.h"
 
 #include <algorithm>
+#include <cstdio>
+
+#include "core/flow/knob.h"
 
 namespace shardkeep {
 namespace {
@@ -10,6 +13,8 @@ using namespace flow;
 // About what the headers of a request and its reply take, so that tiny pieces fill a window too.
 constexpr size_t kMessageBytes = 256;
 
+thread_local std::map<std::pair<const void*, const void*>, Time> busy_until;
+thread_local std::map<const void*, Duration> usual_wait;
 }  // namespace
 
 Flow::Flight::Flight(Flow& flow, Peer& peer, wire::Priority priority, size_t bytes,
@@ -22,8 +27,8 @@ Flow::Flight::Flight(Flow& flow, Peer& peer, wire::Priority priority, size_t byt
       arrived_before_bytes_(flow.arrived_bytes_),
       window_bytes_(flow.window_.bytes()),
       on_late_(std::move(on_late)) {
-  if (flow.is_gentle(asked_))
-    flow.pacer_.begin(time_to_move(bytes, kGentleResumeBytesPerS), asked_);
+  if (flow.window_.granted_bytes_per_s > 0)
+    flow.pacer_.begin(time_to_move(bytes, flow.window_.granted_bytes_per_s), asked_);
   flow.due_.push_back(*this);
   flow.due_bytes_ += bytes_;
   if (std::ranges::find(flow.used_, &peer) == flow.used_.end()) flow.used_.push_back(&peer);
@@ -52,27 +57,15 @@ void Flow::Flight::leave() {
   flow_.pump_soon();
 }
 
-Flow::Flow(Peers& peers, Direction direction, double weight, Duration longest_wait)
-    : peers_(peers), direction_(direction), longest_wait_(longest_wait), window_(weight) {}
+Flow::Flow(Peers& peers, Direction direction, Window::Rank rank, Duration longest_wait)
+    : peers_(peers), direction_(direction), longest_wait_(longest_wait), window_(rank) {}
 
 Flows::Flows(Peers& peers)
-    : paced_(peers, Flow::Direction::kIn, kInteractiveWeight, kLongestCallQueueing),
-      writes_(peers, Flow::Direction::kOut, kWriteWeight, kLongestCallQueueing),
-      streams_(peers, Flow::Direction::kIn, 1, kLongestQueueing),
-      background_(peers, Flow::Direction::kIn, kRepairWeight, kLongestQueueing) {
+    : paced_(peers, Flow::Direction::kIn, Window::Rank::kCall, kLongestCallQueueing),
+      writes_(peers, Flow::Direction::kOut, Window::Rank::kCall, kLongestCallQueueing),
+      streams_(peers, Flow::Direction::kIn, Window::Rank::kStream, 1ms * int(KNOB(LW, 100))),
+      background_(peers, Flow::Direction::kIn, Window::Rank::kRepair, kLongestQueueing) {
   writes_.share_holders_with(paced_);
-}
-
-// Only an idle flow becomes gentle, and only for a limited time, which bounds what anybody loses.
-void Flow::expect_resume(uint64_t bytes) {
-  if (small_resume_ends_ <= now()) {
-    if (!due_.empty() || !wanting_.empty()) return;
-    small_resume_began_ = small_resume_ends_ = now();
-  }
-  small_resume_ends_ += time_to_move(bytes, kGentleResumeBytesPerS);
-  if (small_resume_ends_ - small_resume_began_ > kLongestGentleResume) {
-    small_resume_ends_ = Time::min();
-  }
 }
 
 Flow::Ticket Flow::ticket(wire::Priority priority, std::optional<Time> waiting_since) {
@@ -80,7 +73,7 @@ Flow::Ticket Flow::ticket(wire::Priority priority, std::optional<Time> waiting_s
 }
 
 void Flow::want(Ticket ticket, Consumer& consumer) {
-  if (ticket.priority == wire::RESUME_CRITICAL) pause_ = nullptr;
+  if (ticket.priority == wire::RESUME_CRITICAL && own_critical_at_ < arrived_at_) pause_ = nullptr;
   wanting_.emplace(ticket, &consumer);
   pump_soon();
 }
@@ -121,6 +114,7 @@ Flow::Pace Flow::pace_of(const Peer& peer) const {
   if (std::ranges::any_of(late_, [&](const Flight& late) { return &late.peer_ == &peer; })) {
     return Pace::kLate;
   }
+  if (auto it = busy_until.find({this, &peer}); it != busy_until.end() && it->second > now()) return Pace::kLagging;
   return std::ranges::find(lagging_, &peer) == lagging_.end() ? Pace::kOnTime : Pace::kLagging;
 }
 
@@ -135,13 +129,12 @@ void Flow::on_arrived(const Flight& flight, const wire::Reply& reply) {
   unread_.add(unread);
   note_rivals(flight, reply, arrived);
   // A late piece has left the window already, and tells only of its own holder.
-  if (!flight.is_late_) adjust_window(flight, unread, arrived);
+  if (!flight.is_late_ || KNOB(LOSS, 0) > 0) adjust_window(flight, time_of(reply.sent_ns()) - time_of(reply.request_arrived_ns()), unread, arrived);
 }
 
 void Flow::note_rivals(const Flight& flight, const wire::Reply& reply, Time now) {
   if (flight.priority_ == wire::RESUME_CRITICAL) {
     own_critical_at_ = now;
-    if (reply.has_rival_served_us_ago()) working_rival_at_ = now;
     return;
   }
   if (!reply.has_rival_served_us_ago()) return;
@@ -150,16 +143,14 @@ void Flow::note_rivals(const Flight& flight, const wire::Reply& reply, Time now)
   rival_at_ = std::max(rival_at_, now - ago);
 }
 
-bool Flow::is_gentle(Time now) const {
-  return now < small_resume_ends_ && working_rival_at_ > now - kWorkingAfterRead;
+Window::Rank Flow::rank_of(const Flight& flight, Time now) const {
+  if (flight.priority_ < wire::RESUME_CRITICAL) return Window::Rank::kCall;
+  const bool has_rival = rival_at_ > now - kRoundTripsOfYielding * (rtt_.mean() + paused_);
+  if (flight.priority_ >= wire::RESUME_BULK && has_rival) return Window::Rank::kYielding;
+  return is_background(flight.priority_) ? Window::Rank::kRepair : Window::Rank::kStream;
 }
 
-bool Flow::yields(const Flight& flight, Time now) const {
-  return flight.priority_ >= wire::RESUME_BULK &&
-         rival_at_ > now - kRoundTripsOfYielding * (rtt_.mean() + paused_);
-}
-
-void Flow::adjust_window(const Flight& flight, Duration unread, Time now) {
+void Flow::adjust_window(const Flight& flight, Duration in_node, Duration unread, Time now) {
   const Peer& peer = flight.peer_;
   const BaseDelay& path = direction_ == Direction::kIn ? peer.inbound() : peer.outbound();
   const Duration round_trip = std::max(now - flight.asked_, Duration(1));
@@ -168,22 +159,29 @@ void Flow::adjust_window(const Flight& flight, Duration unread, Time now) {
       .bytes = flight.bytes_,
       .round_trip = round_trip,
       .queueing = within_it(path.latest_queueing()),
-      .delay_change = within_it(path.latest_change()),
       // The offset between the two hosts' clocks cancels in this sum.
       .path_round_trip = within_it(peer.inbound().least() + peer.outbound().least()),
+      .in_node = within_it(in_node),
       .unread = within_it(unread),
       .window_bytes = flight.window_bytes_,
       .arrived_meanwhile_bytes = arrived_bytes_ - flight.arrived_before_bytes_,
       .was_window_used = window_used_at_ >= flight.asked_,
-      .is_stream =
-          flight.priority_ == wire::RESUME_CRITICAL || flight.priority_ == wire::RESUME_BULK,
-      .yields = yields(flight, now),
-      .is_gentle = is_gentle(now),
+      .peer = &peer,
+      .rank = rank_of(flight, now),
       .is_urgent = flight.priority_ == wire::REPAIR_NO_MARGIN};
   window_.adjust(sample);
-  path_ = sample.path_round_trip;
+  if (KNOB(TRACE, 0) > 0 && (KNOB(TRACE, 0) > 1 || flight.priority_ == wire::RESUME_CRITICAL))
+    fprintf(stderr, "TR %p %d %d %ld %zu %zu %ld %ld %ld %ld %ld %zu %p\n", (void*)this, flight.priority_, (int)sample.rank, now.time_since_epoch() / 1us, sample.bytes, window_.bytes(), round_trip / 1us, sample.queueing / 1us, sample.in_node / 1us, sample.unread / 1us, sample.path_round_trip / 1us, due_bytes_, (void*)&peer);
+  path_ = KNOB(NET, 1) > 0 ? path_ + (round_trip - within_it(in_node + unread) - path_) / 8 : sample.path_round_trip;
+  {
+    const Duration wait = peer.inbound().latest_queueing() + peer.outbound().latest_queueing() + sample.in_node;
+    Duration& usual = usual_wait[this];
+    usual += (wait - usual) / 16;
+    const Duration excess = wait - usual - 1us * int(KNOB(EX, 500));
+    busy_until[{this, &peer}] = now + duration_cast<Duration>(excess * KNOB(AV, 4));
+  }
   remeasure_if_held_back(sample.queueing, now);
-  paused_ = sample.yields ? window_.pause_after(sample) : 0s;
+  paused_ = sample.rank != Window::Rank::kCall ? window_.pause_after(sample) : 0s;
   if (paused_ > 0s) pause_for(paused_);
 }
 

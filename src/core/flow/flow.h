@@ -82,14 +82,10 @@ class Flow {
 
   enum class Direction : uint8_t { kIn, kOut };
   // It keeps no more in flight than makes its pieces wait for `longest_wait`, wherever they do.
-  Flow(Peers& peers, Direction direction, double weight, Duration longest_wait);
+  Flow(Peers& peers, Direction direction, Window::Rank rank, Duration longest_wait);
 
   // While new calls wait in that flow and the holders are slow, this one keeps less in flight.
   void share_holders_with(const Flow& sibling) { sibling_ = &sibling; }
-
-  // An owner is about to stream this much more. If that is little, and the holders serve working
-  // sessions, the flow is gentle for as long as it takes: it is paced, and keeps its queue short.
-  void expect_resume(uint64_t bytes);
 
   Peers& peers() { return peers_; }
   const Window& window() const { return window_; }
@@ -109,10 +105,9 @@ class Flow {
   Time now() const { return peers_.runtime().clock.now(); }
   void on_arrived(const Flight& flight, const wire::Reply& reply);
   void note_rivals(const Flight& flight, const wire::Reply& reply, Time now);
-  bool is_gentle(Time now) const;
   void pause_for(Duration time);
-  bool yields(const Flight& flight, Time now) const;
-  void adjust_window(const Flight& flight, Duration unread, Time now);
+  Window::Rank rank_of(const Flight& flight, Time now) const;
+  void adjust_window(const Flight& flight, Duration in_node, Duration unread, Time now);
   void remeasure_if_held_back(Duration queueing, Time now);
   bool has_room() const;
   bool takes_a_call();
@@ -154,9 +149,6 @@ class Flow {
   std::vector<const Peer*> lagging_;
   std::vector<Peer*> used_;  // Since the flow was last empty.
 
-  Time small_resume_began_{};
-  Time small_resume_ends_ = Time::min();
-  Time working_rival_at_ = Time::min();  // When a holder last told of single reads.
   Pacer pacer_;
 
   uint64_t next_ticket_ = 0;

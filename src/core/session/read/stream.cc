@@ -57,7 +57,6 @@ void Stream::choose() {
     }
   }
   size_.bytes += bytes;
-  if (is_owners_) context_.flows.of(wire::RESUME_CRITICAL).expect_resume(bytes);
 }
 
 void Stream::on_headers() {
