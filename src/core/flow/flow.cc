@@ -178,7 +178,7 @@ void Flow::adjust_window(const Flight& flight, Duration in_node, Duration unread
     Duration& usual = usual_wait[this];
     usual += (wait - usual) / 16;
     const Duration excess = wait - usual - 1us * int(KNOB(EX, 500));
-    busy_until[{this, &peer}] = now + duration_cast<Duration>(excess * KNOB(AV, 4));
+    busy_until[{this, &peer}] = now + duration_cast<Duration>(excess * KNOB(AV, 10));
   }
   remeasure_if_held_back(sample.queueing, now);
   paused_ = sample.rank != Window::Rank::kCall ? window_.pause_after(sample) : 0s;

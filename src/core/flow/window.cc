@@ -15,14 +15,14 @@ using namespace flow;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
-struct X { double unread = 0, mean = 0, dev = 0, bytes = 0, rtt = 0, depth = 1; const void* lost = nullptr; uint64_t lost_at = 0; };
+struct X { double unread = 0, mean = 0, dev = 0, bytes = 0, rtt = 0, depth = 1, n = 0; const void* lost = nullptr; uint64_t lost_at = 0; };
 thread_local std::unordered_map<const void*, X> xs;
 }  // namespace
 
 Window::Window(Rank rank) : rank_(rank), bytes_(first_bytes()), is_opening_(rank != Rank::kRepair) {}
 
 double Window::first_bytes() const {
-  return 1024 * (rank_ == Rank::kCall ? KNOB(CALL, 256) : rank_ == Rank::kStream ? KNOB(FIRST, 64) : 8);
+  return 1024 * (rank_ == Rank::kCall ? KNOB(CF, 64) : rank_ == Rank::kStream ? KNOB(FIRST, 64) : 8);
 }
 
 size_t Window::bytes_moved_in(Duration time) const {
@@ -53,6 +53,7 @@ Duration Window::standing_queue(const Sample& sample) {
 
 double Window::target_bytes(const Sample& sample, double bytes_per_s, Duration) const {
   if (sample.rank == Rank::kCall) {
+    if (KNOB(CW, 3) > 0) return std::min(best_bytes_per_s_ * KNOB(CT, 16) * 1e-3, KNOB(CW, 3) * KNOB(K, 140) * 1024 * std::sqrt(best_bytes_per_s_ / 1e8)) + bytes_per_s * KNOB(P, 0.25) * std::min(seconds(sample.path_round_trip), 16e-3);
     return KNOB(CALL, 256) * 1024 +
            bytes_per_s * seconds(std::clamp(sample.path_round_trip, kLeastQueueing, kMostJitter));
   }
@@ -61,7 +62,7 @@ double Window::target_bytes(const Sample& sample, double bytes_per_s, Duration) 
   const double rate = usual_bytes_per_s_;
   const double noise = std::min(KNOB(J, 0) * x.dev, 4e-3);
   const double extra = std::min<double>(kMostAbsenceBytes, rate * std::max(noise, std::min(KNOB(AM, 10) * 1e-3, KNOB(ABS, 2) * x.unread)));
-  return weight * (KNOB(K, 140) * 1024 * std::pow(rate / 1e8, KNOB(E, 0.5)) + std::max(extra, rate * KNOB(P, 0.25) * std::min(seconds(sample.path_round_trip), 16e-3)));
+  return weight * (std::min(rate * KNOB(TM, 8) * 1e-3, KNOB(K, 140) * 1024 * std::pow(rate / 1e8, KNOB(E, 0.5))) + std::max(extra * std::min(1.0, rate / (KNOB(AR, 50) * 1e6)), rate * KNOB(P, 0.25) * std::min(seconds(sample.path_round_trip), 16e-3)));
 }
 
 void Window::open_up(const Sample& sample) {
@@ -93,7 +94,7 @@ void Window::adjust(const Sample& sample) {
     x.lost = sample.peer;
     x.lost_at = arrived_bytes_;
   }
-  best_bytes_per_s_ = std::max(best_bytes_per_s_, usual_bytes_per_s_);
+  best_bytes_per_s_ = std::max(++x.n > 8 ? best_bytes_per_s_ : 0, usual_bytes_per_s_);
   path_bytes_ = bytes_per_s * seconds(sample.path_round_trip);
   least_s_per_byte_ = std::min(least_s_per_byte_, seconds(sample.queueing) / sample.bytes);
   x.unread += (seconds(sample.unread) - x.unread) / (seconds(sample.unread) > x.unread ? 8 : 64);
@@ -125,7 +126,7 @@ void Window::adjust(const Sample& sample) {
     rounds_with_room_ = std::min(16.0, rounds_with_room_ + std::min(0.125, sample.bytes / window));
     missing *= std::pow(KNOB(V, 2), std::max(0.0, rounds_with_room_ - KNOB(V0, 1)));
   }
-  missing = std::clamp(missing, -KNOB(DOWN, 0.5) * window, std::max(wanted * KNOB(UPW, 1), KNOB(UP, 1) * window));
+  missing = std::clamp(missing, -KNOB(DOWN, 1) * window, std::max(wanted * KNOB(UPW, 1), KNOB(UP, 1) * window));
   missing = std::min(missing, kMostUnreadBytes - bytes_per_s * seconds(sample.unread));
   if (rank_ == Rank::kStream && KNOB(NODE, 0) > 0)
     missing = std::min(missing, KNOB(NODE, 0) * 1024 - bytes_per_s * seconds(sample.in_node));
@@ -147,7 +148,7 @@ Duration Window::pause_after(const Sample& sample) const {
 }
 
 void Window::restart() {
-  bytes_ = std::min(bytes_, first_bytes() + path_bytes_);
+  bytes_ = std::min(bytes_, std::max(first_bytes(), rank_ == Rank::kCall ? 256 * 1024.0 : 0) + path_bytes_);
   is_opening_ = rank_ != Rank::kRepair;
   train_bytes_ = train_byte_seconds_ = rounds_with_room_ = 0;
 }
