@@ -29,6 +29,7 @@ finished experiments that have been removed since.
 - [scheduler](scheduler.md): one order for a node's work across its connections, and its weight on a busy host.
 - [lateness](lateness.md): one verdict, one budget and nothing sent twice, so that overload ends when its cause does.
 - [flow-control](flow-control.md): a fixed number of bytes in the queues, against a delay for each class and a fixed credit.
+- [One rule for links](one-rule-for-links.md): targets by the root of the rate, against grants by the receiver.
 - [removals](removals.md): mechanisms for speed, switched off one at a time, and the four that were not missed.
 - [transport](transport.md): Asio for readiness, and our own reads and writes, against io_uring.
 - [cheap-bytes](cheap-bytes.md): where the CPU goes, and what fewer messages and larger buffers saved.
@@ -288,7 +289,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H4](bug-H4-reaching-etcd-by-name.md): a dead name server or address kept nodes from etcd.
 - [H5](bug-H5-crowd-of-writers.md): a crowd of writers timed out.
 - [H6](bug-H6-lost-session-in-the-way.md): a lost session held up a healthy one.
-- [H7](bug-H7-others-latency.md): other sessions' reads slow down when racks lose power. **Open, at least in part.**
+- [H7](bug-H7-others-latency.md): other sessions' reads slow down when racks lose power.
 - [H8](bug-H8-growing-votes.md): a cluster full of small sessions could not resume them.
 - [H9](bug-H9-damaged-manifest.md): one damaged manifest stopped the repair of other sessions.
 - [H10](bug-H10-ghost-member.md): a replaced member came back as a ghost.

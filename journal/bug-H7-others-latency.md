@@ -1,4 +1,4 @@
-# H7: other sessions' reads slow down when racks lose power (fixed for repair, open for large resumes)
+# H7: other sessions' reads slow down when racks lose power (fixed)
 
 **How it showed.** On links of 10 Gbit/s with TLS, their read p99 was 2.6 to 3.6 times the usual. The guarantees promise at most
 twice the usual value in any five seconds. Found by the outside review of `0f9f5e8`.
@@ -11,7 +11,7 @@ took much of the nodes' threads, which no flow's window can see. And all nodes s
 - A node's first blocks were decoded into fresh huge pages. Clearing one took 6 ms in a virtual machine.
 - Nearly all sessions rolled at once.
 
-**The fix.** [A small resume](../docs/internals/flow-control.md#small-resumes) is paced and keeps its queue short. A node that serves reads decodes at most
+**The first fix.** A resume of up to 125 MB was paced at 250 MB/s, which the last section replaces. A node that serves reads decodes at most
 100 MB/s, and [spreads its rolls](../docs/internals/repair.md#sharing-a-node-with-its-clients) over 2 s. Blocks without margin are exempt from both, and the margin is that of
 a fresh scan. A node reserves its descriptors when it starts, and its buffers have small pages. Only times change, so no answer depends on any of this.
 
@@ -47,9 +47,9 @@ A node's table of descriptors takes up to 256 KiB of the kernel's memory.
 60 MB/s, decoding down to 25 MB/s, spread rolls or small pages, they were 1.75 to 3.17. The burst at the start of repair stayed in all of them, which led to the
 descriptors. So that is the part that decided it. What the spread rolls and the small pages add to it has not been measured.
 
-**Tests.** `PowerFailure.*TheDisplacedSessionsResume`, `GivingWay.*`, `RollsAfterAFailure.*`, `FlowTest.OnlyASmallResume*`, and `test_a_node_does_not_stop_*` in
+**Tests.** `PowerFailure.*TheDisplacedSessionsResume`, `GivingWay.*`, `RollsAfterAFailure.*`, and `test_a_node_does_not_stop_*` in
 tests/cli/test_repair.py.
 
-**Still open.** Resumes of over 125 MB are not paced, because quick resumes of large sessions are what the store is for. If such sessions are displaced, others' reads
-slow down as in a storm, which the guarantee excepts. `PowerFailure.*LargerSessionsResume` shows 1.4 times the usual p99 against an aim of 1.2, and is expected to fail.
+**Resumes of any size.** Larger resumes were not paced, and `PowerFailure.*LargerSessionsResume` showed 1.4 times the usual p99 against an aim of 1.2. Now no resume is:
+[a steady stream keeps a short queue, and a read goes all at once](one-rule-for-links.md). That test shows 1.11 (simulated). That entry also has what power-fast measures without the pace.
 A client's table of descriptors is its program's, and is left to grow.

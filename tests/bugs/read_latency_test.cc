@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "tests/bugs/known_bug.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -97,9 +96,7 @@ TEST_F(PowerFailure, ReadsKeepTheirLatencyWhileTheDisplacedSessionsResume) {
   EXPECT_LE(slowdown(kDisplaced), 1.2);
 }
 
-// A resume of this size is not gentle, and keeps 576 KiB or more waiting in the links' queues.
 TEST_F(PowerFailure, ReadsKeepTheirLatencyWhileLargerSessionsResume) {
-  KNOWN_BUG("H7", R"(slowdown\(kDisplaced / 2)");
   EXPECT_LE(slowdown(kDisplaced / 2, 96), 1.2);
 }
 
@@ -172,9 +169,9 @@ class GivingWay : public testing::Test {
   Pending work_;
 };
 
-TEST_F(GivingWay, ASmallResumeIsPacedOnlyWhileOtherSessionsWork) {
+TEST_F(GivingWay, ASmallResumeIsNotPacedWhetherOrNotOtherSessionsWork) {
   start_working();
-  EXPECT_LT(stream_mb_per_s(*s_.resume("heir")), 270);
+  EXPECT_GT(stream_mb_per_s(*s_.resume("heir")), 500);
   stop_working();
   EXPECT_GT(stream_mb_per_s(*s_.resume("heir")), 500);
 }

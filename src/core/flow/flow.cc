@@ -1,9 +1,7 @@
 #include "core/flow/flow.h"
 
 #include <algorithm>
-#include <cstdio>
-
-#include "core/flow/knob.h"
+#include <bit>
 
 namespace shardkeep {
 namespace {
@@ -13,8 +11,6 @@ using namespace flow;
 // About what the headers of a request and its reply take, so that tiny pieces fill a window too.
 constexpr size_t kMessageBytes = 256;
 
-thread_local std::map<std::pair<const void*, const void*>, Time> busy_until;
-thread_local std::map<const void*, Duration> usual_wait;
 }  // namespace
 
 Flow::Flight::Flight(Flow& flow, Peer& peer, wire::Priority priority, size_t bytes,
@@ -27,8 +23,6 @@ Flow::Flight::Flight(Flow& flow, Peer& peer, wire::Priority priority, size_t byt
       arrived_before_bytes_(flow.arrived_bytes_),
       window_bytes_(flow.window_.bytes()),
       on_late_(std::move(on_late)) {
-  if (flow.window_.granted_bytes_per_s > 0)
-    flow.pacer_.begin(time_to_move(bytes, flow.window_.granted_bytes_per_s), asked_);
   flow.due_.push_back(*this);
   flow.due_bytes_ += bytes_;
   if (std::ranges::find(flow.used_, &peer) == flow.used_.end()) flow.used_.push_back(&peer);
@@ -58,21 +52,27 @@ void Flow::Flight::leave() {
 }
 
 Flow::Flow(Peers& peers, Direction direction, Window::Rank rank, Duration longest_wait)
-    : peers_(peers), direction_(direction), longest_wait_(longest_wait), window_(rank) {}
+    : peers_(peers), direction_(direction), longest_wait_(longest_wait), window_(rank) {
+  if (direction == Direction::kIn) window_.count_as_working();
+}
 
 Flows::Flows(Peers& peers)
     : paced_(peers, Flow::Direction::kIn, Window::Rank::kCall, kLongestCallQueueing),
       writes_(peers, Flow::Direction::kOut, Window::Rank::kCall, kLongestCallQueueing),
-      streams_(peers, Flow::Direction::kIn, Window::Rank::kStream, 1ms * int(KNOB(LW, 100))),
+      streams_(peers, Flow::Direction::kIn, Window::Rank::kStream, kLongestStreamWaitInNode),
       background_(peers, Flow::Direction::kIn, Window::Rank::kRepair, kLongestQueueing) {
   writes_.share_holders_with(paced_);
 }
 
-Flow::Ticket Flow::ticket(wire::Priority priority, std::optional<Time> waiting_since) {
-  return {priority, waiting_since.value_or(now()), next_ticket_++};
+Flow::Ticket Flow::ticket(wire::Priority priority, std::optional<Time> waiting_since,
+                          uint64_t stream_bytes) {
+  const auto doublings = static_cast<int>(std::bit_width(stream_bytes / kMiB));
+  return {priority, waiting_since.value_or(now()) + doublings * kHeadStartPerHalving,
+          next_ticket_++};
 }
 
 void Flow::want(Ticket ticket, Consumer& consumer) {
+  // A critical block does not sit out the pause of a bulk one.
   if (ticket.priority == wire::RESUME_CRITICAL && own_critical_at_ < arrived_at_) pause_ = nullptr;
   wanting_.emplace(ticket, &consumer);
   pump_soon();
@@ -114,7 +114,6 @@ Flow::Pace Flow::pace_of(const Peer& peer) const {
   if (std::ranges::any_of(late_, [&](const Flight& late) { return &late.peer_ == &peer; })) {
     return Pace::kLate;
   }
-  if (auto it = busy_until.find({this, &peer}); it != busy_until.end() && it->second > now()) return Pace::kLagging;
   return std::ranges::find(lagging_, &peer) == lagging_.end() ? Pace::kOnTime : Pace::kLagging;
 }
 
@@ -128,8 +127,13 @@ void Flow::on_arrived(const Flight& flight, const wire::Reply& reply) {
   const Duration unread = reply.arrived_ns() == 0 ? 0s : arrived - time_of(reply.arrived_ns());
   unread_.add(unread);
   note_rivals(flight, reply, arrived);
-  // A late piece has left the window already, and tells only of its own holder.
-  if (!flight.is_late_ || KNOB(LOSS, 0) > 0) adjust_window(flight, time_of(reply.sent_ns()) - time_of(reply.request_arrived_ns()), unread, arrived);
+  // A late piece may have been lost in a full queue, but says nothing of the usual waits.
+  if (!flight.is_late_) {
+    const Duration in_node = time_of(reply.sent_ns()) - time_of(reply.request_arrived_ns());
+    note_waits(flight, std::clamp(in_node, Duration{}, round_trip), unread, arrived);
+  }
+  // One that took longer than a few retransmissions has met a fault.
+  if (!flight.is_late_ || round_trip < kPingPeriod) adjust_window(flight, unread, arrived);
 }
 
 void Flow::note_rivals(const Flight& flight, const wire::Reply& reply, Time now) {
@@ -143,6 +147,23 @@ void Flow::note_rivals(const Flight& flight, const wire::Reply& reply, Time now)
   rival_at_ = std::max(rival_at_, now - ago);
 }
 
+void Flow::note_waits(const Flight& flight, Duration in_node, Duration unread, Time now) {
+  const Duration round_trip = now - flight.asked_;
+  // A thread on a busy host is late however little it has to do, so it may be so for longer.
+  const Duration in_hosts = in_node + unread / (kLongestQueueing / longest_wait_);
+  path_ += (std::max(round_trip - in_hosts, Duration{}) - path_) / 8;
+
+  const Peer& peer = flight.peer_;
+  const Duration wait = std::min(peer.outbound().latest_queueing(), round_trip) + in_node +
+                        std::min(peer.inbound().latest_queueing(), round_trip);
+  usual_wait_ += (wait - usual_wait_) / 16;
+  std::erase_if(avoided_until_, [&](const auto& entry) { return entry.first == &peer; });
+  const Duration lag = wait - usual_wait_;
+  if (lag > usual_wait_ / 2 + kLeastLag) {
+    avoided_until_.emplace_back(&peer, now + std::min(kAvoidedPerLag * lag, kMostSilence));
+  }
+}
+
 Window::Rank Flow::rank_of(const Flight& flight, Time now) const {
   if (flight.priority_ < wire::RESUME_CRITICAL) return Window::Rank::kCall;
   const bool has_rival = rival_at_ > now - kRoundTripsOfYielding * (rtt_.mean() + paused_);
@@ -150,7 +171,7 @@ Window::Rank Flow::rank_of(const Flight& flight, Time now) const {
   return is_background(flight.priority_) ? Window::Rank::kRepair : Window::Rank::kStream;
 }
 
-void Flow::adjust_window(const Flight& flight, Duration in_node, Duration unread, Time now) {
+void Flow::adjust_window(const Flight& flight, Duration unread, Time now) {
   const Peer& peer = flight.peer_;
   const BaseDelay& path = direction_ == Direction::kIn ? peer.inbound() : peer.outbound();
   const Duration round_trip = std::max(now - flight.asked_, Duration(1));
@@ -159,29 +180,19 @@ void Flow::adjust_window(const Flight& flight, Duration in_node, Duration unread
       .bytes = flight.bytes_,
       .round_trip = round_trip,
       .queueing = within_it(path.latest_queueing()),
+      .delay_change = within_it(path.latest_change()),
       // The offset between the two hosts' clocks cancels in this sum.
       .path_round_trip = within_it(peer.inbound().least() + peer.outbound().least()),
-      .in_node = within_it(in_node),
       .unread = within_it(unread),
       .window_bytes = flight.window_bytes_,
       .arrived_meanwhile_bytes = arrived_bytes_ - flight.arrived_before_bytes_,
       .was_window_used = window_used_at_ >= flight.asked_,
-      .peer = &peer,
       .rank = rank_of(flight, now),
       .is_urgent = flight.priority_ == wire::REPAIR_NO_MARGIN};
   window_.adjust(sample);
-  if (KNOB(TRACE, 0) > 0 && (KNOB(TRACE, 0) > 1 || flight.priority_ == wire::RESUME_CRITICAL))
-    fprintf(stderr, "TR %p %d %d %ld %zu %zu %ld %ld %ld %ld %ld %zu %p\n", (void*)this, flight.priority_, (int)sample.rank, now.time_since_epoch() / 1us, sample.bytes, window_.bytes(), round_trip / 1us, sample.queueing / 1us, sample.in_node / 1us, sample.unread / 1us, sample.path_round_trip / 1us, due_bytes_, (void*)&peer);
-  path_ = KNOB(NET, 1) > 0 ? path_ + (round_trip - within_it(in_node + unread) - path_) / 8 : sample.path_round_trip;
-  {
-    const Duration wait = peer.inbound().latest_queueing() + peer.outbound().latest_queueing() + sample.in_node;
-    Duration& usual = usual_wait[this];
-    usual += (wait - usual) / 16;
-    const Duration excess = wait - usual - 1us * int(KNOB(EX, 500));
-    busy_until[{this, &peer}] = now + duration_cast<Duration>(excess * KNOB(AV, 10));
-  }
+  path_ = sample.path_round_trip;
   remeasure_if_held_back(sample.queueing, now);
-  paused_ = sample.rank != Window::Rank::kCall ? window_.pause_after(sample) : 0s;
+  paused_ = window_.pause_after(sample);
   if (paused_ > 0s) pause_for(paused_);
 }
 
@@ -216,6 +227,8 @@ void Flow::pump_soon() {
 void Flow::pump() {
   const Time began = now();
   lagging_.clear();
+  std::erase_if(avoided_until_, [&](const auto& entry) { return entry.second <= began; });
+  for (const auto& [peer, until] : avoided_until_) lagging_.push_back(peer);
   for (const Flight& flight : due_) {
     // A piece may be in our own socket already. Passing over its holder would then only add the
     // work of decoding to a process that is short of time.
@@ -226,10 +239,6 @@ void Flow::pump() {
   if (due_.empty() && began - arrived_at_ > kBaseDelayPeriod) window_.restart();
   if (!is_draining(began) && !pause_) {
     while (has_room() && (!wanting_.empty() || (!backlog_.empty() && takes_a_call()))) {
-      if (pacer_.next() > began) {
-        pause_for(pacer_.next() - began);
-        break;
-      }
       if (wanting_.empty() || (!backlog_.empty() && takes_a_call())) {
         backlog_.start_next(began);
       } else if (!wanting_.begin()->second->pull()) {
@@ -282,7 +291,8 @@ bool Flow::is_left_behind(const Flight& flight, Time now) const {
 // Repair's never count as held up: they wait for idle holders on purpose, and no caller waits.
 bool Flow::is_held_up(const Flight& flight, Time now) const {
   if (is_background(flight.priority_)) return false;
-  return !has_room() || !backlog_.empty() || now - empty_at_ >= kBaseDelayPeriod;
+  return !has_room() || !wanting_.empty() || !backlog_.empty() ||
+         now - empty_at_ >= kBaseDelayPeriod;
 }
 
 // Whether the piece keeps others out of the window although its holder is the one at fault: that

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "core/flow/backlog.h"
-#include "core/flow/pacer.h"
 #include "core/flow/peers.h"
 #include "core/flow/window.h"
 
@@ -76,12 +75,12 @@ class Flow {
   // How a peer is doing with this flow's pieces, from best to worst.
   enum class Pace : uint8_t {
     kOnTime,
-    kLagging,  // It has had a piece for longer than most take.
+    kLagging,  // It has had a piece, or its last one, for longer than most take.
     kLate,     // It owes a late piece, and should be asked for no more until that has come.
   };
 
   enum class Direction : uint8_t { kIn, kOut };
-  // It keeps no more in flight than makes its pieces wait for `longest_wait`, wherever they do.
+  // It keeps no more in flight than makes its pieces wait in the hosts for `longest_wait`.
   Flow(Peers& peers, Direction direction, Window::Rank rank, Duration longest_wait);
 
   // While new calls wait in that flow and the holders are slow, this one keeps less in flight.
@@ -91,7 +90,10 @@ class Flow {
   const Window& window() const { return window_; }
   Pace pace_of(const Peer& peer) const;
 
-  Ticket ticket(wire::Priority priority, std::optional<Time> waiting_since = {});
+  // The blocks of a longer stream count as younger, so that short streams go first and none
+  // starves.
+  Ticket ticket(wire::Priority priority, std::optional<Time> waiting_since = {},
+                uint64_t stream_bytes = 0);
   // The consumer is pulled from, as the window allows, until it has nothing to begin or withdraws.
   // If some piece is late at that time, it is pulled again when that piece has ended.
   void want(Ticket ticket, Consumer& consumer);
@@ -105,9 +107,10 @@ class Flow {
   Time now() const { return peers_.runtime().clock.now(); }
   void on_arrived(const Flight& flight, const wire::Reply& reply);
   void note_rivals(const Flight& flight, const wire::Reply& reply, Time now);
+  void note_waits(const Flight& flight, Duration in_node, Duration unread, Time now);
   void pause_for(Duration time);
   Window::Rank rank_of(const Flight& flight, Time now) const;
-  void adjust_window(const Flight& flight, Duration in_node, Duration unread, Time now);
+  void adjust_window(const Flight& flight, Duration unread, Time now);
   void remeasure_if_held_back(Duration queueing, Time now);
   bool has_room() const;
   bool takes_a_call();
@@ -130,7 +133,8 @@ class Flow {
   const Duration longest_wait_;
   const Flow* sibling_ = nullptr;
   Window window_;
-  Duration path_{};  // The round trip of the latest piece's path, were it empty.
+  Duration path_{};        // The usual round trip, less the waits that `longest_wait_` bounds.
+  Duration usual_wait_{};  // On the way there, in the holder, and on the way back.
   RttEstimator rtt_;
   RttEstimator unread_;  // How long pieces wait in this host before they are read.
 
@@ -147,9 +151,8 @@ class Flow {
   Time arrived_at_{};      // Of the latest piece.
   Time newest_arrived_{};  // When the newest piece that has arrived was asked for.
   std::vector<const Peer*> lagging_;
+  std::vector<std::pair<const Peer*, Time>> avoided_until_;
   std::vector<Peer*> used_;  // Since the flow was last empty.
-
-  Pacer pacer_;
 
   uint64_t next_ticket_ = 0;
   std::map<Ticket, Consumer*> wanting_;

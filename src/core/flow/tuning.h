@@ -1,22 +1,45 @@
 // The parameters of flow control, and all the times by which a process judges lateness.
-// docs/internals/flow-control.md and lateness.md explain the designs. Nothing here describes a
-// network: each figure is a number of bytes or round trips, or a cost of the hosts themselves.
+// docs/internals/flow-control.md and lateness.md explain the designs. One set of figures serves
+// every network.
 #pragma once
 
 #include "base/runtime.h"
 
 namespace shardkeep::flow {
 
-// A flow of weight 1 keeps this many of its own bytes waiting in the network's queues, which is
-// half a row of the smallest pieces. Flows that meet on a link share it in proportion to this.
-inline constexpr size_t kQueuedBytes = 64 * kKiB;
-// It also keeps queued what it moves in one round trip of its empty path, within these times, so
-// that the link does not run dry. The least is for the bursts in which hosts send and receive.
-inline constexpr Duration kLeastQueueing = 1ms;
+// At the reference rate, a stream keeps this many bytes waiting in the network's queues. That grows
+// with the square root of its rate. So fourteen streams that share a link queue under four times as
+// much as one, and the queue of a faster link takes less time.
+inline constexpr size_t kQueuedBytes = 140 * kKiB;
+inline constexpr double kReferenceBytesPerS = 100e6;
+// However many streams share a link, they shrink while they wait for longer than this.
+inline constexpr Duration kLongestStreamQueueing = 8ms;
+// A stream needs only so many times what its pieces' waits change by, from one to the next. If they
+// are steady, that leaves this share of the above, or four of the smallest pieces.
+inline constexpr double kStreamQueueingPerChange = 3;
+inline constexpr double kSteadyShare = 1.0 / 3;
+inline constexpr double kSteadyQueuedBytes = 64 * kKiB;
+// On a fast link, reads and writes keep this much time queued, so that a block goes all at once.
+inline constexpr Duration kLeastCallQueueing = 1ms;
+// Reads and writes keep this much more queued, which makes the streams give way to them. A process
+// earns one byte of it for so many that it has read, or written.
+inline constexpr size_t kCallQueuedBytes = 192 * kKiB;
+inline constexpr double kMovedPerEarnedByte = 8;
+// The parts of a stream's target that repair has, and that a flow has while it yields. A bulk
+// stream yields while its holders serve critical ones, and repair while they serve any stream.
+inline constexpr double kRepairWeight = 1.0 / 4;
+inline constexpr double kYieldingWeight = 1.0 / 16;
+// A flow yields for this many of its round trips after such a holder's reply. That is long enough
+// to come round to the same holder with one piece in flight.
+inline constexpr int kRoundTripsOfYielding = 16;
+// Within a process, the blocks of a stream let those of one half as long pass for this long.
+inline constexpr Duration kHeadStartPerHalving = 20ms;
+// Whatever queues they meet, a node fetches at least this much for blocks with no margin, and a
+// stream that does not yield pauses only while it is faster than this.
+inline constexpr double kLeastBytesPerS = 1e6;
+
+// A long path has jitter, so a flow also keeps a quarter of its round trip queued, up to this.
 inline constexpr Duration kMostJitter = 4ms;
-// A stream's queue stands for seconds, and every round trip of a working session waits in it. So on
-// a short path that allowance is at most one piece of the largest size.
-inline constexpr size_t kMostStreamQueueBytes = 512 * kKiB;
 // Where the delay changes much from one piece to the next, pieces seem to wait although the link
 // has room. A stream therefore keeps queued at least what it moves in this many times that jitter.
 inline constexpr int kQueueingPerJitter = 8;
@@ -24,46 +47,43 @@ inline constexpr int kQueueingPerJitter = 8;
 // trip exceeds that of a short path. A short path is a few switches, whose only waits are queues.
 inline constexpr Duration kMostCountedJitter = 1ms;
 inline constexpr Duration kShortPath = 500us;
-// If its thread is often late in reading, it keeps queued what arrives meanwhile, up to one usual
-// block. A thread that needs more is short of processor time, which no queue can make up for.
+// If its thread is often late in reading, it keeps queued what arrives meanwhile, within these. A
+// thread that needs more is short of processor time, which no queue can make up for.
+inline constexpr Duration kLongestAbsence = 10ms;
 inline constexpr size_t kMostAbsenceBytes = 2 * kMiB;
+// A slower flow is probably one of many, which fill each other's gaps. So what it keeps queued for
+// jitter and absences shrinks in proportion.
+inline constexpr double kCrowdedBytesPerS = 50e6;
+
 // A wait of up to this long, wherever it is, counts as timely. A flow keeps no more in flight than
 // it moves in this time, so that a backlog stays in the process, where it can be reordered.
 inline constexpr Duration kLongestQueueing = 100ms;
 // A single read or write takes several round trips, so its pieces may wait for only a part of that.
 inline constexpr Duration kLongestCallQueueing = kLongestQueueing / 4;
+// Streams whose pieces wait in the nodes for longer than this take cores from working sessions, and
+// gain nothing by it. They may always have so many bytes out, or busy hosts would starve them.
+inline constexpr Duration kLongestStreamWaitInNode = 4ms;
+inline constexpr double kLeastStreamBytesInHosts = 1536 * kKiB;
 
-// The weights of the flows other than streams, which have 1. A write with less would take too long
-// beside the many flows of repair, and with more it would slow reads. A bulk stream yields while
-// its holders serve critical ones, and repair while they serve any stream.
-inline constexpr double kInteractiveWeight = 4;
-inline constexpr double kWriteWeight = 2;
-inline constexpr double kRepairWeight = 1.0 / 8;
-inline constexpr double kYieldingWeight = 1.0 / 16;
-// Blocks with no margin cannot wait for the readers to go away. Each node fetches at least this
-// much for them, whatever queues it meets.
-inline constexpr double kLeastUrgentBytesPerS = 1e6;
-// A flow yields for this many of its round trips after such a holder's reply. That is long enough
-// to come round to the same holder with one piece in flight.
-inline constexpr int kRoundTripsOfYielding = 16;
+// A holder is passed over if its piece has waited for longer than the others' by half and by this
+// time, since decoding costs less than that. It is passed over for so many times the excess.
+inline constexpr Duration kLeastLag = 3ms;
+inline constexpr int kAvoidedPerLag = 10;
 
 // A node counts as serving working sessions for this long after one of their reads.
 inline constexpr Duration kWorkingAfterRead = 1s;
-// Beside those, a resume that needs no more than this long at this rate goes no faster. It would
-// gain a fraction of a second by filling links and cores, and multiply the others' latency
-// meanwhile.
-inline constexpr Duration kLongestGentleResume = 500ms;
-inline constexpr double kGentleResumeBytesPerS = 250e6;
-// Paced work may catch up by this much, since timers fire late.
-inline constexpr Duration kPacingSlack = 1ms;
 
 // A process that reads more slowly than its link delivers keeps no more than this waiting in its
 // own sockets. That is eight usual blocks: work for all its threads, and for the time in which
 // its next requests gather. It fits in the sockets' buffers (io/net/limits.h).
 inline constexpr size_t kMostUnreadBytes = 16 * kMiB;
 
-// A window that meets no queue grows at most by this factor in a round trip.
-inline constexpr int kMostGrowth = 4;
+// A new flow asks for little, because a storm starts many on one link. Then it multiplies its
+// window, by at most this factor in a round trip, until its pieces wait for this long.
+inline constexpr size_t kFirstWindowBytes = 32 * kKiB;
+inline constexpr size_t kFirstCallWindowBytes = 64 * kKiB;
+inline constexpr int kMostGrowth = 8;
+inline constexpr Duration kOpeningQueueing = 1ms;
 inline constexpr size_t kSmallestWindowBytes = 1 * kKiB;
 inline constexpr size_t kLargestWindowBytes = 64 * kMiB;
 
@@ -76,8 +96,9 @@ inline constexpr size_t kLargestPieceBytes = 512 * kKiB;
 // writes keep only this many pieces in flight, or they would take most of the holders' time.
 inline constexpr size_t kPiecesBesideBacklog = kPiecesPerWindow / 4;
 // A small window on a fast link would make messages cost more of the hosts' time than their bytes.
-// So pieces are at least what the flow moves in this time, up to 64 KiB except for repair's.
-inline constexpr Duration kLeastPieceTime = 500us;
+// So pieces are at least what the link carries in this time, while the window holds so many.
+inline constexpr Duration kPieceTime = 1ms;
+inline constexpr size_t kFewestPieces = 4;
 
 // A path's delay is the least that was seen in the last one or two of these periods. A path that
 // has become longer is therefore taken for a queue for at most two. A flow that has been busy for a

@@ -3,9 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <unordered_map>
 
-#include "core/flow/knob.h"
 #include "core/flow/tuning.h"
 
 namespace shardkeep {
@@ -15,142 +13,178 @@ using namespace flow;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
-struct X { double unread = 0, mean = 0, dev = 0, bytes = 0, rtt = 0, depth = 1, n = 0; const void* lost = nullptr; uint64_t lost_at = 0; };
-thread_local std::unordered_map<const void*, X> xs;
+// A window below one piece was in flight only on average, because of the pauses.
+double bytes_in_flight(const Window::Sample& sample) {
+  return static_cast<double>(sample.window_bytes < sample.bytes ? sample.window_bytes
+                                                                : sample.arrived_meanwhile_bytes);
+}
+
+double first_bytes(Window::Rank rank) {
+  if (rank == Window::Rank::kCall) return kFirstCallWindowBytes;
+  return rank == Window::Rank::kStream ? kFirstWindowBytes : kFirstWindowBytes * kRepairWeight;
+}
+
 }  // namespace
 
-Window::Window(Rank rank) : rank_(rank), bytes_(first_bytes()), is_opening_(rank != Rank::kRepair) {}
+Window::Window(Rank rank)
+    : rank_(rank),
+      bytes_(first_bytes(rank)),
+      quick_piece_bytes_(kSmallestPieceBytes),
+      is_opening_(rank != Rank::kRepair) {}
 
-double Window::first_bytes() const {
-  return 1024 * (rank_ == Rank::kCall ? KNOB(CF, 64) : rank_ == Rank::kStream ? KNOB(FIRST, 64) : 8);
+void Window::count_as_working() {
+  arrived_bytes_ = kCallQueuedBytes * kMovedPerEarnedByte;
+  bytes_ += earned_bytes();
+}
+
+double Window::usual_bytes_per_s() const {
+  return in_flight_bytes_ / seconds(std::max(round_trip_, Duration(1)));
 }
 
 size_t Window::bytes_moved_in(Duration time) const {
-  return static_cast<size_t>(std::max(usual_bytes_per_s_ * seconds(time), first_bytes()));
+  const double least =
+      rank_ == Rank::kStream ? kLeastStreamBytesInHosts : first_bytes(rank_) + earned_bytes();
+  return static_cast<size_t>(std::max(least, usual_bytes_per_s() * seconds(time)));
 }
 
 size_t Window::next_piece_bytes(size_t left_bytes) const {
   // A small fragment is not cut on a guess.
-  if (best_bytes_per_s_ == 0 && rank_ == Rank::kCall && left_bytes <= kQueuedBytes) return left_bytes;
-  const double least = rank_ == Rank::kRepair ? usual_bytes_per_s_ * seconds(kLeastPieceTime)
-      : std::min<double>({kQueuedBytes, best_bytes_per_s_ * seconds(kLeastPieceTime), bytes_ / KNOB(PW, 4)});
-  const size_t wanted = std::max(bytes() / kPiecesPerWindow, static_cast<size_t>(least));
-  const size_t usual = std::bit_floor(std::clamp(wanted, kSmallestPieceBytes, kLargestPieceBytes));
+  if (rank_ == Rank::kCall && is_opening_ && left_bytes <= kFirstCallWindowBytes) return left_bytes;
+  const double wanted =
+      std::max(bytes_ / kPiecesPerWindow,
+               std::min(quick_piece_bytes_, bytes_ / (rank_ == Rank::kRepair ? 2 : kFewestPieces)));
+  const size_t usual = std::bit_floor(
+      std::clamp(static_cast<size_t>(wanted), kSmallestPieceBytes, kLargestPieceBytes));
   return left_bytes < usual * 3 / 2 ? left_bytes : usual;
 }
 
-Duration Window::standing_queue(const Sample& sample) {
-  arrived_bytes_ += sample.bytes;
-  least_waits_.push_back({sample.queueing, arrived_bytes_, sample.peer});
-  const double span = std::max<double>(sample.arrived_meanwhile_bytes * KNOB(SPAN, 1), sample.bytes * KNOB(M, 1));
-  while (arrived_bytes_ - least_waits_.front().arrived_bytes >= span) least_waits_.pop_front();
-  Duration least = sample.queueing;
-  for (const Wait& wait : least_waits_) {
-    if (KNOB(MIN, 1) == 2 || wait.peer == sample.peer) least = std::min(least, wait.queueing);
-  }
-  return least;
+// Every resume begins with an append. Those of a storm must not count as working sessions yet.
+double Window::earned_bytes() const {
+  if (rank_ != Rank::kCall) return 0;
+  return std::min<double>(kCallQueuedBytes, arrived_bytes_ / kMovedPerEarnedByte);
 }
 
-double Window::target_bytes(const Sample& sample, double bytes_per_s, Duration) const {
-  if (sample.rank == Rank::kCall) {
-    if (KNOB(CW, 3) > 0) return std::min(best_bytes_per_s_ * KNOB(CT, 16) * 1e-3, KNOB(CW, 3) * KNOB(K, 140) * 1024 * std::sqrt(best_bytes_per_s_ / 1e8)) + bytes_per_s * KNOB(P, 0.25) * std::min(seconds(sample.path_round_trip), 16e-3);
-    return KNOB(CALL, 256) * 1024 +
-           bytes_per_s * seconds(std::clamp(sample.path_round_trip, kLeastQueueing, kMostJitter));
+// The link stays busy only if the queue outlasts the network's jitter, which grows with the path,
+// and our thread's absences, of which the longest are twice the smoothed one.
+double Window::cushion_bytes(const Sample& sample) const {
+  const double rate = usual_bytes_per_s();
+  const Duration path = sample.path_round_trip;
+  double uneven = std::min<double>(rate * seconds(std::min(2 * long_unread_, kLongestAbsence)),
+                                   kMostAbsenceBytes);
+  if (rank_ == Rank::kStream) {
+    // A standing queue is not jitter: it changes by about the time that a piece takes.
+    const double noise = std::min(rate * seconds(jitter_) - static_cast<double>(sample.bytes),
+                                  rate * seconds(std::min(path - kShortPath, kMostCountedJitter)));
+    // Holders that are late answer in bursts, as far ones do.
+    const Duration elsewhere = sample.round_trip - sample.queueing - sample.unread;
+    uneven = std::max(
+        {uneven, kQueueingPerJitter * noise, rate * seconds(std::min(elsewhere / 4, kMostJitter))});
   }
-  const double weight = sample.rank == Rank::kStream ? 1 : sample.rank == Rank::kRepair ? KNOB(WR, 0.25) : KNOB(WY, 0.0625);
-  const X& x = xs[this];
-  const double rate = usual_bytes_per_s_;
-  const double noise = std::min(KNOB(J, 0) * x.dev, 4e-3);
-  const double extra = std::min<double>(kMostAbsenceBytes, rate * std::max(noise, std::min(KNOB(AM, 10) * 1e-3, KNOB(ABS, 2) * x.unread)));
-  return weight * (std::min(rate * KNOB(TM, 8) * 1e-3, KNOB(K, 140) * 1024 * std::pow(rate / 1e8, KNOB(E, 0.5))) + std::max(extra * std::min(1.0, rate / (KNOB(AR, 50) * 1e6)), rate * KNOB(P, 0.25) * std::min(seconds(sample.path_round_trip), 16e-3)));
+  return std::max(rate * seconds(std::min(path / 4, kMostJitter)),
+                  uneven * std::min(1.0, rate / kCrowdedBytesPerS));
 }
 
-void Window::open_up(const Sample& sample) {
-  if (sample.window_bytes != bytes()) return;
-  train_bytes_ += sample.bytes;
-  train_byte_seconds_ = std::max(train_byte_seconds_, seconds(sample.queueing));
-  if (train_byte_seconds_ > KNOB(TS, 1) * 1e-3) is_opening_ = false;
-  if (train_bytes_ < bytes_ * KNOB(TRAIN, 0.75)) return;
-  const double factor = std::min(KNOB(G, 8), KNOB(TS, 1) * 1e-3 / (train_byte_seconds_ + 1e-9));
-  train_bytes_ = train_byte_seconds_ = 0;
-  is_opening_ = factor >= 2;
-  if (sample.was_window_used) bytes_ = std::min<double>(bytes_ * std::max(factor, 1.0), kMostUnreadBytes);
-  if (bytes_ >= kMostUnreadBytes || !sample.was_window_used) is_opening_ = false;
+double Window::target_bytes(const Sample& sample) const {
+  const double rate = usual_bytes_per_s();
+  double bytes = std::min(kQueuedBytes * std::sqrt(rate / kReferenceBytesPerS),
+                          rate * seconds(kLongestStreamQueueing));
+  if (rank_ == Rank::kCall) {
+    bytes = std::max(bytes, rate * seconds(kLeastCallQueueing)) +
+            std::min(earned_bytes(), rate * seconds(kLongestQueueing));
+  } else if (rank_ == Rank::kStream) {
+    // A link that carries nothing but steady streams stays full with less.
+    const double needed = kStreamQueueingPerChange * rate * seconds(jitter_);
+    bytes = std::min(bytes, std::max({needed, kSteadyShare * bytes, kSteadyQueuedBytes}));
+  }
+  bytes += cushion_bytes(sample);
+  if (sample.rank == Rank::kYielding) return kYieldingWeight * bytes;
+  return sample.rank == Rank::kRepair ? kRepairWeight * bytes : bytes;
+}
+
+double Window::floor_bytes(const Sample& sample) {
+  const double bytes = kLeastBytesPerS * seconds(sample.round_trip);
+  if (sample.is_urgent) return bytes;
+  if (sample.rank == Rank::kCall) return first_bytes(Rank::kCall);
+  return sample.rank == Rank::kStream ? std::min<double>(bytes, kSmallestPieceBytes) : 0;
 }
 
 void Window::adjust(const Sample& sample) {
+  measure(sample);
+  is_opening_ = is_opening_ && sample.queueing < kOpeningQueueing && sample.was_window_used &&
+                sample.rank != Rank::kYielding;
+  is_opening_ ? open_up(sample) : follow_target(sample);
+}
+
+void Window::measure(const Sample& sample) {
+  const auto bytes = static_cast<double>(sample.bytes);
+  arrived_bytes_ += bytes;
+  // A mean of rates would be dominated by a holder on this very host.
+  in_flight_bytes_ += (bytes_in_flight(sample) - in_flight_bytes_) / 16;
+  round_trip_ += (sample.round_trip - round_trip_) / 16;
+  path_bytes_ = usual_bytes_per_s() * seconds(sample.path_round_trip);
+  // The long waits are the ones that matter, so this rises quickly and falls slowly.
+  long_unread_ += (sample.unread - long_unread_) / (sample.unread > long_unread_ ? 8 : 64);
+  jitter_ += (sample.delay_change - jitter_) / 16;
+  const bool is_quick = quick_piece_bytes_ * seconds(sample.queueing) < bytes * seconds(kPieceTime);
+  quick_piece_bytes_ = std::clamp<double>(quick_piece_bytes_ * (is_quick ? 1.25 : 0.8),
+                                          kSmallestPieceBytes, kLargestPieceBytes);
+}
+
+// The last piece of a train waits for the link to carry all the others. So the window can grow at
+// once by the factor that brings that wait to kOpeningQueueing.
+void Window::open_up(const Sample& sample) {
+  if (sample.window_bytes != bytes()) return;
+  train_bytes_ += static_cast<double>(sample.bytes);
+  train_time_ = std::max(train_time_, sample.queueing);
+  if (train_bytes_ < bytes_ * 3 / 4) return;  // Some of its holders may be dead.
+  const double growth =
+      seconds(kOpeningQueueing) / seconds(std::max(train_time_, kOpeningQueueing / kMostGrowth));
+  bytes_ = std::min<double>(bytes_ * growth, kMostUnreadBytes);
+  ++rounds_with_room_;
+  is_opening_ = growth >= 2 && bytes_ < kMostUnreadBytes;
+  train_bytes_ = 0;
+  train_time_ = {};
+}
+
+void Window::follow_target(const Sample& sample) {
+  const auto bytes = static_cast<double>(sample.bytes);
   const auto window = static_cast<double>(sample.window_bytes);
-  // A window below one piece was in flight only on average, because of the pauses.
-  const auto in_flight = static_cast<double>(
-      sample.window_bytes < sample.bytes ? sample.window_bytes : sample.arrived_meanwhile_bytes);
-  const double bytes_per_s = in_flight / seconds(sample.round_trip);
-  X& x = xs[this];
-  x.bytes += (in_flight - x.bytes) / 16;
-  x.rtt += (seconds(sample.round_trip) - x.rtt) / 16;
-  usual_bytes_per_s_ = x.bytes / x.rtt;
-  x.depth = std::min(1.0, x.depth + sample.bytes / usual_bytes_per_s_ * KNOB(REC, 0.5));
-  if (KNOB(LOSS, 0) > 0 && seconds(sample.queueing) > KNOB(LOSS, 0) * 1e-3 && seconds(sample.queueing) > 2 * x.mean && x.lost != sample.peer && arrived_bytes_ >= x.lost_at + sample.arrived_meanwhile_bytes) {
-    if (x.lost) x.depth = std::max(0.125, x.depth / 2);
-    x.lost = sample.peer;
-    x.lost_at = arrived_bytes_;
-  }
-  best_bytes_per_s_ = std::max(++x.n > 8 ? best_bytes_per_s_ : 0, usual_bytes_per_s_);
-  path_bytes_ = bytes_per_s * seconds(sample.path_round_trip);
-  least_s_per_byte_ = std::min(least_s_per_byte_, seconds(sample.queueing) / sample.bytes);
-  x.unread += (seconds(sample.unread) - x.unread) / (seconds(sample.unread) > x.unread ? 8 : 64);
-  x.dev += (std::abs(seconds(sample.queueing) - x.mean) - x.dev) / 16;
-  x.mean += (seconds(sample.queueing) - x.mean) / 8;
-  const Duration standing = standing_queue(sample);
-  const Duration queue = sample.rank == Rank::kStream && KNOB(MIN, 0) > 0 ? standing + duration_cast<Duration>((sample.queueing - standing) * KNOB(MIX, 0)) : sample.queueing;
-  if (is_opening_ && sample.rank != Rank::kYielding) return open_up(sample);
-  const double share_of_round_trip = std::min(1.0, static_cast<double>(sample.bytes) / bytes_);
-
-  if (KNOB(GRANT, 0) > 0 && rank_ == Rank::kStream) {
-    // The receiver grants bytes at a rate, which follows the wait's distance from a fixed time.
-    const double limit = KNOB(GRANT, 0) * 1e-3 * (sample.rank == Rank::kYielding ? 0.25 : 1);
-    if (granted_bytes_per_s == 0) granted_bytes_per_s = bytes_ / seconds(sample.round_trip);
-    const double error = (limit - seconds(queue)) / std::max(limit, seconds(queue));
-    const double share = std::min(1.0, sample.bytes / in_flight);
-    if (error < 0 || granted_bytes_per_s < 2 * usual_bytes_per_s_)
-      granted_bytes_per_s += share * (granted_bytes_per_s * KNOB(GAIN, 0.25) * error + 2e5);
-    bytes_ = std::clamp<double>(1.5 * granted_bytes_per_s * (seconds(sample.round_trip - queue) + limit), 2 * kSmallestPieceBytes, kMostUnreadBytes) * share + bytes_ * (1 - share);
-    return;
-  }
-
-  const double wanted = std::min(x.depth * target_bytes(sample, bytes_per_s, queue), bytes_per_s * seconds(kLongestQueueing));
-  const double queued = bytes_per_s * seconds(queue);
-  double missing = wanted - queued;
-  if (queued > wanted * KNOB(ROOM, 0.5) || sample.rank == Rank::kYielding) {
-    rounds_with_room_ = 0;
+  const double rate = bytes_in_flight(sample) / seconds(sample.round_trip);
+  const double target = target_bytes(sample);
+  double missing = target - std::max(rate, usual_bytes_per_s()) * seconds(sample.queueing);
+  // Steps of one target would take dozens of round trips where the hosts' delays make those long.
+  // So the step doubles with each further round trip in which nearly all pieces find room.
+  const double share = std::min(1.0 / 8, bytes / window);
+  if (missing < 0 || sample.rank == Rank::kYielding) {
+    rounds_with_room_ = std::max(0.0, rounds_with_room_ - 6 * share);
   } else if (sample.was_window_used) {
-    rounds_with_room_ = std::min(16.0, rounds_with_room_ + std::min(0.125, sample.bytes / window));
-    missing *= std::pow(KNOB(V, 2), std::max(0.0, rounds_with_room_ - KNOB(V0, 1)));
+    const double steps = std::exp2(std::max(0.0, rounds_with_room_ - 1));
+    if (4 * missing > target && steps * target < 2 * window) rounds_with_room_ += share;
+    missing += std::max(0.0, missing - target / 4) * (steps - 1);
   }
-  missing = std::clamp(missing, -KNOB(DOWN, 1) * window, std::max(wanted * KNOB(UPW, 1), KNOB(UP, 1) * window));
-  missing = std::min(missing, kMostUnreadBytes - bytes_per_s * seconds(sample.unread));
-  if (rank_ == Rank::kStream && KNOB(NODE, 0) > 0)
-    missing = std::min(missing, KNOB(NODE, 0) * 1024 - bytes_per_s * seconds(sample.in_node));
-  if (missing > 0 && !sample.was_window_used) return;
-
+  missing = std::min(
+      {missing, std::max(target, window), kMostUnreadBytes - rate * seconds(sample.unread)});
   // The correction applies to the window that caused this sample. Applied to the present one, which
   // earlier samples have corrected already, it would overshoot.
-  bytes_ += share_of_round_trip * (window + missing - bytes_);
-  if (sample.rank == Rank::kStream) bytes_ = std::max(bytes_, std::min(KNOB(FL, 1) * 1e6 * seconds(sample.round_trip), 1.0 * kSmallestPieceBytes));
-  if (sample.is_urgent) {
-    bytes_ = std::max(bytes_, kLeastUrgentBytesPerS * seconds(sample.round_trip));
+  if (missing < 0 || sample.was_window_used) {
+    bytes_ += std::min(1.0, bytes / bytes_) * (std::max(0.0, window + missing) - bytes_);
   }
-  bytes_ = std::clamp<double>(bytes_, kSmallestWindowBytes, kLargestWindowBytes);
+  bytes_ = std::clamp<double>(std::max(bytes_, floor_bytes(sample)), kSmallestWindowBytes,
+                              kLargestWindowBytes);
 }
 
 Duration Window::pause_after(const Sample& sample) const {
+  if (sample.rank == Rank::kCall) return {};
   const double round_trips = std::max(0.0, static_cast<double>(sample.bytes) / bytes_ - 1);
   return std::min(duration_cast<Duration>(sample.round_trip * round_trips), kLongestQueueing);
 }
 
 void Window::restart() {
-  bytes_ = std::min(bytes_, std::max(first_bytes(), rank_ == Rank::kCall ? 256 * 1024.0 : 0) + path_bytes_);
-  is_opening_ = rank_ != Rank::kRepair;
-  train_bytes_ = train_byte_seconds_ = rounds_with_room_ = 0;
+  bytes_ = std::min(bytes_, first_bytes(rank_) + earned_bytes() + path_bytes_);
+  long_unread_ = train_time_ = {};
+  rounds_with_room_ = train_bytes_ = 0;
+  // Calls that were held up by a fault would all go at once, for versions that may be gone.
+  is_opening_ = is_opening_ || rank_ == Rank::kStream;
 }
 
 }  // namespace shardkeep

@@ -19,7 +19,8 @@ Convoy::Convoy(const Gather& first)
       flow_(first.flow_),
       route_(first.plan_.route),
       k_(route_.k),
-      ticket_(flow_.ticket(first.urgency_, first.waiting_since_)) {}
+      ticket_(flow_.ticket(first.urgency_, first.waiting_since_,
+                           route_.stream ? route_.stream->bytes : 0)) {}
 
 bool Convoy::takes(const Gather& gather) const {
   return is_forming() && route_ == gather.plan_.route && seats_.size() < kMaxBatchParts &&
@@ -41,9 +42,10 @@ void Convoy::add(Gather& gather) {
 }
 
 void Convoy::move_up_to(wire::Priority priority, Time waiting_since) {
-  if (priority >= ticket_.priority && waiting_since >= ticket_.waiting_since) return;
-  flow_.withdraw(ticket_);
-  ticket_ = flow_.ticket(std::min(priority, ticket_.priority), waiting_since);
+  const Flow::Ticket sooner = flow_.ticket(std::min(priority, ticket_.priority), waiting_since,
+                                           route_.stream ? route_.stream->bytes : 0);
+  if (sooner > ticket_) return;
+  flow_.withdraw(std::exchange(ticket_, sooner));
   flow_.want(ticket_, *this);
 }
 

@@ -10,7 +10,6 @@
 #include <cstring>
 #include <system_error>
 
-#include "core/flow/knob.h"
 #include "io/net/limits.h"
 
 namespace shardkeep::net {
@@ -58,7 +57,7 @@ void tune(int socket, SocketOptions options) {
              kCongestionControl.size());
   // A switch with shallow buffers often drops a reply's last packets, which only the timeout
   // recovers. It still grows with the round trip, but from this in place of 200 ms.
-  set(IPPROTO_TCP, kTcpRtoMinUs, int(KNOB(RTO, 50) * 1000));
+  set(IPPROTO_TCP, kTcpRtoMinUs, 25'000);
   // Retransmissions back off no further than this, so that a healed path is soon used again.
   set(IPPROTO_TCP, kTcpRtoMaxMs, 1000);
   set(IPPROTO_TCP, TCP_USER_TIMEOUT, kConnectionTimeout / 1ms);

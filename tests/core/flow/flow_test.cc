@@ -6,6 +6,7 @@
 #include <limits>
 #include <list>
 #include <map>
+#include <numeric>
 
 #include "sim/world/world.h"
 
@@ -38,9 +39,6 @@ class Link : public Transport {
     if (request.priority() == wire::RESUME_BULK && served_critical_at_) {
       reply.set_rival_served_us_ago((sent - *served_critical_at_) / 1us);
     }
-    if (request.priority() == wire::RESUME_CRITICAL && has_working_readers) {
-      reply.set_rival_served_us_ago(0);
-    }
     const Duration reading(static_cast<int64_t>(1e9 * request.get().length() / read_bytes_per_s));
     Time read = first_byte + takes + nap;
     if (reading > 0s) read = reader_free_at_ = std::max(read, reader_free_at_) + reading;
@@ -60,7 +58,6 @@ class Link : public Transport {
   Duration jitter{};   // The way back takes up to this much longer, at random.
   Duration absence{};  // The reader is without a core for so long, and then has one for as long.
   std::map<Address, Duration> stalls;
-  bool has_working_readers = false;
   // The reader takes replies from its sockets this late, and at most at this rate.
   Duration nap{};
   double read_bytes_per_s = std::numeric_limits<double>::infinity();
@@ -143,7 +140,8 @@ class Download : Flow::Consumer {
     if (wanted_bytes_ >= most_wanted_bytes) return false;
     const Address holder = std::to_string(asked_++ % kHolders);
     const Flow::Pace pace = flow.pace_of(peers.at(holder));
-    if (pace == Flow::Pace::kLate) return true;
+    if (pace == Flow::Pace::kLate) return ++late_in_a_row_ % kHolders != 0;
+    late_in_a_row_ = 0;
     lagging_holders += pace == Flow::Pace::kLagging;
     ask(holder, flow.window().next_piece_bytes(kMiB));
     return true;
@@ -153,6 +151,7 @@ class Download : Flow::Consumer {
   std::optional<std::vector<Address>> only_;
   size_t only_bytes_ = 0;
   int asked_ = 0;
+  int late_in_a_row_ = 0;
   size_t wanted_bytes_ = 0;
   std::list<Piece> pieces_;
   Pending start_;
@@ -200,7 +199,7 @@ TEST_F(FlowTest, FillsSlowAndFastAndFarLinksAndKeepsTheirQueuesShort) {
       // A long path may have half its round trip queued, against jitter. A short one may have 2 ms.
       const double allowed_s =
           std::chrono::duration<double>(std::max<Duration>(2ms, one_way)).count();
-      EXPECT_LT(mean_queue_bytes, std::max(2.0 * flow::kQueuedBytes, rate * allowed_s));
+      EXPECT_LT(mean_queue_bytes, std::max(128.0 * kKiB, rate * allowed_s));
     }
   }
 }
@@ -286,17 +285,65 @@ TEST_F(FlowTest, ReadsThatAreBackingUpDoNotWaitForTheOldDelayToBeForgotten) {
   EXPECT_GT(rates({&download}, 500ms)[0], 900 * kMbit);
 }
 
-TEST_F(FlowTest, OnlyASmallResumeIsGentleAndOnlyForAsLongAsItNeeds) {
-  for (const uint64_t bytes : {100 * kMiB, 1000 * kMiB}) {
-    Link link(process_, 10'000 * kMbit);
-    link.has_working_readers = true;
-    Download download(process_.runtime(), link, wire::RESUME_CRITICAL);
-    download.flow.expect_resume(bytes);
-    world_.run_for(100ms);
-    EXPECT_NEAR(rates({&download}, 200ms)[0], bytes == 100 * kMiB ? 250e6 : 1250e6, 30e6);
-    world_.run_for(200ms);
-    EXPECT_GT(rates({&download}, 100ms)[0], 9500 * kMbit);
+TEST_F(FlowTest, FillsAFastLinkAfterThreeRoundTrips) {
+  Link link(process_, 25'000 * kMbit);
+  link.way_there = link.way_back = 250us;
+  Download download(process_.runtime(), link, wire::RESUME_CRITICAL);
+  world_.run_for(20ms + 3 * 500us);
+  EXPECT_GT(rates({&download}, 3ms)[0], 0.9 * 25'000 * kMbit);
+}
+
+TEST_F(FlowTest, ACrowdOfResumesFillsALinkAndKeepsItsQueueShort) {
+  Link link(process_, 1000 * kMbit);
+  std::list<Download> crowd;
+  std::vector<Download*> all;
+  while (all.size() < 100) {
+    all.push_back(&crowd.emplace_back(process_.runtime(), link, wire::RESUME_CRITICAL));
   }
+  world_.run_for(400ms);
+  const std::vector<double> got = rates(all, 500ms);
+  EXPECT_GT(std::reduce(got.begin(), got.end()), 950 * kMbit);
+  EXPECT_GT(std::ranges::min(got), 5 * kMbit);
+  EXPECT_LT(link.queue_bytes(), 100 * flow::kSmallestPieceBytes * 3 / 4);
+}
+
+TEST_F(FlowTest, AWorkingSessionKeepsItsBytesBesideFourteenResumes) {
+  Link link(process_, 300 * kMbit);
+  Download working(process_.runtime(), link, wire::PACED);
+  world_.run_for(300ms);
+  std::list<Download> crowd;
+  while (crowd.size() < 14) crowd.emplace_back(process_.runtime(), link, wire::RESUME_CRITICAL);
+  world_.run_for(300ms);
+  EXPECT_GT(rates({&working}, 500ms)[0], 100 * kMbit);
+}
+
+TEST_F(FlowTest, AShortStreamGoesBeforeALongOneButNotForEver) {
+  Link link(process_, 1000 * kMbit);
+  Download download(process_.runtime(), link, wire::RESUME_CRITICAL);
+  const auto ticket_for = [&](uint64_t bytes) {
+    return download.flow.ticket(wire::RESUME_CRITICAL, {}, bytes);
+  };
+  const Flow::Ticket of_long = ticket_for(4096 * kMiB);
+  world_.run_for(100ms);
+  EXPECT_LT(ticket_for(8 * kMiB), of_long);
+  world_.run_for(400ms);
+  EXPECT_GT(ticket_for(1), of_long);
+}
+
+TEST_F(FlowTest, AHolderWhosePiecesWaitLongerIsPassedOverForAWhile) {
+  Link link(process_, 1000 * kMbit);
+  Download download(process_.runtime(), link, wire::RESUME_CRITICAL);
+  warm_up(download);
+  const auto pace_after = [&](Duration time) {
+    world_.run_for(time);
+    download.ask_only({}, 0);
+    world_.run_for(1us);
+    return download.flow.pace_of(download.peers.at("3"));
+  };
+  link.piece_stalls["3"] = 5ms;
+  download.ask_only({"3"}, 16 * kKiB);
+  EXPECT_EQ(pace_after(10ms), Flow::Pace::kLagging);
+  EXPECT_EQ(pace_after(50ms), Flow::Pace::kOnTime);
 }
 
 TEST_F(FlowTest, ADelayOnTheWayOfItsRequestsDoesNotSlowItDown) {

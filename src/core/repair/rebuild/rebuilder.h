@@ -12,6 +12,7 @@
 #include "core/repair/context/repair_context.h"
 #include "core/repair/detect/damage_reporter.h"
 #include "core/repair/rebuild/announced_reads.h"
+#include "core/repair/rebuild/pacer.h"
 #include "core/repair/rebuild/recent_bytes.h"
 #include "core/stripe/gather.h"
 

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "core/flow/tuning.h"
+#include "base/runtime.h"
 
 namespace shardkeep {
 
@@ -16,11 +16,11 @@ class Pacer {
  public:
   // No further work may begin before this time.
   Time next() const { return next_; }
-  void begin(Duration takes, Time now) {
-    next_ = std::max(next_, now - flow::kPacingSlack) + takes;
-  }
+  void begin(Duration takes, Time now) { next_ = std::max(next_, now - kSlack) + takes; }
 
  private:
+  static constexpr Duration kSlack = 1ms;  // Work may catch up by this much, as timers fire late.
+
   Time next_ = Time::min();
 };
 
