@@ -85,6 +85,7 @@ void Sources::note(Holder& holder, const wire::Reply& reply) {
     if (lacking_) lacking_->erase({holder.slot, holder.node});
   } else if (lacks_the_fragment(reply)) {
     holder.has = Has::kNo;
+    holder.next_probe = std::max(holder.next_probe, clock_.now() + kRetryHolderAfter);
     if (lacking_) lacking_->emplace(holder.slot, holder.node);
   } else {
     if (holder.has == Has::kYes) holder.has = Has::kProbably;
