@@ -41,7 +41,7 @@ rack or host, and never crosses the bottleneck (reasoned). The least wait of eac
 | Streams begin with 32 KiB in place of 64; then calls too | crowded-link, simulated | 1.18, 227 | 1.20, 179; 1.20, 154 |
 | The last two rows, but for calls' 32 KiB | crowded-link, real | 1.50, 674 | 1.29, 213 |
 | Passing over holders that wait longer, for 4 or 16 times the excess | crowded-link, simulated | 1.26, 308 | 1.20, 303; 1.16, 352 |
-| TCP's least retransmission timeout at 10 ms in place of 50, in three pairs | thin-uplink, real, reads | 751, 214, 281 | 698, 180, 214 |
+| TCP's least retransmission timeout at 10 ms in place of 50, in three pairs. We took 25, for fear of needless ones on busy hosts (reasoned) | thin-uplink, real, reads | 751, 214, 281 | 698, 180, 214 |
 | A steady stream keeps a third of its target | `PowerFailure.*Displaced*`, p99 over the usual | 1.35 | 1.13 |
 
 **Wrong guesses.** We took crowded-link's slow reads for the streams' queue, and shortened that in vain. They all fell in the first 0.75 s, behind the
@@ -54,5 +54,34 @@ With the shorter timeout, a lost packet cannot be told from a thread that waited
 **Calls' targets by the best rate that they had** worked as well as earned ones ("Try a limit in time on a stream's queue, and calls' targets by their best rate").
 But a link that has become slower would keep the old target for ever (reasoned).
 
+**Small first windows broke six tests of cost and of faults.** A sporadic read took 40 messages in place of 18, and fewer reads got through a slow holder. So reads begin with
+256 KiB, as before, and only writes earn their target. One test showed an older flaw: a dead holder's pieces left a full window one at each look, because each made room.
+
 **Shortest first stops at the link.** In storm the senders' links are full for the first second, and then the longest resumes run alone. Favouring short ones
 there would lengthen the p99, which is the figure that counts (reasoned from traces).
+
+## On real processes
+
+These are single runs with TLS on a virtual machine of 32 cores, with seed 1, `--quick` and early faults. They include the nodes' scheduler and priority, and the short handshakes.
+They predate the bound of 4 ms on a stream's wait in nodes, and had a least retransmission timeout of 10 ms. 0.2.0 did not run in turn: its figures are
+[from other runs](cost-of-fixes.md). A figure that misses its aim is in bold.
+
+| | Resumes: p99 over wire | Median, ms | Others' read p99, usual and in the worst 5 s, ms | The same for appends |
+|---|--:|--:|--:|--:|
+| crowded-link | 1.21 | 3,821 | 40, 191 | 52, 180 |
+| thin-uplink | 1.16 | 2,902 | 62, 256 | 73, 222 |
+| slow-holders | 3.22, which is 1.6 s | 1,323 | 7, 246 | 10, 421 |
+| storm | 1.16 | 1,133 | 72, **229** | 108, 444 |
+| storm-fast | **1.81** | **120** | 9, 17 | 16, 31 |
+| storm-kv | **1.18** | 1,175 | 20, **68** | 28, 110 |
+| storm-shallow | **1.32** | 980 | 39, **126** | **85**, 100 |
+| storm-busy | **1.54** | 1,268 | 33, **135** | 41, 194 |
+| storm-far | **1.41** | 1,566 | 67, **335** | 76, 330 |
+| power-fast | 3.30 | 239 | 9, **30** | 14, 62 |
+| power-fast, with 2 ms in nodes and no cushion for a late thread | 3.27 | 259 | 10, **21** | 15, 39 |
+
+In power-fast, twelve resumes used up the machine's cores for 0.2 s, with windows of 20 MiB that waited in the nodes. That is why streams now have a bound there. With the pace,
+those reads took 1.6 times the usual, and the resumes 470 ms.
+
+In storm-fast a large resume ran at 2.8 GB/s, which is its link's rate, but only after 100 ms. Until then a round trip took 4 to 10 ms, nearly all of it in the hosts, and one
+piece that waited 2 ms had ended the opening. A more tolerant end to it is the next thing to try.
