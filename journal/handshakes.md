@@ -1,6 +1,7 @@
 # Where TLS's time went: the key exchange
 
 **We name X25519 as the key exchange, nodes greet each other with a pre-shared key, and a client reuses a ticket from its first node.** Most of TLS's cost had been the host's choice of P-384.
+The short handshakes and the ticket have [changed since](cold-start.md).
 
 **The problem.** At 8497e1f TLS added 0.7 to 0.85 s to a storm's slowest resume. Alternating runs of `storm.toml --quick`:
 
