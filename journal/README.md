@@ -38,6 +38,7 @@ finished experiments that have been removed since.
 - [shared-connections](shared-connections.md): one connection to a peer, until traffic is long.
 - [tls-records](tls-records.md): our own TLS records, a faster cipher, and a node's workers.
 - [threads](threads.md): threads share the work on bytes, and nothing else.
+- [watched-sockets](watched-sockets.md): workers wait for busy sockets, and what limits one session at 100 Gbit.
 - [coding-kernels](coding-kernels.md): one loop codes and checksums.
 
 ## Nodes and the catalog

@@ -1,7 +1,7 @@
 # Threads share the work on bytes, and nothing else
 
 **A process has one event loop, and hands each transfer, encoding and decoding to a pool as a job.** The core stays on one thread. That
-replaced extra event loops for fast streams, which did nothing for writes.
+replaced extra event loops for fast streams, which did nothing for writes. Reads have since [ceased to be jobs](watched-sockets.md).
 
 With everything on one thread a client read 19.4 to 20.6 Gbit/s, and two in one process 38.0. Zero-copy sends (19.8) and larger windows
 (18.1 to 20.0) changed nothing.
