@@ -1,8 +1,8 @@
 # One session at 100 Gbit: workers wait for busy sockets
 
 **While large replies are due, a connection's reader is lent to the workers, which wait for the socket themselves.** Writes stay jobs,
-and the core stays on one thread. Four cores then restore about a quarter faster. The aim of 90 Gbit/s is **missed**, and on these
-machines the bare program seldom reaches it either.
+and the core stays on one thread. Four cores then restore about a fifth faster. The aim of 90 Gbit/s is **missed**, with 60 to 77
+where the bare program reached 93 to 99. With three racks dead it is 57 to 64, against 64 to 83.
 
 **Problem.** One core read near the floor, and four only twice as fast. [Each read was a job](threads.md), so a connection stood still after
 every piece until the loop had parsed the next header, and the loop was often inside a job of its own.
@@ -61,6 +61,23 @@ unless it has AVX-512, so the check cost 0.29 s/GiB, which is 30 Gbit/s. With tw
 instrument, and a comparison with an older checkout's lab includes it.**
 
 On Zen 5 the generator made one trip to the client's thread for each block, which gave 35 Gbit/s. Taking the ready blocks along gave about 50 on ten cores.
+
+With that check in both, storm-mixed shows **no clear gain**, and misses its bounds. These are three seeds on Zen 3, shortened to 5 s, before flow control was rewritten. The host
+grew busier from run to run. What limits the large resume now has not been traced.
+
+| ms | Before | With watched sockets and convoys | Bound |
+|---|---|---|---|
+| The large resume | 869, 870, 1,071 | 666, 919, 1,085 | 400 |
+| Others' read p99 in the worst 5 s | 8, 9, 17 | 9, 10, 30 | 30 |
+
+## A node
+
+Its writes are still jobs. Twelve readers took distinct bytes from one node. These are medians of three, in Gbit/s. On one core the bare server is the slower, so it is no true floor there.
+
+| | One core | Bare | Four cores | Bare |
+|---|---|---|---|---|
+| Zen 5 | 23, or 26 for a wholly busy core | 17 | 45; in two later runs 66 and 69 | 84 |
+| Zen 3 | 12.5 | 11.1 | 36 | 41 |
 
 ## A cipher of our own lost
 
