@@ -26,7 +26,7 @@ def test_every_key_in_the_format_is_understood():
     del example["group"][0]["trace"]
     parsed = workload.parse(example)
     assert parsed.cluster == workload.Cluster(
-        24, 2, 512 * MiB, 62.5e6, 93.75e6, 3, 0.002, True, 0.002
+        24, 2, 512 * MiB, 62.5e6, 93.75e6, 3, 0.002, True, 0.002, node_disk=4096 * MiB
     )
     (group,), (fault,) = parsed.groups, parsed.events
     assert (group.size, group.append_rate, group.lifetime_s) == ((16 * MiB, 128 * MiB), 8e5, 40)
