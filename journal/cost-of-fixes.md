@@ -161,7 +161,11 @@ with every seed. Wherever repair did not end within that run, a resumed session 
 
 Memory for each byte stored is the same. Every run of `156b6018` missed at least one of its workload's aims for speed, and so did seven of the nine of `8134435`.
 
-These suspects come from the diffs, and none has been tested:
+**That p99 is the second slowest of about 180 appends,** so it scatters by more than this rise. In the simulator, with seeds 1 to 4, it was 192, 186, 182 and 214 ms on `8134435`, and
+202, 210, 154 and 272 ms with these fixes and [the scheduler](scheduler.md). The medians were 98, 96, 92 and 95 ms against 95, 98, 91 and 95. Nodes sent at most 2% more messages, and owners rolled, took
+ballots and sent records again as often. So the simulator shows no cost and clears the first suspect below. A cause that only real processes have is not ruled out.
+
+These suspects come from the diffs, and the last two have not been tested:
 
 - For appends, the stewards' extra rounds share the links. A trim now finds a chosen mark before it frees, and a swap needs a clearance (`rebuild/clearance.cc`).
 - For the median resume, a stream now takes a snapshot, and a new client polls its seeds differently.
