@@ -59,7 +59,8 @@ bound. Only those that would leave over half of their one page empty go there.
   revision sooner would not cure that, since a restored etcd's revision catches up. The slots now refuse to testify if they know of a later recovery. A session whose old extent was empty, and shares few nodes with the new one, stays
   exposed, and the guarantees say so.
 - A session with a blank steward was in nobody's survey, so `/readyz` said yes before its revival, and a second bad disk then lost it. Its holders now object.
-- RocksDB outgrew its eighth on a file system of exactly `--disk`, because it allocated whole tables ahead.
+- RocksDB outgrew its eighth on a file system of exactly `--disk`, because it allocated whole tables ahead. Ending that was not enough at 32 MiB, so
+  the index may now fill a third of its eighth, and not half.
 
 ## Measured
 

@@ -23,8 +23,10 @@ namespace fs = std::filesystem;
 
 // Eight reads at a time take most of what an NVMe drive can give in fragments of 256 KiB.
 constexpr size_t kReadingThreads = 8;
-// The index gets this share of the folder, and may fill half of it. Compaction needs the rest.
+// The index gets this share of the folder, and may fill a third of it. Compaction needs the rest,
+// and RocksDB's logs a little more however small the disk is.
 constexpr uint64_t kIndexOneIn = 8;
+constexpr uint64_t kForLogsBytes = 2 * kMiB;
 
 constexpr const char* kFile = "fragments";
 constexpr const char* kIndex = "fragments.index";
@@ -49,6 +51,7 @@ rocksdb::Options options_for(uint64_t index_bytes) {
   options.target_file_size_base = options.write_buffer_size;
   options.max_compaction_bytes = 8 * options.write_buffer_size;
   options.level_compaction_dynamic_level_bytes = true;
+  options.level0_slowdown_writes_trigger = options.level0_stop_writes_trigger = 12;
   options.allow_fallocate = false;
   options.max_bytes_for_level_base = 4 * options.write_buffer_size;
   options.compression = rocksdb::kNoCompression;
@@ -95,9 +98,9 @@ class Drive final : public Disk {
   }
 
   uint64_t file_bytes() const override {
-    return (bytes_ - bytes_ / kIndexOneIn) / kDiskPageBytes * kDiskPageBytes;
+    return (bytes_ - bytes_ / kIndexOneIn - kForLogsBytes) / kDiskPageBytes * kDiskPageBytes;
   }
-  uint64_t index_bytes() const override { return bytes_ / kIndexOneIn / 2; }
+  uint64_t index_bytes() const override { return bytes_ / kIndexOneIn / 3; }
 
   void scan(std::string_view prefix, const See& see) override {
     const std::string end = std::string(prefix) + std::string(32, '\xff');  // No key is as long.
