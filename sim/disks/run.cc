@@ -198,6 +198,12 @@ class Run {
     for (const User& user : users_) {
       if (!has_a_majority(user.name())) stage_.fail("hang: " + user.name() + " is not revived");
     }
+    for (Node* node : nodes_) {
+      if (!world_.run_until([node] { return node->is_caught_up(); })) {
+        return stage_.fail("hang: " + node->name() +
+                           " is not ready: " + node->server().waiting_for());
+      }
+    }
     world_.run_until([this] { return std::ranges::all_of(users_, &User::is_idle); });
     for (User& user : users_) {
       if (is_sound()) user.check_that_all_is_there();

@@ -46,15 +46,22 @@ class Writer(threading.Thread):
         super().__init__(name=name, daemon=True)
         self.shell = shell
         self.acknowledged = 0
+        self.put = None
         self.start()
 
     def run(self):
         command = [self.shell.program, "put", self.name, "-", "--critical"]
         while True:
-            data = block(self.name, self.acknowledged)
-            if subprocess.run(command, input=data, env=self.shell.env, check=False).returncode:
+            self.put = subprocess.Popen(command, stdin=subprocess.PIPE, env=self.shell.env)
+            self.put.communicate(block(self.name, self.acknowledged))
+            if self.put.returncode:
                 return
             self.acknowledged += 1
+
+    def end(self):
+        while self.is_alive():
+            self.put.kill()
+            self.join(0.1)
 
     def possible_contents(self):
         blocks = [block(self.name, index) for index in range(self.acknowledged + 1)]
@@ -76,7 +83,10 @@ def test_a_power_cut_that_drops_unflushed_pages_loses_no_acknowledged_write(shel
         for drive in drives:
             drive.switch_on()
         shell.launch(machines)
-        shell.until_ready(cluster["nodes"])
+        try:
+            shell.until_ready(cluster["nodes"])
+        finally:
+            print([shell.fetch(node["http"], "/readyz") for node in cluster["nodes"]])
 
     def switch_off():
         for child in shell.children:
@@ -95,7 +105,7 @@ def test_a_power_cut_that_drops_unflushed_pages_loses_no_acknowledged_write(shel
         for node in cluster["nodes"]:
             os.remove(node["arena"])
         for writer in writers:
-            writer.join()
+            writer.end()
 
         switch_on()
         for writer in writers:

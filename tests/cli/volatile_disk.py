@@ -50,14 +50,11 @@ class VolatileDisk:
         (self.fuse / "cut").stat()
 
     def unmount(self):
-        """Nothing may be using it. The loop device lets go of its file a little later."""
-        deadline = time.monotonic() + 90
+        """Lazily, because a mount namespace that another test has made may have a copy."""
         for point in (self.folder, self.fuse):
-            while str(point) in Path("/proc/self/mounts").read_text().split():
-                assert time.monotonic() < deadline
-                subprocess.run(["umount", point], stderr=subprocess.DEVNULL, check=False)
-                time.sleep(0.02)
+            subprocess.run(["umount", "--lazy", point], stderr=subprocess.DEVNULL, check=False)
         if self.server:
+            self.server.kill()
             self.server.wait()
 
 

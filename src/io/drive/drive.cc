@@ -23,10 +23,10 @@ namespace fs = std::filesystem;
 
 // Eight reads at a time take most of what an NVMe drive can give in fragments of 256 KiB.
 constexpr size_t kReadingThreads = 8;
-// The index gets this share of the folder, and may fill a third of it. Compaction needs the rest,
-// and RocksDB's logs a little more however small the disk is.
+// The index gets this share of the folder, and a little more, so that the smallest disk has room
+// for the headers of a whole extent. It may fill a third of that. Compaction needs the rest.
 constexpr uint64_t kIndexOneIn = 8;
-constexpr uint64_t kForLogsBytes = 2 * kMiB;
+constexpr uint64_t kIndexExtraBytes = 2 * kMiB;
 
 constexpr const char* kFile = "fragments";
 constexpr const char* kIndex = "fragments.index";
@@ -98,9 +98,9 @@ class Drive final : public Disk {
   }
 
   uint64_t file_bytes() const override {
-    return (bytes_ - bytes_ / kIndexOneIn - kForLogsBytes) / kDiskPageBytes * kDiskPageBytes;
+    return (bytes_ - bytes_ / kIndexOneIn - kIndexExtraBytes) / kDiskPageBytes * kDiskPageBytes;
   }
-  uint64_t index_bytes() const override { return bytes_ / kIndexOneIn / 3; }
+  uint64_t index_bytes() const override { return (bytes_ / kIndexOneIn + kIndexExtraBytes) / 3; }
 
   void scan(std::string_view prefix, const See& see) override {
     const std::string end = std::string(prefix) + std::string(32, '\xff');  // No key is as long.
