@@ -91,3 +91,5 @@ read 1.7 GB/s and took 3 ms for a write with its flush. The nodes stored ten tim
 - The scrubber still reads 16 MiB a second, which is 11 hours for 640 GB. Ten times the sessions also need smaller manifests.
 - The campaign with disks has no forget, restore, expiry, eviction or mixed cluster. Only scenarios cover some of those.
 - The portable wheel links RocksDB statically, which `make test-dist` has yet to try.
+- A node that starts on a full file system aborts in an assertion of RocksDB, without a clear message.
+- The test of a real power cut hung once in about 40 runs, seemingly in an unmount beside other tests' mount namespaces. It now unmounts lazily.

@@ -1,10 +1,13 @@
 """Nodes with disks that meet many sessions, a blank disk, or a full or damaged index."""
 
+import contextlib
 import json
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import shardkeep
 from rig import Site, fill, outcomes, until, until_refused
 
 
@@ -97,3 +100,42 @@ def test_a_node_starts_although_its_index_has_forgotten_a_table(case):
             manifest.write_bytes(manifest.read_bytes()[:-40])
         site.launch(0)
         assert site.is_ready(0, 120), site.log(0)[-200:]
+
+
+@pytest.fixture
+def mount():
+    mounted = []
+
+    def mount(folder, size):
+        folder.mkdir()
+        command = ["mount", "-t", "tmpfs", "-o", size, "tmpfs", folder]
+        if subprocess.run(command, check=False).returncode:
+            pytest.skip("needs the right to mount")
+        mounted.append(folder)
+
+    yield mount
+    for folder in mounted:
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+@pytest.mark.parametrize("case", ["exact", "control"])
+@pytest.mark.takes(60)
+def test_a_node_stays_within_the_size_of_its_disk(case, tmp_path, mount):
+    site = SiteWithDisks(3)
+    size = "size=32m" if case == "exact" else "size=64m"
+    for i in site.racks:
+        folder = site.flags[i]["disk-dir"] = tmp_path / str(i)
+        mount(folder, size)
+    with site:
+        session = site.connect(30).create("tiny")
+
+        def ended():
+            return [site.log(i)[-200:] for i in site.racks if site.has_ended(i)]
+
+        with contextlib.suppress(shardkeep.Error):
+            for _ in range(2):
+                fill_the_index(session)
+                session.truncate(0)
+                until(lambda: ended() or not until_refused(lambda _: session.append(b"x"), 1), 120)
+        assert not ended()
+        assert session.read(0) == b"x" and len(session) == 1
