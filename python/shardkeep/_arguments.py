@@ -163,8 +163,9 @@ def indexes(values: Iterable[int]) -> list[int]:
 
 def views(values: Iterable[Buffer], view_of: Callable[[Buffer], memoryview]) -> list[memoryview]:
     given = list(several_buffers(values))
+    plain_view: Callable[[Buffer], memoryview] = memoryview
     with suppress(TypeError, ValueError, BufferError, RuntimeError):
-        plain = list(map(memoryview, given))
+        plain = list(map(plain_view, given))
         kinds = map(operator.attrgetter("c_contiguous", "readonly", "format"), plain)
         for one_of_its_kind in dict(zip(kinds, plain)).values():
             view_of(one_of_its_kind)
