@@ -43,6 +43,15 @@ Two guesses were wrong or unneeded. Repair began after 3.7 s, so it did not caus
 | 64 KiB | 72 (68 to 76) | 1.50 | 1.5 |
 | 16 KiB | 119 (96 to 123) | 2.46 | 2.5 |
 
+From Python and without TLS, where a large block is sent without any copy, the gap is wider. These are medians of three:
+
+| blocks | written, ms | over 2 MiB (wanted) | resumed, ms | over 2 MiB (wanted) |
+|---|--:|--:|--:|--:|
+| 2 MiB | 86 | | 33 | |
+| 256 KiB | 116 | 1.4 (2.5) | 74 | **2.2** (1.25) |
+| 64 KiB | 137 | 1.6 (3) | 67 | **2.0** (1.5) |
+| 16 KiB | 266 | 3.1 (5) | 108 | **3.2** (2.5) |
+
 Blocks of 256 and 64 KiB cost the same, so what is left there is probably the two copies. Scattered buffers, or a lower `kLargestSmallFragmentBytes`, are
 the next things to try: that threshold was reasoned and not swept.
 
