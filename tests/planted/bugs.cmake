@@ -442,7 +442,7 @@ plant(EveryNewStewardWaitsForATurn ASessionWaitsForOneTurnThoughItsRollGivesItAn
   core/repair/steward/steward.cc [[holders_down(open_extent(*read->manifest), ctx_.membership) > 0]] [[true]])
 
 # Lateness
-plant(ReactionsToLatenessCostNothing NodesThatAreShortOfProcessorTimeAreSeldomLeftAndNeverRepaired
+plant(ReactionsToLatenessCostNothing ReactionsEndWithTheBudgetUntilAnswersRefillIt
   core/flow/peers.cc [[if (waited >= kPatience ||]] [[if (true ||]])
 plant(AProcessNeverBlamesItself AClientThatIsCutOffBlamesItselfAndGoesOnWhenThePartitionHeals
   core/flow/peers.cc [[return are_most_late_ || now < blamed_until_;]] [[return false;]])

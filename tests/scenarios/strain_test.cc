@@ -115,6 +115,17 @@ TEST_F(Strain, NodesThatAreShortOfProcessorTimeAreSeldomLeftAndNeverRepaired) {
   EXPECT_EQ(s.world().count("repair.rolls") + s.world().count("repair.bytes_rebuilt"), 0);
 }
 
+TEST_F(Strain, ReactionsEndWithTheBudgetUntilAnswersRefillIt) {
+  Peers& peers = client.context().peers;
+  int reactions = 0;
+  for (int i = 0; i < 2 * flow::kBudgetMessages; ++i) reactions += peers.may_react(1, {});
+  EXPECT_GE(reactions, flow::kBudgetMessages / 2);
+  EXPECT_LE(reactions, flow::kBudgetMessages);
+  EXPECT_TRUE(peers.may_react(1, flow::kPatience));
+  work_for(1s);
+  EXPECT_TRUE(peers.may_react(1, {}));
+}
+
 TEST_F(Strain, ANetworkThatDropsPacketsCausesFewMore) {
   s.network().conditions().loss_chance = 0.05;
   const Period during = work_for(kFault);
