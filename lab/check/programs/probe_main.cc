@@ -11,6 +11,7 @@
 
 #include "app/client/settings.h"
 #include "io/net/event_loop.h"
+#include "wire/packed.h"
 
 namespace shardkeep {
 namespace {
@@ -47,6 +48,7 @@ void ask(EventLoop& loop, std::vector<Question>& batch, Duration timeout) {
   for (Question& question : batch) {
     calls.push_back(
         loop.transport().call(question.address, question.request, {}, [&](wire::Reply& reply) {
+          if (reply.has_view()) unpack(*reply.mutable_view()->mutable_manifest());
           question.reply = std::move(reply);
           wait_again();
           if (--unanswered == 0) loop.stop();
