@@ -107,7 +107,7 @@ def _value_of(line: dict) -> dict[int, list]:
 
 def _unpack(node: int, repeats: int, numbered: list[int]) -> int:
     """The node of the manifest's next holder, as src/wire/packed.h describes."""
-    if not node:
+    if repeats and not node:
         return numbered[repeats - 1]
     numbered.append(node)
     return node
