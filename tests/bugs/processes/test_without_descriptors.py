@@ -34,11 +34,13 @@ def test_a_call_without_a_descriptor_is_unavailable_and_its_handle_goes_on(api):
     async def main(client):
         session = await result(client.create("s"))
         await result(session.append_batch([b"a", b"b"]))
-        blocks = session.blocks()
-        step = blocks.__next__ if api is shardkeep else blocks.__anext__
-        assert await result(step()) == (0, b"a")
+        method = "__next__" if api is shardkeep else "__anext__"
+        step, last_step = (getattr(session.blocks(), method) for _ in range(2))
+        # A block that came with an earlier one needs no descriptor. The first and the end always do.
+        assert [await result(last_step()) for _ in range(2)] == [(0, b"a"), (1, b"b")]
         for call in (
             step,
+            last_step,
             lambda: session.append(b"refused"),
             lambda: session.write(0, b"refused"),
             lambda: session.truncate(0),
@@ -49,7 +51,7 @@ def test_a_call_without_a_descriptor_is_unavailable_and_its_handle_goes_on(api):
         ):
             with refused():
                 await result(call())
-        assert await result(step()) == (1, b"b")
+        assert [await result(step()) for _ in range(2)] == [(0, b"a"), (1, b"b")]
         assert await result(session.append(b"c")) == 2
         assert await result(session.read(0)) == b"a"
         assert await result(client.sessions()) == ["s"]
