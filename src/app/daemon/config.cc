@@ -103,7 +103,7 @@ NodeConfig complete(NodeConfig config) {
   }
   if (config.disk_bytes > 0 && config.disk_bytes < kMinDiskBytes)
     throw bad("disk", "give at least 32MiB");
-  if (config.disk_dir.empty()) config.disk_dir = config.dir + "/disk";
+  if (config.disk_bytes > 0 && config.disk_dir.empty()) config.disk_dir = config.dir + "/disk";
   return config;
 }
 
