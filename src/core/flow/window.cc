@@ -53,8 +53,11 @@ size_t Window::next_piece_bytes(size_t left_bytes) const {
   const double wanted =
       std::max(bytes_ / kPiecesPerWindow,
                std::min(quick_piece_bytes_, bytes_ / (rank_ == Rank::kRepair ? 2 : kFewestPieces)));
-  const size_t usual = std::bit_floor(
-      std::clamp(static_cast<size_t>(wanted), kSmallestPieceBytes, kLargestPieceBytes));
+  // Much jitter looks like a queue, and leaves repair with one piece in each round trip.
+  const bool is_starved = rank_ == Rank::kRepair && jitter_ > kMostJitter;
+  const size_t least = kSmallestPieceBytes * (is_starved ? kFewestPieces : 1);
+  const size_t usual =
+      std::bit_floor(std::clamp(static_cast<size_t>(wanted), least, kLargestPieceBytes));
   return left_bytes < usual * 3 / 2 ? left_bytes : usual;
 }
 
