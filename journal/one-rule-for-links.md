@@ -56,6 +56,7 @@ But a link that has become slower would keep the old target for ever (reasoned).
 
 **Small first windows broke six tests of cost and of faults.** A sporadic read took 40 messages in place of 18, and fewer reads got through a slow holder. So reads begin with
 256 KiB, as before, and only writes earn their target. One test showed an older flaw: a dead holder's pieces left a full window one at each look, because each made room.
+And repair starved under 40 ms of jitter once it paused like a stream, so it has a stream's floor too.
 
 **Shortest first stops at the link.** In storm the senders' links are full for the first second, and then the longest resumes run alone. Favouring short ones
 there would lengthen the p99, which is the figure that counts (reasoned from traces).

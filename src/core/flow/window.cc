@@ -108,7 +108,8 @@ double Window::floor_bytes(const Sample& sample) {
   const double bytes = kLeastBytesPerS * seconds(sample.round_trip);
   if (sample.is_urgent) return bytes;
   if (sample.rank == Rank::kCall) return first_bytes(Rank::kCall);
-  return sample.rank == Rank::kStream ? std::min<double>(bytes, kSmallestPieceBytes) : 0;
+  if (sample.rank == Rank::kRepair) return std::min(bytes, static_cast<double>(sample.bytes));
+  return sample.rank == Rank::kYielding ? 0 : std::min<double>(bytes, kSmallestPieceBytes);
 }
 
 void Window::adjust(const Sample& sample) {
