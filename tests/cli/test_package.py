@@ -44,6 +44,7 @@ def test_the_package_installs_a_node_that_serves_and_keeps_its_data_over_an_upgr
     ours |= {"listen": old["address"], "advertise": old["address"], "arena": root / "arena"}
     ours |= {"etcd": cluster["etcd"][0]["address"], "dir": root / "var/lib/shardkeep"}
     ours |= {"cluster_id": cluster["id"]}
+    ours |= {"disk": "64MiB", "disk_dir": root / "var/lib/shardkeep/disk"}
     for key, value in ours.items():
         edited = re.sub(rf"^{key} = .*", f'{key} = "{value}"', edited, flags=re.MULTILINE)
     config.write_text(edited)
