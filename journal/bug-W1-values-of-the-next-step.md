@@ -13,7 +13,8 @@ copied from its record, and not serialised again either.
 save took longer than two steps, and the test below lost its join again. A storm can delay a save as much. LangGraph gives a saver no call between
 making a checkpoint and going on, so the saver wraps that step of the run's loop, and gives joins and reducers shallow copies to go on with.
 An object that a node itself changes deep inside the state is still shared, as with any saver. The test is
-`test_checkpoints_that_wait_for_a_slow_save_keep_the_values_of_their_steps`.
+`test_checkpoints_that_wait_for_a_slow_save_keep_the_values_of_their_steps`. The first wrapper held its loop by a weak reference. The collector clears
+those before it closes an abandoned stream, whose last checkpoint was then lost. The loop now gets a subclass instead.
 
 **Tests.** `test_a_join_runs_after_an_interrupt`, `test_a_reducer_that_works_in_place_gets_each_write_once`, and the differential
 test `test_a_random_graph_behaves_as_with_langgraphs_own_saver`.

@@ -5,7 +5,7 @@ works in place, then changes them. So once a checkpoint is queued, those channel
 """
 
 import copy
-import weakref
+import functools
 from typing import Any
 
 from langgraph.channels import (
@@ -15,20 +15,27 @@ from langgraph.channels import (
 )
 
 
-def part_from_checkpoints(loop: Any) -> None:
-    """Changes only this one loop of LangGraph, and does not keep it alive."""
-    if not hasattr(loop, "_put_checkpoint") or "_put_checkpoint" in vars(loop):
-        return
-    weak_loop = weakref.ref(loop)
+class _Parting:
+    """Marks the loops that do so."""
 
-    def put_checkpoint(*arguments: Any, **keywords: Any) -> Any:
-        running: Any = weak_loop()
-        result = type(running)._put_checkpoint(running, *arguments, **keywords)
-        for channel in running.channels.values():
+    __slots__ = ()
+
+
+def part_from_checkpoints(loop: Any) -> None:
+    """Changes only this one loop of LangGraph."""
+    if hasattr(loop, "_put_checkpoint") and not isinstance(loop, _Parting):
+        loop.__class__ = _parting(loop.__class__)
+
+
+@functools.cache
+def _parting(base: Any) -> type:
+    def put_checkpoint(loop: Any, *arguments: Any, **keywords: Any) -> Any:
+        result = base._put_checkpoint(loop, *arguments, **keywords)
+        for channel in loop.channels.values():
             _give_a_copy(channel)
         return result
 
-    loop._put_checkpoint = put_checkpoint
+    return type(base.__name__, (base, _Parting), {"_put_checkpoint": put_checkpoint})
 
 
 def _give_a_copy(channel: object) -> None:
