@@ -42,7 +42,7 @@ function(plant name catcher file old new)
     target_link_libraries(${program} PRIVATE planted_campaign)
     add_test(NAME Planted.${name} COMMAND ${program} --histories --seeds 400 --max-failures 1
       --ignore status,stop,verdict)
-    set(caught "seed [0-9]+ fails: (destroyed|lost)")
+    set(caught "seed [0-9]+ fails: (destroyed|lost|returned)")
   elseif(catcher STREQUAL disks)
     target_link_libraries(${program} PRIVATE planted_campaign)
     add_test(NAME Planted.${name} COMMAND ${program} --disks --seeds 400 --max-failures 1)
