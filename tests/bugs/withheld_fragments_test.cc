@@ -1,0 +1,61 @@
+// A node that has restarted serves no fragment until etcd has admitted it (R8).
+#include "tests/bugs/known_bug.h"
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+// A bulk block has eight fragments left, and one is on a node that is cut off from etcd.
+class WithheldFragment : public testing::Test {
+ protected:
+  void lose_two_racks(bool has_restarted) {
+    ASSERT_TRUE(s.create("a").append(block).ok());
+    s.wait(10s);
+    const std::vector<Node*> nodes = s.holders();
+    std::vector<Host*> etcd(s.etcd().size());
+    for (int member = 0; member < s.etcd().size(); ++member) etcd[member] = &s.etcd().host(member);
+    cut = s.network().cut({&nodes[0]->host()}, etcd);
+    if (has_restarted) {
+      nodes[0]->crash();
+      nodes[0]->start();
+    }
+    power_cycle({nodes[1], nodes[2]});
+    s.wait(3min);
+  }
+
+  void expect_the_block() {
+    const Future<std::string> read = (*s.resume("b")).read(0);
+    ASSERT_EQ(read.outcome(), "ok");
+    EXPECT_EQ(*read, block);
+  }
+
+  uint64_t rebuilt_bytes() { return s.world().count("repair.bytes_rebuilt"); }
+
+  Scenario s{{.racks = 22}};
+  const std::string block = std::string(2048, 'x');
+  GatePtr cut;
+};
+
+TEST_F(WithheldFragment, IsReadAndRepairedFrom) {
+  KNOWN_BUG("H505", "rebuilt_bytes.*0 vs 0|read.outcome.*unavailable");
+  lose_two_racks(/*has_restarted=*/true);
+  EXPECT_GT(rebuilt_bytes(), 0);
+  expect_the_block();
+}
+
+TEST_F(WithheldFragment, ReturnsWithTheLink) {
+  lose_two_racks(/*has_restarted=*/true);
+  cut.reset();
+  s.wait(3min);
+  EXPECT_GT(rebuilt_bytes(), 0);
+  expect_the_block();
+}
+
+TEST_F(WithheldFragment, ControlWithoutARestart) {
+  lose_two_racks(/*has_restarted=*/false);
+  EXPECT_GT(rebuilt_bytes(), 0);
+  expect_the_block();
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
