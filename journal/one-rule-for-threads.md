@@ -92,3 +92,8 @@ What is left grows with the steps since the last snapshot, but is work in memory
 
 A run's start and every write give the session their saver's time to live (L301). Erasures do not, or a janitor without one would keep
 every thread for ever. A write that fails for certain empties its own blocks at once, and those that were stored for it (H305).
+
+## A write that waits past a deletion (W506)
+
+A write is judged by the run's version when it began. One that began before the thread existed, and got its turn after the thread had been made and
+deleted, saw no change and made the thread again. A test showed it once under load. A run that has written now never makes a thread.

@@ -128,8 +128,8 @@ class Run:
             return True
         if self.is_given_up or ((start := self._start) and not (thread and thread.has(*start))):
             return False
-        if thread is None:
-            return version.commits == 0
+        if thread is None:  # A write may have waited since before the run made the thread.
+            return version.commits == 0 and not self._has_written
         return thread.log.is_unchanged_since(version, but_by=self.id)
 
     def condition_for_opening(self) -> Condition:

@@ -252,3 +252,30 @@ def test_the_next_try_does_not_bring_back_a_deleted_thread(cluster, monkeypatch)
     )
     run_with_late_writes(cluster, lambda: None)  # Its last checkpoint was stored before that.
     assert not cluster.connect().sessions("langgraph/")
+
+
+def test_nor_does_a_write_that_has_waited_since_before_the_thread_was_made(cluster, monkeypatch):
+    from shardkeep.langgraph._runs import Run
+
+    has_begun, is_deleted = threading.Event(), threading.Event()
+    condition_for_writes = Run.condition_for_writes
+
+    def waiting(*arguments):
+        condition = condition_for_writes(*arguments)
+        has_begun.set()
+        assert is_deleted.wait(60)
+        return condition
+
+    class Deleted(ShardkeepSaver):
+        def put(self, config, checkpoint, metadata, versions):
+            assert has_begun.wait(60)
+            stored = super().put(config, checkpoint, metadata, versions)
+            if metadata["step"] == 1:
+                ShardkeepSaver(cluster.connect()).delete_thread("t")
+                is_deleted.set()
+            return stored
+
+    monkeypatch.setattr(Run, "condition_for_writes", waiting)
+    agent = graph(Deleted(cluster.connect()), lambda _: {"title": "done"}, Plain)
+    agent.invoke({"title": "begun"}, THREAD | {"max_concurrency": 16})
+    assert not cluster.connect().sessions("langgraph/")
