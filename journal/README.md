@@ -292,7 +292,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H4](bug-H4-reaching-etcd-by-name.md): a dead name server or address kept nodes from etcd.
 - [H5](bug-H5-crowd-of-writers.md): a crowd of writers timed out.
 - [H6](bug-H6-lost-session-in-the-way.md): a lost session held up a healthy one.
-- [H7](bug-H7-others-latency.md): other sessions' reads slow down when racks lose power.
+- [H7](bug-H7-others-latency.md): other sessions' reads slow down when racks lose power. **Open, at least in part.**
 - [H8](bug-H8-growing-votes.md): a cluster full of small sessions could not resume them.
 - [H9](bug-H9-damaged-manifest.md): one damaged manifest stopped the repair of other sessions.
 - [H10](bug-H10-ghost-member.md): a replaced member came back as a ghost.

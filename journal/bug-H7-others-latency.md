@@ -1,4 +1,4 @@
-# H7: other sessions' reads slow down when racks lose power (fixed)
+# H7: other sessions' reads slow down when racks lose power (fixed for links, open where cores are short)
 
 **How it showed.** On links of 10 Gbit/s with TLS, their read p99 was 2.6 to 3.6 times the usual. The guarantees promise at most
 twice the usual value in any five seconds. Found by the outside review of `0f9f5e8`.
@@ -51,5 +51,8 @@ descriptors. So that is the part that decided it. What the spread rolls and the 
 tests/cli/test_repair.py.
 
 **Resumes of any size.** Larger resumes were not paced, and `PowerFailure.*LargerSessionsResume` showed 1.4 times the usual p99 against an aim of 1.2. Now no resume is:
-[a steady stream keeps a short queue, and a read goes all at once](one-rule-for-links.md). That test shows 1.11 (simulated). That entry also has what power-fast measures without the pace.
+[a steady stream keeps a short queue, and a read goes all at once](one-rule-for-links.md). That test shows 1.11 (simulated).
+
+**Still open.** The pace also spared the cores. In two runs of power-fast each, reads in the worst 5 s took 1.32 and 1.42 times the usual on `8134435`, and 1.83 and 5.25 on `92fa5830`.
+The lab itself lagged by 16 ms in the last. So that workload has become worse, and no test in tests/bugs shows it yet. A tighter `kLongestStreamWaitInNode` is the first thing to try.
 A client's table of descriptors is its program's, and is left to grow.
