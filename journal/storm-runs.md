@@ -32,8 +32,9 @@ power-fast ran only twice on each, with the first and third seed on 0.2.0, and t
 
 ## What these runs do not show
 
-- **Correctness.** No call failed. But on `92fa5830` the checker counted 57 to 1,334 violations in every run but crowded-link's, and only the counts were kept. That commit's probe
-  did not unpack manifests, and so reported two slots in one rack for sound extents (mended by 02c5fb0d). The counts fit that cause, but could hide another.
+- **Correctness, in every workload.** No call failed. But on `92fa5830` the checker counted 57 to 1,334 violations in every run but crowded-link's, and only the counts were kept. That commit's probe
+  did not unpack manifests, and so reported two slots in one rack for sound extents (mended by 02c5fb0d). On `f956add4`, the same seeds of storm-mixed and storm-pages had
+  **no violation and no failed call.** Their largest resumes took 782, 689 and 649 ms, and 553, 413 and 445 ms. The other workloads were not run again.
 - **The full workloads.** Events were moved to between 3 and 5 s, the runs ended after 8 to 18 s, and `--quick` neither awaits repair nor reads everything back.
   storm.toml did not fit into the time. In storm-fast the whole state took 1.26 to 1.79 times the wire's time on 0.2.0. Here it took 1.41 and 5.37, and the
   third run gave no figure, and a read amplification of 1.17.
