@@ -117,6 +117,7 @@ WITNESS = Search("a node is killed at any store, and is rolled back", "witness.p
 COMMIT = Search("the power fails at any step of a commit", "commit.pml", {})
 STAMP = Search("a disk is copied and exchanged at any time", "stamp.pml", {})
 REVIVAL = Search("a revival runs beside an owner, and disks go back", "revival.pml", {})
+WITNESSES = Search("etcd forgets a revival", "witnesses.pml", {})
 EXPIRY = Search("a session with no holder expires", "expiry.pml", {})
 SET_TTL = Search("owners change the time to live", "expiry.pml", {"SET_TTL": 1})
 GONE = Search("forgotten nodes start again beside a recovery", "gone.pml", {})
@@ -170,6 +171,7 @@ QUICK = [
     COMMIT,
     STAMP,
     REVIVAL,
+    WITNESSES,
 ]
 
 PLANTED = [
@@ -283,6 +285,7 @@ PLANTED = [
     REVIVAL.planted("BUG_A_MARK_IS_ACCEPTED_BEFORE_ITS_COMMIT", "an Accept is answered too soon"),
     REVIVAL.planted("BUG_A_DOUBTED_DISK_TESTIFIES", "a doubted disk testifies"),
     REVIVAL.planted("BUG_TESTIMONY_LEAVES_THE_VOTE", "a revival ends no vote"),
+    WITNESSES.planted("BUG_TOO_FEW_WITNESSES_ARE_TOLD", "only t old slots hear of a revival"),
 ]
 
 LARGE = [

@@ -484,6 +484,8 @@ plant(AForgottenNodeRegistersBeforeItsDiskIsErased AreErasedBeforeAForgottenNode
   [[disk_store_->flush();]] [[]])
 plant(ARevivalLeavesAnUnsealedSuccessorOut KeepsTheWritesInASuccessorThatWasNotSealed core/session/log/revival.cc
   [[else if (ruling.kind == Kind::kFollow)]] [[else if (false)]])
+plant(AResumeLeavesTheWitnessesUntold IsNotRepeatedIfTheReviverToldNobody core/session/log/log_end.cc
+  [[view_.manifest().untold().empty()]] [[true]])
 plant(ASessionIsEvictedBeforeItsRevival LetsNoSessionBeEvictedForTheVotesThatItHasLost core/repair/eviction/remains.cc
   [[ || blanks_to_prove_[extent] > 0]] [[]])
 plant(ABulkStreamEmptiesTheCache KeepAWorkingSessionCachedWhileAColdOneStreams core/disk/loads.cc

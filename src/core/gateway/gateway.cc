@@ -48,6 +48,7 @@ bool is_well_formed(const Request& request) {
              request.create().manifest().id() != 0 &&
              request.create().manifest().retraced_in() == 0 &&
              request.create().prepared_at() < std::numeric_limits<Revision>::max() &&
+             request.create().manifest().untold().empty() &&
              request.create().manifest().successors().empty();
     case Request::kSeal:
       return is_name(request.seal().session()) && request.seal().roll().final_mark().closed();
@@ -112,7 +113,11 @@ EditAction add_to(wire::Manifest& manifest, const wire::Prepare& prepare,
                   const wire::Extent& successor) {
   if (!lacks_successor(manifest, prepare)) return EditAction::kLeave;
   if (prepare.has_recovery()) {
-    apply_roll(manifest, prepare.recovery().final_mark(), successor);
+    if (prepare.recovery().revives()) {
+      apply_revival(manifest, prepare.recovery().final_mark(), successor);
+    } else {
+      apply_roll(manifest, prepare.recovery().final_mark(), successor);
+    }
     count_a_recovery(manifest, prepare.recovery());
     return EditAction::kSwap;
   }
@@ -129,11 +134,12 @@ EditAction seal_in(wire::Manifest& manifest, const wire::Seal& seal) {
 EditAction drop_from(wire::Manifest& manifest, const wire::Drop& drop) {
   if (manifest.recoveries() != drop.recoveries()) return EditAction::kLeave;
   auto& extents = *manifest.mutable_extents();
-  const int before = extents.size();
-  for (int i = before - 2; i >= 0; --i) {
+  const int before = extents.size() + manifest.untold_size();
+  if (drop.untold()) manifest.clear_untold();
+  for (int i = extents.size() - 2; i >= 0; --i) {
     if (std::ranges::count(drop.extents(), extents[i].id()) > 0) extents.DeleteSubrange(i, 1);
   }
-  return extents.size() < before ? EditAction::kSwap : EditAction::kLeave;
+  return extents.size() + manifest.untold_size() < before ? EditAction::kSwap : EditAction::kLeave;
 }
 
 // The nodes that a client may have to ask: the holders, and the former ones (R11).
@@ -143,6 +149,9 @@ std::set<NodeId> contacts_of(const wire::Manifest& manifest) {
     for (const wire::Slot& slot : extent.slots()) {
       for (const uint64_t node : slot.former()) nodes.insert(NodeId{node});
     }
+  }
+  for (const wire::Witnesses& witnesses : manifest.untold()) {
+    for (const uint64_t node : witnesses.nodes()) nodes.insert(NodeId{node});
   }
   nodes.erase(NodeId{});  // Of a vacant slot.
   return nodes;

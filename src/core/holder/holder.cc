@@ -213,6 +213,10 @@ Answer Holder::peek(const wire::Peek& request) {
 }
 
 Answer Holder::end(const wire::End& request) {
+  if (store_.find(key_of(request.slot())) &&
+      !note_recoveries(request.slot(), request.recoveries())) {
+    return full();
+  }
   const HoldingView* holding = store_.find(key_of(request.slot()));
   if (holding && holding->state.vote().testifies() &&
       holding->state.incarnation() == self_.incarnation()) {
@@ -379,11 +383,7 @@ Answer Holder::list(const wire::List& request) {
   if (!may_vote_()) return not_admitted();  // Repair must not count fragments that nobody can read.
   if (request.stamp() != 0) store_.set_stamp(key, request.stamp());
   // A recovery may have made superseded fragments live again. The sender is about to count on them.
-  if (request.recoveries() > vote_of(request.slot()).recoveries()) {
-    wire::Vote vote = vote_of(request.slot());
-    vote.set_recoveries(request.recoveries());
-    if (!set_vote(request.slot(), vote)) runtime_.counters.add("holder.full");
-  }
+  if (!note_recoveries(request.slot(), request.recoveries())) runtime_.counters.add("holder.full");
   Answer answer;
   *answer.reply.mutable_listing() = listing_of(store_, key, request);
   answer.reply.mutable_listing()->set_incarnation(self_.incarnation());
@@ -446,6 +446,13 @@ bool Holder::set_vote(const wire::SlotRef& slot, const wire::Vote& vote) {
   check(!last.ended() || (vote.ended() && !precedes(last.mark(), vote.mark())),
         "a vote that has ended stays as it is");
   return store_.set_vote(key_of(slot), vote);
+}
+
+bool Holder::note_recoveries(const wire::SlotRef& slot, uint32_t recoveries) {
+  if (recoveries <= vote_of(slot).recoveries()) return true;
+  wire::Vote vote = vote_of(slot);
+  vote.set_recoveries(recoveries);
+  return set_vote(slot, vote);
 }
 
 Answer Holder::with_vote(Reply::Status status, const wire::SlotRef& slot) const {

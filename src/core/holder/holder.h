@@ -66,6 +66,7 @@ class Holder {
   std::optional<Answer> reject_unless_voter(const wire::SlotRef& slot);
   const wire::Vote& vote_of(const wire::SlotRef& slot) const;
   bool set_vote(const wire::SlotRef& slot, const wire::Vote& vote);
+  bool note_recoveries(const wire::SlotRef& slot, uint32_t recoveries);
   Answer with_vote(wire::Reply::Status status, const wire::SlotRef& slot) const;
   Answer full();
 

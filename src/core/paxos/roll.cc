@@ -28,6 +28,19 @@ void apply_roll(wire::Manifest& manifest, const wire::Mark& final_mark, wire::Ex
   if (length_of(final_mark) == 0) manifest.mutable_extents()->RemoveLast();
   *manifest.add_extents() = std::move(successor);
   manifest.clear_successors();
+  if (length_of(final_mark) > 0) manifest.clear_untold();  // Its writer has told them.
+}
+
+void apply_revival(wire::Manifest& manifest, const wire::Mark& final_mark, wire::Extent successor) {
+  const wire::Extent& open = open_extent(manifest);
+  wire::Witnesses witnesses;
+  witnesses.set_extent(open.id());
+  witnesses.set_tolerance(open.code().tolerance());
+  for (const wire::Slot& slot : open.slots()) {
+    witnesses.add_nodes(slot.holder().incarnation() != 0 ? slot.holder().node() : 0);
+  }
+  apply_roll(manifest, final_mark, std::move(successor));
+  *manifest.add_untold() = std::move(witnesses);
 }
 
 bool seal_reserved(wire::Manifest& manifest, const wire::Roll& roll) {

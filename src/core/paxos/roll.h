@@ -8,6 +8,8 @@ namespace shardkeep {
 
 // Seals the open extent and opens `successor`. An extent that ended empty is dropped.
 void apply_roll(wire::Manifest& manifest, const wire::Mark& final_mark, wire::Extent successor);
+// The same, and lists the sealed extent as `untold` (R18).
+void apply_revival(wire::Manifest& manifest, const wire::Mark& final_mark, wire::Extent successor);
 
 // Applies the roll, and returns true, if its extent is still open and its successor is reserved.
 bool seal_reserved(wire::Manifest& manifest, const wire::Roll& roll);

@@ -30,7 +30,8 @@ struct Testimony {
   }
   // Whether `highest` includes every mark that was ever chosen: no majority avoids the ended slots.
   bool is_exact() const {
-    return static_cast<int>(ended.count()) > slots - majority() || suffice_for_revival(on_disk);
+    return (!is_overtaken && static_cast<int>(ended.count()) > slots - majority()) ||
+           suffice_for_revival(on_disk);
   }
   // That is more than the proof needs, because a disk may have gone back unnoticed.
   bool suffice_for_revival(SlotMask witnesses) const {

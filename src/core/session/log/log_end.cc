@@ -10,6 +10,7 @@
 #include "core/paxos/ttl.h"
 #include "core/session/log/end_verdict.h"
 #include "core/session/log/revival.h"
+#include "core/session/log/witnesses.h"
 #include "core/session/tuning.h"
 #include "core/stripe/sources.h"
 
@@ -341,8 +342,19 @@ class FindLogEnd : public Operation {
     end(LogEnd{view_, mark});
   }
 
+  // The first write after a revival must not be exposed to a second one (R18).
+  void end_at(const wire::Mark& mark) {
+    if (!is<Claim>() || view_.manifest().untold().empty() || length_of(mark) > 0) {
+      return end(LogEnd{view_, mark});
+    }
+    reload_ = nullptr;
+    step_ = tell_witnesses(context_.peers, view_, [this, mark](const Status& told) {
+      told ? end(LogEnd{view_, mark}) : end(told.error());
+    });
+  }
+
   void on_chosen(const wire::Mark& mark) {
-    if (!mark.closed()) return end(LogEnd{view_, mark});
+    if (!mark.closed()) return end_at(mark);
     count("mark.found_closed");
     reload_ = nullptr;
     if (mark.deletion()) return finish_deletion();

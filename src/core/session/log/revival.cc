@@ -4,6 +4,7 @@
 #include "core/paxos/hearing.h"
 #include "core/paxos/mark.h"
 #include "core/paxos/roll.h"
+#include "core/session/log/witnesses.h"
 
 namespace shardkeep {
 namespace {
@@ -67,11 +68,29 @@ class Revival : public Operation {
       step_ = catalog.seal(manifest(), roll_of(view_, all.front().highest), on_view);
     } else {
       context_.runtime.counters.add("revival.cuts");
-      const wire::Roll roll = roll_of_recovery(manifest(), all, ruling, context_.runtime.random);
+      wire::Roll roll = roll_of_recovery(manifest(), all, ruling, context_.runtime.random);
+      roll.set_revives(true);
       step_ = catalog.ask(prepare_for_recovery(manifest(), roll), [this](const wire::Reply& reply) {
-        reply.has_view() ? end(reply.view()) : end(error_of(reply));
+        reply.has_view() ? make_known(reply.view()) : end(error_of(reply));
       });
     }
+  }
+
+  // If this fails, the first resume does it instead.
+  void make_known(const wire::SessionView& revived) {
+    if (revived.manifest().untold().empty()) return end(revived);
+    step_ = tell_witnesses(context_.peers, revived, [this, revived](const Status& told) {
+      if (!told) return end(revived);
+      wire::Request request;
+      wire::Drop& drop = *request.mutable_drop();
+      drop.set_session(manifest().name());
+      drop.set_session_id(manifest().id());
+      drop.set_recoveries(revived.manifest().recoveries());
+      drop.set_untold(true);
+      step_ = context_.catalog_client.ask(request, [this, revived](const wire::Reply& reply) {
+        end(reply.has_view() ? reply.view() : revived);
+      });
+    });
   }
 
   void end(Result<wire::SessionView> result) {

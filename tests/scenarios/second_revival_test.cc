@@ -1,12 +1,11 @@
 // etcd's folder is put back under its old token, from just before a revival.
-#include "tests/bugs/known_bug.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
 namespace {
 
-// The revival places its extent on other nodes, so only a listing tells the old ones of it.
-std::string resume_after_a_forgotten_revival(int blocks) {
+// The revival places its extent on other nodes, so the old ones must be told of it.
+std::string resume_after_a_forgotten_revival(int blocks, bool is_cut_short = false) {
   Shape shape{.racks = 3, .nodes_per_rack = 2, .disk_bytes = kMiB};
   shape.server.founding.set_tolerance(1);
   Scenario s(shape);
@@ -19,6 +18,13 @@ std::string resume_after_a_forgotten_revival(int blocks) {
   }
   const std::vector<Node*> old = s.holders();
   GatePtr elsewhere = s.hold(requests(Request::kPing) & to(hosts_of(old)));
+  GatePtr untold;
+  if (is_cut_short) {
+    const auto tells = [](const Packet& packet) {
+      return packet.request && packet.request->end().recoveries() > 0;
+    };
+    untold = s.hold(requests(Request::kEnd) & from(hosts_of(old)) & tells);
+  }
   power_cycle(old);
   EXPECT_TRUE(s.until_rolled_to(1));
   elsewhere.reset();
@@ -32,8 +38,11 @@ std::string resume_after_a_forgotten_revival(int blocks) {
 }
 
 TEST(ForgottenRevival, IsNotRepeatedFromAnEmptyExtent) {
-  KNOWN_BUG("W521", "silently shorter");
   EXPECT_EQ(resume_after_a_forgotten_revival(0), "lost");
+}
+
+TEST(ForgottenRevival, IsNotRepeatedIfTheReviverToldNobody) {
+  EXPECT_EQ(resume_after_a_forgotten_revival(0, /*is_cut_short=*/true), "lost");
 }
 
 TEST(ForgottenRevival, ControlWithABlock) {

@@ -1,0 +1,82 @@
+#include "core/session/log/witnesses.h"
+
+#include <algorithm>
+#include <map>
+
+#include "core/session/tuning.h"
+#include "wire/extent.h"
+#include "wire/reply.h"
+
+namespace shardkeep {
+namespace {
+
+class Telling : public Operation {
+ public:
+  Telling(Peers& peers, wire::SessionView view, Callback<Ok> done)
+      : peers_(peers), view_(std::move(view)), done_(std::move(done)) {
+    for (int extent = 0; extent < view_.manifest().untold_size(); ++extent) {
+      const wire::Witnesses& witnesses = view_.manifest().untold(extent);
+      int64_t& missing = missing_.emplace_back(int64_t{witnesses.tolerance()} + 1);
+      for (int slot = 0; slot < witnesses.nodes_size(); ++slot) {
+        if (was_forgotten(view_, NodeId{witnesses.nodes(slot)})) {
+          --missing;
+        } else if (witnesses.nodes(slot) != 0) {
+          tell(extent, slot);
+        }
+      }
+    }
+    const Duration patience = are_told() ? Duration{} : flow::kSilenceBeforeLost;
+    timer_ = peers_.runtime().clock.after(patience, [this] { end(); });
+  }
+
+ private:
+  void tell(int extent, int slot) {
+    const wire::Witnesses& witnesses = view_.manifest().untold(extent);
+    wire::Request request;
+    wire::End& end = *request.mutable_end();
+    end.mutable_slot()->set_extent(witnesses.extent());
+    end.mutable_slot()->set_slot(slot);
+    end.set_recoveries(view_.manifest().recoveries());
+    const NodeId node{witnesses.nodes(slot)};
+    const auto on_reply = [=, this](const wire::Reply& reply) { note(extent, slot, reply); };
+    calls_[{extent, slot}] = peers_.at(address_of(view_, node), node).call(request, on_reply);
+  }
+
+  void note(int extent, int slot, const wire::Reply& reply) {
+    if (reply.status() != wire::Reply::OK && !says_gone(reply)) {
+      calls_[{extent, slot}] =
+          peers_.runtime().clock.after(10 * kCreateRetryDelay, [=, this] { tell(extent, slot); });
+      return;
+    }
+    --missing_[extent];
+    if (are_told()) end();
+  }
+
+  bool are_told() const {
+    return std::ranges::all_of(missing_, [](int64_t missing) { return missing <= 0; });
+  }
+
+  void end() {
+    calls_.clear();
+    timer_ = nullptr;
+    if (are_told()) return finish(done_, Status(Ok{}));
+    finish(done_, Status(Error{ErrorCode::kLostForNow,
+                               "most of the nodes from whose disks the session was revived do not "
+                               "answer: wait for them, or forget those that are gone for good"}));
+  }
+
+  Peers& peers_;
+  const wire::SessionView view_;
+  Callback<Ok> done_;
+  std::vector<int64_t> missing_;  // Answers, for each extent.
+  std::map<std::pair<int, int>, Pending> calls_;
+  Pending timer_;
+};
+
+}  // namespace
+
+Pending tell_witnesses(Peers& peers, wire::SessionView view, Callback<Ok> done) {
+  return std::make_unique<Telling>(peers, std::move(view), std::move(done));
+}
+
+}  // namespace shardkeep
