@@ -75,6 +75,7 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kManifestChanged:
     case Request::kNoteDrops:
     case Request::kGossip:
+    case Request::kCommit:
     case Request::kAdopt:
     case Request::kRestore:
     case Request::kAlert:
