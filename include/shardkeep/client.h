@@ -83,6 +83,15 @@ class Client {
   Status remove(const std::string& name, RemoveOptions options = {});
   Call remove_async(const std::string& name, RemoveOptions options, Callback<Ok> done);
 
+  // Deletes the sessions that start with `prefix` and whose end is lost for good, so that a resume
+  // of them fails with kLost. The timeout applies to each session.
+  Result<LostSessions> remove_lost(const std::string& prefix, Timeout timeout = {});
+  Call remove_lost_async(const std::string& prefix, Timeout timeout, Callback<LostSessions> done);
+
+  // Adds up what all nodes hold of the sessions that this client may use. It needs no etcd.
+  Result<Usage> usage(UsageOptions options = {});
+  Call usage_async(UsageOptions options, Callback<Usage> done);
+
   // Returns counters of what this client has done so far, such as "net.bytes_received",
   // "net.bytes_sent", "read.hedges" and "write.hedges". Counters that are still 0 are omitted.
   //

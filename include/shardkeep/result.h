@@ -38,6 +38,9 @@ struct Error {
   std::vector<uint32_t> lost_blocks = {};
   // With kUnavailable: this process refused the call, because it has more than it can serve.
   bool overloaded = false;
+  // With kNotFound and kFenced: the session was deleted because its time to live had passed. The
+  // cluster remembers that only for a while, so false proves nothing.
+  bool expired = false;
 
   // Whether this is kLost or kLostForNow. Only kLost is a reason to erase anything.
   bool is_loss() const { return code == ErrorCode::kLost || code == ErrorCode::kLostForNow; }

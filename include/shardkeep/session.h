@@ -121,6 +121,15 @@ class Session {
   Status set_ttl(std::chrono::milliseconds ttl, Timeout timeout = {});
   Call set_ttl_async(std::chrono::milliseconds ttl, Timeout timeout, Callback<Ok> done);
 
+  // Gives a draft its name, once the writes before this call are acknowledged. Others find either
+  // what had the name before, or all of the draft. The handle goes on as the session's owner. After
+  // kExists the draft is discarded. After kInDoubt, call it again or call `discard`.
+  Status publish(PublishOptions options = {});
+  Call publish_async(PublishOptions options, Callback<Ok> done);
+  // Deletes a draft, which then can never be published. Fails with kInvalid if it has been.
+  Status discard(Timeout timeout = {});
+  Call discard_async(Timeout timeout, Callback<Ok> done);
+
   // Reads the latest acknowledged version of a block. `read` returns it in memory that the library
   // allocates, and `read_into` puts it into the caller's buffer.
   Result<Block> read(uint32_t index, Timeout timeout = {});
@@ -140,7 +149,7 @@ class Session {
   // The reverse of `extend`: reads the blocks into `into`, one straight after another, as fast as a
   // stream does, and like a stream from one version of the session, the latest. Returns the number
   // of bytes. It ends at the first block that fails, and the buffer then holds the blocks before
-  // that one and no other data.
+  // that one and no other data. With `options.have`, it fetches only what the buffer lacks.
   Result<size_t> restore(std::span<std::byte> into, RestoreOptions options = {});
   Call restore_async(std::span<std::byte> into, RestoreOptions options, Callback<size_t> done);
 
@@ -181,6 +190,7 @@ class Session {
   void close();
 
  private:
+  friend class Exporter;
   std::shared_ptr<Impl> impl_;
 };
 

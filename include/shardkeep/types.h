@@ -12,6 +12,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "shardkeep/result.h"
 
@@ -46,6 +47,12 @@ struct CreateOptions {
   // (journal/eviction.md).
   bool evictable = false;
   Timeout timeout;
+  // The session is a draft: nobody else can see it until Session::publish gives it the name, which
+  // may be taken meanwhile. It is deleted if its handle has been gone for a minute before that.
+  // That makes a session appear whole or not at all. It is off because a crash loses a draft, and
+  // each later resume reads etcd twice. Turn it on to copy or replace a session
+  // (journal/drafts.md).
+  bool draft = false;
 };
 
 // What a session was created with, as in CreateOptions. Only `ttl` can change: Session::set_ttl.
@@ -74,6 +81,35 @@ struct OpenOptions {
 
 struct RemoveOptions {
   Timeout timeout;
+};
+
+// What `Client::remove_lost` has done. The names are sorted.
+struct LostSessions {
+  std::vector<std::string> removed;
+  // Those of which it could not tell, or that it could not delete, with the reasons.
+  std::vector<std::pair<std::string, Error>> undecided;
+};
+
+enum class UsageBy : uint8_t { kTotal, kTenant, kSession };
+
+struct UsageOptions {
+  std::string prefix = {};  // Only sessions whose names start with it count.
+  UsageBy by = UsageBy::kTotal;
+  Timeout timeout = {};  // Applies to each thousand parts.
+};
+
+// The space that sessions take on the nodes, as a quota counts it: with parity and headers.
+struct Usage {
+  struct Part {
+    std::string name;  // Of a session, or of a tenant. The sessions of no tenant have "".
+    uint64_t bytes = 0;
+    std::optional<uint64_t> quota_bytes = {};  // That of the token that the tenant has used last.
+  };
+
+  uint64_t bytes = 0;
+  std::optional<uint64_t> quota_bytes = {};  // That of the caller's token.
+  std::vector<Part> parts = {};              // Sorted by name. None with UsageBy::kTotal.
+  uint32_t silent_nodes = 0;                 // What these hold is missing from the figures.
 };
 
 struct RecoverOptions {
@@ -132,6 +168,14 @@ struct EditOptions {
   std::optional<Pipeline> pipeline = {};  // As in WriteOptions.
 };
 
+struct PublishOptions {
+  // A session that has the name is fenced and deleted in the same step, so the name is never free.
+  // It is off because that session's data goes for good (journal/drafts.md).
+  bool replace = false;
+  Timeout timeout = {};
+  std::optional<Pipeline> pipeline = {};  // As in WriteOptions.
+};
+
 // The outcome of a truncation that has taken effect. Its Result converts to a Status.
 struct Truncation : Ok {
   // Whether the blocks that this handle's truncations have brought back into the critical window
@@ -162,6 +206,9 @@ struct BlockInfo {
   uint32_t size = 0;
   bool critical = false;
   std::string name;
+  // Identifies the write of these bytes: equal versions mean equal bytes, in any session and at any
+  // time. Versions have no order. It is 0 only for a block that a stream yields as lost.
+  uint64_t version = 0;
 };
 
 struct Block {
@@ -198,6 +245,15 @@ struct StreamOptions {
   uint32_t end = kMaxBlocks;
 };
 
+// One of the blocks that lie in a caller's buffer: see RestoreOptions::have.
+struct HeldBlock {
+  uint32_t index = 0;
+  uint32_t size = 0;
+  uint64_t version = 0;  // 0 if the bytes in its place are not to be trusted.
+
+  bool operator==(const HeldBlock&) const = default;
+};
+
 struct RestoreOptions {
   // The blocks from `first` up to, but not including, `end`, or else up to the session's end.
   uint32_t first = 0;
@@ -206,6 +262,12 @@ struct RestoreOptions {
   // does not touch those bytes again. It runs on the client's thread, so it must return quickly.
   std::function<void(const BlockInfo&, size_t offset)> on_block = {};
   Timeout timeout = {};  // Applies to each block.
+  // The blocks that the buffer holds already, one straight after another and by rising index. Those
+  // that are still current are not fetched, and are moved if their offset has changed. However the
+  // call ends, it updates this to what the buffer then holds, so begin with an empty one and keep
+  // it with the buffer. Set a block's version to 0 before changing its bytes there. Like the
+  // buffer, it must stay valid and untouched until the call has ended.
+  std::vector<HeldBlock>* have = nullptr;
 };
 
 }  // namespace shardkeep

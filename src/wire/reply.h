@@ -30,7 +30,8 @@ inline bool says_gone(const wire::Reply& reply) {
 // Whether a request to a gateway may write to etcd, for which it has to wait its turn.
 inline bool changes_a_manifest(const wire::Request& request) {
   return request.has_prepare() || request.has_create() || request.has_seal() ||
-         request.has_drop() || request.has_remove() || request.has_copy_ttl();
+         request.has_drop() || request.has_remove() || request.has_copy_ttl() ||
+         request.has_publish();
 }
 
 }  // namespace shardkeep

@@ -58,6 +58,10 @@ Requirement requirement_of(const wire::Request& request) {
       return owner_of(request.drop().session());
     case Request::kRemove:
       return owner_of(request.remove().session());
+    case Request::kPublish:
+      return owner_of(request.publish().session());
+    case Request::kSumUsage:
+      return owner_of(request.sum_usage().prefix());
     case Request::kListSessions:
       return owner_of(request.list_sessions().prefix());
 
@@ -85,6 +89,7 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kHelp:
     case Request::kEcho:
     case Request::kFindSlots:
+    case Request::kCountUsage:
     case Request::kHail:
     case Request::kPenalty:
       break;

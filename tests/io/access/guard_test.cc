@@ -143,10 +143,10 @@ class GuardTest : public testing::Test {
   uint32_t records_ = 0;
 };
 
-const Kinds kOwnersKinds = {"ping",   "promise",  "accept",  "peek",   "put",
-                            "get",    "list",     "release", "lookup", "prepare",
-                            "create", "seal",     "drop",    "remove", "list_sessions",
-                            "hold",   "copy_ttl", "protect", "end"};
+const Kinds kOwnersKinds = {"ping", "promise", "accept",        "peek",    "put",      "get",
+                            "list", "release", "lookup",        "prepare", "create",   "seal",
+                            "drop", "remove",  "list_sessions", "hold",    "copy_ttl", "protect",
+                            "end",  "publish", "sum_usage"};
 
 TEST_F(GuardTest, LetsNothingInWithoutAGoodToken) {
   TokenKeys others;
