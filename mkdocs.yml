@@ -41,6 +41,7 @@ nav:
       - guides/vllm.md
       - guides/langgraph.md
       - guides/cpp.md
+      - guides/c.md
   - Operating:
       - operating/index.md
       - operating/containers.md

@@ -3,6 +3,8 @@
 #
 #   find_package(shardkeep REQUIRED)
 #   target_link_libraries(app PRIVATE shardkeep::shardkeep)
+#
+# or ask pkg-config for `shardkeep`.
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
@@ -26,3 +28,8 @@ install(TARGETS shardkeep-library EXPORT shardkeep-config)
 install(DIRECTORY include/shardkeep TYPE INCLUDE)
 install(EXPORT shardkeep-config NAMESPACE shardkeep:: DESTINATION ${package_dir})
 install(FILES ${PROJECT_BINARY_DIR}/shardkeep-config-version.cmake DESTINATION ${package_dir})
+
+file(RELATIVE_PATH lib_to_include ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+configure_file(cmake/shardkeep.pc.in shardkeep.pc @ONLY)
+install(FILES ${PROJECT_BINARY_DIR}/shardkeep.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+install(FILES include/shardkeep.h TYPE INCLUDE)

@@ -1,0 +1,193 @@
+// Every call of shardkeep.h, from strict C99. test_c_interface.py runs each case by its name.
+#include <pthread.h>
+#include <shardkeep.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+static shardkeep_error error;
+static shardkeep_client* client;
+static shardkeep_session* session;
+
+#define CHECK(condition)                                                          \
+  do {                                                                            \
+    if (!(condition)) {                                                           \
+      fprintf(stderr, "line %d: %s (%s)\n", __LINE__, #condition, error.message); \
+      exit(1);                                                                    \
+    }                                                                             \
+  } while (0)
+#define OK(call) CHECK((call) == SHARDKEEP_OK && error.code == SHARDKEEP_OK && !*error.message)
+#define FAILS(how, call) CHECK((call) == (how) && error.code == (how) && *error.message)
+#define LACKS(what, call)         \
+  FAILS(SHARDKEEP_INVALID, call); \
+  CHECK(strstr(error.message, what " must not be NULL"))
+
+static bool holds(shardkeep_session* handle, uint32_t first, uint32_t end, const char* expected) {
+  char into[64];
+  size_t size;
+  OK(shardkeep_restore(handle, first, end, into, sizeof into, &size, &error));
+  return size == strlen(expected) && memcmp(into, expected, size) == 0;
+}
+
+static void blocks_read_as_written(void) {
+  const shardkeep_write_options named = {.name = "prompt", .critical = true};
+  uint32_t index, blocks;
+  uint64_t bytes;
+  size_t size;
+  char into[8];
+  OK(shardkeep_append(session, "one ", 4, NULL, NULL, &error));
+  OK(shardkeep_append(session, "2", 1, &named, &index, &error));
+  CHECK(index == 1);
+  OK(shardkeep_append(session, NULL, 0, NULL, NULL, &error));
+  OK(shardkeep_extend(session, "three", 5, NULL, &index, &error));
+  CHECK(index == 3);
+  OK(shardkeep_write(session, 1, "two ", 4, NULL, &error));
+  OK(shardkeep_find(session, "prompt", &index, &error));
+  OK(shardkeep_read(session, index, into, sizeof into, &size, &error));
+  CHECK(size == 4 && memcmp(into, "two ", 4) == 0);
+  OK(shardkeep_size(session, &blocks, &bytes, &error));
+  CHECK(blocks == 4 && bytes == 13);
+  CHECK(holds(session, 0, SHARDKEEP_END, "one two three") && holds(session, 1, 2, "two "));
+  OK(shardkeep_truncate(session, 1, &error));
+  CHECK(holds(session, 0, SHARDKEEP_END, "one "));
+  FAILS(SHARDKEEP_NOT_FOUND, shardkeep_find(session, "prompt", &index, &error));
+}
+
+static void batches_have_a_code_for_each_block(void) {
+  char a[8] = "aa", b[8] = "bbb", c[8];
+  shardkeep_block out[] = {{.data = a, .size = 2},
+                           {.data = b, .size = 3, .options = {.name = "b"}}};
+  shardkeep_block in[] = {{.data = a, .size = 8, .index = 1},
+                          {.data = c, .size = 8, .index = 7},
+                          {.data = b, .size = 8, .index = 0}};
+  OK(shardkeep_append_batch(session, out, 2, &error));
+  CHECK(out[0].index == 0 && out[1].index == 1 && out[1].code == SHARDKEEP_OK);
+  OK(shardkeep_find(session, "b", NULL, &error));
+  CHECK(shardkeep_read_batch(session, in, 3, &error) != SHARDKEEP_OK && in[1].code == error.code);
+  CHECK(in[0].code == SHARDKEEP_OK && in[0].size == 3 && memcmp(a, "bbb", 3) == 0);
+  CHECK(in[2].code == SHARDKEEP_OK && in[2].size == 2 && memcmp(b, "aa", 2) == 0);
+  OK(shardkeep_read_batch(session, NULL, 0, &error));
+  out[1].data = NULL;
+  LACKS("data", shardkeep_append_batch(session, out, 2, &error));
+  CHECK(out[0].code == SHARDKEEP_INVALID && holds(session, 0, SHARDKEEP_END, "aabbb"));
+}
+
+static void add_name(const char* name, void* names) { strcat(names, name); }
+
+static void a_session_changes_hands_and_is_deleted(void) {
+  shardkeep_session *reader, *successor;
+  uint32_t blocks;
+  char names[16] = "";
+  FAILS(SHARDKEEP_EXISTS, shardkeep_create(client, "s", NULL, &successor, &error));
+  CHECK(successor == NULL);
+  OK(shardkeep_open(client, "s", true, &reader, &error));
+  OK(shardkeep_append(session, "a", 1, NULL, NULL, &error));
+  OK(shardkeep_refresh(reader, &error));
+  OK(shardkeep_size(reader, &blocks, NULL, &error));
+  CHECK(blocks == 1);
+  OK(shardkeep_resume(client, "s", &successor, &error));
+  FAILS(SHARDKEEP_FENCED, shardkeep_refresh(session, &error));
+  CHECK(holds(successor, 0, SHARDKEEP_END, "a"));
+  shardkeep_session_close(reader);
+  shardkeep_session_close(successor);
+  OK(shardkeep_sessions(client, NULL, add_name, names, &error));
+  OK(shardkeep_sessions(client, "t", add_name, names, &error));
+  CHECK(strcmp(names, "s") == 0);
+  OK(shardkeep_delete(client, "s", &error));
+  FAILS(SHARDKEEP_NOT_FOUND, shardkeep_resume(client, "s", &successor, &error));
+}
+
+static void a_session_outlives_its_clients_handle(void) {
+  shardkeep_client_close(client);
+  client = NULL;
+  OK(shardkeep_append(session, "a", 1, NULL, NULL, &error));
+  CHECK(holds(session, 0, SHARDKEEP_END, "a"));
+}
+
+static void* append_and_read(void* letter) {
+  for (int round = 0; round < 20; ++round) {
+    uint32_t index;
+    char found;
+    CHECK(shardkeep_append(session, letter, 1, NULL, &index, NULL) == SHARDKEEP_OK);
+    CHECK(shardkeep_read(session, index, &found, 1, NULL, NULL) == SHARDKEEP_OK);
+    CHECK(found == *(char*)letter);
+  }
+  return NULL;
+}
+
+static void threads_share_a_handle(void) {
+  char letters[] = "abcd";
+  pthread_t threads[4];
+  uint32_t blocks;
+  for (int i = 0; i < 4; ++i)
+    CHECK(!pthread_create(threads + i, NULL, append_and_read, letters + i));
+  for (int i = 0; i < 4; ++i) pthread_join(threads[i], NULL);
+  OK(shardkeep_size(session, &blocks, NULL, &error));
+  CHECK(blocks == 80);
+}
+
+static void bad_arguments_are_named(void) {
+  char seeds[1200] = "", into[1];
+  const shardkeep_client_options wrong = {.seeds = seeds};
+  shardkeep_client* other = client;
+  shardkeep_session* none;
+  LACKS("client", shardkeep_connect(NULL, NULL, &error));
+  LACKS("client", shardkeep_resume(NULL, "s", &none, &error));
+  LACKS("name", shardkeep_create(client, NULL, NULL, &none, &error));
+  LACKS("session", shardkeep_resume(client, "s", NULL, &error));
+  LACKS("name", shardkeep_delete(client, NULL, &error));
+  LACKS("each", shardkeep_sessions(client, "", NULL, NULL, &error));
+  LACKS("session", shardkeep_truncate(NULL, 0, &error));
+  LACKS("data", shardkeep_extend(session, NULL, 1, NULL, NULL, &error));
+  LACKS("into", shardkeep_restore(session, 0, 1, NULL, 1, NULL, &error));
+  LACKS("blocks", shardkeep_read_batch(session, NULL, 1, &error));
+  FAILS(SHARDKEEP_INVALID, shardkeep_create(client, "", NULL, &none, &error));
+  OK(shardkeep_append(session, "ab", 2, NULL, NULL, &error));
+  FAILS(SHARDKEEP_INVALID, shardkeep_read(session, 0, into, 1, NULL, &error));
+  FAILS(SHARDKEEP_INVALID, shardkeep_read(session, 0, NULL, 0, NULL, &error));
+  FAILS(SHARDKEEP_INVALID, shardkeep_restore(session, 0, SHARDKEEP_END, into, 1, NULL, &error));
+  FAILS(SHARDKEEP_INVALID, shardkeep_restore(session, 0, SHARDKEEP_END, NULL, 0, NULL, &error));
+  for (int i = 0; i < 390; ++i) strcat(seeds, "\xe2\x82\xac");
+  strcat(seeds, ":x");
+  FAILS(SHARDKEEP_INVALID, shardkeep_connect(&wrong, &other, &error));
+  CHECK(other == NULL && strlen(error.message) > 500);
+  CHECK(error.message[strlen(error.message) - 1] == '\xac');
+  shardkeep_session_close(NULL);
+}
+
+static void codes_have_names(void) {
+#define NAMED(code, name) CHECK(strcmp(shardkeep_code_name(code), name) == 0)
+  NAMED(SHARDKEEP_OK, "ok");
+  NAMED(SHARDKEEP_LOST, "lost");
+  NAMED(SHARDKEEP_LOST_FOR_NOW, "lost_for_now");
+  NAMED(SHARDKEEP_FENCED, "fenced");
+  NAMED(SHARDKEEP_UNAVAILABLE, "unavailable");
+  NAMED(SHARDKEEP_IN_DOUBT, "in_doubt");
+  NAMED(SHARDKEEP_NOT_FOUND, "not_found");
+  NAMED(SHARDKEEP_EXISTS, "exists");
+  NAMED(SHARDKEEP_FULL, "full");
+  NAMED(SHARDKEEP_INVALID, "invalid");
+  NAMED(SHARDKEEP_DENIED, "denied");
+  NAMED(11, "unknown");
+}
+
+int main(int count, char** words) {
+  const shardkeep_client_options patient = {.timeout_ms = 120000};
+  const shardkeep_create_options options = {1, 2, 3600000, true};
+  bool has_run = false;
+  CHECK(count == 2);
+  OK(shardkeep_connect(&patient, &client, &error));
+  OK(shardkeep_create(client, "s", &options, &session, &error));
+#define CASE(name) \
+  if (strcmp(words[1], #name) == 0) name(), has_run = true
+  CASE(blocks_read_as_written);
+  CASE(batches_have_a_code_for_each_block);
+  CASE(a_session_changes_hands_and_is_deleted);
+  CASE(a_session_outlives_its_clients_handle);
+  CASE(threads_share_a_handle);
+  CASE(bad_arguments_are_named);
+  CASE(codes_have_names);
+  CHECK(has_run);
+  shardkeep_session_close(session);
+  shardkeep_client_close(client);
+}
