@@ -56,8 +56,8 @@ bound. Only those that would leave over half of their one page empty go there.
   at every start. A digest of the holdings was proposed, but it would not have covered the records. Each commit now replaces a link, so any gap shows.
 - With the index full of tiny sessions, 128 of 901 never revived, because each needs a new slot, and `status` called them lost. Such slots may now pass the limit.
 - A copy of etcd's folder that is put back within a second of a revival went unnoticed, and the second revival lacked the writes in between. Saving the
-  revision sooner would not cure that, since a restored etcd's revision catches up. The slots now refuse to testify if they know of a later recovery. A session whose old extent was empty, and shares few nodes with the new one, stays
-  exposed, and the guarantees say so.
+  revision sooner would not cure that, since a restored etcd's revision catches up. The slots now refuse to testify if they know of a later recovery. [W521](bug-W521-forgotten-revival.md) makes sure that they know.
+- A node that started on a full file system aborted in an assertion of RocksDB, in the writer of its log of messages. Those now go to the node's own log.
 - A session with a blank steward was in nobody's survey, so `/readyz` said yes before its revival, and a second bad disk then lost it. Its holders now object.
 - RocksDB outgrew its eighth on a file system of exactly `--disk`, because it allocated whole tables ahead. Ending that was not enough at 32 MiB, so
   the index may now fill a third of its eighth, and not half.
@@ -91,5 +91,4 @@ read 1.7 GB/s and took 3 ms for a write with its flush. The nodes stored ten tim
 - The scrubber still reads 16 MiB a second, which is 11 hours for 640 GB. Ten times the sessions also need smaller manifests.
 - The campaign with disks has no forget, restore, expiry, eviction or mixed cluster. Only scenarios cover some of those.
 - The portable wheel links RocksDB statically, which `make test-dist` has yet to try.
-- A node that starts on a full file system aborts in an assertion of RocksDB, without a clear message.
 - The test of a real power cut hung once in about 40 runs, seemingly in an unmount beside other tests' mount namespaces. It now unmounts lazily.

@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
+#include <array>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <charconv>
@@ -41,6 +42,21 @@ Error cannot(std::string_view action, const fs::path& path, std::string_view why
   return {ErrorCode::kInvalid, fmt::format("cannot {} {}: {}", action, path.string(), why)};
 }
 
+// In place of RocksDB's own log file, whose writer aborts on a full file system.
+class IndexLog final : public rocksdb::Logger {
+ public:
+  IndexLog() : Logger(rocksdb::ERROR_LEVEL) {}
+
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, kKiB> line{};
+    if (std::vsnprintf(line.data(), line.size(), format, arguments) > 0) {
+      spdlog::warn("the disk's index: {}", line.data());
+    }
+  }
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+};
+
 rocksdb::Options options_for(uint64_t index_bytes) {
   rocksdb::Options options;
   options.create_if_missing = true;
@@ -58,9 +74,7 @@ rocksdb::Options options_for(uint64_t index_bytes) {
   options.max_open_files = 128;
   options.max_manifest_file_size = options.write_buffer_size;
   options.max_file_opening_threads = 1;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.max_log_file_size = 64 * kKiB;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<IndexLog>();
   options.stats_dump_period_sec = options.stats_persist_period_sec = 0;
   return options;
 }

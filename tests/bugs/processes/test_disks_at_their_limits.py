@@ -139,3 +139,23 @@ def test_a_node_stays_within_the_size_of_its_disk(case, tmp_path, mount):
                 until(lambda: ended() or not until_refused(lambda _: session.append(b"x"), 1), 120)
         assert not ended()
         assert session.read(0) == b"x" and len(session) == 1
+
+
+def test_a_node_that_starts_on_a_full_file_system_says_so_and_keeps_its_data(tmp_path, mount):
+    site = SiteWithDisks(3)
+    for i in site.racks:
+        site.flags[i]["disk-dir"] = tmp_path / str(i)
+        mount(tmp_path / str(i), "size=40m")
+    with site:
+        names = fill(site, 10)
+        site.cut_power(*site.racks)
+        for i in site.racks:
+            ballast = tmp_path / str(i) / "ballast"
+            with pytest.raises(OSError, match="No space"):
+                ballast.write_bytes(bytes(40 << 20))
+            site.launch(i)
+            until(lambda i=i: site.has_ended(i))
+            assert "No space left" in site.log(i) and "Assertion" not in site.log(i)
+            ballast.unlink()
+        site.start(*site.racks)
+        assert outcomes(site, names) == {"ok": len(names)}
