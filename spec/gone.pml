@@ -12,6 +12,7 @@
 bool down[3], waiting[3];  /* It is off. It has started, and withholds its votes. */
 bool forgotten[3];         /* Its record in etcd. */
 byte registrations[3];
+bool summoned[3];          /* etcd shows that a forget has begun. */
 bool rumoured[3];          /* The members that vote have heard that it was forgotten. */
 
 bool gone[W];              /* The slot says so. */
@@ -55,6 +56,11 @@ proctype Node(byte s) {
 #endif
        forgotten[s] = false; registrations[s]++; waiting[s] = false
      }
+  :: (waiting[s]  /* It reads etcd, or a member does so for it. The answer may be late. */
+#ifndef BUG_A_READ_IGNORES_THE_SUMMONS
+     && !summoned[s]
+#endif
+     && !forgotten[s]) -> waiting[s] = false
 #ifdef BUG_VOTING_MEMBERS_ADMIT
   :: atomic { waiting[s] && !rumoured[s] -> waiting[s] = false }
 #endif
@@ -69,7 +75,7 @@ proctype Node(byte s) {
 
 proctype Forget(byte s) {
   byte seen;
-  atomic { down[s] -> seen = registrations[s] };
+  atomic { down[s] -> seen = registrations[s]; summoned[s] = true };
   atomic {
 #ifndef BUG_FORGETS_WITHOUT_COMPARING
     registrations[s] == seen ->

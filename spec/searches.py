@@ -285,6 +285,7 @@ PLANTED = [
     REVIVAL.planted("BUG_A_MARK_IS_ACCEPTED_BEFORE_ITS_COMMIT", "an Accept is answered too soon"),
     REVIVAL.planted("BUG_A_DOUBTED_DISK_TESTIFIES", "a doubted disk testifies"),
     REVIVAL.planted("BUG_TESTIMONY_LEAVES_THE_VOTE", "a revival ends no vote"),
+    GONE.planted("BUG_A_READ_IGNORES_THE_SUMMONS", "a node is admitted while it is forgotten"),
     WITNESSES.planted("BUG_TOO_FEW_WITNESSES_ARE_TOLD", "only t old slots hear of a revival"),
 ]
 

@@ -153,6 +153,8 @@ plant(ADeposedOwnerTakesItsBallotBack campaign core/session/log/log_end.cc
   [[if (is_deposed_by(mark))]] [[if (false)]])
 
 # R8
+plant(AMemberAdmitsWhateverEtcdSays AreNotAdmittedThroughAMemberThatReachesEtcd core/server/admission.cc
+  [[*admits ? wire::Reply::OK : wire::Reply::REFUSED]] [[wire::Reply::OK]])
 plant(ARecoveryKeepsTheOwner EndsEveryHandleThatMayHaveSeenAMissingWrite core/session/log/revival.cc
   [[mark.set_owner(raw(random.id<HandleId>()));]] [[]])
 plant(ARecoveryMissesALateSuccessor

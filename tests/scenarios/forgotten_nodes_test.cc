@@ -138,6 +138,19 @@ TEST_F(ForgottenNodes, AreNotVouchedForByMembersThatHaveOnlyHailedThem) {
   EXPECT_NE(a.append("a1").outcome(), "ok");
 }
 
+TEST_F(ForgottenNodes, AreNotAdmittedThroughAMemberThatReachesEtcd) {
+  ASSERT_TRUE(a.append("a0").ok());
+  Node& node = *holders[0];
+  Request request;
+  request.mutable_admit()->set_name(node.name());
+  request.mutable_admit()->set_node(raw(node.id()));
+  EXPECT_EQ(ask(s.client("a"), *holders[1], request).status(), wire::Reply::OK);
+  node.crash();
+  s.wait(30s);
+  ASSERT_TRUE(forget(s, {&node}));
+  EXPECT_EQ(ask(s.client("a"), *holders[1], request).status(), wire::Reply::REFUSED);
+}
+
 // Most racks run on behind a partition, and hear nothing of the forget.
 TEST(ForgottenNodesBehindAPartition, AreNotVouchedForByMembersThatMissedTheForget) {
   Scenario s({.racks = 32});
@@ -247,6 +260,7 @@ TEST(NodesThatWaitForEtcd, AreReplacedAsIfTheyWereDown) {
   const std::vector<Node*> nodes = s.holders();
   std::vector<Host*> etcd;
   for (int member = 0; member < s.etcd().size(); ++member) etcd.push_back(&s.etcd().host(member));
+  const GatePtr no_help = s.hold(requests(Request::kAdmit));
   std::vector<GatePtr> cuts;
   for (int slot = 0; slot < 3; ++slot) {
     cuts.push_back(s.network().cut({&nodes[slot]->host()}, etcd));

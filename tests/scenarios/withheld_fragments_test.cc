@@ -1,5 +1,4 @@
-// A node that has restarted serves no fragment until etcd has admitted it (R8).
-#include "tests/bugs/known_bug.h"
+// A node that has restarted cut off from etcd is admitted through another member (R8).
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -37,7 +36,6 @@ class WithheldFragment : public testing::Test {
 };
 
 TEST_F(WithheldFragment, IsReadAndRepairedFrom) {
-  KNOWN_BUG("H505", "rebuilt_bytes.*0 vs 0|read.outcome.*unavailable");
   lose_two_racks(/*has_restarted=*/true);
   EXPECT_GT(rebuilt_bytes(), 0);
   expect_the_block();

@@ -166,6 +166,7 @@ inline constexpr Duration kLongestWaitForSignsOfLife = 10s;
 // A node that has started and has yet to register reads its record this often. A healthy etcd has
 // taken the registration before the first time.
 inline constexpr Duration kAskEtcdForAdmissionPeriod = 1s;
+inline constexpr Duration kAskAMemberForAdmissionPeriod = 2s;
 inline constexpr Duration kAdmissionAlarmAfter = 30s;
 
 // Gateways (core/gateway/).

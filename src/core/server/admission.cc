@@ -2,15 +2,19 @@
 
 #include "core/catalog/forget.h"
 #include "core/catalog/tuning.h"
+#include "wire/reply.h"
 
 namespace shardkeep {
 
-Admission::Admission(Clock& clock, Catalog& catalog, const Membership& membership)
-    : clock_(clock), catalog_(catalog), membership_(membership) {
+Admission::Admission(Peers& peers, Catalog& catalog, const Membership& membership)
+    : peers_(peers), catalog_(catalog), membership_(membership) {
   ask_etcd_later();
+  ask_a_member_later();
 }
 
-bool Admission::may_vote() const { return !is_waiting() && !membership_.is_excluded(); }
+bool Admission::may_vote() const {
+  return (!is_waiting() || is_admitted_through_a_member_) && !membership_.is_excluded();
+}
 
 std::string Admission::alarm() const {
   if (may_vote() || clock_.now() - started_ < kAdmissionAlarmAfter) return "";
@@ -18,20 +22,63 @@ std::string Admission::alarm() const {
          "forgotten";
 }
 
+void Admission::handle(const wire::Admit& other, Responder respond) {
+  const auto place = reads_for_others_.emplace(reads_for_others_.end());
+  *place = ask_etcd(other, [this, place, respond = std::move(respond)](const Result<bool>& admits) {
+    const Pending finished = std::move(*place);
+    reads_for_others_.erase(place);
+    if (!admits) return respond(reply_of(wire::Reply::UNAVAILABLE), {});
+    respond(reply_of(*admits ? wire::Reply::OK : wire::Reply::REFUSED), {});
+  });
+}
+
+wire::Admit Admission::self() const {
+  wire::Admit self;
+  self.set_name(membership_.self().name());
+  self.set_node(membership_.self().node());
+  return self;
+}
+
+Pending Admission::ask_etcd(const wire::Admit& who, Callback<bool> done) {
+  auto on_read = [node = who.node(),
+                  done = std::move(done)](const Result<std::vector<Catalog::Item>>& items) {
+    if (!items) return done(items.error());
+    wire::Member record;
+    done(record.ParseFromString(items->front().value.value_or("")) && record.node() == node &&
+         !record.forgotten() && items->back().changed_at < items->front().changed_at);
+  };
+  return catalog_.get({member_key(who.name()), summons_key(NodeId{who.node()})},
+                      Consistency::kLogged, std::move(on_read));
+}
+
 // An etcd that is full takes no registration.
 void Admission::ask_etcd_later() {
   asking_etcd_ = clock_.after(kAskEtcdForAdmissionPeriod, [this] {
     if (!is_waiting()) return;
-    const wire::Member& self = membership_.self();
-    const auto on_read = [this, &self](const Result<std::vector<Catalog::Item>>& items) {
-      wire::Member record;
-      is_admitted_ |= items && record.ParseFromString(items->front().value.value_or("")) &&
-                      record.node() == self.node() && !record.forgotten() &&
-                      items->back().changed_at < items->front().changed_at;
+    asking_etcd_ = ask_etcd(self(), [this](const Result<bool>& admits) {
+      is_admitted_ |= admits && *admits;
       ask_etcd_later();
-    };
-    asking_etcd_ = catalog_.get({member_key(self.name()), summons_key(NodeId{self.node()})},
-                                Consistency::kLogged, on_read);
+    });
+  });
+}
+
+// The node knows the members that have polled it.
+void Admission::ask_a_member_later() {
+  next_member_ = clock_.after(kAskAMemberForAdmissionPeriod, [this] {
+    if (!is_waiting() || is_admitted_through_a_member_) return;
+    std::vector<const KnownMember*> others;
+    for (const auto& [name, member] : membership_.member_list().by_name()) {
+      if (member.up && name != membership_.self().name()) others.push_back(&member);
+    }
+    if (!others.empty()) {
+      wire::Request request;
+      *request.mutable_admit() = self();
+      Peer& other = peers_.at(others[peers_.runtime().random.below(others.size())]->member());
+      asking_a_member_ = other.call(request, [this](const wire::Reply& reply) {
+        is_admitted_through_a_member_ |= reply.status() == wire::Reply::OK;
+      });
+    }
+    ask_a_member_later();
   });
 }
 

@@ -1,8 +1,10 @@
 // A node votes only while it knows that it was not forgotten (R8). That may have happened while it
 // was off, so after a start it withholds its votes until it has registered in etcd, or has read
 // there that no forget has begun since it last did. No other member's word will do, since any of
-// them may have missed the forget.
+// them may have missed the forget. But one may read etcd in its place.
 #pragma once
+
+#include <list>
 
 #include "core/catalog/membership.h"
 
@@ -10,21 +12,31 @@ namespace shardkeep {
 
 class Admission {
  public:
-  Admission(Clock& clock, Catalog& catalog, const Membership& membership);
+  Admission(Peers& peers, Catalog& catalog, const Membership& membership);
 
   bool is_waiting() const { return !membership_.has_registered() && !is_admitted_; }
   bool may_vote() const;
   std::string alarm() const;  // Empty, unless the node has been waiting for a while.
 
- private:
-  void ask_etcd_later();
+  void handle(const wire::Admit& other, Responder respond);
 
-  Clock& clock_;
+ private:
+  wire::Admit self() const;
+  Pending ask_etcd(const wire::Admit& who, Callback<bool> done);
+  void ask_etcd_later();
+  void ask_a_member_later();
+
+  Peers& peers_;
+  Clock& clock_ = peers_.runtime().clock;
   Catalog& catalog_;
   const Membership& membership_;
   const Time started_ = clock_.now();
   bool is_admitted_ = false;
+  bool is_admitted_through_a_member_ = false;
   Pending asking_etcd_;
+  Pending asking_a_member_;
+  Pending next_member_;
+  std::list<Pending> reads_for_others_;
 };
 
 }  // namespace shardkeep

@@ -120,7 +120,7 @@ struct Server::Roles {
         write_probe(runtime, catalog),
         holder(runtime, store, as_holder(self)),
         cache(runtime, store, manifests, membership),
-        admission(runtime.clock, catalog, membership),
+        admission(client.peers, catalog, membership),
         signs_of_life(client.peers, catalog, membership),
         epoch_service(catalog, manifests, store),
         collector(client.peers, NodeId{self.node()}, store, cache, manifests, membership,
@@ -465,6 +465,7 @@ void Server::dispatch(const wire::Request& request, const Bytes& payload, Respon
   if (epoch::Service::serves(request))
     return roles_->epoch_service.handle(request, std::move(respond));
   if (request.has_gossip()) return roles_->membership.handle(request.gossip(), std::move(respond));
+  if (request.has_admit()) return roles_->admission.handle(request.admit(), std::move(respond));
   if (request.has_hail()) return roles_->signs_of_life.handle(request.hail(), std::move(respond));
   if (request.has_ok_to_stop())
     return roles_->readiness.handle(request.ok_to_stop(), std::move(respond));

@@ -91,6 +91,7 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kFindSlots:
     case Request::kCountUsage:
     case Request::kHail:
+    case Request::kAdmit:
     case Request::kPenalty:
       break;
   }
