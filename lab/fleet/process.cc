@@ -230,7 +230,7 @@ void Process::at(Time time, std::function<void()> task) {
 
 Pending Process::call(const Address& to, const wire::Request& request, CallBuffers buffers,
                       ReplyHandler on_reply) {
-  auto call = std::make_unique<Call>(*this, buffers.receive_buffer.size(), std::move(on_reply));
+  auto call = std::make_unique<Call>(*this, buffers.receive_bytes(), std::move(on_reply));
   Host* callee = network_.find(to);
   auto owned = std::make_unique<Message>(*this, host_, callee, call->id);
   Message& message = *owned;
@@ -240,7 +240,7 @@ Pending Process::call(const Address& to, const wire::Request& request, CallBuffe
   }
   serialize(request, message.header);
   message.payload_bytes = buffers.payload.size();
-  const size_t bytes = std::max(buffers.payload.size(), buffers.receive_buffer.size());
+  const size_t bytes = std::max(buffers.payload.size(), buffers.receive_bytes());
   choose_connection(*call, message, class_of(request.priority()), bytes);
   const TrafficClass traffic = message.traffic;
   message.queue = queue_for(outbound_class(traffic));

@@ -62,7 +62,9 @@ bool Call::depart() {
   load(server_memory_.span);
   leave_server();
   // From here on the caller's memory may hold any part of the payload.
-  if (is_awaited() && !in_flight_.empty()) std::ranges::fill(buffers_.receive_buffer, kRubbish);
+  if (!is_awaited() || in_flight_.empty()) return true;
+  std::ranges::fill(buffers_.receive_buffer, kRubbish);
+  for (const ByteSpan buffer : buffers_.further_buffers) std::ranges::fill(buffer, kRubbish);
   return true;
 }
 
@@ -171,8 +173,8 @@ void Call::hand_over() {
   if (reply_.status() != wire::Reply::UNREACHABLE) caller_.last_replies_[from] = caller_.now();
   if (!is_awaited()) return;
   if (reply_.status() == wire::Reply::OK) {
-    if (in_flight_.size() == buffers_.receive_buffer.size()) {
-      std::ranges::copy(in_flight_, buffers_.receive_buffer.begin());
+    if (in_flight_.size() == buffers_.receive_bytes()) {
+      buffers_.fill_from(in_flight_);
     } else {
       reply_ = reply_of(wire::Reply::INVALID);
     }

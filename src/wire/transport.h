@@ -30,12 +30,29 @@ inline wire::Request addressed(wire::Request request, NodeId node, ClusterId clu
 // Buffers of the caller, which the transport uses in place. It stops touching them before the
 // reply's handler runs, or as soon as the call's Pending is destroyed.
 struct CallBuffers {
+  size_t receive_bytes() const {
+    size_t bytes = receive_buffer.size();
+    for (const ByteSpan buffer : further_buffers) bytes += buffer.size();
+    return bytes;
+  }
+  // For a transport that has a whole payload of that size in its own memory.
+  void fill_from(ByteView received) const {
+    const auto fill = [&received](ByteSpan buffer) {
+      copy_bytes(received.first(buffer.size()), buffer);
+      received = received.subspan(buffer.size());
+    };
+    fill(receive_buffer);
+    std::ranges::for_each(further_buffers, fill);
+  }
+
   ByteView payload;  // Sent with the request.
-  // Receives the reply's payload. An OK reply that does not fill it exactly becomes INVALID.
+  // The reply's payload fills this, and then each of the further ones, of which none is empty. An
+  // OK reply that does not fill them exactly becomes INVALID.
   ByteSpan receive_buffer;
-  // Optional. It is shown consecutive parts of `receive_buffer` from its start, each just after it
-  // has been filled and on the thread that has it in its cache. It may not be shown all of them.
+  // Optional. It is shown consecutive parts of the payload from its start, each just after it has
+  // landed and on the thread that has it in its cache. It may not be shown all of them.
   std::function<void(ByteView)> on_received;
+  std::span<const ByteSpan> further_buffers;
 };
 
 using ReplyHandler = std::function<void(wire::Reply&)>;

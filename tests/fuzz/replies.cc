@@ -47,14 +47,12 @@ class Task final : public Clock, public Transport {
   Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
                ReplyHandler on_reply) override {
     ++calls_;
-    return after(kRoundTrip,
-                 [answer = answerer_(to, request, buffers), receive_buffer = buffers.receive_buffer,
-                  on_reply = std::move(on_reply)]() mutable {
-                   answer.payload.resize(receive_buffer.size());
-                   if (answer.reply.status() == wire::Reply::OK)
-                     copy_bytes(answer.payload, receive_buffer);
-                   on_reply(answer.reply);
-                 });
+    return after(kRoundTrip, [answer = answerer_(to, request, buffers), buffers,
+                              on_reply = std::move(on_reply)]() mutable {
+      answer.payload.resize(buffers.receive_bytes());
+      if (answer.reply.status() == wire::Reply::OK) buffers.fill_from(answer.payload);
+      on_reply(answer.reply);
+    });
   }
 
  private:

@@ -7,7 +7,7 @@ namespace shardkeep::fuzz {
 const Tape::Answer& Tape::record(sim::Cluster& cluster, const Address& to,
                                  const wire::Request& request, CallBuffers buffers) {
   Answer& answer = tracks_[{to, request.body_case()}].emplace_back();
-  answer.payload.resize(buffers.receive_buffer.size());
+  answer.payload.resize(buffers.receive_bytes());
   bool answered = false;
   const Pending call =
       cluster.client("recorder")

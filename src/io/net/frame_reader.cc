@@ -29,9 +29,9 @@ FrameReader::Event FrameReader::next_header() {
 
 FrameReader::Event FrameReader::continue_payload() {
   const size_t bytes = std::min(unread().size(), payload_left_bytes_);
-  if (!receive_buffer_.empty()) {
-    std::memcpy(receive_buffer_.data(), unread().data(), bytes);
-    receive_buffer_ = receive_buffer_.subspan(bytes);
+  for (ByteView rest = unread().first(bytes); !rest.empty() && !receive_buffer_.empty();) {
+    std::memcpy(receive_buffer_.data(), rest.data(), std::min(rest.size(), receive_buffer_.size()));
+    rest = rest.subspan(land(rest.size()));
   }
   begin_ += bytes;
   payload_left_bytes_ -= bytes;
@@ -58,8 +58,10 @@ FrameReader::Event FrameReader::wait_for(size_t bytes) {
   return Event::kNeedsBytes;
 }
 
-void FrameReader::receive_into(ByteSpan memory, std::function<void(ByteView)> on_received) {
+void FrameReader::receive_into(ByteSpan memory, std::span<const ByteSpan> further,
+                               std::function<void(ByteView)> on_received) {
   receive_buffer_ = memory;
+  further_buffers_ = further;
   on_received_ = std::move(on_received);
   shown_until_ = memory.data();
 }
@@ -67,6 +69,10 @@ void FrameReader::receive_into(ByteSpan memory, std::function<void(ByteView)> on
 FrameReader::Room FrameReader::room() {
   Room room;
   if (!receive_buffer_.empty()) room.push_back({receive_buffer_.data(), receive_buffer_.size()});
+  for (const ByteSpan buffer : further_buffers_) {
+    if (room.size() == kBuffersPerRead) return room;
+    room.push_back({buffer.data(), buffer.size()});
+  }
   const bool is_skipping = in_payload_ && receive_buffer_.empty();
   const bool follows_large = prefix_.payload_bytes > kReadAheadBytes && end_ == 0 && !is_skipping;
   room.push_back(
@@ -75,11 +81,29 @@ FrameReader::Room FrameReader::room() {
 }
 
 void FrameReader::received(size_t bytes) {
-  const size_t landed_bytes = std::min(bytes, receive_buffer_.size());
-  receive_buffer_ = receive_buffer_.subspan(landed_bytes);
-  payload_left_bytes_ -= landed_bytes;
-  end_ += bytes - landed_bytes;
-  if (landed_bytes == 0 || !on_received_) return;
+  while (bytes > 0 && !receive_buffer_.empty()) {
+    const size_t landed_bytes = land(bytes);
+    payload_left_bytes_ -= landed_bytes;
+    bytes -= landed_bytes;
+  }
+  end_ += bytes;
+  show_landed();
+}
+
+// Returns how many of those bytes the present buffer has taken.
+size_t FrameReader::land(size_t most_bytes) {
+  const size_t bytes = std::min(most_bytes, receive_buffer_.size());
+  receive_buffer_ = receive_buffer_.subspan(bytes);
+  if (!receive_buffer_.empty() || further_buffers_.empty()) return bytes;
+  show_landed();
+  receive_buffer_ = further_buffers_.front();
+  further_buffers_ = further_buffers_.subspan(1);
+  shown_until_ = receive_buffer_.data();
+  return bytes;
+}
+
+void FrameReader::show_landed() {
+  if (!on_received_ || shown_until_ == receive_buffer_.data()) return;
   on_received_(ByteView(shown_until_, receive_buffer_.data() - shown_until_));
   shown_until_ = receive_buffer_.data();
 }

@@ -23,7 +23,7 @@ class FrameReader {
     kFrameEnd,
     kMalformed,
   };
-  using Room = boost::container::static_vector<iovec, 2>;
+  using Room = boost::container::static_vector<iovec, kBuffersPerRead + 1>;
 
   explicit FrameReader(FrameKind kind);
 
@@ -39,17 +39,20 @@ class FrameReader {
   std::optional<uint8_t> malformed_version() const {
     return in_payload_ ? std::nullopt : other_version(unread());
   }
-  // `memory` must have exactly the payload's size. `received` calls `on_received` as CallBuffers
-  // describes.
-  void receive_into(ByteSpan memory, std::function<void(ByteView)> on_received = {});
+  // `memory` and `further` must add up to exactly the payload's size. `received` calls
+  // `on_received` as CallBuffers describes.
+  void receive_into(ByteSpan memory, std::span<const ByteSpan> further = {},
+                    std::function<void(ByteView)> on_received = {});
   void skip_rest_of_payload() { receive_into({}); }
   // How much of the payload has yet to be read into that memory.
-  size_t awaited_bytes() const { return receive_buffer_.size(); }
+  size_t awaited_bytes() const { return receive_buffer_.empty() ? 0 : payload_left_bytes_; }
 
  private:
   Event next_header();
   Event continue_payload();
   Event wait_for(size_t bytes);
+  size_t land(size_t most_bytes);
+  void show_landed();
   ByteView unread() const { return {buffer_.get() + begin_, end_ - begin_}; }
 
   FrameKind kind_;
@@ -63,7 +66,8 @@ class FrameReader {
   ByteView header_;
   bool in_payload_ = false;
   size_t payload_left_bytes_ = 0;
-  ByteSpan receive_buffer_;  // For what is left of the payload.
+  ByteSpan receive_buffer_;  // These are for what is left of the payload.
+  std::span<const ByteSpan> further_buffers_;
   std::function<void(ByteView)> on_received_;
   const std::byte* shown_until_ = nullptr;
 };

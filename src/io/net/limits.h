@@ -14,6 +14,8 @@ inline constexpr size_t kReadAheadBytes = 16 * kKiB;
 // A large payload is usually followed by another, so only this much is read ahead of it. That is
 // enough for a header.
 inline constexpr size_t kReadAheadAfterLargeBytes = 512;
+// One system call fills at most this many of a caller's buffers.
+inline constexpr size_t kBuffersPerRead = 256;
 // What a caller's socket should be able to hold, if the system allows that much. Flow control
 // leaves up to twice this unread, from several holders. The kernel takes memory only for what
 // waits.

@@ -3,8 +3,9 @@
 namespace shardkeep::net {
 namespace {
 
-size_t size_if_large(ByteSpan buffer) {
-  return buffer.size() >= kMinSharedJobBytes ? buffer.size() : 0;
+size_t size_if_large(const CallBuffers& buffers) {
+  const size_t bytes = buffers.receive_bytes();
+  return bytes >= kMinSharedJobBytes ? bytes : 0;
 }
 
 }  // namespace
@@ -12,7 +13,7 @@ size_t size_if_large(ByteSpan buffer) {
 void ReplyInbox::expect(uint64_t call_id, CallBuffers buffers) {
   if (buffers.receive_buffer.empty()) return;
   const std::lock_guard lock(mutex_);
-  large_bytes_ += size_if_large(buffers.receive_buffer);
+  large_bytes_ += size_if_large(buffers);
   expected_.emplace_hint(expected_.end(), call_id, std::move(buffers));
 }
 
@@ -34,7 +35,7 @@ void ReplyInbox::forget(uint64_t call_id, FrameReader& reader) {
 
 void ReplyInbox::erase(uint64_t call_id) {
   if (const auto call = expected_.extract(call_id)) {
-    large_bytes_ -= size_if_large(call.mapped().receive_buffer);
+    large_bytes_ -= size_if_large(call.mapped());
   }
 }
 
@@ -53,12 +54,13 @@ bool ReplyInbox::on_header(FrameReader& reader) {
   if (reply_.status() != wire::Reply::OK || bytes == 0) return true;
   const std::lock_guard lock(mutex_);
   const auto found = expected_.find(reader.prefix().call_id);
-  if (found == expected_.end() || found->second.receive_buffer.size() != bytes) return true;
+  if (found == expected_.end() || found->second.receive_bytes() != bytes) return true;
   landing_ = &found->second;
   // The function stays here, so that what it has captured is destroyed on the loop's thread.
-  reader.receive_into(landing_->receive_buffer, [&show = landing_->on_received](ByteView part) {
-    if (show) show(part);
-  });
+  reader.receive_into(landing_->receive_buffer, landing_->further_buffers,
+                      [&show = landing_->on_received](ByteView part) {
+                        if (show) show(part);
+                      });
   return true;
 }
 
@@ -67,7 +69,11 @@ void ReplyInbox::on_frame_end(const FramePrefix& prefix, Time arrived) {
   const std::lock_guard lock(mutex_);
   // A second reply to the same call must not change bytes that have been checksummed.
   CallBuffers* landed = std::exchange(landing_, nullptr);
-  if (landed != nullptr) large_bytes_ -= size_if_large(std::exchange(landed->receive_buffer, {}));
+  if (landed != nullptr) {
+    large_bytes_ -= size_if_large(*landed);
+    landed->receive_buffer = {};
+    landed->further_buffers = {};
+  }
   arrivals_.push_back({prefix, std::move(reply_), landed != nullptr});
 }
 

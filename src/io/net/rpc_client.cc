@@ -79,10 +79,9 @@ class RpcClient::ClientConnection final : public Connection {
     call->connection = this;
     call->id = id;
     call->run = &run_of(class_of(request.priority()));
-    call->run->begin_call(runtime().clock.now(),
-                          buffers.payload.size() + buffers.receive_buffer.size());
+    call->run->begin_call(runtime().clock.now(), buffers.payload.size() + buffers.receive_bytes());
     call->ticket = send(request.priority(), std::move(*frame));
-    call->expected_bytes = buffers.receive_buffer.size();
+    call->expected_bytes = buffers.receive_bytes();
     inbox_.expect(id, std::move(buffers));
     call->on_reply = std::move(on_reply);
     calls_.emplace_hint(calls_.end(), id, call.get());

@@ -25,6 +25,27 @@ TEST_F(Calls, PayloadsOfEverySizeComeBackExactly) {
   EXPECT_EQ(count("net.bytes_sent"), count("net.bytes_received"));
 }
 
+TEST_F(Calls, APayloadLandsInAnyNumberOfBuffersAndIsShownInOrder) {
+  for (const size_t unit : {size_t{1}, size_t{100}, size_t{3001}}) {
+    std::vector<std::vector<std::byte>> parts;
+    for (size_t i = 0; i < 2 * kBuffersPerRead + 3; ++i) parts.emplace_back((1 + i % 7) * unit);
+    const std::vector<ByteSpan> spans(parts.begin(), parts.end());
+    std::vector<std::byte> shown;
+    CallBuffers buffers{.receive_buffer = spans[0], .on_received = [&](ByteView part) {
+                          shown.insert(shown.end(), part.begin(), part.end());
+                        }};
+    buffers.further_buffers = std::span(spans).subspan(1);
+    const auto sent = pattern(buffers.receive_bytes(), unit);
+    buffers.payload = sent;
+    ASSERT_EQ(ask(numbered(1), buffers).status(), wire::Reply::OK);
+    std::vector<std::byte> landed;
+    for (const auto& part : parts) landed.insert(landed.end(), part.begin(), part.end());
+    EXPECT_TRUE(landed == sent) << unit;
+    ASSERT_LE(shown.size(), sent.size());
+    EXPECT_TRUE(std::ranges::equal(shown, std::span(sent).first(shown.size()))) << unit;
+  }
+}
+
 TEST_F(Calls, AHeaderMayBeLongerThanTheReadAhead) {
   wire::Request request;
   request.mutable_lookup()->set_session(std::string(kMiB, 'x'));
