@@ -85,9 +85,9 @@ void FrameReader::received(size_t bytes) {
     const size_t landed_bytes = land(bytes);
     payload_left_bytes_ -= landed_bytes;
     bytes -= landed_bytes;
+    show_landed();
   }
   end_ += bytes;
-  show_landed();
 }
 
 // Returns how many of those bytes the present buffer has taken.
