@@ -42,6 +42,7 @@ nav:
       - guides/langgraph.md
       - guides/cpp.md
       - guides/c.md
+      - guides/moving.md
   - Operating:
       - operating/index.md
       - operating/containers.md

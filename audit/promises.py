@@ -13,6 +13,7 @@ SHORTEST_WAIT_FOR_A_LIVE_HOLDER_S = 9  # The promise is about ten seconds withou
 PROMISES = {
     "exact": "A read returns exactly the latest acknowledged bytes",
     "resume": "A resume shows every acknowledged write, in order, and no write that failed",
+    "versions": "A version stands for the same bytes for ever, and only a write changes it",
     "order": "Writes, creations and deletions take effect in one order",
     "pipeline": "A pipeline leaves no hole",
     "fencing": "A deposed owner can neither write nor read, and nobody else is fenced",
@@ -83,6 +84,7 @@ def judge(calls: list[dict], findings: Findings) -> None:
             during = [d for d in damage if d["start"] < call["end"] and call["start"] < d["end"]]
             racks = max((d["racks"] for d in during), default=0)
             sessions[call["session"]].append(dict(call, racks=racks))
+    judge_versions(calls, findings)
     judge_latency(calls, findings)
     min_idle_s = next((call["min_idle_s"] for call in calls if "min_idle_s" in call), 60)
     for session in sessions.values():
@@ -107,6 +109,19 @@ def judge_expectation(call: dict, findings: Findings) -> None:
     if words and call["outcome"] != "ok":
         says_why = any(word in call["message"] for word in words)
         findings.check(promise, says_why, call, f"the error says none of {words}")
+
+
+def judge_versions(calls: list[dict], findings: Findings) -> None:
+    """Whether a block was rightly skipped is for the search to say, as of any block that is read."""
+    distinct = {c["digest"] for c in calls if c["op"] in WRITES and c.get("size", 0) >= 8}
+    digests, versions = {}, {}
+    for call in (call for call in calls if "versions" in call):
+        for (index, digest), version in zip(call["blocks"], call["versions"], strict=True):
+            is_same = digests.setdefault(version, digest) == digest
+            findings.check("versions", is_same, call, f"block {index} has another's version")
+            if digest in distinct:
+                is_kept = versions.setdefault(digest, version) == version
+                findings.check("versions", is_kept, call, f"block {index} has a new version")
 
 
 def judge_stored_bytes(weighing: dict, calls: list[dict], findings: Findings) -> None:

@@ -186,8 +186,8 @@ class Handle:
 
         return self._call("scan", action, which=which, expect=expect)
 
-    async def restore(self, buffer: bytearray) -> None:
-        """Counts as a stream. Then, even if cancelled, it notes whether `buffer` still changes."""
+    async def restore(self, buffer: bytearray, have: shardkeep.Contents | None = None) -> None:
+        """Counts as a stream, skipped blocks too. Then, even if cancelled, it watches `buffer`."""
 
         async def action(call, result):
             blocks = result["blocks"] = []
@@ -195,7 +195,11 @@ class Handle:
             def on_block(index, start, stop):
                 blocks.append([index, digest(buffer[start:stop])])
 
-            await self.session.restore(buffer, on_block=on_block)
+            had = have.versions() if have else {}
+            await self.session.restore(buffer, on_block=on_block, have=have)
+            if have:
+                result["versions"] = list(have.versions().values())
+                result["skipped"] = len(had.items() & have.versions().items())
 
         try:
             await self._call("scan", action, which="restore")

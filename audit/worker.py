@@ -1,10 +1,13 @@
 """A client process that competes with others for a few sessions, and goes on using old handles."""
 
 import asyncio
+import contextlib
 import random
 import sys
 import time
 from pathlib import Path
+
+import shardkeep
 
 from .record import Recorder
 from .recording_client import LARGEST_BLOCK_BYTES, Handle, RecordingClient
@@ -16,6 +19,7 @@ TAKEN_SESSIONS = 6
 HAULED_BLOCKS = 6
 HAULED_BLOCK_BYTES = 6 << 20
 RESTORED_BYTES = 8 << 20
+SPARE_COPY_BYTES = 1 << 18
 RUN_TIME_LIMIT_S = 600
 
 
@@ -29,6 +33,7 @@ class Worker:
         self.client = client
         self.rng = rng
         self.old_handles: list[Handle] = []
+        self.copies: dict[str, tuple[bytearray, shardkeep.Contents]] = {}
 
     async def run(self) -> None:
         deadline = time.monotonic() + RUN_TIME_LIMIT_S
@@ -45,6 +50,7 @@ class Worker:
             return
         if self.rng.random() < 0.6:
             await handle.scan(self.rng.choice(["blocks", "blocks", "critical_blocks"]))
+        await self.update_copy(handle)
         for _ in range(self.rng.randrange(40)):
             if any(result["outcome"] == "fenced" for result in await self.step(handle)):
                 break
@@ -95,7 +101,17 @@ class Worker:
                 await handle.read(self.rng.randrange(len(handle) + 2))
                 await asyncio.sleep(self.rng.uniform(0, 0.05))
             await handle.scan()
+            await self.update_copy(handle)
             self.keep(handle)
+
+    async def update_copy(self, handle: Handle) -> None:
+        """The copy of a name outlives its handles, and the sessions that have had that name."""
+        empty = bytearray(), shardkeep.Contents()
+        buffer, have = self.copies.setdefault(handle.session.name, empty)
+        with contextlib.suppress(shardkeep.Error):
+            needed = sum(block.size for block in await handle.session.list())
+            buffer.extend(bytes(max(0, needed + SPARE_COPY_BYTES - len(buffer))))
+        await handle.restore(buffer, have)
 
     async def race(self, name: str) -> None:
         async def enter():
@@ -140,6 +156,7 @@ class Taker(Worker):
         if not handle:
             return
         await handle.scan()
+        await self.update_copy(handle)
         for _ in range(self.rng.randrange(4)):
             await self.step(handle)
         last_step = asyncio.create_task(self.step(handle))
@@ -206,10 +223,12 @@ class Quitter(Taker):
 async def churn(client: RecordingClient, rng: random.Random, name: str) -> None:
     """Overwrites a few tiny blocks so often that extents fill up, and are compacted and dropped."""
     deadline = time.monotonic() + RUN_TIME_LIMIT_S
+    copy = bytearray(SPARE_COPY_BYTES), shardkeep.Contents()
     while time.monotonic() < deadline:
         handle = await client.acquire("resume", name) or await client.acquire("create", name)
         if handle:
             await handle.scan()
+            await handle.restore(*copy)
             for _ in range(200):
                 if len(handle) < 8:
                     await handle.put(rng, 64, critical=len(handle) % 2 == 0)

@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace shardkeep::python {
@@ -74,6 +75,21 @@ std::vector<Call::Arrival> Call::take_arrivals() {
   State& state = **state_;
   const std::lock_guard lock(state.mutex);
   return std::exchange(state.arrivals, {});
+}
+
+std::vector<HeldBlock>* Call::holding(const nb::bytes& packed) {
+  static_assert(sizeof(HeldBlock) == 16, "_contents.py knows the layout");
+  std::vector<HeldBlock>& held = (*state_)->held;
+  held.resize(packed.size() / sizeof(HeldBlock));
+  const auto bytes = std::as_writable_bytes(std::span(held));
+  std::copy_n(static_cast<const std::byte*>(packed.data()), bytes.size(), bytes.begin());
+  return &held;
+}
+
+nb::bytes Call::held() const {
+  if (!has_ended()) return nb::bytes("");
+  const auto bytes = std::as_bytes(std::span((*state_)->held));
+  return nb::bytes(bytes.data(), bytes.size());
 }
 
 void Call::notify(std::shared_ptr<Notifier> notifier, uint64_t key) {

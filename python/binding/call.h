@@ -85,6 +85,11 @@ class Call {
   std::function<void(const BlockInfo&, size_t)> reporting();
   std::vector<Arrival> take_arrivals();
 
+  // A restore's `have`, which Python keeps as the bytes of the structs. `held` is for after the
+  // end.
+  std::vector<HeldBlock>* holding(const nb::bytes& packed);
+  nb::bytes held() const;
+
   bool has_ended() const;
   // It is notified at the end, and when there are arrivals to take.
   void notify(std::shared_ptr<Notifier> notifier, uint64_t key);
@@ -103,6 +108,7 @@ class Call {
     bool ended = false;
     Outcome outcome;
     std::vector<Arrival> arrivals;
+    std::vector<HeldBlock> held;
     std::shared_ptr<Notifier> notifier;
     uint64_t key = 0;
   };

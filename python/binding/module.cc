@@ -64,7 +64,8 @@ nb::object to_size(const Block& block) { return nb::int_(block.info.size); }
 nb::object to_session(const Session& session) { return nb::cast(BoundSession(session)); }
 
 nb::object to_info(const BlockInfo& info) {
-  return nb::make_tuple(info.index, info.size, info.critical, to_text(info.name));
+  return nb::make_tuple(nb::make_tuple(info.index, info.size, info.critical, to_text(info.name)),
+                        info.version);
 }
 
 nb::object to_names(const std::vector<std::string>& names) {
@@ -315,9 +316,10 @@ Call read_batch(BoundSession& session, const std::vector<uint32_t>& indexes,
 }
 
 Call restore(BoundSession& session, nb::handle buffer, uint32_t first, std::optional<uint32_t> end,
-             bool reports, TimeoutMs timeout) {
+             bool reports, TimeoutMs timeout, const std::optional<nb::bytes>& have) {
   Call call;
-  RestoreOptions options{first, end, reports ? call.reporting() : nullptr, timeout_of(timeout)};
+  RestoreOptions options{first, end, reports ? call.reporting() : nullptr, timeout_of(timeout),
+                         have ? call.holding(*have) : nullptr};
   return call.started(
       session->restore_async(call.borrow(buffer, true), std::move(options),
                              call.ending<size_t>([](size_t bytes) { return nb::int_(bytes); })));
@@ -445,6 +447,7 @@ NB_MODULE(_native, module) {
       .def("notify", [](Call& call, SharedNotifier& shared,
                         uint64_t key) { call.notify(shared.notifier, key); })
       .def("take_arrivals", &Call::take_arrivals)
+      .def("held", &Call::held)
       .def("result", &Call::result)
       .def("cancel", &Call::cancel);
   module.def("tensor_bytes", tensor_bytes);

@@ -6,6 +6,7 @@ Start with `connect`, or with `LocalCluster` to try it out. `shardkeep.aio` is t
 
 from . import aio
 from ._blocking import Blocks, Client, Session, connect
+from ._contents import Contents
 from ._errors import (
     Denied,
     Error,
@@ -31,6 +32,7 @@ __all__ = [
     "BlockInfo",
     "Blocks",
     "Client",
+    "Contents",
     "Denied",
     "Error",
     "Exists",

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import copy
 import itertools
+import operator
 import os
 import time
 import weakref
@@ -26,13 +27,32 @@ T = TypeVar("T")
 B = TypeVar("B", bound="BlocksBase")
 
 
-class BlockInfo(NamedTuple):
-    """A block's description. `name` is empty if it has none."""
-
+class _BlockFields(NamedTuple):
     index: int  # type: ignore[assignment]
     size: int
     critical: bool
     name: str
+
+
+class BlockInfo(_BlockFields):
+    """A block's description: `index`, `size`, `critical`, and `name`, which may be empty.
+
+    `version` identifies the write of its bytes: equal versions mean equal bytes, in any session and
+    at any time. It is an attribute and no part of the tuple, so compare it by itself.
+    """
+
+    version: int = 0
+
+    def __repr__(self) -> str:
+        return f"{super().__repr__()[:-1]}, version={self.version:#018x})"
+
+
+def block_infos(natives: Sequence[Any]) -> list[BlockInfo]:
+    """From the binding's descriptions. It runs no Python code for each block."""
+    fields, versions = (map(operator.itemgetter(part), natives) for part in (0, 1))
+    infos: list[BlockInfo] = list(map(tuple.__new__, itertools.repeat(BlockInfo), fields))
+    list(map(setattr, infos, itertools.repeat("version"), versions))
+    return infos
 
 
 class SessionOptions(NamedTuple):
@@ -53,11 +73,11 @@ class Recovered(NamedTuple):
 
 
 def described(results: list[Any], return_errors: bool) -> list[BlockInfo | Error]:
-    """The outcome of a batch of reads. The usual one runs no Python code for each block."""
+    """The outcome of a batch of reads."""
     if set(map(type, results)) == {tuple}:
-        return list(map(tuple.__new__, itertools.repeat(BlockInfo), results))
+        return list(block_infos(results))
     return checked(
-        [one if isinstance(one, Error) else BlockInfo(*one) for one in results], return_errors
+        [one if isinstance(one, Error) else block_infos([one])[0] for one in results], return_errors
     )
 
 

@@ -22,6 +22,7 @@ from typing import Any, Self
 from . import _arguments as check
 from . import _native
 from ._arguments import Buffer, Seconds
+from ._contents import Contents, updating
 from ._errors import Error, Invalid, NoDescriptor, Unavailable, UnprotectedWindow
 from ._handles import (
     BlockInfo,
@@ -29,6 +30,7 @@ from ._handles import (
     ClientBase,
     SessionBase,
     T,
+    block_infos,
     checked,
     connect_native,
     described,
@@ -396,6 +398,7 @@ class Session(SessionBase[Blocks]):
         *,
         first: int = 0,
         end: int | None = None,
+        have: Contents | None = None,
         on_block: OnBlock | None = None,
         timeout: Seconds | None = None,
     ) -> int:
@@ -404,16 +407,21 @@ class Session(SessionBase[Blocks]):
         It is the reverse of `extend`. `on_block(index, start, stop)` is called in this thread, in
         order, once `buffer`'s bytes from `start` to `stop` hold a block, while later ones are read.
         After a failure the buffer holds only the blocks before it. `timeout` is for each block.
+
+        `have` says what the buffer holds already. Blocks that are still current are not fetched,
+        and are moved if their offset has changed. However the call ends, it updates `have`.
         """
         if not (on_block is None or callable(on_block)):
             raise TypeError("on_block must be a function")
         blocks = check.count(first, "first"), None if end is None else check.count(end, "end")
-        return await self._wait(
-            lambda: self._native.restore(
-                check.writable(buffer), *blocks, on_block is not None, check.timeout(timeout)
-            ),
-            on_block=on_block,
-        )
+
+        def start(held: bytes | None) -> _native.Call[int]:
+            return self._native.restore(
+                check.writable(buffer), *blocks, on_block is not None, check.timeout(timeout), held
+            )
+
+        with updating(have, start) as begin:
+            return await self._wait(begin, on_block=on_block)
 
     async def find(self, name: str, *, timeout: Seconds | None = None) -> int:
         """The index of the block with this name. Raises NotFound if there is none."""
@@ -423,12 +431,12 @@ class Session(SessionBase[Blocks]):
     async def info(self, index: int, *, timeout: Seconds | None = None) -> BlockInfo:
         """Describes a block without reading it."""
         await self._listed(timeout)
-        return BlockInfo(*self._native.info(check.count(index, "index")))
+        return block_infos([self._native.info(check.count(index, "index"))])[0]
 
     async def list(self, *, timeout: Seconds | None = None) -> Sequence[BlockInfo]:
         """Describes all the blocks without reading them."""
         await self._listed(timeout)
-        return [BlockInfo(*info) for info in self._native.list()]
+        return block_infos(self._native.list())
 
     async def refresh(self, *, timeout: Seconds | None = None) -> None:
         """Updates a read-only handle's view. For an owner, checks that it has not been fenced."""

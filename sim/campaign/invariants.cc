@@ -1,6 +1,8 @@
 // The guarantees, as invariants on answers.
 #include <algorithm>
 
+#include "base/hash.h"
+#include "coding/checksum.h"
 #include "core/placement/code.h"
 #include "sim/campaign/contents.h"
 #include "sim/campaign/finality.h"
@@ -196,7 +198,19 @@ std::optional<CallNumber> Oracle::only_write_seen(const Call& call, uint32_t ind
   return writes.size() == 1 ? std::optional(*writes.begin()) : std::nullopt;
 }
 
+// No two writes have the same bytes, so bytes and versions must match one to one.
+void Oracle::check_version(const Call& call, const Block& block) {
+  const uint64_t version = block.info.version;
+  const uint64_t digest = mix(checksum(block.data), block.data.size());
+  require(version != 0 && digests_by_version_.try_emplace(version, digest).first->second == digest,
+          call, "a block has the version of other bytes");
+  if (block.data.size() < kMinDistinctBytes) return;
+  require(versions_by_digest_.try_emplace(digest, version).first->second == version, call,
+          "a block has changed its version without a write");
+}
+
 void Oracle::check_block(const Call& call, uint32_t index, const Block& block) {
+  check_version(call, block);
   if (const auto write = called_lost_at_.empty() ? std::nullopt : only_write_seen(call, index)) {
     const auto lost = called_lost_at_.find(*write);
     require(lost == called_lost_at_.end() || call.since <= lost->second ||

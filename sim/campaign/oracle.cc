@@ -1,6 +1,7 @@
 // The oracle's calls. Their answers are checked in invariants.cc.
 #include "sim/campaign/oracle.h"
 
+#include "core/session/restore.h"
 #include "sim/campaign/contents.h"
 #include "sim/campaign/oracle_call.h"
 
@@ -220,6 +221,38 @@ void Oracle::stream(const TrackedHandlePtr& tracked, Blocks which, bool skip_los
   const StreamId id = tracked->handle.lock()->open_stream(which, {.skip_lost = skip_lost});
   const CallNumber owed = tracked->owns ? tracked->last_acknowledged : UINT32_MAX;
   pull(call, std::make_shared<Streaming>(Streaming{id, which, timeout, std::move(then), owed}));
+}
+
+void Oracle::restore(const TrackedHandlePtr& tracked, uint32_t first, Duration timeout) {
+  const CallPtr call = begin(*tracked->client, tracked, model_.begin_read(),
+                             fmt::format("restore by handle {}", tracked->number));
+  call->is_a_stream = true;
+  const HandlePtr handle = tracked->handle.lock();
+  const auto copy = copy_ ? std::move(copy_) : std::make_shared<Copy>();
+  size_t bytes = kKiB;
+  handle->log().table().for_each_version([&](const Version& block) { bytes += block.size; });
+  copy->buffer.resize(std::max(copy->buffer.size(), bytes + bytes / 2));
+  const auto seen = std::make_shared<Streaming>(
+      Streaming{.which = Blocks::kAll, .latest_write_owed = UINT32_MAX});
+  const auto on_block = [=, this, had = copy->have](const BlockInfo& info, size_t offset) {
+    if (std::ranges::count(had, info.version, &HeldBlock::version) > 0) {
+      ctx_.cluster.world().counters().add("restore.blocks_kept");
+    }
+    seen->indexes.push_back(info.index);
+    seen->blocks[info.index] = {info, ByteSpan(copy->buffer).subspan(offset, info.size)};
+  };
+  const auto on_end = [=, this](const Result<size_t>& restored) {
+    call->note_answer(restored);
+    for (const auto& [index, block] : seen->blocks) check_block(*call, index, block);
+    check_one_version(*call, *seen);
+    if (!restored) check_stream_error(*call, restored.error());
+    if (restored && first == 0) check_stream_end(*call, *seen);
+    copy_ = copy;
+    call->end();
+  };
+  std::make_shared<Restore>(
+      copy->buffer, RestoreOptions{.first = first, .on_block = on_block, .have = &copy->have})
+      ->start(*handle, tracked->client->context().runtime.clock, timeout, on_end);
 }
 
 void Oracle::find_lost_blocks(const TrackedHandlePtr& tracked, Duration timeout, Then then) {

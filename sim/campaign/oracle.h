@@ -72,6 +72,8 @@ class Oracle {
   // Goes on to the end, or to an error.
   void stream(const TrackedHandlePtr& tracked, Blocks which, bool skip_lost, Duration timeout,
               Then then);
+  // Brings a copy up to date that any handle on this name may have left, and checks all its blocks.
+  void restore(const TrackedHandlePtr& tracked, uint32_t first, Duration timeout);
   // A stream that skips lost blocks, on a healed cluster. Those that the faults explain now stay
   // excused after the faults have been forgiven, and no others.
   void find_lost_blocks(const TrackedHandlePtr& tracked, Duration timeout, Then then);
@@ -86,6 +88,7 @@ class Oracle {
  private:
   class Call;
   struct Streaming;
+  struct Copy;
   using CallPtr = std::shared_ptr<Call>;
 
   CallPtr begin(Client& client, TrackedHandlePtr tracked, CallNumber number, std::string what);
@@ -105,6 +108,7 @@ class Oracle {
   void check_protection(const Call& call);
   bool has_critical_parity(const BlockState& block, const Call& call) const;
   std::optional<CallNumber> only_write_seen(const Call& call, uint32_t index);
+  void check_version(const Call& call, const Block& block);
   void check_block(const Call& call, uint32_t index, const Block& block);
   void check_error(const Call& call, const Error& error, std::optional<uint32_t> index = {});
   void check_lost_end(const Call& call, const Error& error);
@@ -129,6 +133,9 @@ class Oracle {
   bool keeps_losses_ = false;                      // During `find_lost_blocks`.
   std::set<CallNumber> lost_writes_;               // Those whose bytes it has found lost.
   std::map<CallNumber, Duration> called_lost_at_;  // For good, by the write of the bytes.
+  std::shared_ptr<Copy> copy_;                     // Null while a restore has it.
+  std::map<uint64_t, uint64_t> digests_by_version_;
+  std::map<uint64_t, uint64_t> versions_by_digest_;
   std::multimap<size_t, CallNumber> writes_by_size_;
   // For each resume and removal, the latest call when it was answered. One that failed may still
   // fence any handle.

@@ -42,6 +42,11 @@ class Oracle::Call {
   bool ended_ = false;
 };
 
+struct Oracle::Copy {
+  std::vector<std::byte> buffer;
+  std::vector<HeldBlock> have;
+};
+
 struct Oracle::Streaming {
   StreamId id{};
   Blocks which{};

@@ -9,6 +9,7 @@ namespace shardkeep::sim {
 inline constexpr std::array kRareBranches{
     "membership.handicap_changed",
     "repair.verdicts_withheld",
+    "restore.blocks_kept",
     "audit.recoveries",
     "audit.rests_while_stuck",
     "audit.salvages",

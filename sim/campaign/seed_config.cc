@@ -70,6 +70,7 @@ void draw_workload(Random& random, SeedConfig& config) {
   add(Action::kDemote, {0, 3});
   add(Action::kRead, {4, 20});
   add(Action::kStream, {0, 2});
+  add(Action::kRestore, {0, 3});
   add(Action::kRefresh, {0, 1});
   add(Action::kResume, {0, 1, 1, 6});
   add(Action::kOpen, {0, 2});

@@ -47,6 +47,7 @@ enum class Action : uint8_t {
   kDemote,
   kRead,
   kStream,
+  kRestore,
   kRefresh,
   kResume,
   kOpen,

@@ -122,6 +122,10 @@ void Workload::act_through(Session& session, const TrackedHandlePtr& tracked, Ac
       return oracle.stream(tracked,
                            one_of(random_, {Blocks::kCritical, Blocks::kBulk, Blocks::kAll}),
                            chance(random_, 0.5), draw_timeout(), nullptr);
+    case Action::kRestore: {
+      const uint32_t first = chance(random_, 0.2) ? random_.below(blocks + 1) : 0;
+      return oracle.restore(tracked, first, draw_timeout());
+    }
     case Action::kRefresh:
       return oracle.refresh(tracked, draw_timeout(), nullptr);
     default:

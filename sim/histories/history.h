@@ -229,6 +229,8 @@ class History {
              has_readers_ = chance(random_, 0.5);
   std::vector<int> faults_;
   std::deque<Session> sessions_;
+  std::map<uint64_t, size_t> digests_by_version_;  // Of all sessions, in all their lives.
+  std::map<size_t, uint64_t> versions_by_digest_;
   std::map<Host*, Health> health_;
   std::map<std::string, Health> drains_;
   std::map<int, std::pair<std::function<void()>, Pending>> active_;

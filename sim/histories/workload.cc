@@ -202,6 +202,12 @@ void History::read(Session& session, uint32_t index, std::function<void()> then,
     Block& block = session.blocks[index];
     if (!block.texts.contains(text))
       fail("wrong", "block {} of {} is '{:.8}'", index, session.name, text);
+    const uint64_t version = got->info.version;
+    const size_t digest = std::hash<std::string>()(text);
+    if (digests_by_version_.try_emplace(version, digest).first->second != digest)
+      fail("wrong", "block {} of {} has the version of other bytes", index, session.name);
+    if (!text.empty() && versions_by_digest_.try_emplace(digest, version).first->second != version)
+      fail("wrong", "block {} of {} has changed its version", index, session.name);
     if (block.is_pinned && !got->info.critical)
       fail("wrong", "block {} of {} has become bulk", index, session.name);
     const auto lost_at = std::exchange(block.called_lost_at, {});

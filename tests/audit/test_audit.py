@@ -40,6 +40,7 @@ def honest() -> dict[str, dict]:
         "refused too": put("append", "b", "g", outcome="full", batch=3),
         "glance": read("watcher", 0, digest="z"),
         "scan": {"op": "scan", "handle": "b", "blocks": [[0, "z"], [1, "yy"], [2, "ddd"]]},
+        "copy": {"op": "scan", "handle": "b", "blocks": [[0, "z"], [1, "yy"]], "versions": [1, 2]},
         "disaster": {"op": "damage", "racks": 3, "end": 100},
         "loss": read("b", 0, **LOST, left_bytes=False),
         "kill": {"op": "fault"},
@@ -88,6 +89,8 @@ def test_an_honest_record_passes():
 
 DOCTORED = {
     "stale bytes": ("glance", {"digest": "x"}, "exact"),
+    "a block is wrongly skipped": ("copy", {"blocks": [[0, "x"], [1, "yy"]]}, "exact"),
+    "a version is used twice": ("copy", {"versions": [1, 1]}, "versions"),
     "swapped blocks": ("scan", {"blocks": [[0, "yy"], [1, "z"]]}, "exact"),
     "a refused write shows": ("scan", {"blocks": [[3, "f"]]}, "exact"),
     "a block is denied": ("glance", {"outcome": "not_found"}, "exact"),
@@ -111,7 +114,7 @@ DOCTORED = {
     "a quota bites early": ("scales", {"between": [4, 9]}, "quota"),
     "an early expiry": ("mortal", {"ttl": 5}, "ttl"),
     "an early eviction": ("setting", {"min_idle_s": 3}, "evict"),
-    "an eviction despite a touch": ("hit", {"touch": True, "start": 28.7, "end": 28.9}, "evict"),
+    "an eviction despite a touch": ("hit", {"touch": True, "start": 29.7, "end": 29.9}, "evict"),
     "an eviction unasked": ("cached", {"evictable": False}, "exact"),
     "an eviction in part": ("hit", {"table": []}, "resume"),
     "an eviction shows as a loss": ("miss", LOST | {"start": 200, "end": 201}, "tolerance"),

@@ -1,5 +1,5 @@
 // A restore first brings its handle up to date, and that had a timeout of its own.
-#include "app/client/restore.h"
+#include "core/session/restore.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {

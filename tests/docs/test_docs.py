@@ -139,7 +139,8 @@ def test_the_benchmarks_and_their_chart_are_those_of_the_data_file():
 
 
 def test_the_examples_of_the_guide_to_cpp_compile():
-    blocks = re.findall(r"```cpp\n(.*?)```", (DOCS / "guides/cpp.md").read_text(), re.DOTALL)
+    pages = "".join((DOCS / "guides" / page).read_text() for page in ("cpp.md", "moving.md"))
+    blocks = re.findall(r"```cpp\n(.*?)```", pages, re.DOTALL)
     assert blocks
     command = ["g++", "-std=c++20", "-Wall", "-Werror", "-fsyntax-only", "-xc++", "-"]
     subprocess.run([*command, f"-I{ROOT}/include"], input="".join(blocks), text=True, check=True)

@@ -492,3 +492,15 @@ plant(ASessionIsEvictedBeforeItsRevival LetsNoSessionBeEvictedForTheVotesThatItH
   [[ || blanks_to_prove_[extent] > 0]] [[]])
 plant(ABulkStreamEmptiesTheCache KeepAWorkingSessionCachedWhileAColdOneStreams core/disk/loads.cc
   [[load.priority >= wire::RESUME_BULK]] [[false]])
+
+# R19
+plant(ARestoreSkipsByTheSizeAlone campaign core/session/restore.cc
+  [[*old == wanted &&]] [[old->size == wanted.size &&]])
+plant(ARestoreSkipsAHiddenBlock ABlockBehindAGapIsNotTakenForTheOneThatIsHeld core/session/restore.cc
+  [[(index < certain_below ||]] [[(index < certain_below || true ||]])
+plant(ARestoreShiftsInTheWrongOrder campaign core/session/restore.cc
+  [[from < offsets_[number] ?]] [[from > offsets_[number] ?]])
+plant(AVersionLeavesOutTheExtent campaign core/session/records/table.cc
+  [[mix(raw(version.extent), 0)]] [[0]])
+plant(CompactionChangesVersions campaign core/session/records/table.cc
+  [[header.block().version()}]] [[0}]])

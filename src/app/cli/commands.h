@@ -79,6 +79,7 @@ struct GetOptions {
 struct ListOptions {
   std::string prefix;
   bool is_long = false;
+  bool versions = false;
 };
 
 void run_put(const ClientOptions& cluster, const std::string& name, const PutOptions& options);

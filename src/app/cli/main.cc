@@ -294,6 +294,7 @@ void add_ls_and_rm(CLI::App& app, Invocation& in) {
   ls.add_option("--prefix", in.list.prefix, "Only sessions that start with it")->excludes(session);
   ls.add_flag("-l,--long", in.list.is_long,
               "With each session's size and age (default: on a terminal)");
+  ls.add_flag("--versions", in.list.versions, "With each block's version")->needs(session);
   ls.callback([&in] { run_ls(in.client, in.session, in.list); });
 
   CLI::App& rm = add_client_command(app, in, "rm", "Fence a session's owner, and delete it");

@@ -307,11 +307,13 @@ void run_ls(const ClientOptions& cluster, const std::string& name, const ListOpt
   }
   const auto session = noting_a_recovery(or_throw(client.open(name)));
   const auto blocks = describe_blocks(session);
-  fmt::print("{:>7} {:>9}  {:<8}  {}\n", "BLOCK", "BYTES", "CLASS", "NAME");
+  fmt::print("{:>7} {:>9}  {:<8}  {}NAME\n", "BLOCK", "BYTES", "CLASS",
+             options.versions ? "VERSION           " : "");
   for (size_t index = 0; index < blocks.size(); ++index) {
     if (const std::optional<BlockInfo>& block = blocks[index]) {
-      fmt::print("{:>7} {:>9}  {:<8}  {}\n", index, block->size,
-                 block->critical ? "critical" : "bulk", escaped(block->name));
+      fmt::print(
+          "{:>7} {:>9}  {:<8}  {}{}\n", index, block->size, block->critical ? "critical" : "bulk",
+          options.versions ? fmt::format("{:016x}  ", block->version) : "", escaped(block->name));
     } else {
       fmt::print("{:>7} {:>9}  {:<8}\n", index, "?", "lost");
     }

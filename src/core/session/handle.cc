@@ -246,7 +246,8 @@ void Handle::seek_missing_headers() {
 }
 
 StreamId Handle::open_stream(Blocks which, StreamOptions options,
-                             std::function<Status()> on_version) {
+                             std::function<Status()> on_version,
+                             std::function<bool(uint32_t)> skips) {
   const StreamId id{next_id_++};
   if (!closed_) {
     using Table = Stream::TableState;
@@ -256,7 +257,7 @@ StreamId Handle::open_stream(Blocks which, StreamOptions options,
       on_version = [] { return Status(Ok{}); };
     }
     streams_[id] = std::make_unique<Stream>(context_, reader_, which, std::move(options), table,
-                                            std::move(on_version));
+                                            std::move(on_version), std::move(skips));
   }
   return id;
 }

@@ -42,9 +42,10 @@ class Handle {
   void set_ttl(std::chrono::milliseconds ttl, Duration timeout, Callback<Ok> done);
   SessionOptions options() const;
 
-  // Stream describes `on_version`. An owner that gives it must have been listed.
+  // Stream describes the last two. An owner that gives `on_version` must have been listed.
   StreamId open_stream(Blocks which, StreamOptions options,
-                       std::function<Status()> on_version = nullptr);
+                       std::function<Status()> on_version = nullptr,
+                       std::function<bool(uint32_t)> skips = nullptr);
   void next(StreamId stream, Duration timeout, Callback<std::optional<Block>> done);
   std::vector<Block> ready_blocks(StreamId stream);  // As in Stream.
   void skip_to(StreamId stream, uint32_t index);
@@ -62,6 +63,9 @@ class Handle {
   // Answers at once. If the name may be in missing headers, they are sought for the next call.
   Result<uint32_t> find(const std::string& name);
   void seek_missing_headers();
+
+  // Lets the process's other work go first.
+  void yield(Callback<Ok> then) { outbox_.post(std::move(then), Ok{}); }
 
   // Calls are numbered in the order in which they are made. Cancelling ends those that are still in
   // progress as their deadlines would.

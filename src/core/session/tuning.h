@@ -153,6 +153,10 @@ inline constexpr Duration kProtectionAskedAgainAfter = 2s;
 
 // Streaming reads (stream.cc).
 
+// A restore moves this much within its caller's buffer before it lets other calls go on, which
+// takes under a millisecond.
+inline constexpr size_t kBytesShiftedPerStep = size_t{4} << 20;
+
 // How often a stream confirms that its view of the log is current. Confirming for every block would
 // add a round trip to each.
 inline constexpr Duration kStreamConfirmPeriod = 1s;

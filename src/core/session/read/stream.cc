@@ -22,7 +22,7 @@ Error missed_error(uint32_t index) {
 }  // namespace
 
 Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions options,
-               TableState table, OnVersion on_version)
+               TableState table, OnVersion on_version, Skips skips)
     : context_(context),
       reader_(reader),
       which_(which),
@@ -30,6 +30,7 @@ Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions opt
       is_owners_(table != TableState::kStale),
       table_(on_version ? TableState::kStale : table),
       on_version_(std::move(on_version)),
+      skips_(std::move(skips)),
       snapshot_(context, reader),
       chosen_below_(options_.first) {
   // The version must be the one from which the blocks are chosen.
@@ -47,6 +48,7 @@ void Stream::choose() {
   uint64_t bytes = 0;
   for (; chosen_below_ < std::min(log.table().size(), options_.end); ++chosen_below_) {
     const uint32_t index = chosen_below_;
+    if (skips_ && skips_(index)) continue;
     const bool is_certain =
         index < certain_below ? log.table().version(index) : log.certain_version(index);
     if (!is_certain && table_ == TableState::kListing) break;
@@ -274,6 +276,7 @@ void Stream::deliver() {
                                 .lost = true,
                                 .lost_for_now = result->is(ErrorCode::kLostForNow)}
                         : **std::move(result);
+  if (skipped) block.info.version = 0;
   drop_first();
   read_ahead();
   finish(waiter_, std::optional(std::move(block)));

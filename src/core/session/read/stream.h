@@ -21,8 +21,10 @@ class Stream {
   // Runs when the table is that of the stream's version, before anything is read. An error ends the
   // stream. With it, an owner's stream too chooses its blocks only then, and must be kCurrent.
   using OnVersion = std::function<Status()>;
+  // Whether a block is to be left out. It is asked once for each, when the blocks are chosen.
+  using Skips = std::function<bool(uint32_t index)>;
   Stream(Context& context, Reader& reader, Blocks which, StreamOptions options, TableState table,
-         OnVersion on_version);
+         OnVersion on_version, Skips skips);
   ~Stream();
 
   // With TableState::kListing, these report the listing's progress.
@@ -80,6 +82,7 @@ class Stream {
   const bool is_owners_;
   TableState table_;
   OnVersion on_version_;
+  const Skips skips_;
   Snapshot snapshot_;
   int rounds_for_hold_ = 0;
   uint32_t chosen_below_ = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+
 namespace shardkeep {
 
 wire::RecordPlace LogPlace::on_wire() const {
@@ -64,7 +66,7 @@ std::optional<Version> Table::learn(const wire::Extent& extent, const wire::Reco
   auto superseded = replace(index, Version::of(place, ExtentId{extent.id()}, header, held),
                             header.block().name());
   if (const wire::RecordPlace& origin = header.block().origin(); header.block().has_origin()) {
-    origins_[index] = {origin.position(), origin.number()};
+    origins_[index] = {{origin.position(), origin.number()}, header.block().version()};
   }
   return superseded;
 }
@@ -95,7 +97,15 @@ const Version* Table::version(uint32_t index) const {
 
 LogPlace Table::origin(uint32_t index) const {
   const auto copied = origins_.find(index);
-  return copied == origins_.end() ? version(index)->place : copied->second;
+  return copied == origins_.end() ? version(index)->place : copied->second.place;
+}
+
+// Callers store these, so the formula must never change.
+uint64_t Table::identity_of(const Version& version) const {
+  const auto copied = origins_.find(version.index);
+  if (copied != origins_.end() && copied->second.identity != 0) return copied->second.identity;
+  const uint64_t run = mix(mix(raw(version.extent), 0), raw(version.ballot));
+  return std::max<uint64_t>(mix(run, uint64_t{version.place.number} << 32 | version.index), 1);
 }
 
 void Table::watch(std::weak_ptr<Watcher> watcher) const {
@@ -126,7 +136,7 @@ BlockInfo Table::describe(uint32_t index, uint32_t blocks) const {
   const Version* current = version(index);
   if (!current) return {.index = index};
   return {index, current->size, is_critical_block(is_pinned(index), index, blocks, window_),
-          name_of(index)};
+          name_of(index), identity_of(*current)};
 }
 
 std::optional<uint32_t> Table::find(const std::string& name) const {

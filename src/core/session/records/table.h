@@ -63,6 +63,8 @@ class Table {
   // Where the caller wrote that version's bytes. The owner's own copies of the block keep it, and
   // no other bytes have it, unless the session is recovered. The block must have a version.
   LogPlace origin(uint32_t index) const;
+  // What callers know as the version of that record's block (R19). The table must have the record.
+  uint64_t identity_of(const Version& version) const;
   // While it lives, it is called just before a known version is replaced by the record at that
   // place, or is cut off.
   using Watcher = std::function<void(const Version& old, std::optional<LogPlace> by)>;
@@ -97,6 +99,10 @@ class Table {
   std::vector<uint32_t> shown_named(const std::string& name) const;
 
  private:
+  struct Origin {
+    LogPlace place;
+    uint64_t identity = 0;
+  };
   struct Shown {
     uint32_t size = 0;
     std::map<uint32_t, BlockInfo> changed;  // As they were.
@@ -112,7 +118,7 @@ class Table {
   std::map<uint32_t, LogPlace> last_demotions_;
   std::map<uint32_t, std::string> name_by_index_;
   std::set<std::pair<std::string, uint32_t>> names_;
-  std::map<uint32_t, LogPlace> origins_;  // Of the versions that are copies.
+  std::map<uint32_t, Origin> origins_;  // Of the versions that are copies.
   std::optional<Shown> shown_;
   mutable std::vector<std::weak_ptr<Watcher>> watchers_;
 };

@@ -155,6 +155,7 @@ Plan WritePlanner::plan_block(const Change& change, uint32_t index, bool pins) c
   block.set_tier(pins ? Header::PINNED : critical ? Header::WINDOW : Header::BULK);
   if (change.kind == Kind::kMove) {
     *block.mutable_origin() = log_.table().origin(index).on_wire();
+    block.set_version(log_.table().identity_of(*log_.table().version(index)));
   }
   block.set_name(replaces && change.name.empty() && is_certain(index) ? name_of(index)
                                                                       : change.name);
