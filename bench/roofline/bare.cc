@@ -1,5 +1,6 @@
 #include "bare.h"
 
+#include <arpa/inet.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
@@ -42,13 +43,14 @@ T checked(T result, const char* call) {
   return result;
 }
 
-sockaddr_in loopback(uint16_t port) {
-  return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+sockaddr_in endpoint(const std::string& ip, uint16_t port) {
+  return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {inet_addr(ip.c_str())}};
 }
 
-int connect_to(uint16_t port) {
+int connect_to(const std::string& address) {
   const int descriptor = checked(socket(AF_INET, SOCK_STREAM, 0), "socket");
-  const sockaddr_in to = loopback(port);
+  const size_t colon = address.find(':');
+  const sockaddr_in to = endpoint(address.substr(0, colon), std::stoi(address.substr(colon + 1)));
   checked(connect(descriptor, reinterpret_cast<const sockaddr*>(&to), sizeof to), "connect");
   return descriptor;
 }
@@ -158,14 +160,14 @@ struct Share {
   size_t end_block = 0;
 };
 
-void share_out(BareServer server, size_t blocks, const std::function<void(Share&)>& work) {
-  const size_t threads = std::bit_floor(std::min(net::usable_cores(), server.connections));
+void share_out(const BareServers& servers, size_t blocks, const std::function<void(Share&)>& work) {
+  const size_t threads = std::bit_floor(std::min(net::usable_cores(), servers.connections));
   std::vector<std::future<void>> running(threads);
   for (size_t i = 0; i < threads; ++i) {
     running[i] = std::async(std::launch::async, [=] {
       Share share{.first_block = blocks * i / threads, .end_block = blocks * (i + 1) / threads};
-      while (share.lines.size() < server.connections / threads) {
-        share.lines.emplace_back(connect_to(server.port));
+      for (size_t line = i; line < servers.connections; line += threads) {
+        share.lines.emplace_back(connect_to(servers.addresses[line % servers.addresses.size()]));
       }
       work(share);
     });
@@ -189,15 +191,15 @@ void receive_block(Share& share, ByteSpan block, ByteSpan parity) {
 
 }  // namespace
 
-void serve_bare(size_t arena_bytes) {
+void serve_bare(const std::string& ip, size_t arena_bytes) {
   const ByteSpan arena = used_memory(arena_bytes);
   const int listener = checked(socket(AF_INET, SOCK_STREAM, 0), "socket");
-  sockaddr_in address = loopback(0);
+  sockaddr_in address = endpoint(ip, 0);
   socklen_t length = sizeof address;
   checked(bind(listener, reinterpret_cast<sockaddr*>(&address), length), "bind");
   checked(listen(listener, SOMAXCONN), "listen");
   checked(getsockname(listener, reinterpret_cast<sockaddr*>(&address), &length), "getsockname");
-  std::cout << ntohs(address.sin_port) << std::endl;
+  std::cout << ip << ':' << ntohs(address.sin_port) << std::endl;
 
   std::vector<int> epolls(net::usable_cores());
   for (int& callers : epolls) {
@@ -214,9 +216,9 @@ void serve_bare(size_t arena_bytes) {
   std::cin.ignore(std::numeric_limits<std::streamsize>::max());
 }
 
-void pull_bare(BareServer server, ByteSpan into, int decoded, int times) {
+void pull_bare(const BareServers& servers, ByteSpan into, int decoded, int times) {
   madvise(into.data(), into.size(), MADV_HUGEPAGE);
-  share_out(server, times * into.size() / kUsualBlockBytes, [=](Share& share) {
+  share_out(servers, times * into.size() / kUsualBlockBytes, [=](Share& share) {
     std::vector<std::byte> parity(decoded * kFragmentBytes);
     const std::vector gets(kDataFragments / share.lines.size(), kGet);
     size_t asked = share.first_block;
@@ -230,8 +232,8 @@ void pull_bare(BareServer server, ByteSpan into, int decoded, int times) {
   });
 }
 
-void push_bare(BareServer server, ByteView from) {
-  share_out(server, from.size() / kUsualBlockBytes, [=](Share& share) {
+void push_bare(const BareServers& servers, ByteView from) {
+  share_out(servers, from.size() / kUsualBlockBytes, [=](Share& share) {
     BufferPool buffers;
     std::array<int, kAllFragments> slots{};
     std::iota(slots.begin(), slots.end(), 0);

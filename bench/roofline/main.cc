@@ -18,7 +18,7 @@ namespace {
 
 struct Options {
   std::string command;
-  std::string peer;  // The cluster's seeds, or the port of the bare server.
+  std::string peer;  // The cluster's seeds, the bare servers, or the IP address to serve at.
   std::string session;
   size_t mib = 0;
   size_t block_kib = kUsualBlockBytes / kKiB;
@@ -90,10 +90,10 @@ void restore_session(const Options& options) {
 
 void move_bare(const Options& options) {
   const ByteSpan memory = options.memory();
-  const BareServer server{static_cast<uint16_t>(std::stoul(options.peer)), options.connections};
+  const BareServers servers{CLI::detail::split(options.peer, ','), options.connections};
   measure(options.times * memory.size(), [&] {
-    options.command == "pull" ? pull_bare(server, memory, options.decoded, options.times)
-                              : push_bare(server, memory);
+    options.command == "pull" ? pull_bare(servers, memory, options.decoded, options.times)
+                              : push_bare(servers, memory);
   });
 }
 
@@ -103,7 +103,7 @@ int run(int argc, char** argv) {
       {"restore", restore_session},
       {"push", move_bare},
       {"pull", move_bare},
-      {"serve", [](const Options& options) { serve_bare(options.bytes()); }}};
+      {"serve", [](const Options& options) { serve_bare(options.peer, options.bytes()); }}};
   Options options;
   CLI::App app("Start this through bench/roofline/run.py");
   app.add_option("command", options.command)->required()->check(CLI::IsMember(commands));
@@ -112,7 +112,7 @@ int run(int argc, char** argv) {
   app.add_option("--mib", options.mib)->required()->check(CLI::Range(2, 1 << 20));
   app.add_option("--block-kib", options.block_kib)->check(CLI::PositiveNumber);
   app.add_option("--part", options.part);
-  app.add_option("--connections", options.connections)->check(CLI::IsMember({1, 2, 4, 8}));
+  app.add_option("--connections", options.connections)->check(CLI::IsMember({1, 2, 4, 8, 16, 32}));
   app.add_option("--decoded", options.decoded)->check(CLI::Range(0, 4));
   app.add_option("--times", options.times);
   app.add_option("--bulk", options.is_bulk);

@@ -49,25 +49,27 @@ class Rig:
         stack.callback(_run, self._shardkeep, "down", where)
         cluster = json.loads((folder / "cluster/cluster.json").read_text())
         self._seeds, self._nodes = cluster["seeds"], cluster["nodes"]
-        self._bare = self._start(stack, cores, "serve", {"mib": BARE_ARENA_MIB})
-        self._port = _line_from(self._bare)
+        self._bare = start(
+            stack, self._program, "serve", cores, peer="127.0.0.1", mib=BARE_ARENA_MIB
+        )
+        self._address = line_from(self._bare)
 
     def measure(self, command: str, clients: Sequence[Cores], **options: object) -> Sample:
         """Runs the command on each of these sets of cores at once, each for its own part."""
         is_bare = command in BARE_COMMANDS
-        options["peer"] = self._port if is_bare else self._seeds
+        options["peer"] = self._address if is_bare else self._seeds
         servers = [self._bare.pid] if is_bare else [node["pid"] for node in self._nodes]
         with contextlib.ExitStack() as stack:
             processes = [
-                self._start(stack, cores, command, options | {"part": part})
+                start(stack, self._program, command, cores, part=part, **options)
                 for part, cores in enumerate(clients)
             ]
             for process in processes:
-                _line_from(process)
+                line_from(process)
             sent_before, cpu_before_s = self._bytes_sent(), _cpu_s(servers)
             for process in processes:
                 print(file=process.stdin, flush=True)
-            rows = [json.loads(_line_from(process)) for process in processes]
+            rows = [json.loads(line_from(process)) for process in processes]
             server_cpu_s = _cpu_s(servers) - cpu_before_s
         if any(process.returncode for process in processes):
             raise RuntimeError(f"{command} failed")
@@ -94,13 +96,19 @@ class Rig:
     def _bytes_sent(self) -> list[float]:
         return [_bytes_sent_by(node["http"]) for node in self._nodes]
 
-    def _start(
-        self, stack: contextlib.ExitStack, cores: Cores, command: str, options: dict[str, object]
-    ) -> "subprocess.Popen[str]":
-        flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
-        words = [*_on(cores), str(self._program), command, *flags]
-        pipe = subprocess.PIPE
-        return stack.enter_context(subprocess.Popen(words, stdin=pipe, stdout=pipe, text=True))
+
+def start(
+    stack: contextlib.ExitStack,
+    program: Path,
+    command: str,
+    cores: Cores = (),
+    /,
+    **options: object,
+) -> "subprocess.Popen[str]":
+    flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+    words = [*(_on(cores) if cores else []), str(program), command, *flags]
+    pipe = subprocess.PIPE
+    return stack.enter_context(subprocess.Popen(words, stdin=pipe, stdout=pipe, text=True))
 
 
 def _bytes_sent_by(address: str) -> float:
@@ -114,7 +122,7 @@ def _cpu_s(pids: list[int]) -> float:
     return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
 
 
-def _line_from(process: "subprocess.Popen[str]") -> str:
+def line_from(process: "subprocess.Popen[str]") -> str:
     line = process.stdout.readline().strip() if process.stdout else ""
     if not line:
         raise RuntimeError(f"{process.args!r} failed")
