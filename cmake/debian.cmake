@@ -9,6 +9,9 @@ install(FILES ${packaging}/alerts.yml ${packaging}/dashboard.json
   DESTINATION share/shardkeep ${service})
 install(DIRECTORY docs/ DESTINATION share/doc/shardkeep ${service} PATTERN _tools EXCLUDE)
 install(FILES LICENSE DESTINATION share/doc/shardkeep RENAME copyright ${service})
+# Its code is linked into the programs.
+install(FILES ${IPSEC_MB_HEADERS}/../share/doc/libipsec-mb-dev/copyright OPTIONAL
+  DESTINATION share/doc/shardkeep RENAME copyright.ipsec-mb ${service})
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_DEB_COMPONENT_INSTALL ON)

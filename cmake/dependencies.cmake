@@ -11,7 +11,10 @@ find_package(Protobuf QUIET)
 find_package(fmt QUIET)
 find_package(spdlog QUIET)
 find_library(ISAL_LIBRARY isal)
-find_library(IPSEC_MB_LIBRARY IPSec_MB) # Optional: it makes TLS faster on x86-64.
+# Optional: it makes TLS faster on x86-64. On Debian 12, tools/setup unpacks a newer release there.
+set(newer /opt/shardkeep/ipsec-mb/usr)
+find_library(IPSEC_MB NAMES libIPSec_MB.a IPSec_MB HINTS ${newer}/lib/x86_64-linux-gnu NO_CACHE)
+find_path(IPSEC_MB_HEADERS intel-ipsec-mb.h HINTS ${newer}/include NO_CACHE)
 find_library(NGHTTP2_LIBRARY nghttp2)
 find_library(ROCKSDB_LIBRARY rocksdb)
 find_package(prometheus-cpp QUIET)

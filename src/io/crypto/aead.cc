@@ -2,8 +2,11 @@
 
 #ifdef SHARDKEEP_HAS_IPSEC_MB
 #define NO_COMPAT_IMB_API_053  // Its old names collide with OpenSSL's.
+#include <cpuid.h>
 #include <intel-ipsec-mb.h>
 #endif
+
+#include <cstring>
 
 #include "base/check.h"
 #include "io/crypto/openssl.h"
@@ -50,36 +53,63 @@ class OpenSslAead final : public Aead {
 };
 
 #ifdef SHARDKEEP_HAS_IPSEC_MB
-// The library exports these, but its header offers them only through a table of all its algorithms.
-// Filling that takes a new process 0.7 ms.
-extern "C" {
-std::remove_pointer_t<aes_gcm_pre_t> aes_gcm_pre_128_vaes_avx512;
-std::remove_pointer_t<aes_gcm_init_t> aes_gcm_init_128_vaes_avx512;
-std::remove_pointer_t<aes_gcm_enc_dec_update_t> aes_gcm_enc_128_update_vaes_avx512;
-std::remove_pointer_t<aes_gcm_enc_dec_update_t> aes_gcm_dec_128_update_vaes_avx512;
-std::remove_pointer_t<aes_gcm_enc_dec_finalize_t> aes_gcm_enc_128_finalize_vaes_avx512;
-std::remove_pointer_t<aes_gcm_enc_dec_finalize_t> aes_gcm_dec_128_finalize_vaes_avx512;
-}
+// The library's AES-128-GCM for one width of vectors.
+struct GcmCode {
+  aes_gcm_pre_t expand_key;
+  aes_gcm_init_t begin;
+  aes_gcm_enc_dec_update_t seal;
+  aes_gcm_enc_dec_update_t open;
+  aes_gcm_enc_dec_finalize_t finish_sealing;
+  aes_gcm_enc_dec_finalize_t finish_opening;
+};
 
-// Without VAES the library is no faster. It reads only what the processor has, and not what the
-// kernel has enabled.
-bool has_vaes() {
-  constexpr uint64_t kNeeded = IMB_CPUFLAGS_AVX512 | IMB_FEATURE_VAES | IMB_FEATURE_VPCLMULQDQ;
-  static const bool has =
-      __builtin_cpu_supports("avx512f") && (imb_get_feature_flags() & kNeeded) == kNeeded;
-  return has;
+// The library exports these, but its header offers them only through a table of all its algorithms.
+// Filling that takes a new process 0.7 ms. It also leaves VAES unused on a processor without GFNI,
+// such as Zen 3, although GCM needs none.
+#define SHARDKEEP_GCM_CODE(name, kind)                                                   \
+  extern "C" {                                                                           \
+  std::remove_pointer_t<aes_gcm_pre_t> aes_gcm_pre_128_##kind;                           \
+  std::remove_pointer_t<aes_gcm_init_t> aes_gcm_init_128_##kind;                         \
+  std::remove_pointer_t<aes_gcm_enc_dec_update_t> aes_gcm_enc_128_update_##kind;         \
+  std::remove_pointer_t<aes_gcm_enc_dec_update_t> aes_gcm_dec_128_update_##kind;         \
+  std::remove_pointer_t<aes_gcm_enc_dec_finalize_t> aes_gcm_enc_128_finalize_##kind;     \
+  std::remove_pointer_t<aes_gcm_enc_dec_finalize_t> aes_gcm_dec_128_finalize_##kind;     \
+  }                                                                                      \
+  constexpr GcmCode name{aes_gcm_pre_128_##kind,          aes_gcm_init_128_##kind,       \
+                         aes_gcm_enc_128_update_##kind,   aes_gcm_dec_128_update_##kind, \
+                         aes_gcm_enc_128_finalize_##kind, aes_gcm_dec_128_finalize_##kind};
+
+SHARDKEEP_GCM_CODE(kCodeFor512Bits, vaes_avx512)
+#if IMB_VERSION_NUM >= IMB_VERSION(2, 0, 0)
+SHARDKEEP_GCM_CODE(kCodeFor256Bits, vaes_avx2)
+#endif
+
+// Without VAES the library is hardly faster than OpenSSL.
+const GcmCode* gcm_code(int vector_bits) {
+  static const bool has_vaes = [] {
+    unsigned a = 0, b = 0, c = 0, d = 0;
+    return __get_cpuid_count(7, 0, &a, &b, &c, &d) != 0 && (c & bit_VAES) != 0;
+  }();
+  if (!has_vaes || !__builtin_cpu_supports("vpclmulqdq")) return nullptr;
+#if IMB_VERSION_NUM >= IMB_VERSION(2, 0, 0)
+  if (vector_bits == 256 && __builtin_cpu_supports("avx2")) return &kCodeFor256Bits;
+#endif
+  const bool has_512_bits = __builtin_cpu_supports("avx512vl") &&
+                            __builtin_cpu_supports("avx512bw") &&
+                            __builtin_cpu_supports("avx512dq");
+  return vector_bits == 512 && has_512_bits ? &kCodeFor512Bits : nullptr;
 }
 
 class VaesGcm128 final : public Aead {
  public:
-  VaesGcm128(ByteView key, Direction direction) : seals_(direction == Direction::kSeal) {
-    aes_gcm_pre_128_vaes_avx512(key.data(), &key_);
+  VaesGcm128(const GcmCode& code, ByteView key, Direction direction)
+      : code_(code), seals_(direction == Direction::kSeal) {
+    code_.expand_key(key.data(), &key_);
   }
-  ~VaesGcm128() override { imb_clear_mem(&key_, sizeof key_); }
+  ~VaesGcm128() override { explicit_bzero(&key_, sizeof key_); }
 
   void begin(const Nonce& nonce, ByteView associated) override {
-    aes_gcm_init_128_vaes_avx512(&key_, &state_, raw(nonce.data()), raw(associated.data()),
-                                 associated.size());
+    code_.begin(&key_, &state_, raw(nonce.data()), raw(associated.data()), associated.size());
   }
 
   // Plaintext is seldom in a cache, and the cipher's loop is too long for the processor to load
@@ -88,8 +118,7 @@ class VaesGcm128 final : public Aead {
     constexpr size_t kStepBytes = 3 * kKiB;  // Four rounds of the library's widest loop.
     constexpr size_t kAheadBytes = 8 * kKiB;
     constexpr size_t kCacheLineBytes = 64;
-    const auto cipher =
-        seals_ ? aes_gcm_enc_128_update_vaes_avx512 : aes_gcm_dec_128_update_vaes_avx512;
+    const auto cipher = seals_ ? code_.seal : code_.open;
     const bool is_long = from.size() > kAheadBytes;
     while (!from.empty()) {
       const size_t bytes = from.size() < 2 * kStepBytes ? from.size() : kStepBytes;
@@ -105,31 +134,44 @@ class VaesGcm128 final : public Aead {
 
   bool finish(std::span<std::byte, kTagBytes> tag) override {
     if (seals_) {
-      aes_gcm_enc_128_finalize_vaes_avx512(&key_, &state_, raw(tag.data()), kTagBytes);
+      code_.finish_sealing(&key_, &state_, raw(tag.data()), kTagBytes);
       return true;
     }
     std::array<uint8_t, kTagBytes> right{};
-    aes_gcm_dec_128_finalize_vaes_avx512(&key_, &state_, right.data(), kTagBytes);
+    code_.finish_opening(&key_, &state_, right.data(), kTagBytes);
     return CRYPTO_memcmp(right.data(), tag.data(), kTagBytes) == 0;
   }
 
  private:
   alignas(64) gcm_key_data key_{};
   gcm_context_data state_{};
+  const GcmCode& code_;
   const bool seals_;
 };
 #endif
 
 }  // namespace
 
-// OpenSSL 3.0 does not use VAES. A host in FIPS mode allows no other library.
-std::unique_ptr<Aead> make_aead(const EVP_CIPHER* cipher, ByteView key, Aead::Direction direction) {
+std::unique_ptr<Aead> make_vaes_gcm_128([[maybe_unused]] int vector_bits,
+                                        [[maybe_unused]] ByteView key,
+                                        [[maybe_unused]] Aead::Direction direction) {
 #ifdef SHARDKEEP_HAS_IPSEC_MB
-  if (EVP_CIPHER_get_nid(cipher) == NID_aes_128_gcm && has_vaes() &&
-      EVP_default_properties_is_fips_enabled(nullptr) == 0) {
-    return std::make_unique<VaesGcm128>(key, direction);
+  if (const GcmCode* code = gcm_code(vector_bits)) {
+    return std::make_unique<VaesGcm128>(*code, key, direction);
   }
 #endif
+  return nullptr;
+}
+
+// OpenSSL 3.0 does not use VAES, and later releases only with AVX-512. A host in FIPS mode allows
+// no other library.
+std::unique_ptr<Aead> make_aead(const EVP_CIPHER* cipher, ByteView key, Aead::Direction direction) {
+  if (EVP_CIPHER_get_nid(cipher) == NID_aes_128_gcm &&
+      EVP_default_properties_is_fips_enabled(nullptr) == 0) {
+    for (const int vector_bits : {512, 256}) {
+      if (auto fast = make_vaes_gcm_128(vector_bits, key, direction)) return fast;
+    }
+  }
   return std::make_unique<OpenSslAead>(cipher, key, direction);
 }
 

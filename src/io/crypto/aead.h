@@ -29,4 +29,7 @@ class Aead {
 
 std::unique_ptr<Aead> make_aead(const EVP_CIPHER* cipher, ByteView key, Aead::Direction direction);
 
+// One of the ciphers that `make_aead` chooses from. Null if the processor or the build lacks it.
+std::unique_ptr<Aead> make_vaes_gcm_128(int vector_bits, ByteView key, Aead::Direction direction);
+
 }  // namespace shardkeep

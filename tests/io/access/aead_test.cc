@@ -1,4 +1,4 @@
-// Holds the cipher that this processor uses to OpenSSL's AES-128-GCM.
+// Holds each cipher that this processor can run to OpenSSL's AES-128-GCM.
 #include <gtest/gtest.h>
 
 #include "base/runtime.h"
@@ -12,9 +12,20 @@ using Key = std::array<std::byte, 16>;
 using Tag = std::array<std::byte, Aead::kTagBytes>;
 using Text = std::vector<std::byte>;
 
-class Gcm : public testing::Test {
+constexpr int kChosenWidth = 0;
+
+// The parameter is the width of the vectors.
+class Gcm : public testing::TestWithParam<int> {
  protected:
-  Gcm() { change_key(); }
+  void SetUp() override {
+    change_key();
+    if (!sealer) GTEST_SKIP() << "this processor or build lacks that cipher";
+  }
+
+  std::unique_ptr<Aead> make(Aead::Direction direction) const {
+    return GetParam() == kChosenWidth ? make_aead(EVP_aes_128_gcm(), key, direction)
+                                      : make_vaes_gcm_128(GetParam(), key, direction);
+  }
 
   void scramble(ByteSpan bytes) {
     for (std::byte& byte : bytes) byte = static_cast<std::byte>(random.next());
@@ -22,8 +33,8 @@ class Gcm : public testing::Test {
 
   void change_key() {
     scramble(key);
-    sealer = make_aead(EVP_aes_128_gcm(), key, Aead::Direction::kSeal);
-    opener = make_aead(EVP_aes_128_gcm(), key, Aead::Direction::kOpen);
+    sealer = make(Aead::Direction::kSeal);
+    opener = make(Aead::Direction::kOpen);
   }
 
   void draw_message(size_t size, size_t associated_size) {
@@ -71,19 +82,19 @@ class Gcm : public testing::Test {
   std::unique_ptr<Aead> sealer, opener;
 };
 
-TEST_F(Gcm, AgreesWithOpenSslOnEveryShortLength) {
+TEST_P(Gcm, AgreesWithOpenSslOnEveryShortLength) {
   for (size_t size = 0; size < 2100 && !HasFailure(); ++size) {
     change_key();
     for (int message = 0; message < 3; ++message) expect_agreement(size);
   }
 }
 
-TEST_F(Gcm, AgreesWithOpenSslOnLongMessages) {
+TEST_P(Gcm, AgreesWithOpenSslOnLongMessages) {
   for (int i = 0; i < 200 && !HasFailure(); ++i) expect_agreement(random.below(20 * kKiB));
   expect_agreement(kMiB + kKiB);  // The counter carries into its third byte.
 }
 
-TEST_F(Gcm, RejectsAMessageWithAnyByteChanged) {
+TEST_P(Gcm, RejectsAMessageWithAnyByteChanged) {
   draw_message(700, 5);
   for (const ByteSpan part :
        {ByteSpan(nonce), ByteSpan(associated), ByteSpan(sealed), ByteSpan(tag)}) {
@@ -98,6 +109,8 @@ TEST_F(Gcm, RejectsAMessageWithAnyByteChanged) {
   run(*opener, sealed);
   EXPECT_TRUE(opener->finish(tag));
 }
+
+INSTANTIATE_TEST_SUITE_P(Widths, Gcm, testing::Values(kChosenWidth, 256, 512));
 
 }  // namespace
 }  // namespace shardkeep
