@@ -32,6 +32,11 @@ bool Backlog::has_call_since(Time time) const {
   return has_call_since(critical_, time) || has_call_since(bulk_, time);
 }
 
+bool Backlog::has_call_before(Time time) const {
+  return (!critical_.empty() && critical_.front().since_ < time) ||
+         (!bulk_.empty() && bulk_.front().since_ < time);
+}
+
 bool Backlog::has_call_since(const Queue& queue, Time time) {
   return !queue.empty() && queue.back().since_ >= time;
 }

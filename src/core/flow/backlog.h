@@ -42,6 +42,7 @@ class Backlog {
   bool empty() const { return size() == 0; }
   // Whether a call that came at that time or later is waiting.
   bool has_call_since(Time time) const;
+  bool has_call_before(Time time) const;
   size_t in_progress() const { return in_progress_; }
 
   // Each class has its own bound, so that bulk calls cannot crowd out critical ones.

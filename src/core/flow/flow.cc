@@ -93,9 +93,13 @@ bool Flow::enqueue(Backlog::Call& call, bool critical, Duration timeout) {
 
 // The window does not see a queue in the holders themselves, which the second bound keeps short.
 bool Flow::has_room() const {
-  const bool has_rival = sibling_ && sibling_->backlog_.has_call_since(now() - kStarvingAfter);
+  const Time lately = now() - kStarvingAfter;
+  const bool has_rival = sibling_ && sibling_->backlog_.has_call_before(lately) &&
+                         sibling_->backlog_.has_call_since(lately);
+  const bool meets_a_queue = rtt_.mean() > 2 * (path_ + 1ms);
+  if (has_rival && meets_a_queue && due_.size() >= kPiecesBesideBacklog) return false;
   return due_bytes_ < window_.bytes() &&
-         (due_.size() < (has_rival ? kPiecesBesideBacklog : kPiecesPerWindow) ||
+         (due_.size() < kPiecesPerWindow ||
           due_bytes_ < window_.bytes_moved_in(path_ + longest_wait_));
 }
 
@@ -105,9 +109,10 @@ bool Flow::takes_a_call() {
   // Calls that are late already get only what new calls and writes leave of the holders' time.
   const bool is_all_late = !backlog_.has_call_since(now() - kLongestQueueing);
   if (is_all_late && !due_.empty() && rtt_.mean() > path_ + longest_wait_) return false;
-  // A call that waits for silent holders takes no room. If the fault is ours, more would join it.
-  // So they go one at a time, which still lets through those whose holders are well.
-  return backlog_.in_progress() < kPiecesPerWindow || due_.empty() || !peers_.blames_itself();
+  // A call that waits for late or silent holders takes no room, and the whole backlog would join
+  // it. So they go one at a time, which still lets through those whose holders are well.
+  if (backlog_.in_progress() < kPiecesPerWindow || due_.empty()) return true;
+  return parked_.size() < due_.size() + kPiecesPerWindow && !peers_.blames_itself();
 }
 
 Flow::Pace Flow::pace_of(const Peer& peer) const {

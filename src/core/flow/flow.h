@@ -88,6 +88,7 @@ class Flow {
 
   Peers& peers() { return peers_; }
   const Window& window() const { return window_; }
+  const Backlog& backlog() const { return backlog_; }
   Pace pace_of(const Peer& peer) const;
 
   // The blocks of a longer stream count as younger, so that short streams go first and none

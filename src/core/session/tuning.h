@@ -176,4 +176,7 @@ inline constexpr size_t kBatchReadBytes = size_t{64} << 20;
 // long.
 inline constexpr Duration kRevivalPatience = 10s;
 
+// The pace of a process's writes is that of the last so many, if all of them were late.
+inline constexpr size_t kWritesOfAPace = 16;
+
 }  // namespace shardkeep

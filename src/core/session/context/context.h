@@ -5,6 +5,7 @@
 
 #include "core/flow/flow.h"
 #include "core/session/context/catalog_client.h"
+#include "core/session/context/write_pace.h"
 #include "core/session/records/log_cache.h"
 #include "shardkeep/types.h"
 #include "wire/extent.h"
@@ -64,6 +65,8 @@ struct Context {
   CatalogClient catalog_client;
   LogCache closed_logs;
   size_t pipeline_bytes = 0;
+  size_t pipeline_records = 0;
+  WritePace write_pace;
   // Sessions whose slots are silent take turns at asking for the verdict on them, and all ask once
   // one has got it (log_end.cc).
   Time asked_for_a_verdict_at = Time::min();

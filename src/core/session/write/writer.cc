@@ -36,7 +36,9 @@ Error behind(const Error& cause) {
   const std::string message = "an earlier write of the pipeline failed: " + cause.message;
   using enum ErrorCode;
   const bool is_shared = cause.code == kFull || cause.code == kFenced || cause.code == kDenied;
-  return {is_shared ? cause.code : kUnavailable, message};
+  return {.code = is_shared ? cause.code : kUnavailable,
+          .message = message,
+          .overloaded = cause.overloaded};
 }
 
 // Whether the write is answered from this handle's table alone, without a record.
@@ -64,7 +66,10 @@ Writer::Writer(Context& context, Log& log, Reader& reader, Outbox& outbox, Handl
   if (roller_.must_seal_truncation()) pump_soon();
 }
 
-Writer::~Writer() { context_.pipeline_bytes -= record_bytes_; }
+Writer::~Writer() {
+  context_.pipeline_bytes -= record_bytes_;
+  context_.pipeline_records -= records_.size();
+}
 
 void Writer::submit(Change change, std::optional<Duration> timeout, Callback<uint32_t> done) {
   if (owner_.fenced()) return outbox_.post(std::move(done), *owner_.fenced());
@@ -75,6 +80,14 @@ void Writer::submit(Change change, std::optional<Duration> timeout, Callback<uin
   if (queue_.size() >= context_.limits.queued_writes && !change.chained && !change.refusal) {
     change.refusal = {ErrorCode::kUnavailable, "too many writes are queued: wait for some"};
   }
+  if (timeout && !change.refusal && is_overloaded_for(change, *timeout)) {
+    context_.runtime.counters.add("write.shed");
+    change.refusal = {.code = ErrorCode::kUnavailable,
+                      .message =
+                          "this process is overloaded: it asks for writes faster than they "
+                          "can be served, so ask for fewer at a time",
+                      .overloaded = true};
+  }
   if (change.refusal) {
     if (timeout) note_failure(*change.refusal);
     return outbox_.post(std::move(done), *change.refusal);
@@ -84,6 +97,18 @@ void Writer::submit(Change change, std::optional<Duration> timeout, Callback<uin
                                 Write{next_id_++, std::move(change), timeout, std::move(done)});
   if (!write.change.chained) arm(write);
   pump_soon();
+}
+
+// A batch is taken or refused as a whole. A change without data costs little, and may free memory.
+bool Writer::is_overloaded_for(const Change& change, Duration timeout) const {
+  const Time now = context_.runtime.clock.now();
+  if (change.chained || change.data.empty()) return false;
+  const Backlog& reads = context_.flows.of(wire::PACED).backlog();
+  const bool has_rivals = reads.has_call_before(now - flow::kMostSilence);
+  // The queued writes are taken to be like this one, since there may be a million.
+  const size_t bytes = context_.pipeline_bytes + queue_.size() * change.data.size();
+  return context_.write_pace.time_for(context_.pipeline_records + queue_.size(), bytes, now) >
+         (has_rivals ? timeout / flow::kTimeoutOverLongWait : timeout);
 }
 
 void Writer::cancel(CallRange calls, const Error& error) {
@@ -261,6 +286,7 @@ void Writer::add_record(Write write, Plan plan) {
   const ByteView data = write.change.data;
   record_bytes_ += data.size();
   context_.pipeline_bytes += data.size();
+  ++context_.pipeline_records;
   roller_.on_record(write.change);
   if (!write.first_sent) write.first_sent = context_.runtime.clock.now();
 
@@ -370,6 +396,7 @@ void Writer::on_chosen(std::vector<Version> truncated) {
     acknowledge(record);
     record_bytes_ -= header.block().size();
     context_.pipeline_bytes -= header.block().size();
+    --context_.pipeline_records;
     records_.pop_front();
     plans_.pop_front();
   }
@@ -384,7 +411,12 @@ void Writer::on_chosen(std::vector<Version> truncated) {
 // A truncation has taken effect by now, so it succeeds however its wait for the steward ends.
 void Writer::acknowledge(Record& record) {
   Write& write = record.write;
-  if (write.timeout) ++callers_writes_;
+  if (write.timeout) {
+    ++callers_writes_;
+    const Time now = context_.runtime.clock.now();
+    context_.write_pace.on_acknowledged(write.change.data.size(),
+                                        now - (write.due - *write.timeout), now);
+  }
   if (record.plan.makes_blocks_critical) protection_.on_blocks_returned();
   Callback<uint32_t> done = std::exchange(write.done, nullptr);
   if (!done || !is_truncation(record.plan.header) || !protection_.is_owed()) {
@@ -420,6 +452,7 @@ void Writer::on_sealed() {
 void Writer::on_fenced() {
   protection_.cancel({0, UINT64_MAX}, *owner_.fenced());
   fail(0, 0, *owner_.fenced());
+  context_.pipeline_records -= records_.size();
   records_.clear();
   plans_.clear();
   context_.pipeline_bytes -= std::exchange(record_bytes_, 0);
@@ -440,6 +473,7 @@ void Writer::drop_records_from(size_t first) {
     const wire::RecordHeader& header = records_.back().plan.header;
     check(records_.back().extent == extent, "the records in flight are of one extent");
     dropped.push_back(id_of(header));
+    --context_.pipeline_records;
     record_bytes_ -= header.block().size();
     context_.pipeline_bytes -= header.block().size();
   }

@@ -70,6 +70,7 @@ class Writer : Owner::Listener {
   void on_sealed() override;
   void on_fenced() override;
 
+  bool is_overloaded_for(const Change& change, Duration timeout) const;
   void arm(Write& write);
   void on_deadline(uint64_t id, Duration timeout);
   std::string why_late();
