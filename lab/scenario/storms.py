@@ -69,7 +69,7 @@ def _working(draw: random.Random, hosts: int, link: float) -> Table:
         "sessions": sessions,
         "size": "8MiB",
         "block": f"{block / _KIB:.0f}KiB",
-        "critical": {"first": 2, "last": 4},
+        "critical": {"first": 1_000_000, "last": 1},  # Bulk blocks may wait for the frozen node.
         "append_rate": f"{rate * draw.uniform(0.03, 0.15) / 1e6:.4f}MB/s",
         "read_rate": f"{rate / 1e6:.3f}MB/s",
         "skew": draw.choice((0.0, 0.5)),
