@@ -178,6 +178,8 @@ Fitness NodeSearch::fitness_of(size_t rack) const {
   // One late node may only be paused. With a second sign, the whole rack has probably failed.
   const auto late = std::ranges::count_if(probes.nodes, [&](auto& p) { return is_late(p.second); });
   const bool seems_gone = late + (probes.suspect ? 1 : 0) >= 2;
+  // A caller that has lost a node there has waited already, and a resume may be waiting with it.
+  const Duration patience = probes.suspect && !last_resort_ ? 0s : kSilenceBeforeNarrowerCode;
 
   return best_fitness(racks()[rack], [&](const Rack& r, NodeId node) {
     const Fitness known = fitness_of(r, node);
@@ -186,7 +188,7 @@ Fitness NodeSearch::fitness_of(size_t rack) const {
     const Probe& probe = found->second;
     if (probe.state == Probe::State::kHasRoom) return known;
     if (probe.state != Probe::State::kWaiting ||
-        now() - probe.silent_since >= std::max(kSilenceBeforeNarrowerCode, probe_timeout())) {
+        now() - probe.silent_since >= std::max(patience, probe_timeout())) {
       return Fitness::kOut;
     }
     return is_late(probe) ? std::max(known, Fitness::kPoor) : known;
