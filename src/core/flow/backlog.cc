@@ -25,6 +25,7 @@ bool Backlog::add(Call& call, bool is_critical, Duration timeout) {
   call.since_ = clock_.now();
   call.timeout_ = timeout;
   call.queue_->push_back(call);
+  excess_calls_ = std::min({excess_calls_ + 1, size(), 2 * flow::kLeastTurnsOfTrend});
   return true;
 }
 
@@ -32,9 +33,13 @@ bool Backlog::has_call_since(Time time) const {
   return has_call_since(critical_, time) || has_call_since(bulk_, time);
 }
 
-bool Backlog::has_call_before(Time time) const {
-  return (!critical_.empty() && critical_.front().since_ < time) ||
-         (!bulk_.empty() && bulk_.front().since_ < time);
+bool Backlog::is_falling_behind() const {
+  const Time now = clock_.now();
+  const auto is_late = [now](const Queue& queue) {
+    return !queue.empty() && now - queue.front().since_ > flow::kLongestQueueing;
+  };
+  return (is_late(critical_) || is_late(bulk_)) && has_call_since(now - flow::kStarvingAfter) &&
+         excess_calls_ >= std::min(size(), flow::kLeastTurnsOfTrend);
 }
 
 bool Backlog::has_call_since(const Queue& queue, Time time) {
@@ -101,6 +106,7 @@ void Backlog::start_next(Time now) {
   next.started_in_ = this;
   next.since_ = now;
   ++in_progress_;
+  excess_calls_ -= std::min<size_t>(excess_calls_, 1);
   next.on_turn();
 }
 

@@ -42,7 +42,8 @@ class Backlog {
   bool empty() const { return size() == 0; }
   // Whether a call that came at that time or later is waiting.
   bool has_call_since(Time time) const;
-  bool has_call_before(Time time) const;
+  // Whether calls are late, and new ones come at least as fast as they get their turns.
+  bool is_falling_behind() const;
   size_t in_progress() const { return in_progress_; }
 
   // Each class has its own bound, so that bulk calls cannot crowd out critical ones.
@@ -73,7 +74,8 @@ class Backlog {
   Queue bulk_;
   size_t in_progress_ = 0;
   size_t turns_ = 0;
-  Duration usual_call_{};  // From its turn to its end.
+  size_t excess_calls_ = 0;  // How many more have lately come than have begun.
+  Duration usual_call_{};    // From its turn to its end.
   Period period_;
   bool is_steady_ = false;
   bool has_bulk_overtaken_ = false;  // It does so in every other turn at most.

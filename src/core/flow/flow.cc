@@ -93,11 +93,10 @@ bool Flow::enqueue(Backlog::Call& call, bool critical, Duration timeout) {
 
 // The window does not see a queue in the holders themselves, which the second bound keeps short.
 bool Flow::has_room() const {
-  const Time lately = now() - kStarvingAfter;
-  const bool has_rival = sibling_ && sibling_->backlog_.has_call_before(lately) &&
-                         sibling_->backlog_.has_call_since(lately);
-  const bool meets_a_queue = rtt_.mean() > 2 * (path_ + 1ms);
-  if (has_rival && meets_a_queue && due_.size() >= kPiecesBesideBacklog) return false;
+  if (sibling_ && sibling_->backlog_.is_falling_behind() &&
+      due_.size() * kReadPiecesPerWritePiece >= std::max(sibling_->due_.size(), kPiecesPerWindow)) {
+    return false;
+  }
   return due_bytes_ < window_.bytes() &&
          (due_.size() < kPiecesPerWindow ||
           due_bytes_ < window_.bytes_moved_in(path_ + longest_wait_));
@@ -320,6 +319,7 @@ bool Flow::deserves_hedge(const Flight& flight, Time now) {
   if (health == PeerHealth::kOverdue && waited > peers_.probe_timeout()) {
     return peers_.may_react(kDoubtfulHedgeCost, waited);
   }
+  if ((sibling_ ? sibling_->backlog_ : backlog_).is_falling_behind()) return false;
   return is_left_behind(flight, now) && peers_.may_speculate(kDoubtfulHedgeCost);
 }
 

@@ -83,7 +83,7 @@ class Flow {
   // It keeps no more in flight than makes its pieces wait in the hosts for `longest_wait`.
   Flow(Peers& peers, Direction direction, Window::Rank rank, Duration longest_wait);
 
-  // While new calls wait in that flow and the holders are slow, this one keeps less in flight.
+  // While that flow falls behind its calls, this one keeps less in flight.
   void share_holders_with(const Flow& sibling) { sibling_ = &sibling; }
 
   Peers& peers() { return peers_; }

@@ -92,9 +92,9 @@ inline constexpr size_t kLargestWindowBytes = 64 * kMiB;
 inline constexpr size_t kPiecesPerWindow = 16;
 inline constexpr size_t kSmallestPieceBytes = 16 * kKiB;
 inline constexpr size_t kLargestPieceBytes = 512 * kKiB;
-// A write costs the holders about three reads. So while new reads are waiting for slow holders,
-// writes keep only this many pieces in flight, or they would take most of the holders' time.
-inline constexpr size_t kPiecesBesideBacklog = kPiecesPerWindow / 4;
+// A write costs about four reads. So while reads fall behind, writes keep only one piece in flight
+// for so many of theirs, or they would take most of the hosts' time.
+inline constexpr size_t kReadPiecesPerWritePiece = 8;
 // A small window on a fast link would make messages cost more of the hosts' time than their bytes.
 // So pieces are at least what the link carries in this time, while the window holds so many.
 inline constexpr Duration kPieceTime = 1ms;
