@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <optional>
 
 #include "sim/world/packet.h"
 #include "sim/world/scheduler.h"
@@ -25,6 +26,9 @@ class Link {
     per_packet_ = per_packet;
     most_waiting_ = most_waiting;
   }
+  // A dropped packet then comes again after this long, as TCP would send it. Otherwise it is lost.
+  void set_retransmission(Duration timeout) { retransmission_ = timeout; }
+  std::optional<Duration> retransmission() const { return retransmission_; }
   bool is_limited() const { return bytes_per_s_ != 0 || per_packet_ > 0s; }
   bool is_full() const { return waiting_.size() >= most_waiting_; }
 
@@ -36,6 +40,7 @@ class Link {
   uint64_t bytes_per_s_ = 0;
   Duration per_packet_{};
   size_t most_waiting_ = SIZE_MAX;
+  std::optional<Duration> retransmission_;
   std::deque<Turn> waiting_;
   Pending busy_;
 };

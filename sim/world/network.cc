@@ -141,7 +141,11 @@ bool Network::is_cut(Host& from, Host& to) const {
 void Network::forward(const PacketPtr& packet, size_t hop) {
   for (const auto route = route_of(*packet); hop < route.size(); ++hop) {
     if (route[hop] == nullptr || !route[hop]->is_limited()) continue;
-    if (route[hop]->is_full()) return packet_fault(*packet, "LOST ");
+    if (route[hop]->is_full()) {
+      const auto timeout = route[hop]->retransmission();
+      if (!timeout) return packet_fault(*packet, "LOST ");
+      return scheduler_.post(*timeout, [=, this] { forward(packet, hop); });
+    }
     route[hop]->carry(scheduler_, {packet, false, [=, this] { forward(packet, hop + 1); }});
     return;
   }

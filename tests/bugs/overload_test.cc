@@ -96,20 +96,39 @@ class RisingLoad : public testing::Test {
   int done_before = 0;
 };
 
+// Here a dropped message is lost for good, which TCP does not allow.
 TEST_F(RisingLoad, GoodputHoldsWhenTheMachineDropsPackets) {
   KNOWN_BUG("H70", "worst_goodput");
   EXPECT_GE(worst_goodput(100), 70);
 }
 
-// It is missed by less here, and only with about half of all seeds.
-TEST_F(RisingLoad, GoodputHoldsWithALongQueue) {
-  KNOWN_BUG_MAY_PASS("H70", "worst_goodput.*actual: 6[0-9] ");
-  EXPECT_GE(worst_goodput(1000), 70);
+TEST_F(RisingLoad, GoodputHoldsWhenTcpHasToSendPacketsAgain) {
+  client.host().processor.set_retransmission(200ms);
+  EXPECT_GE(worst_goodput(100), 70);
 }
 
+TEST_F(RisingLoad, GoodputHoldsWithALongQueue) { EXPECT_GE(worst_goodput(1000), 70); }
+
 TEST_F(RisingLoad, WritesAreSoonTimelyAfterTheNodesWereOverloaded) {
-  KNOWN_BUG("H71", "late_writes_after");
   EXPECT_EQ(late_writes_after({4, 4, 8, 8}), 0);
+}
+
+TEST_F(RisingLoad, WritesThatCouldNotEndInTimeAreRefusedAtOnceAndChangeNothing) {
+  client.host().processor.set_cost(2ms);
+  int refused = 0;
+  for (int i = 0; i < 40 * kSessions; ++i) {
+    writes.push_back(sessions[i % kSessions].append(block, kCritical));
+    s.wait(16ms);
+    refused +=
+        writes.back().is_ready() && !writes.back().ok() && writes.back().wait().error().overloaded;
+  }
+  client.host().processor.set_cost(1us);
+  const auto stored = std::ranges::count_if(writes, [](const auto& write) { return write.ok(); });
+  EXPECT_GT(refused, 50);
+  EXPECT_EQ(stored + refused, std::ssize(writes));
+  int64_t blocks = 0;
+  for (ScriptedSession& session : sessions) blocks += *session.append(block, kCritical).wait();
+  EXPECT_EQ(blocks, kSessions + stored);
 }
 
 TEST_F(RisingLoad, ControlWritesStayTimelyIfTheNodesKeepUp) {
