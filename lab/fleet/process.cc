@@ -403,19 +403,11 @@ void Process::charge(Duration serial, Duration on_bytes) {
   cpu_.charge(now(), serial, on_bytes + std::exchange(uncharged_cpu, {}));
 }
 
-// TRIAL: with SK_GATE_US set, no turn is taken while the host's link has more than that queued.
-static Time link_clear_at(const Host& host) {
-  static const char* const most = getenv("SK_GATE_US");
-  if (!most) return {};
-  return std::max(host.out.empty_at[0], host.out.empty_at[3]) - 1us * atoi(most);
-}
-
 // As EventLoop::run_one does. Returns false if nothing is ready.
 bool Process::run_next() {
-  const bool is_gated = service_ && link_clear_at(host_) > free_at();
-  if (tasks_.empty() && (is_gated || scheduler_.ready_at() > free_at())) return false;
+  if (tasks_.empty() && scheduler_.ready_at() > free_at()) return false;
   if (cpu_.busy_until() < now()) cpu_.wake_up(now(), random_);
-  if (tasks_.empty() || (!is_gated && scheduler_.owed_at() <= free_at())) {
+  if (tasks_.empty() || scheduler_.owed_at() <= free_at()) {
     scheduler_.take_turn();
     return true;
   }
@@ -427,10 +419,7 @@ bool Process::run_next() {
 
 void Process::wake_when_free() {
   if (paused_) return;
-  const Time due = std::max(
-      free_at(), tasks_.empty()
-                     ? std::max(scheduler_.ready_at(), service_ ? link_clear_at(host_) : now())
-                     : now());
+  const Time due = std::max(free_at(), tasks_.empty() ? scheduler_.ready_at() : now());
   if (due >= wake_at_) return;
   wake_at_ = due;
   shard_.at(due, std::make_unique<Wake>(*this));
