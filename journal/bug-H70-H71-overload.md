@@ -1,4 +1,4 @@
-# H70 and H71: overload costs more than its aims allow (open)
+# H70 and H71: overload costs more than its aims allow (H71 is fixed, and H70 is open)
 
 **How they showed.** A check of overload, written by an independent tester, runs a real cluster with TLS in four forms. Calls must be timely again within
 10 s. Where the load rises, the calls done in any 5 s must also be 70% of the most ever done, or of those offered.
@@ -45,7 +45,31 @@ a comparison on an idle machine. With them, a starved core was timely again afte
 **What failed.** [The work on H1](bug-H1-starved-readers.md#goodput-and-recovery-under-overload) tried fewer pieces in flight, and no hedges while calls wait. Neither
 stood out from the noise. It also let writes pass late reads. Far fewer calls fail since, but recovery is no quicker.
 
-**Tests.** Two tests of `RisingLoad.*` are expected to fail, and each has a control. They are models with one client, and their figures are not the real ones.
-In particular, the simulator drops whole messages where TCP would send a packet again, so H70 is far worse there.
+**What the models showed.** Counting each kind of call in `RisingLoad.*` found three causes.
 
-**The cost.** None, since nothing is fixed.
+- Writes never really gave way. Their floor of four pieces had a second floor of 128 KiB beside it, so under eight times the load all writes were served, and a quarter of the reads.
+- When holders owed late pieces, a read that began sent nothing and took no room. So the whole backlog began, 108 reads at once, each with its round. That may be the run that never recovered.
+- The backlog of writes had no bound.
+
+**The fix** is in [the rules for too many calls](../docs/internals/lateness.md#too-many-calls). These are all the real runs, one of each, on three to five quiet cores of a busy machine,
+with [the node's scheduler and weight](scheduler.md). Each row adds to the one above, and a miss is in bold.
+
+| | H70: goodput | H71: timely after; goodput | Capped link: timely after; failed calls |
+|---|---|---|---|
+| `8134435` | | | **11 s**; 0 |
+| Writes are refused, and really keep to four pieces | **56%** | 2 s; **66%** | |
+| Two pieces | **68%** | 2 s; 96% | 8 s; **5**, and others were **89%** timely |
+| No hedges for jitter, and one read at a time | **68%** | | 9 s; **45** |
+| Without the latter; two pieces whatever the path; more patience | **69%** | | 4 s; 0 |
+FINAL
+
+A starved core was timely after 2 s with the fourth of those. Refusal alone took the model of H71 from 15 late sessions to none.
+
+**What lost.** One read at a time gained nothing, and made reads late after the overload in `OpenLoop.*`. Holding writes back only if their round trip showed a queue failed, because a
+standing queue passes for the path. Holding them back whenever a read was late starved them for as long as old reads were left. Refusing by time alone also refused writes in a
+fault of ten seconds that all would have survived (`Strain.*`), so 64 must be waiting. *More patience* let a process that blames itself, and still gets late answers, wait 18 s
+before it calls a peer silent. The failed calls that were looked at had all been *lost for now*, which is promised after about 10 s, and the cap lasts just that long. It was not kept, because it changes that promise.
+
+**Tests.** `RisingLoad.*`. One is still expected to fail: it loses dropped messages for good, and reaches about 20%. The same with retransmissions passes.
+
+**The cost.** In H71's overload, 2,480 calls were refused, where 186 to 1,145 had timed out. Beside a pool of readers that always has a backlog, writes keep to their small share.
