@@ -253,6 +253,7 @@ void Peer::on_reply(const wire::Reply& reply, Time sent) {
 void Peer::on_prompt_reply(Time sent) {
   if (unreachable_) return;
   if (last_heard_ - sent < kVouchAfter) return peers_.note_timely(*this);
+  peers_.slow_answer_at_ = last_heard_;
   std::erase(peers_.timely_, this);
   vouch(last_heard_);
 }
@@ -303,7 +304,10 @@ PeerHealth Peer::health(Time now) {
   if (unreachable_ || silence(now) > peers_.silence_timeout()) {
     last_wanted_ = now;
     start_watching();
-    const bool is_excused = !unreachable_ && silence(now) < kPatience && peers_.blames_itself();
+    // Answers that trickle in show a jam. After a partition or a loss, they are prompt or absent.
+    const Duration patience =
+        peers_.slow_answer_at_ > now - kPatience ? kSilenceInAnyCase : kPatience;
+    const bool is_excused = !unreachable_ && silence(now) < patience && peers_.blames_itself();
     return is_excused ? PeerHealth::kOverdue : PeerHealth::kSilent;
   }
   if (is_overdue(now)) return PeerHealth::kOverdue;
