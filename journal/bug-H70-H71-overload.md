@@ -61,14 +61,14 @@ with [the node's scheduler and weight](scheduler.md). Each row adds to the one a
 | Two pieces | **68%** | 2 s; 96% | 8 s; **5**, and others were **89%** timely |
 | No hedges for jitter, and one read at a time | **68%** | | 9 s; **45** |
 | Without the latter; two pieces whatever the path; more patience | **69%** | | 4 s; 0 |
-FINAL
+| Without that patience; only while reads fall behind | 76% | | 9 s; **41** |
 
 A starved core was timely after 2 s with the fourth of those. Refusal alone took the model of H71 from 15 late sessions to none.
 
 **What lost.** One read at a time gained nothing, and made reads late after the overload in `OpenLoop.*`. Holding writes back only if their round trip showed a queue failed, because a
 standing queue passes for the path. Holding them back whenever a read was late starved them for as long as old reads were left. Refusing by time alone also refused writes in a
 fault of ten seconds that all would have survived (`Strain.*`), so 64 must be waiting. *More patience* let a process that blames itself, and still gets late answers, wait 18 s
-before it calls a peer silent. The failed calls that were looked at had all been *lost for now*, which is promised after about 10 s, and the cap lasts just that long. It was not kept, because it changes that promise.
+before it calls a peer silent. The failed calls that were looked at had all been *lost for now*, which is promised after about 10 s, and the cap lasts just that long. To keep that promise, it now waits 9.5 s.
 
 **Tests.** `RisingLoad.*`. One is still expected to fail: it loses dropped messages for good, and reaches about 20%. The same with retransmissions passes.
 
