@@ -52,7 +52,7 @@ stood out from the noise. It also let writes pass late reads. Far fewer calls fa
 - The backlog of writes had no bound.
 
 **The fix** is in [the rules for too many calls](../docs/internals/lateness.md#too-many-calls). These are all the real runs, one of each, on three to five quiet cores of a busy machine,
-with [the node's scheduler and weight](scheduler.md). Each row adds to the one above, and a miss is in bold.
+with [the node's scheduler and weight](scheduler.md). All came before the windows were redesigned. Each row adds to the one above, and a miss is in bold.
 
 | | H70: goodput | H71: timely after; goodput | Capped link: timely after; failed calls |
 |---|---|---|---|
@@ -62,6 +62,7 @@ with [the node's scheduler and weight](scheduler.md). Each row adds to the one a
 | No hedges for jitter, and one read at a time | **68%** | | 9 s; **45** |
 | Without the latter; two pieces whatever the path; more patience | **69%** | | 4 s; 0 |
 | Without that patience; only while reads fall behind | 76% | | 9 s; **41** |
+| A patience of 9.5 s | | 6 s; 90% | 5 s; **5** |
 
 A starved core was timely after 2 s with the fourth of those. Refusal alone took the model of H71 from 15 late sessions to none.
 
@@ -72,4 +73,4 @@ before it calls a peer silent. The failed calls that were looked at had all been
 
 **Tests.** `RisingLoad.*`. One is still expected to fail: it loses dropped messages for good, and reaches about 20%. The same with retransmissions passes.
 
-**The cost.** In H71's overload, 2,480 calls were refused, where 186 to 1,145 had timed out. Beside a pool of readers that always has a backlog, writes keep to their small share.
+**The cost.** In H71's overload, 2,480 calls failed before 64 had to be waiting for a refusal, and none in the last run. Before the fix, 186 to 1,145 did. Beside a pool of readers that always has a backlog, writes keep to their small share.
