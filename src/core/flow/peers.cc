@@ -253,7 +253,7 @@ void Peer::on_reply(const wire::Reply& reply, Time sent) {
 void Peer::on_prompt_reply(Time sent) {
   if (unreachable_) return;
   if (last_heard_ - sent < kVouchAfter) return peers_.note_timely(*this);
-  peers_.slow_answer_at_ = last_heard_;
+  peers_.note_slow_bytes(last_heard_);
   std::erase(peers_.timely_, this);
   vouch(last_heard_);
 }
@@ -265,7 +265,9 @@ void Peer::note_partial_reply(Time now) {
   if (std::exchange(last_arrival_, arrived) >= arrived || arrived <= last_heard_) return;
   if (unreachable_ || now - arrived > kPingPeriod) return;
   forget_silence();
-  if (silence(now) >= kVouchAfter) vouch(now);
+  if (silence(now) < kVouchAfter) return;
+  peers_.note_slow_bytes(now);
+  vouch(now);
 }
 
 // A flooded link serves its callers in turn, so the others and the gossip may hear nothing for many
@@ -304,9 +306,7 @@ PeerHealth Peer::health(Time now) {
   if (unreachable_ || silence(now) > peers_.silence_timeout()) {
     last_wanted_ = now;
     start_watching();
-    // Answers that trickle in show a jam. After a partition or a loss, they are prompt or absent.
-    const Duration patience =
-        peers_.slow_answer_at_ > now - kPatience ? kSilenceInAnyCase : kPatience;
+    const Duration patience = peers_.jammed_at_ > now - kPatience ? kPatienceInAJam : kPatience;
     const bool is_excused = !unreachable_ && silence(now) < patience && peers_.blames_itself();
     return is_excused ? PeerHealth::kOverdue : PeerHealth::kSilent;
   }
@@ -319,6 +319,10 @@ PeerHealth Peer::health(Time now) {
 // caller, but only if others answered meanwhile. Each caller still waits for one period of pings.
 bool Peer::has_failed(Time since, Time now) {
   if (health(now) != PeerHealth::kSilent || ignored_ < kSilenceBeforeLost) return false;
+  // After a jam, TCP brings the connections back one by one.
+  if (!unreachable_ && peers_.jammed_at_ > now - kSilenceBeforeLost && unheard_ < kPatienceInAJam) {
+    return false;
+  }
   const bool is_known = ignored_while_others_answered_ >= kSilenceBeforeLost;
   return now - since >= (is_known ? kPingPeriod : kSilenceBeforeLost);
 }
@@ -394,6 +398,11 @@ void Peers::note_timely(Peer& peer) {
   if (std::ranges::find(timely_, &peer) != timely_.end()) return;
   if (timely_.size() == kTimelyPeers) timely_.erase(timely_.begin());
   timely_.push_back(&peer);
+}
+
+// Answers that trickle in show a jam. Those of nodes that are dead or cut off do not come at all.
+void Peers::note_slow_bytes(Time now) {
+  if (blames_itself()) jammed_at_ = now;
 }
 
 // A witness that has only just been asked counts for the present verdict, whichever that is.

@@ -198,6 +198,7 @@ class Peers {
 
   void add_witness(Peer& peer, Time now);
   void note_timely(Peer& peer);
+  void note_slow_bytes(Time now);
   bool spend(int messages, double keep);
   void watch_waiting_peers();
 
@@ -209,7 +210,7 @@ class Peers {
   std::vector<Witness> witnesses_;  // The peers by which it judges itself, the oldest first.
   bool are_most_late_ = false;
   Time blamed_until_ = Time::min();
-  Time slow_answer_at_ = Time::min();
+  Time jammed_at_ = Time::min();
   Peer* last_heard_peer_ = nullptr;
   std::vector<Peer*> timely_;  // Some that have lately answered in good time, the newest last.
   Time newest_answered_{};     // When the newest request that has been answered was sent.

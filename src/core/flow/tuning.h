@@ -131,6 +131,9 @@ inline constexpr Duration kSilenceBeforeLost = 3s;
 inline constexpr Duration kSilenceInAnyCase = 9500ms;
 // What the budget or the verdict on itself puts off, a process does after this long anyway.
 inline constexpr Duration kPatience = 2 * kSilenceBeforeLost;
+// While a process blames itself and answers still trickle in, its own machine is jammed. It then
+// gives up no peer before this, which is about when TCP would, and within a call's usual timeout.
+inline constexpr Duration kPatienceInAJam = 2 * kSilenceInAnyCase;
 // A peer that refuses connections, or lacks a fragment, is asked again this often. A peer must also
 // be silent for this long before a round or a repair pass goes on without it.
 inline constexpr Duration kPingPeriod = 500ms;
