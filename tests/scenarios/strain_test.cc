@@ -105,6 +105,18 @@ TEST_F(Strain, AClientWhoseQueueOverflowsMakesNoWorkOfItsOwn) {
   expect_all_as_usual_soon();
 }
 
+// Some holders' answers are dropped again and again, while those of others get through.
+TEST_F(Strain, AClientOnAJammedMachineGivesUpNoHolder) {
+  client.host().processor.set_retransmission(1s);
+  starve(client.host(), 0.02, 10);
+  work_for(kFault + 3s);
+  starve(client.host(), 4, 100);
+  work_for(10s);
+  s.wait(10s);
+  for (const auto& read : reads) ASSERT_EQ(read.outcome(), "ok");
+  for (const auto& write : writes) ASSERT_EQ(write.outcome(), "ok");
+}
+
 TEST_F(Strain, NodesThatAreShortOfProcessorTimeAreSeldomLeftAndNeverRepaired) {
   for (Node& node : s.nodes()) starve(node.host(), 0.02);
   expect_little_more_work_during_the_fault();

@@ -44,6 +44,8 @@ class Backlog {
   bool has_call_since(Time time) const;
   // Whether calls are late, and new ones come at least as fast as they get their turns.
   bool is_falling_behind() const;
+  // The same, unless it is only a pool of callers that ask again once they are served.
+  bool is_growing() const { return !is_steady_ && is_falling_behind(); }
   size_t in_progress() const { return in_progress_; }
 
   // Each class has its own bound, so that bulk calls cannot crowd out critical ones.

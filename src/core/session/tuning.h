@@ -178,5 +178,8 @@ inline constexpr Duration kRevivalPatience = 10s;
 
 // The pace of a process's writes is that of the last so many, if all of them were late.
 inline constexpr size_t kWritesOfAPace = 16;
+// While its reads pile up, a process takes no more writes than it can do in this time. Writes go in
+// order, so more would keep new ones late for long after the overload.
+inline constexpr Duration kLongestWritesInOverload = 4s;
 
 }  // namespace shardkeep
