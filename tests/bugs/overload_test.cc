@@ -96,13 +96,8 @@ class RisingLoad : public testing::Test {
   int done_before = 0;
 };
 
-// Here a dropped message is lost for good, which TCP does not allow.
+// TCP sends a dropped packet again, here only after the least timeout of older kernels.
 TEST_F(RisingLoad, GoodputHoldsWhenTheMachineDropsPackets) {
-  KNOWN_BUG("H70", "worst_goodput");
-  EXPECT_GE(worst_goodput(100), 70);
-}
-
-TEST_F(RisingLoad, GoodputHoldsWhenTcpHasToSendPacketsAgain) {
   client.host().processor.set_retransmission(200ms);
   EXPECT_GE(worst_goodput(100), 70);
 }

@@ -448,6 +448,8 @@ plant(ReactionsToLatenessCostNothing ReactionsEndWithTheBudgetUntilAnswersRefill
   core/flow/peers.cc [[if (waited >= kPatience ||]] [[if (true ||]])
 plant(AProcessNeverBlamesItself AClientThatIsCutOffBlamesItselfAndGoesOnWhenThePartitionHeals
   core/flow/peers.cc [[return are_most_late_ || now < blamed_until_;]] [[return false;]])
+plant(AJamPassesForSilence AClientOnAJammedMachineGivesUpNoHolder
+  core/flow/peers.cc [[if (blames_itself()) jammed_at_ = now;]] [[if (false) jammed_at_ = now;]])
 plant(ARestartedReadLosesItsPlace ABatchKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten
   core/session/read/reader.cc [[.waiting_since = waiting_since_,]] [[.waiting_since = fetching_since_,]])
 plant(ABacklogIsServedInOrder ALargeBatchIsServedAndANewCallDoesNotWaitForIt

@@ -105,12 +105,15 @@ TEST_F(Strain, AClientWhoseQueueOverflowsMakesNoWorkOfItsOwn) {
   expect_all_as_usual_soon();
 }
 
-// Some holders' answers are dropped again and again, while those of others get through.
+// A jam drops packets, and TCP then backs off on some connections while others get through.
 TEST_F(Strain, AClientOnAJammedMachineGivesUpNoHolder) {
-  client.host().processor.set_retransmission(1s);
-  starve(client.host(), 0.02, 10);
-  work_for(kFault + 3s);
-  starve(client.host(), 4, 100);
+  GatePtr unlucky = s.hold(from(hosts_of(holders_of(s, "s0"), 0, 6)) & to(client.host()));
+  starve(client.host(), 0.02);
+  reads.push_back(sessions[0].read(0));
+  work_for(kFault);
+  starve(client.host(), 20);
+  work_for(2s);
+  unlucky = nullptr;
   work_for(10s);
   s.wait(10s);
   for (const auto& read : reads) ASSERT_EQ(read.outcome(), "ok");

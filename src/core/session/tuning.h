@@ -176,10 +176,11 @@ inline constexpr size_t kBatchReadBytes = size_t{64} << 20;
 // long.
 inline constexpr Duration kRevivalPatience = 10s;
 
-// The pace of a process's writes is that of the last so many, if all of them were late.
+// The pace of a process's writes is that of the last so many, if all of them were late. Small
+// ones end in bunches, so all those of the following time count too.
 inline constexpr size_t kWritesOfAPace = 16;
-// While its reads pile up, a process takes no more writes than it can do in this time. Writes go in
-// order, so more would keep new ones late for long after the overload.
-inline constexpr Duration kLongestWritesInOverload = 4s;
+inline constexpr Duration kTimeOfAPace = 1s;
+// Fewer writes than this are soon done once a fault is over, so they are not refused early.
+inline constexpr size_t kWritesOfAnOverload = 64;
 
 }  // namespace shardkeep

@@ -20,7 +20,7 @@ class WritePace {
  private:
   struct Ended {
     Time at;
-    size_t bytes;
+    uint64_t bytes_so_far;
   };
 
   std::deque<Ended> late_;

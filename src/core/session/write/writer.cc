@@ -103,12 +103,13 @@ void Writer::submit(Change change, std::optional<Duration> timeout, Callback<uin
 bool Writer::is_overloaded_for(const Change& change, Duration timeout) const {
   const Time now = context_.runtime.clock.now();
   if (change.chained || change.data.empty()) return false;
+  // Beside reads that pile up, a longer queue would keep writes late for long after the overload.
   const bool is_crowded = context_.flows.of(wire::PACED).backlog().is_growing() &&
-                          context_.pipeline_records >= context_.limits.pipeline_records;
+                          context_.pipeline_records >= kWritesOfAnOverload;
   // The queued writes are taken to be like this one, since there may be a million.
   const size_t bytes = context_.pipeline_bytes + queue_.size() * change.data.size();
   return context_.write_pace.time_for(context_.pipeline_records + queue_.size(), bytes, now) >
-         (is_crowded ? std::min(timeout, kLongestWritesInOverload) : timeout);
+         (is_crowded ? timeout / flow::kTimeoutOverLongWait : timeout);
 }
 
 void Writer::cancel(CallRange calls, const Error& error) {
