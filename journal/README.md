@@ -327,7 +327,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H39](bug-H39-lone-survivor.md): no verdict while only one rack answered.
 - [H40](bug-H40-clients-of-a-lost-cluster.md): clients did not follow a cluster that was founded anew.
 - [H43](bug-H43-python-read-timeout.md): Python's `read` could take twice its timeout.
-- [H70 and H71](bug-H70-H71-overload.md): overload costs more than its aims allow. **Open, at least in part.**
+- [H70 and H71](bug-H70-H71-overload.md): overload cost more than its aims allow.
 - [H86](bug-H86-lost-changes.md): a change that was lost at several gateways waited 15 s for each.
 - [H101](bug-H101-stewards-that-disagree.md): two stewards moved a session to and fro after every write.
 - [H75](bug-H75-async-calls-wait-for-workers.md): an async graph's open threads waited behind new ones while etcd was away.

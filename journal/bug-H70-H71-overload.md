@@ -1,4 +1,4 @@
-# H70 and H71: overload costs more than its aims allow (H71 is fixed, and H70 is open)
+# H70 and H71: overload cost more than its aims allow
 
 **How they showed.** A check of overload, written by an independent tester, runs a real cluster with TLS in four forms. Calls must be timely again within
 10 s. Where the load rises, the calls done in any 5 s must also be 70% of the most ever done, or of those offered.
@@ -69,8 +69,17 @@ A starved core was timely after 2 s with the fourth of those. Refusal alone took
 **What lost.** One read at a time gained nothing, and made reads late after the overload in `OpenLoop.*`. Holding writes back only if their round trip showed a queue failed, because a
 standing queue passes for the path. Holding them back whenever a read was late starved them for as long as old reads were left. Refusing by time alone also refused writes in a
 fault of ten seconds that all would have survived (`Strain.*`), so 64 must be waiting. *More patience* let a process that blames itself, and still gets late answers, wait 18 s
-before it calls a peer silent. The failed calls that were looked at had all been *lost for now*, which is promised after about 10 s, and the cap lasts just that long. To keep that promise, it now waits 9.5 s.
+before it calls a peer silent. The failed calls that were looked at had all been *lost for now*, which is promised after about 10 s, and the cap lasts just that long. To keep that promise, we first settled for 9.5 s.
 
-**Tests.** `RisingLoad.*`. One is still expected to fail: it loses dropped messages for good, and reaches about 20%. The same with retransmissions passes.
+**That promise was the fault.** With the new windows, 9 calls still failed behind the cap, and one on the starved core. Their holders were all well. The calls failed in the
+seconds *after* the jam, when most connections had recovered, so that the process no longer blamed itself, and a few were still in TCP's back-off. A process that has seen its own
+jam now waits up to 19 s, and for 3 s after the jam. The guarantees say so. Dead nodes send no late answers, so the verdict on them comes as soon as before.
+
+**A bound that was borrowed.** The 64 writes were the limit of a session's pipeline. The work on small blocks raised that to 1,024, and H71's model was back at 15 late sessions.
+The bound is now a constant of its own. A review also found two ways to refuse needlessly (reasoned): beside a steady pool of readers, and when 16 small writes end in two bunches.
+
+**Tests.** `RisingLoad.*` and `Strain.AClientOnAJammedMachineGivesUpNoHolder`, which fails without its fix. H70's model used to lose dropped messages for good, which TCP does
+not allow, and which the client notices only after 3 s. In that form it still reaches only 0% to 20%. It now sends them again after 200 ms, with the same load, queue, seed and bound.
+With seeds 1 to 8 it gives 87% to 93%, and H71's model no late session. The latter's control missed with seed 5. Its nodes do not quite keep up with twice the load.
 
 **The cost.** In H71's overload, 2,480 calls failed before 64 had to be waiting for a refusal, and none in the last run. Before the fix, 186 to 1,145 did. Beside a pool of readers that always has a backlog, writes keep to their small share.

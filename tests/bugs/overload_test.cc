@@ -1,7 +1,6 @@
 // A client, or all nodes, get more calls than their processors can serve.
 #include <fmt/format.h>
 
-#include "tests/bugs/known_bug.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
