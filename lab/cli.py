@@ -109,8 +109,8 @@ def _run_options(add):
     add("--quick", action="store_true", help="neither await repair nor read everything back")
     help = "one rack and its packets share one core, and `busy` takes only that"
     add("--small-machine", action="store_true", help=help)
-    help = "with a repair that makes no progress (default: 120s, more than its longest grace)"
-    add("--patience", dest="repair_timeout", metavar="TIME", default="120s", help=help)
+    help = "with a repair that makes no progress (default: 120s, or 16m with disks)"
+    add("--patience", dest="repair_timeout", metavar="TIME", help=help)
     add("--keep", metavar="DIR", help="leave the records and logs there")
     _program_options(add)
     add("--tls", action="store_true", help="with TLS and a token, between all but nodes and etcd")
@@ -226,7 +226,8 @@ def _run_and_report(scenario, arguments, overrides):
         if arguments.tls:
             node_flags += _secure(programs, stack.enter_context(tempfile.TemporaryDirectory()))
         commands = tuple(map(shlex.split, arguments.before))
-        patience_s = seconds(arguments.repair_timeout)
+        beyond_any_grace = "960s" if scenario.workload.cluster.node_disk else "120s"
+        patience_s = seconds(arguments.repair_timeout or beyond_any_grace)
         options = Options(
             node_flags, commands, arguments.quick, patience_s, arguments.small_machine
         )

@@ -88,6 +88,10 @@ class Cluster:
     def arena(self, host) -> Path:
         return self._arena_dir / host.name
 
+    def store(self, host) -> Path:
+        """Where its fragments are, as shardkeep-arena takes it."""
+        return self._disk(host) if self._scenario.workload.cluster.node_disk else self.arena(host)
+
     def serves(self, host) -> bool:
         return self._ask(host, "node_status").get("report", {}).get("serving", False)
 

@@ -62,7 +62,8 @@ def draw_fault(event, layout, draw, observed, active, previous, spare_leader) ->
     healthy = [unit for unit in units if unhealthy.isdisjoint(unit)]
 
     def keeps_majority(chosen):
-        if event.unit == "metadata_members" or event.do in _HARMLESS_TO_MEMBERS:
+        is_blackout = event.do == "power_off" and event.targets == len(units)
+        if event.unit == "metadata_members" or event.do in _HARMLESS_TO_MEMBERS or is_blackout:
             return True
         hit = out.union(layout.members_on([host for unit in chosen for host in unit]))
         return hit == out or len(hit) <= METADATA_MEMBERS // 2

@@ -126,6 +126,12 @@ class Timetable:
         leaving = [name for name, (time, _, _) in self._waiting.items() if time == now]
         leaving += [name for name, host in self._homes.items() if host in stranded]
         healthy = set(self.healthy_hosts())
+        returns_at = min((until for until, _ in self._active if until), default=None)
+        if not healthy and returns_at and returns_at < self._workload.duration_s:
+            for name in leaving:
+                _, _, event = self._waiting.get(name, (now, now, None))
+                self._waiting[name] = (returns_at, returns_at, event)
+            return []
         moves = []
         for name in dict.fromkeys(leaving):
             source = self._homes[name]

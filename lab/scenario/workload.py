@@ -161,8 +161,6 @@ def parse(document) -> Workload:
         tuple(_event(f"event {i}", event) for i, event in enumerate(events)),
         {key: _bound(key, bound) for key, bound in expect.items()},
     )
-    if workload.cluster.node_disk and any(event.do == "corrupt" for event in workload.events):
-        raise LabError("corrupt finds fragments only in arenas, so it cannot go with node_disk")
     _check_references(workload)
     return workload
 

@@ -51,6 +51,13 @@ def test_nothing_is_lost_as_nodes_come_back_in_every_state(tmp_path):
     assert 2 <= report["node_counters"]["server.kept_incarnations"] <= 4
 
 
+def test_nodes_with_disks_lose_nothing_in_a_power_cut_of_the_site(tmp_path):
+    report = run("blackout.toml", tmp_path)
+    assert report["resume_ms"]["n"] == 12
+    assert report["repair"]["bytes_failed"] > 0
+    assert_the_ledger_agrees_with_the_first_look(tmp_path / "run")
+
+
 @needs_root
 def test_nothing_is_lost_to_faults_of_the_network(tmp_path):
     report = run("network.toml", tmp_path)

@@ -34,6 +34,12 @@ def test_only_naming_its_members_takes_the_majority_and_a_signal_spares_their_no
         steps_of(scenario(event(1, "kill", racks=9)))
 
 
+def test_sessions_resume_as_the_power_returns_to_a_whole_site():
+    off, on = steps_of(scenario(event(1, "power_off", racks=12) | {"for": "2s"}))
+    assert len(off.begun[0].members) == 5 and not off.moves
+    assert on.moves and {move.wave_s for move in on.moves} == {3}
+
+
 def test_adjacent_racks_are_one_zone():
     for seed in SEEDS:
         fault = event(1, "power_off", racks=3, pick="adjacent")

@@ -180,7 +180,7 @@ class Faults:
 def note_damage(cluster, programs, run_dir, host, corrupting_flags=()) -> list[list[str]]:
     """Notes and returns all that the host holds, or what the flags have corrupted."""
     try:
-        listing = run_tool(programs.arena, cluster.arena(host), *corrupting_flags)
+        listing = run_tool(programs.arena, cluster.store(host), *corrupting_flags)
         fragments = [line.split() for line in listing.splitlines()]
     except LabError:
         if not corrupting_flags or cluster.serves(host):

@@ -122,7 +122,7 @@ class _Run:
         self._clients.keep_standbys(self._forecast(_STANDBY_HORIZON_S), wait=True)
         self._network.shape()
         self._inspector.follow()
-        self._recorders.watch_arenas(map(self._cluster.arena, scenario.layout.hosts))
+        self._recorders.watch_arenas(map(self._cluster.store, scenario.layout.hosts))
         if self._options.small_machine:
             core = confine_a_rack(scenario.layout, self._network, self._processes)
             self._conditions.only_core = core

@@ -220,7 +220,7 @@ class _Agent:
 
     def _start_ledger(self):
         self._note_clock("arenas")
-        self._recorders.watch_arenas(list(map(self._cluster.arena, self._hosts)))
+        self._recorders.watch_arenas(list(map(self._cluster.store, self._hosts)))
 
     def _note_clock(self, record):
         """The recorders use this machine's clock, which a reboot sets anew."""

@@ -4,6 +4,7 @@
 #include <iostream>
 #include <random>
 
+#include "disk_reader.h"
 #include "ledger.h"
 #include "mapped_file.h"
 #include "tests/rig/arena.h"
@@ -21,19 +22,21 @@ void corrupt(ByteSpan fragment, std::mt19937_64& random) {
 }
 
 int run(const std::string& path, size_t to_corrupt, uint64_t seed) {
-  const load::MappedFile file(path);
+  const bool has_disk = std::filesystem::is_directory(path);
+  const load::MappedFile file(has_disk ? load::fragments_file(path).string() : path);
   const ByteSpan arena = file.bytes();
   if (arena.empty()) {
     std::perror(path.c_str());
     return EXIT_FAILURE;
   }
-  auto fragments = list_fragments(arena);
+  auto fragments = has_disk ? load::list_fragments_on_disk(path) : list_fragments(arena);
   if (!fragments) {
     std::cerr << path << ": " << fragments.error().message << '\n';
     return EXIT_FAILURE;
   }
   std::mt19937_64 random(seed);
   if (to_corrupt > 0) {
+    std::erase_if(*fragments, [](const auto& one) { return one.offset == load::kInPieces; });
     std::ranges::shuffle(*fragments, random);
     fragments->resize(std::min(to_corrupt, fragments->size()));
   }
@@ -55,7 +58,9 @@ int main(int argc, char** argv) {
   size_t to_corrupt = 0;
   uint64_t seed = 0;
   CLI::App app("Lists an arena's fragments, one a line: record, bytes, block's bytes, slot.");
-  app.add_option("arena", paths, "The arena's file; with --ledger, any number")->required();
+  app.add_option("arena", paths,
+                 "The arena's file, or the folder of a node with a disk; with --ledger, any number")
+      ->required();
   app.add_option("--ledger", ledger, "Until killed, add to this file what comes and goes");
   app.add_option("--corrupt", to_corrupt, "Flip bytes in so many fragments, and list only those");
   app.add_option("--seed", seed, "Chooses them");

@@ -8,6 +8,7 @@
 #include <fstream>
 #include <thread>
 
+#include "disk_reader.h"
 #include "mapped_file.h"
 #include "tests/rig/arena.h"
 
@@ -32,7 +33,8 @@ class Watcher {
   void note_changes(std::ostream& ledger) {
     const int64_t since_ns = std::exchange(scan_began_ns_, now_ns());
     // It is mapped anew each time, because faults remove and replace the file.
-    const FragmentWatcher::Changes changes = fragments_.look(MappedFile(arena_).bytes());
+    const FragmentWatcher::Changes changes =
+        has_disk_ ? disk_.look(arena_) : fragments_.look(MappedFile(arena_).bytes());
     boost::json::array gone;
     boost::json::object came;
     for (const FragmentLocation& fragment : changes.gone) gone.emplace_back(name_of(fragment));
@@ -51,7 +53,9 @@ class Watcher {
 
  private:
   std::string arena_;
+  bool has_disk_ = std::filesystem::is_directory(arena_);
   FragmentWatcher fragments_;
+  DiskWatcher disk_;
   int64_t scan_began_ns_ = 0;
 };
 

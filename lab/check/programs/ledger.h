@@ -6,7 +6,8 @@
 
 namespace shardkeep::load {
 
-// An arena's file is named after its node. Returns only if the ledger cannot be written.
+// Each is an arena's file, or the folder of a node with a disk, and is named after its node.
+// Returns only if the ledger cannot be written.
 int keep_ledger(const std::vector<std::string>& arenas, const std::string& ledger);
 
 }  // namespace shardkeep::load
