@@ -35,8 +35,8 @@ def test_only_naming_its_members_takes_the_majority_and_a_signal_spares_their_no
 
 
 def test_sessions_resume_as_the_power_returns_to_a_whole_site():
-    off, on = steps_of(scenario(event(1, "power_off", racks=12) | {"for": "2s"}))
-    assert len(off.begun[0].members) == 5 and not off.moves
+    off, on = steps_of(scenario(event(1, "power_off", 2, racks=12)))
+    assert len(off.begun[0].members) == 7 and not off.moves
     assert on.moves and {move.wave_s for move in on.moves} == {3}
 
 
