@@ -81,10 +81,25 @@ read 1.7 GB/s and took 3 ms for a write with its flush. The nodes stored ten tim
   node cures it is only reasoned.
 - 2,000 small sessions on 16 nodes were all revived 7 s after `shardkeep up` began, with no client (one run).
 
+### A node's start
+
+One of three nodes with 64 MiB of memory lost its arena and was started again, three times for each size, on an overloaded machine with a warm page cache. Each session had 10,000 blocks of 1 KiB.
+
+| Fragments | Until it listens, ms | Until `/readyz`, s | Heap 5 s later, MB |
+|---|---|---|---|
+| 10,000 | 194 to 342 | 0.5 to 0.8 | 6 |
+| 200,000 | 229 to 271 | 2.9 to 3.4 | 42 to 48 |
+| 800,000 | 259 to 389 | 6.6 to 43 | 114 to 140 |
+
+The start does not grow with the fragments. Readiness does, because stewards list every record first, and so does the heap while they do.
+
+The first run took 44 s for 200,000 fragments. Only a 32nd of the cache was allowed for loaded headers, and fragments in the index were counted as if they were on the heap. So sessions that were
+listed side by side loaded all their headers again for every page. Headers that were used in the last 2 s now stay, up to 128 MiB. The price is that heap, which had been 25 to 34 MB.
+
 ## What remains
 
-- Measure the storm against a cluster without disks, a node's start and heap with many fragments, and all the above with a drive for each node.
-- The fleet simulator has no disks. The lab's `corrupt` and its ledger read only arenas, and its `power_off` keeps unflushed pages.
+- Measure the storm against a cluster without disks, and all the above with a drive for each node.
+- The fleet simulator has no disks. The lab's `power_off` keeps unflushed pages.
 - A holding's headers are read on the node's thread. A start reads all holdings and the free map, which grows with fragmentation.
 - A revival needs a new extent, so a cluster with no rack to spare revives nothing while one is dead. A reader could do without it.
 - A slow disk that stays under 2 s is hedged around, but gets new slots as before. Flow control has no rule of its own for time on a disk.

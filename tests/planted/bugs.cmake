@@ -492,6 +492,8 @@ plant(AResumeLeavesTheWitnessesUntold IsNotRepeatedIfTheReviverToldNobody core/s
   [[view_.manifest().untold().empty()]] [[true]])
 plant(ASessionIsEvictedBeforeItsRevival LetsNoSessionBeEvictedForTheVotesThatItHasLost core/repair/eviction/remains.cc
   [[ || blanks_to_prove_[extent] > 0]] [[]])
+plant(HeadersInUseAreUnloaded LoadTheHeadersOfSessionsThatAreReadSideBySideOnlyOnce core/disk/commits.cc
+  [[in_use_for > Duration{} &&]] [[false &&]])
 plant(ABulkStreamEmptiesTheCache KeepAWorkingSessionCachedWhileAColdOneStreams core/disk/loads.cc
   [[load.priority >= wire::RESUME_BULK]] [[false]])
 

@@ -370,6 +370,23 @@ TEST(Disks, KeepAWorkingSessionCachedWhileAColdOneStreams) {
   EXPECT_EQ(s.world().count("disk.cache_misses"), misses);
 }
 
+TEST(Disks, LoadTheHeadersOfSessionsThatAreReadSideBySideOnlyOnce) {
+  Scenario s({.racks = 14, .arena_bytes = kMiB, .disk_bytes = 32 * kMiB});
+  ScriptedSession a = s.create("a");
+  ScriptedSession b = *ScriptedSession::create(s.client("b"), "other");
+  const Texts texts = fill(a, 400, 10);
+  fill(b, 400, 10);
+  for (Node& node : s.nodes()) node.crash();
+  start_all_that_are_down(s);
+  s.wait(1min);
+  const uint64_t loaded = s.world().count("disk.holdings_loaded");
+  for (int i = 0; i < 50; ++i) {
+    EXPECT_EQ(*a.read(i), texts[i]);
+    EXPECT_EQ(*b.read(i), texts[i]);
+  }
+  EXPECT_LE(s.world().count("disk.holdings_loaded") - loaded, 2 * 14);
+}
+
 TEST(Disks, LetAStreamHoldWhatIsNotInTheCache) {
   Scenario s(with_disks());
   ScriptedSession a = s.create("a");

@@ -174,18 +174,22 @@ void DiskStore::flush() {
 }
 
 // From a timer, so that no caller's records go while it uses them.
-void DiskStore::unload_records_soon() {
+void DiskStore::unload_records_soon(Duration delay) {
   const uint64_t most_bytes =
       std::min<uint64_t>(kMaxLoadedIndexBytes, cache_.capacity_bytes() / 32);
-  if (loaded_bytes_ <= most_bytes || unloading_) return;
-  unloading_ = runtime_.clock.after({}, [this, most_bytes] {
+  if (loaded_bytes_ <= most_bytes) return;
+  unloading_ = runtime_.clock.after(delay, [this, most_bytes] {
     unloading_ = nullptr;
     for (auto next = loaded_.begin(); loaded_bytes_ > most_bytes && *next != loaded_.back();) {
       Holding& holding = **next++;
+      const Duration in_use_for = holding.used_at + kHeadersInUseFor - runtime_.clock.now();
+      if (in_use_for > Duration{} && loaded_bytes_ <= kMaxIndexBytesInUse) {
+        return unload_records_soon(in_use_for);
+      }
       if (changed_holdings_.contains(holding.key)) continue;
       holding.last_in_index = holding.last_record().value_or(RecordId{});
       holding.records.reset();
-      loaded_bytes_ -= holding.sums.index_bytes;
+      loaded_bytes_ -= std::exchange(holding.loaded_bytes, 0);
       loaded_.erase(holding.place_in_loaded);
     }
   });

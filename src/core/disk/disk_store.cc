@@ -229,6 +229,7 @@ void DiskStore::release_fragment(const FragmentName& name, Record& record) {
 // the index.
 DiskStore::Records& DiskStore::records_of(HoldingKey key) {
   Holding& holding = holdings_.at(key);
+  holding.used_at = runtime_.clock.now();
   if (holding.records) {
     loaded_.splice(loaded_.end(), loaded_, holding.place_in_loaded);
     return *holding.records;
@@ -242,7 +243,8 @@ DiskStore::Records& DiskStore::records_of(HoldingKey key) {
     records.emplace_hint(records.end(), record_in(entry), Record::parse(value));
   });
   check(records.size() == holding.sums.records, "the disk's index has all of a commit or none");
-  loaded_bytes_ += holding.sums.index_bytes;
+  for (const auto& [id, record] : records) holding.loaded_bytes += record.header_bytes();
+  loaded_bytes_ += holding.loaded_bytes;
   unload_records_soon();
   return records;
 }
@@ -254,9 +256,11 @@ Record* DiskStore::find_record(const FragmentName& name) {
 }
 
 void DiskStore::count(HoldingKey key, const Record& record, int64_t times) {
-  holdings_.at(key).sums.add(record, times);
+  Holding& holding = holdings_.at(key);
+  holding.sums.add(record, times);
   sums_.add(record, times);
-  loaded_bytes_ += times * record.index_bytes();
+  holding.loaded_bytes += times * record.header_bytes();
+  loaded_bytes_ += times * record.header_bytes();
 }
 
 bool DiskStore::set_anchor(const wire::CatalogAnchor& anchor) {

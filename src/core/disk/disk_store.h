@@ -121,6 +121,8 @@ class DiskStore final : public Storage {
     HoldingKey key;
     Sums sums;
     std::optional<Records> records;  // None while they are only in the index.
+    uint64_t loaded_bytes = 0;
+    Time used_at;
     RecordId last_in_index;
     std::list<Holding*>::iterator place_in_loaded;
   };
@@ -151,7 +153,7 @@ class DiskStore final : public Storage {
   void write_entries();
   void end_commit();
   void wake_waiters();
-  void unload_records_soon();
+  void unload_records_soon(Duration delay = {});
 
   // In loads.cc.
   const Bytes* find_uncommitted(const FragmentName& name) const;

@@ -88,8 +88,8 @@ uint64_t Record::file_bytes() const {
   return bytes;
 }
 
-uint64_t Record::index_bytes() const {
-  return kIndexEntryCharge + header.size() + (is_in_index ? size : 0);
-}
+uint64_t Record::header_bytes() const { return kIndexEntryCharge + header.size(); }
+
+uint64_t Record::index_bytes() const { return header_bytes() + (is_in_index ? size : 0); }
 
 }  // namespace shardkeep::disk

@@ -40,7 +40,8 @@ struct Record {
   std::string serialize() const;
 
   uint64_t file_bytes() const;
-  uint64_t index_bytes() const;
+  uint64_t header_bytes() const;
+  uint64_t index_bytes() const;  // That, and the fragment if it is in the index.
 
   std::string header;
   boost::container::small_vector<Range, 1> ranges = {};  // None until its commit begins.

@@ -27,8 +27,13 @@ inline constexpr size_t kMostCachedSpared = 256;
 // What bulk streams and repair have loaded displaces other fragments from only this share of the
 // cache.
 inline constexpr uint64_t kPassingCachedOneIn = 8;
-// The headers of holdings that were used lately stay on the heap, up to this much of the index.
+// The headers of holdings that were used lately stay on the heap, up to this much of the index,
+// or a 32nd of the cache.
 inline constexpr size_t kMaxLoadedIndexBytes = 32 * kMiB;
+// Those in use may take more. Sessions that are read side by side would otherwise load all their
+// headers again for every request.
+inline constexpr Duration kHeadersInUseFor = 2s;
+inline constexpr size_t kMaxIndexBytesInUse = 128 * kMiB;
 
 // A commit waits in the device behind the reads that have begun. So a node that has lately written
 // begins no further read while so much is being read, and any other node at eight times that.
