@@ -17,9 +17,10 @@ void Kernel::run_in_groups(Pass pass, std::span<const Loop> by_outputs) {
 }
 
 const Kernel& fastest_kernel() {
-  if (const Kernel* kernel = avx512_kernel()) return *kernel;
-  if (const Kernel* kernel = avx2_kernel()) return *kernel;
-  return portable_kernel();
+  static const Kernel& fastest = avx512_kernel() ? *avx512_kernel()
+                                 : avx2_kernel() ? *avx2_kernel()
+                                                 : portable_kernel();
+  return fastest;
 }
 
 }  // namespace shardkeep

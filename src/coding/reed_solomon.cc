@@ -3,6 +3,7 @@
 #include <isa-l/erasure_code.h>
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <string>
 
 #include "base/check.h"
@@ -15,6 +16,8 @@ namespace {
 // A client meets few combinations of slots at a time: about one for each extent that it is using.
 constexpr size_t kMaxCachedTables = 256;
 
+template <typename T>
+using BySlot = boost::container::small_vector<T, 16>;
 using Matrix = std::vector<unsigned char>;
 
 // Row `slot` of the generator: of the identity, or of gf_gen_cauchy1_matrix below it.
@@ -71,8 +74,7 @@ std::vector<uint64_t> code(std::span<const KnownPiece> known, std::span<const Wa
                            std::span<uint64_t> known_checksums) {
   const size_t size = known.front().bytes.size();
   const auto starts_of = [size](auto pieces) {
-    std::vector<decltype(pieces.front().bytes.data())> starts;
-    starts.reserve(pieces.size());
+    BySlot<decltype(pieces.front().bytes.data())> starts;
     for (const auto& piece : pieces) {
       check(piece.bytes.size() == size, "pieces are of one size");
       starts.push_back(piece.bytes.data());
@@ -80,9 +82,11 @@ std::vector<uint64_t> code(std::span<const KnownPiece> known, std::span<const Wa
     return starts;
   };
   std::vector<uint64_t> checksums(wanted.size());
+  const auto inputs = starts_of(known);
+  const auto outputs = starts_of(wanted);
   fastest_kernel().run({.tables = tables_for(known, wanted),
-                        .inputs = starts_of(known),
-                        .outputs = starts_of(wanted),
+                        .inputs = {inputs.data(), inputs.size()},
+                        .outputs = {outputs.data(), outputs.size()},
                         .bytes = size,
                         .input_checksums = known_checksums,
                         .output_checksums = checksums});
@@ -102,50 +106,10 @@ std::vector<uint64_t> reconstruct(std::span<const KnownPiece> known,
                                   std::span<const WantedPiece> wanted) {
   if (wanted.empty()) return {};
   // In the order of their slots, the same pieces always find the same tables.
+  if (std::ranges::is_sorted(known, {}, &KnownPiece::slot)) return code(known, wanted, {});
   std::vector<KnownPiece> sorted(known.begin(), known.end());
   std::ranges::sort(sorted, {}, &KnownPiece::slot);
   return code(sorted, wanted, {});
-}
-
-// Each block is finished while it is in the core's cache.
-void decode_joined(std::span<const KnownPiece> known, std::span<JoinedBlock> blocks) {
-  std::vector<KnownPiece> sorted(known.begin(), known.end());
-  std::ranges::sort(sorted, {}, &KnownPiece::slot);
-  const int k = static_cast<int>(known.size());
-  std::vector<WantedPiece> missing;
-  for (int slot = 0; slot < k; ++slot) {
-    if (std::ranges::count(known, slot, &KnownPiece::slot) == 0) missing.push_back({slot});
-  }
-  const Kernel& kernel = fastest_kernel();
-  const Kernel::Tables& tables = tables_for(sorted, missing);
-  std::vector<const std::byte*> inputs(known.size());
-  std::vector<std::byte*> outputs(missing.size());
-  std::vector<uint64_t> unused(missing.size());
-  std::vector<std::byte> padded;
-  size_t offset = 0;
-  for (JoinedBlock& block : blocks) {
-    const size_t size = block.fragment_bytes;
-    check(offset + size <= known.front().bytes.size(), "the pieces have all the fragments");
-    for (int i = 0; i < k; ++i) inputs[i] = sorted[i].bytes.data() + offset;
-    offset += size;
-    if (block.into.empty()) continue;
-    const auto place_of = [&](int slot) { return part_of(block.into, slot, size); };
-    const auto fill = [&](int slot, const std::byte* from) {
-      const ByteSpan place = place_of(slot);
-      if (from != place.data()) copy_bytes({from, place.size()}, place);
-    };
-    for (int i = 0; i < k; ++i) fill(sorted[i].slot, inputs[i]);
-    if (!missing.empty()) {
-      for (size_t i = 0; i < missing.size(); ++i) {
-        const ByteSpan place = place_of(missing[i].slot);
-        if (place.size() < size) padded.resize(std::max(padded.size(), missing.size() * size));
-        outputs[i] = place.size() < size ? &padded[i * size] : place.data();
-      }
-      kernel.run({tables, inputs, outputs, size, {}, unused});
-      for (size_t i = 0; i < missing.size(); ++i) fill(missing[i].slot, outputs[i]);
-    }
-    block.checksum = kernel.checksum(block.into, 0);
-  }
 }
 
 uint64_t join_block(ByteView block, int k, ByteSpan joined, size_t offset) {

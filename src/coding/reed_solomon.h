@@ -31,17 +31,7 @@ struct WantedPiece {
 std::vector<uint64_t> reconstruct(std::span<const KnownPiece> known,
                                   std::span<const WantedPiece> wanted);
 
-// One of several blocks whose whole fragments follow one another in each piece.
-struct JoinedBlock {
-  size_t fragment_bytes = 0;
-  ByteSpan into;  // The block is passed over if this is empty.
-  uint64_t checksum = 0;
-};
-
-// Makes the blocks, and their checksums, from k pieces of distinct slots.
-void decode_joined(std::span<const KnownPiece> known, std::span<JoinedBlock> blocks);
-
-// The other way: copies the block's data fragments to that offset in each of the k equal parts of
+// Copies the block's data fragments to that offset in each of the k equal parts of
 // `joined`, and returns its checksum. The parity of `joined` then has the block's at that offset.
 uint64_t join_block(ByteView block, int k, ByteSpan joined, size_t offset);
 

@@ -54,38 +54,6 @@ TEST(ReedSolomon, AnyKSlotsRebuildAllOthersInEveryCode) {
   }
 }
 
-TEST(ReedSolomon, AnyKSlotsMakeJoinedBlocksOfMixedSizes) {
-  constexpr int kData = 4, kWidth = 8;
-  constexpr size_t kPassedOver = 2;
-  BufferPool buffers;
-  std::vector<std::vector<std::byte>> blocks, slots(kWidth);
-  for (const size_t size : {1, 5, 100, 4096, 3, 1001, 70'001}) {
-    Fragments fragments(blocks.emplace_back(random_block(size)), kData, buffers);
-    for (int slot = 0; slot < kWidth; ++slot) {
-      std::ranges::copy(fragments.of(slot), std::back_inserter(slots[slot]));
-    }
-  }
-  for (unsigned survivors = 0; survivors < 1U << kWidth; ++survivors) {
-    if (std::popcount(survivors) != kData) continue;
-    std::vector<KnownPiece> known;
-    for (int slot = kWidth - 1; slot >= 0; --slot) {
-      if (survivors >> slot & 1) known.push_back({slot, slots[slot]});
-    }
-    std::vector<std::vector<std::byte>> made(blocks.size());
-    std::vector<JoinedBlock> joined(blocks.size());
-    for (size_t i = 0; i < blocks.size(); ++i) {
-      made[i].resize(i == kPassedOver ? 0 : blocks[i].size());
-      joined[i] = {fragment_size(blocks[i].size(), kData), made[i]};
-    }
-    decode_joined(known, joined);
-    for (size_t i = 0; i < blocks.size(); ++i) {
-      if (i == kPassedOver) continue;
-      ASSERT_TRUE(made[i] == blocks[i]) << "block " << i << " from " << survivors;
-      ASSERT_EQ(joined[i].checksum, checksum(blocks[i]));
-    }
-  }
-}
-
 TEST(ReedSolomon, DataSlotsAreTheBlockPaddedWithZeros) {
   BufferPool buffers;
   for (const size_t size : {0UL, 1UL, 7UL, 9UL, 4096UL, 2 * kMiB - 1, 16 * kMiB}) {

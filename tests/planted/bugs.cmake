@@ -2,7 +2,7 @@
 
 # R1
 plant(ReadsSkipTheChecksum campaign core/stripe/gather.cc
-  [[checksum == plan_.checksum]] [[true]])
+  [[checksum == plan_.blocks[block].checksum]] [[true]])
 plant(RecordsOfAnyBallotAreInTheLog campaign core/paxos/runs.cc
   [[ballot_at(chosen, record.number) == record.ballot;]] [[covers(chosen, record.number);]])
 plant(HeadersThatComeBeforeTheirLinkAreTakenOnTrust campaign core/session/records/log.cc

@@ -40,6 +40,24 @@ class SmallBlocks : public testing::Test {
     return failed;
   }
 
+  void expect_the_stream_to_give_all() {
+    const StreamId stream = a.handle().open_stream(Blocks::kAll, {});
+    for (uint32_t i = 0; i < kBlocks; ++i) {
+      std::optional<Result<std::optional<Block>>> next;
+      a.handle().next(stream, kScriptTimeout, [&](auto block) { next = std::move(block); });
+      ASSERT_TRUE(s.world().run_until([&] { return next.has_value(); }) && *next && **next);
+      const std::string text = text_of(i);
+      EXPECT_TRUE(std::ranges::equal((**next)->data, std::as_bytes(std::span(text)))) << i;
+    }
+  }
+
+  void damage_block_30() {
+    const std::string start = "block 30";
+    const auto found = std::ranges::search(holders[0]->memory(), std::as_bytes(std::span(start)));
+    ASSERT_FALSE(found.empty());
+    found.front() ^= std::byte{1};
+  }
+
   void drop_fragment(uint32_t index, uint32_t slot) {
     const Version version = *a.handle().log().table().version(index);
     Request request;
@@ -83,12 +101,31 @@ TEST_F(SmallBlocks, OutliveANeighbourThatIsLost) {
 }
 
 TEST_F(SmallBlocks, AreEachVerifiedAndOnlyADamagedOneIsReadAgain) {
-  const std::string start = "block 30";
-  const auto found = std::ranges::search(holders[0]->memory(), std::as_bytes(std::span(start)));
-  ASSERT_FALSE(found.empty());
-  found.front() ^= std::byte{1};
+  damage_block_30();
   EXPECT_THAT(blocks_that_fail(), ElementsAre());
   EXPECT_EQ(gets, 16);
+}
+
+TEST_F(SmallBlocks, AreStreamedWithOneGetForEachOfEightHoldersWhileThreeAreDead) {
+  for (const int slot : {0, 3, 7}) holders[slot]->crash();
+  expect_the_stream_to_give_all();
+  EXPECT_EQ(gets, 8);
+  EXPECT_EQ(s.world().count("read.runs_given_up"), 0);
+}
+
+TEST_F(SmallBlocks, AreAllStreamedThoughOneIsDamagedAndNoHolderHasThemAll) {
+  damage_block_30();
+  expect_the_stream_to_give_all();
+  EXPECT_EQ(gets, 16);
+  for (uint32_t slot = 0; slot < holders.size(); ++slot) drop_fragment(10 + slot, slot);
+  expect_the_stream_to_give_all();
+  EXPECT_EQ(s.world().count("read.runs_given_up"), 1);
+}
+
+TEST_F(SmallBlocks, OfABatchAreNotServedToADeposedOwner) {
+  ASSERT_TRUE(s.resume("b").ok());
+  EXPECT_EQ(blocks_that_fail().size(), kBlocks);
+  EXPECT_TRUE(results[0].is(ErrorCode::kFenced));
 }
 
 TEST_F(SmallBlocks, AreWrittenTogetherToSpareSlotsAndThenOutliveThreeMoreRacks) {

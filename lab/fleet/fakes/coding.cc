@@ -41,14 +41,6 @@ std::vector<uint64_t> reconstruct(std::span<const KnownPiece> known,
   return checksums;
 }
 
-void decode_joined(std::span<const KnownPiece> known, std::span<JoinedBlock> blocks) {
-  const auto is_parity = [&](const KnownPiece& piece) { return piece.slot >= std::ssize(known); };
-  // The copy costs about as much as one more output.
-  charge_coding(known.size(), 1 + std::ranges::count_if(known, is_parity),
-                known.front().bytes.size());
-  for (JoinedBlock& block : blocks) block.checksum = checksum(block.into);
-}
-
 uint64_t join_block(ByteView block, int /*k*/, ByteSpan /*joined*/, size_t /*offset*/) {
   charge_coding(1, 1, block.size());
   return checksum(block);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "wire/batch.h"
 #include "wire/traffic_class.h"
 
 namespace shardkeep {
@@ -23,8 +22,8 @@ Convoy::Convoy(const Gather& first)
                            route_.stream ? route_.stream->bytes : 0)) {}
 
 bool Convoy::takes(const Gather& gather) const {
-  return is_forming() && route_ == gather.plan_.route && seats_.size() < kMaxBatchParts &&
-         left_bytes_ + gather.fragment_bytes() <= kMaxBatchBytes;
+  return is_forming() && route_ == gather.plan_.route &&
+         fits_into_a_get(gather.fragment_bytes(0), seats_.size(), left_bytes_);
 }
 
 bool Convoy::wants_company() const {
@@ -34,9 +33,13 @@ bool Convoy::wants_company() const {
 void Convoy::add(Gather& gather) {
   gather.convoy_ = shared_from_this();
   gather.seat_ = seats_.size();
-  seats_.push_back({&gather, gather.fragment_bytes()});
-  numbers_.push_back(gather.plan_.number);
-  left_bytes_ += seats_.back().fragment_bytes;
+  const std::vector<GatheredBlock>& blocks = gather.plan_.blocks;
+  seats_.reserve(blocks.size());
+  for (size_t i = 0; i < blocks.size(); ++i) {
+    seats_.push_back({&gather, blocks[i].into, gather.fragment_bytes(i)});
+    numbers_.push_back(blocks[i].number);
+    left_bytes_ += seats_.back().fragment_bytes;
+  }
   if (members_++ == 0) flow_.want(ticket_, *this);
   move_up_to(gather.urgency_, gather.waiting_since_);
 }
@@ -50,13 +53,20 @@ void Convoy::move_up_to(wire::Priority priority, Time waiting_since) {
 }
 
 void Convoy::remove(size_t seat) {
-  seats_[seat].gather = nullptr;
-  if (seat >= next_seat_) {
-    const size_t asked_bytes = seat == next_seat_ ? std::exchange(next_offset_, 0) : 0;
-    left_bytes_ -= seats_[seat].fragment_bytes - asked_bytes;
+  if (--members_ > 0) {
+    seats_[seat].gather = nullptr;
+    if (seat >= next_seat_) {
+      const size_t asked_bytes = seat == next_seat_ ? std::exchange(next_offset_, 0) : 0;
+      left_bytes_ -= seats_[seat].fragment_bytes - asked_bytes;
+    }
+    rows_.remove_if([this](const Row& row) {
+      return std::ranges::none_of(std::span(seats_).subspan(row.first_seat(), row.seats()),
+                                  &Seat::gather);
+    });
+    return;
   }
-  rows_.remove_if([&](Row& row) { return row.has(seat) && !row.go_on_without(seat); });
-  if (--members_ > 0) return;
+  for (Seat& left : seats_) left.gather = nullptr;
+  rows_.clear();
   flow_.withdraw(ticket_);
   if (sources_) sources_->holders().clear();
   timer_ = nullptr;
@@ -118,13 +128,14 @@ Row& Convoy::add_row() {
     bytes += seats_[end++].fragment_bytes;
   }
   if (end > first + 1) {
-    std::vector<JoinedBlock> blocks;
-    blocks.reserve(end - first);
+    std::vector<Row::Part> parts;
+    parts.reserve(end - first);
     for (; next_seat_ < end; ++next_seat_) {
-      blocks.push_back({seats_[next_seat_].fragment_bytes, seats_[next_seat_].gather->plan_.into});
+      const Seat& seat = seats_[next_seat_];
+      parts.push_back({seat.into, seat.fragment_bytes, seat.fragment_bytes});
     }
     left_bytes_ -= bytes;
-    return rows_.emplace_back(runtime_, route_.k, first, std::move(blocks), bytes);
+    return add_row_of(first, 0, std::move(parts));
   }
 
   const Seat& seat = seats_[first];
@@ -138,7 +149,25 @@ Row& Convoy::add_row() {
   left_bytes_ -= bytes;
   const size_t offset = std::exchange(next_offset_, bytes < left ? next_offset_ + bytes : 0);
   if (bytes == left) ++next_seat_;
-  return rows_.emplace_back(runtime_, route_.k, first, seat.gather->plan_.into, offset, bytes);
+  return add_row_of(first, offset, {{seat.into, seat.fragment_bytes, bytes}});
+}
+
+// A member that leaves takes its memory back at once. So where others would go on, the row lands in
+// memory of its own, and is copied out.
+Row& Convoy::add_row_of(size_t first_seat, size_t offset, std::vector<Row::Part> parts) {
+  Bytes memory;
+  if (is_shared()) {
+    size_t bytes = 0;
+    for (const Row::Part& part : parts) bytes += part.block.size();
+    memory = runtime_.buffers.take(bytes);
+    ByteSpan rest = memory.span;
+    for (Row::Part& part : parts) {
+      part.block = rest.first(part.block.size());
+      rest = rest.subspan(part.block.size());
+    }
+  }
+  return rows_.emplace_back(runtime_, route_.k, first_seat, offset, std::move(parts),
+                            std::move(memory));
 }
 
 bool Convoy::ask_for_piece(Row& row, SlotMask usable, Time now) {
@@ -206,14 +235,17 @@ void Convoy::on_decoded(Row& row) {
   const size_t first = row.first_seat();
   const size_t count = row.seats();
   if (count > 1) runtime_.counters.add("read.blocks_joined", count);
+  const bool must_copy = is_shared();
   for (size_t at = first; at < first + count; ++at) {
+    if (must_copy && seats_[at].gather) row.copy_out(at, seats_[at].into);
     seats_[at].checksum ^= row.checksum_share(at);
     seats_[at].decoded_bytes += std::min(row.size(), seats_[at].fragment_bytes);
   }
   rows_.remove_if([&](const Row& other) { return &other == &row; });
-  for (const Seat& seat : std::span(seats_).subspan(first, count)) {
+  for (size_t at = first; at < first + count; ++at) {
+    const Seat& seat = seats_[at];
     if (seat.gather && seat.decoded_bytes == seat.fragment_bytes)
-      seat.gather->verify(seat.checksum);
+      seat.gather->verify(at - seat.gather->seat_, seat.checksum);
   }
 }
 
@@ -228,7 +260,7 @@ bool Convoy::is_short(Time now) {
   return answering.count() < k_;
 }
 
-void Convoy::search(Time now) { sources_->search(first_member().plan_.number, now); }
+void Convoy::search(Time now) { sources_->search(numbers_[first_member().seat_], now); }
 
 // Whether the holders that accept the token and may have a fragment are too few.
 bool Convoy::is_denied(Time now) {
@@ -282,6 +314,9 @@ void Convoy::on_news() {
 
 void Convoy::disband() {
   runtime_.counters.add("read.convoys_disbanded");
+  if (Gather& run = first_member(); run.plan_.on_block) {
+    return run.end(Error{ErrorCode::kUnavailable, "too few holders have the whole run"});
+  }
   rows_.clear();
   for (const Seat& seat : seats_) {
     if (!seat.gather) continue;

@@ -1,8 +1,9 @@
-// The gathers that travel together. To the flow and to the holders, a convoy is one block whose
-// fragments are those of its members, one after another. A large block is a convoy of one.
+// The blocks that travel together: those of one gather, or of several that have met in the flow's
+// queue. To the flow and to the holders, a convoy is one block whose fragments are those of its
+// blocks, one after another. A large block is a convoy of one.
 //
-// A convoy of several passes no verdict, because what a holder lacks may be any member's fragment.
-// It disbands instead, and each member goes on alone.
+// A convoy of several passes no verdict, because what a holder lacks may be any block's fragment.
+// It disbands instead.
 #pragma once
 
 #include <list>
@@ -29,6 +30,7 @@ class Convoy final : Flow::Consumer, public std::enable_shared_from_this<Convoy>
  private:
   struct Seat {
     Gather* gather = nullptr;  // Null once it has left.
+    ByteSpan into;
     size_t fragment_bytes = 0;
     size_t decoded_bytes = 0;
     uint64_t checksum = 0;  // Of those.
@@ -39,6 +41,8 @@ class Convoy final : Flow::Consumer, public std::enable_shared_from_this<Convoy>
   void depart();
   SlotMask usable_slots(Time now);
   Row& add_row();
+  Row& add_row_of(size_t first_seat, size_t offset, std::vector<Row::Part> parts);
+  bool is_shared() const { return has_company() && !first_member().plan_.on_block; }
   bool ask_for_piece(Row& row, SlotMask usable, Time now);
   Sources::Holder* best_holder(Row& row, SlotMask covered, Time now);
   void on_late(Row::Piece& piece);

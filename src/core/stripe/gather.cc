@@ -2,8 +2,13 @@
 
 #include "coding/reed_solomon.h"
 #include "core/stripe/convoy.h"
+#include "wire/batch.h"
 
 namespace shardkeep {
+
+bool fits_into_a_get(size_t fragment_bytes, size_t blocks_before, size_t fragment_bytes_before) {
+  return blocks_before < kMaxBatchParts && fragment_bytes_before + fragment_bytes <= kMaxBatchBytes;
+}
 
 Gather::Gather(Flow& flow, GatherPlan plan, Callback<Ok> done)
     : flow_(flow),
@@ -12,9 +17,9 @@ Gather::Gather(Flow& flow, GatherPlan plan, Callback<Ok> done)
       urgency_(plan_.route.priority),
       waiting_since_(plan_.waiting_since ? *plan_.waiting_since
                                          : flow.peers().runtime().clock.now()) {
-  if (plan_.into.empty()) {
+  if (plan_.blocks.front().into.empty()) {
     timer_ = flow.peers().runtime().clock.after({}, [this] { end(Ok{}); });
-  } else if (plan_.forming && fragment_bytes() < kLargestSmallFragmentBytes &&
+  } else if (plan_.forming && mismatches_ == 0 && fragment_bytes(0) < kLargestSmallFragmentBytes &&
              (!plan_.lacking || plan_.lacking->empty())) {
     plan_.forming->find_seat_for(*this);
   } else {
@@ -22,7 +27,9 @@ Gather::Gather(Flow& flow, GatherPlan plan, Callback<Ok> done)
   }
 }
 
-size_t Gather::fragment_bytes() const { return fragment_size(plan_.into.size(), plan_.route.k); }
+size_t Gather::fragment_bytes(size_t block) const {
+  return fragment_size(plan_.blocks[block].into.size(), plan_.route.k);
+}
 
 void Gather::hurry() {
   urgency_ = std::min(urgency_, wire::RESUME_CRITICAL);
@@ -40,9 +47,11 @@ void Gather::leave() {
 }
 
 // One checksum of the block covers everything. Only if it fails is each fragment checked.
-void Gather::verify(uint64_t checksum) {
-  if (checksum == plan_.checksum) return end(Ok{});
-  flow_.peers().runtime().counters.add("read.checksum_mismatches");
+void Gather::verify(size_t block, uint64_t checksum) {
+  const bool is_verified = checksum == plan_.blocks[block].checksum;
+  if (!is_verified) flow_.peers().runtime().counters.add("read.checksum_mismatches");
+  if (const auto on_block = plan_.on_block) return on_block(block, is_verified);
+  if (is_verified) return end(Ok{});
   searching_since_.reset();
   if (++mismatches_ < kMaxMismatches) return go_alone();
   end(Error{ErrorCode::kUnavailable,

@@ -1,4 +1,4 @@
-// Reads one block from any k of its fragments.
+// Reads one block, or a run of small ones, from any k of their fragments.
 //
 // The fragments are cut into rows, and every row is fetched from whichever k holders are quickest
 // when its turn comes. So a degraded read moves the same bytes as a healthy one, and going around a
@@ -40,16 +40,28 @@ struct GatherRoute {
   std::optional<int> own_slot;
 };
 
-struct GatherPlan {
-  GatherRoute route;
+struct GatheredBlock {
   uint32_t number = 0;
   uint64_t checksum = 0;
   ByteSpan into;  // Of exactly the block's size.
+};
+
+// Whether a small block's fragment still fits into one request after those before it.
+bool fits_into_a_get(size_t fragment_bytes, size_t blocks_before, size_t fragment_bytes_before);
+
+struct GatherPlan {
+  GatherRoute route;
+  std::vector<GatheredBlock> blocks;  // Only a run has several, and none of those is empty.
+  // This makes it a run. It is told of each block, by its place in `blocks`, and may destroy the
+  // gather. A block that fails its checksum is not read again. The gather's own callback runs only
+  // if the blocks cannot be read together, and that says nothing of any one of them.
+  std::function<void(size_t, bool is_verified)> on_block;
   // Optional. It is kept up to date, and carries over from one gather of the record to the next.
   LackingHolders* lacking = nullptr;
   // Optional. It takes the place in the queue that it would have had if it had come then.
   std::optional<Time> waiting_since;
-  Forming<Convoy>* forming = nullptr;  // Without this, it travels alone.
+  bool has_failed_its_checksum = false;  // In a run, so the holders check their fragments at once.
+  Forming<Convoy>* forming = nullptr;    // Not for a run. Without this, it travels alone.
   // Optional. Runs once if holders are lacking for more than a moment, which may mean that the list
   // of them is out of date. It runs again and again while they deny the token. It must not destroy
   // any gather.
@@ -70,10 +82,10 @@ class Gather final : public Fetch {
  private:
   friend class Convoy;
 
-  size_t fragment_bytes() const;
+  size_t fragment_bytes(size_t block) const;
   void go_alone();
   void leave();
-  void verify(uint64_t checksum);
+  void verify(size_t block, uint64_t checksum);
   void end(Status status);
 
   Flow& flow_;
@@ -82,9 +94,9 @@ class Gather final : public Fetch {
   wire::Priority urgency_;  // In this process's queue.
   Time waiting_since_;
   std::optional<Time> searching_since_;  // Of a convoy that has disbanded.
-  int mismatches_ = 0;
+  int mismatches_ = plan_.has_failed_its_checksum ? 1 : 0;
   std::shared_ptr<Convoy> convoy_;
-  size_t seat_ = 0;
+  size_t seat_ = 0;  // Of its first block.
   Pending timer_;
 };
 

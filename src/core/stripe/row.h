@@ -2,9 +2,9 @@
 // ones. It is whole once k pieces of it have arrived.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <list>
 
-#include "coding/reed_solomon.h"
 #include "core/flow/flow.h"
 #include "core/stripe/sources.h"
 
@@ -14,28 +14,41 @@ class Row {
  public:
   enum class State : uint8_t { kAsked, kLate, kArrived };
 
+  template <typename T>
+  using ByBlock = boost::container::small_vector<T, 1>;
+
+  // What the row has of one block: `size` bytes of each fragment, from the row's offset on.
+  struct Part {
+    ByteSpan block;
+    size_t fragment_bytes = 0;
+    size_t size = 0;
+  };
+
+  // Where one slot's bytes go. Data lands in the blocks themselves, unless it is padded.
+  struct Landing {
+    int slot = 0;
+    ByBlock<ByteSpan> places;
+    Bytes spare;  // For the places that are not in a block.
+    // Until the bytes have all landed, another thread may be changing what follows.
+    ByBlock<uint64_t> checksum_shares;
+    size_t settled_parts = 0;
+    size_t summed_bytes = 0;  // Of the next part.
+  };
+
   struct Piece {
     Sources::Holder* holder = nullptr;
-    Bytes bytes;
+    Landing landing;
     State state = State::kAsked;
-    // Of the first `summed_bytes`. Until the call has ended, another thread may be adding to both.
-    uint64_t checksum = 0;
-    size_t summed_bytes = 0;
     std::optional<Flow::Flight> flight;  // None for a piece that crosses no link.
     Pending call;
   };
 
-  // A range of one block's fragments. A data piece lands in the block itself.
-  Row(Runtime& runtime, int k, size_t seat, ByteSpan block, size_t offset, size_t size);
-  // The blocks of consecutive seats. Its pieces land in buffers, and one job makes the blocks.
-  Row(Runtime& runtime, int k, size_t first_seat, std::vector<JoinedBlock> blocks, size_t size);
+  // The parts are those of consecutive seats. The row keeps `memory` for as long as it uses them.
+  Row(Runtime& runtime, int k, size_t first_seat, size_t offset, std::vector<Part> parts,
+      Bytes memory);
 
   size_t first_seat() const { return first_seat_; }
-  size_t seats() const { return std::max<size_t>(joined_.size(), 1); }
-  bool has(size_t seat) const { return first_seat_ <= seat && seat < first_seat_ + seats(); }
-  // Stops touching that block. If it returns false, no block is left, and it must be destroyed.
-  bool go_on_without(size_t seat);
-
+  size_t seats() const { return parts_.size(); }
   size_t offset() const { return offset_; }
   size_t size() const { return size_; }
   std::list<Piece>& pieces() { return pieces_; }
@@ -45,32 +58,32 @@ class Row {
 
   // Has a data piece checksummed as it lands, because it is in a cache only for a moment.
   CallBuffers buffers_for(Piece& piece) const;
-  void on_arrived(Piece& piece);
+  void on_arrived(Piece& piece) const;
 
   // Fills in the row's part of its blocks. It needs k pieces that have arrived, and no others.
   // `done` may run before this returns, and may destroy the row.
   void decode(std::function<void()> done);
-  // The row's share of that block's checksum, once it is decoded.
-  uint64_t checksum_share(size_t seat) const {
-    return joined_.empty() ? checksum_share_ : joined_[seat - first_seat_].checksum;
-  }
+
+  // These are for a row that is decoded.
+  uint64_t checksum_share(size_t seat) const;
+  void copy_out(size_t seat, ByteSpan other_block) const;
 
  private:
-  ByteSpan place_in_block(int slot) const;
-  Bytes receive_buffer_for(int slot) const;
-  void settle(int slot, ByteView bytes, uint64_t bytes_checksum);
-  std::function<void()> work_left();
+  ByteSpan place_in(const Part& part, int slot) const;
+  void prepare(Landing& landing, int slot) const;
+  void sum_up(Landing& landing, size_t landed_bytes) const;
+  void settle_next(Landing& landing, uint64_t bytes_checksum) const;
+  void rebuild_missing_slots();
 
   Runtime& runtime_;
-  int k_;
-  size_t first_seat_;
-  ByteSpan block_;  // Either this or `joined_` is empty.
-  std::vector<JoinedBlock> joined_;
-  size_t wanted_blocks_ = seats();
-  size_t offset_ = 0;
-  size_t size_;
+  const int k_;
+  const size_t first_seat_;
+  const size_t offset_;
+  const std::vector<Part> parts_;
+  const Bytes memory_;
+  size_t size_ = 0;
   std::list<Piece> pieces_;
-  uint64_t checksum_share_ = 0;
+  std::vector<Landing> rebuilt_;
   std::function<void()> done_;
   Pending decoding_;
 };

@@ -74,7 +74,7 @@ Pending Sources::get(Holder& holder, std::span<const uint32_t> numbers, size_t o
   get.set_number(numbers.front());
   get.mutable_further()->Assign(numbers.begin() + 1, numbers.end());
   get.set_offset(offset);
-  get.set_length(buffers.receive_buffer.size());
+  get.set_length(buffers.receive_bytes());
   return holder.peer->call(get_, std::move(on_reply), std::move(buffers));
 }
 

@@ -13,7 +13,7 @@ inline constexpr Duration kRetryHolderAfter = 100ms;
 // keys one after another, so a gateway that has just accepted the token may deny it next time.
 inline constexpr Duration kRecheckDenialAfter = 1s;
 
-// Smaller fragments share messages. That copies them once more at each end, which up to this size
+// Smaller fragments share messages. That copies them once more in the node, which up to this size
 // costs less than a message of their own (journal/batches.md).
 inline constexpr size_t kLargestSmallFragmentBytes = 64 * kKiB;
 // About what a record's header and its reply add to a batch, so that tiny ones fill a window too.

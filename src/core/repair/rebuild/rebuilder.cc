@@ -172,9 +172,8 @@ void Rebuilder::copy(Job& job) {
   const NodeId source{job.restore.sources(0).node()};
   const auto on_reply = [this, &job, source](const Reply& reply) {
     if (reply.status() != Reply::OK) return end(job, Reply::NO_FRAGMENT);
-    GatherPlan plan{.route = {.k = 1, .first_slot = static_cast<int>(job.restore.slot())},
-                    .checksum = reply.checksum(),
-                    .into = job.fragment.span};
+    GatherPlan plan{.route = {.k = 1, .first_slot = static_cast<int>(job.restore.slot())}};
+    plan.blocks.push_back({.checksum = reply.checksum(), .into = job.fragment.span});
     fetch(job, std::move(plan), {{0, ctx_.address_of(source), source}},
           [this, &job] { end(job, keep(job)); });
   };
@@ -209,9 +208,9 @@ void Rebuilder::announce(Job& job) {
 
 void Rebuilder::rebuild(Job& job) {
   job.block = ctx_.runtime.buffers.take(job.restore.header().block().size());
-  GatherPlan plan{.route = {.k = static_cast<int>(job.restore.k())},
-                  .checksum = job.restore.header().block().checksum(),
-                  .into = job.block.span};
+  GatherPlan plan{.route = {.k = static_cast<int>(job.restore.k())}};
+  plan.blocks.push_back(
+      {.checksum = job.restore.header().block().checksum(), .into = job.block.span});
   std::vector<Source> sources;
   for (const auto& site : job.restore.sources()) {
     const NodeId node{site.node()};
@@ -233,7 +232,7 @@ void Rebuilder::rebuild(Job& job) {
 
 void Rebuilder::fetch(Job& job, GatherPlan plan, std::vector<Source> sources,
                       std::function<void()> then) {
-  plan.number = job.restore.header().number();
+  plan.blocks.front().number = job.restore.header().number();
   plan.route.extent = ExtentId{job.restore.extent()};
   plan.route.ballot = Ballot{job.restore.header().ballot()};
   plan.route.sources = std::make_shared<std::vector<Source>>(std::move(sources));

@@ -21,6 +21,7 @@ class Reader::Read : public Fetch, Backlog::Call {
         request_(std::move(request)),
         waiting_since_(reader.context_.runtime.clock.now()),
         done_(std::move(done)) {
+    if (request_.earlier) waiting_since_ = request_.earlier->waiting_since;
     if (!request_.timeout) {
       begin();
       return;
@@ -162,20 +163,20 @@ class Reader::Read : public Fetch, Backlog::Call {
   }
 
   void start_gather(const wire::Extent& extent, const Version& version) {
-    GatherPlan plan{.route = {.extent = version.extent,
-                              .ballot = version.ballot,
-                              .k = static_cast<int>(extent.code().k()),
-                              .sources = sources_,
-                              .likely = log_.likely_holders(version),
-                              .priority = request_.priority,
-                              .stream = request_.stream},
-                    .number = version.place.number,
-                    .checksum = version.checksum,
-                    .into = block_.data,
-                    .lacking = &lacking_,
-                    .waiting_since = waiting_since_,
-                    .forming = &reader_.convoys_,
-                    .on_short = [this] { find_new_holders(); }};
+    GatherPlan plan{
+        .route = {.extent = version.extent,
+                  .ballot = version.ballot,
+                  .k = static_cast<int>(extent.code().k()),
+                  .sources = sources_,
+                  .likely = log_.likely_holders(version),
+                  .priority = request_.priority,
+                  .stream = request_.stream},
+        .blocks = {{version.place.number, version.checksum, block_.data}},
+        .lacking = &lacking_,
+        .waiting_since = waiting_since_,
+        .has_failed_its_checksum = request_.earlier && request_.earlier->has_failed_its_checksum,
+        .forming = &reader_.convoys_,
+        .on_short = [this] { find_new_holders(); }};
     Context& context = reader_.context_;
     auto on_gathered = [this](Status status) {
       reload_ = nullptr;

@@ -10,6 +10,12 @@
 
 namespace shardkeep {
 
+// What a read takes over from a run that has handed its block back (run_reader.h).
+struct EarlierAttempt {
+  Time waiting_since;
+  bool has_failed_its_checksum = false;
+};
+
 struct ReadRequest {
   uint32_t index = 0;
   wire::Priority priority = wire::PACED;
@@ -26,6 +32,7 @@ struct ReadRequest {
   // later are refused with `changed_error`. It must outlive the read.
   const std::optional<LogPlace>* written_before = nullptr;
   const StreamSize* stream = nullptr;  // Optional. It must outlive the read.
+  std::optional<EarlierAttempt> earlier;
 };
 
 class Reader {

@@ -32,10 +32,8 @@ class Snapshot::Read : public Fetch {
                   .sources = std::make_shared<std::vector<Source>>(sources_of(view, *extent)),
                   .likely = likely,
                   .priority = request.priority,
-                  .stream = request.stream},
-        .number = version.place.number,
-        .checksum = version.checksum,
-        .into = block_.data};
+                  .stream = request.stream}};
+    plan.blocks.push_back({version.place.number, version.checksum, block_.data});
     gather_.emplace(context.flows.of(request.priority), std::move(plan),
                     [this](const Status& status) { end(status); });
   }

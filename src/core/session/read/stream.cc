@@ -92,7 +92,8 @@ Pending Stream::next(Duration hurry_after, Callback<std::optional<Block>> done) 
   }
   deliver_soon();
   Pending hurry = context_.runtime.clock.after(hurry_after, [this] {
-    if (!error_ && !reads_.empty()) reads_.front().work->hurry();
+    if (error_ || reads_.empty()) return;
+    reads_.front().work ? reads_.front().work->hurry() : runs_.hurry(reads_.front());
   });
   return on_destruction([this, hurry = std::move(hurry)] {
     if (!std::exchange(waiter_, nullptr) || !options_.place || error_) return;
@@ -134,16 +135,22 @@ void Stream::read_ahead() {
                           read_bytes_ > most_bytes - most_bytes / kRefillsOfReadAhead)) {
     return;
   }
+  if (chosen_.empty()) return;
+  const Log& log = reader_.log();
+  const uint32_t certain_below = log.certain_below();
   for (; !error_ && !chosen_.empty(); chosen_.pop_front()) {
     if (!out_of_turn_.empty() && out_of_turn_.front().index == chosen_.front()) {
       reads_.splice(reads_.end(), out_of_turn_, out_of_turn_.begin());
       continue;
     }
-    const BlockInfo info = snapshot_.info(chosen_.front());
+    const uint32_t index = chosen_.front();
+    const BlockInfo info = snapshot_.info(index);
     const bool full = reads_.size() >= most_reads || read_bytes_ + info.size > most_bytes;
-    if (full && !reads_.empty()) return;
-    start_read(reads_, info);
+    if (full && !reads_.empty()) break;
+    start_read(reads_, info,
+               index < certain_below ? log.table().version(index) : log.certain_version(index));
   }
+  runs_.start();
 }
 
 // The first critical blocks that are known may lie beyond blocks that are not, as the last ones of
@@ -156,26 +163,54 @@ void Stream::read_out_of_turn() {
     if (!fits || !log.table().is_critical(version.index)) return;
     if (version.index < options_.first || version.index >= options_.end) return;
     if (log.certain_version(version.index)) {
-      start_read(out_of_turn_, log.table().info(version.index));
+      start_read(out_of_turn_, log.table().info(version.index), &version);
     }
+  });
+  runs_.start();
+}
+
+// A certain version from before the snapshot is the stream's, whatever happens to the log later.
+// Until the snapshot is taken, only a listing owner reads, and that takes no writes.
+void Stream::start_read(std::list<Read>& reads, const BlockInfo& info, const Version* certain) {
+  read_bytes_ += info.size;
+  Read& read = reads.emplace_back();
+  read.index = info.index;
+  read.bytes = info.size;
+  ReadRequest request = request_for(read, info.critical);
+  const std::optional<LogPlace>& end = snapshot_.log_end();
+  const bool is_of_this_version = certain && (!end || certain->place < *end);
+  if (!is_of_this_version || !runs_.takes(*certain)) return read_alone(read, std::move(request));
+  const Version version = *certain;
+  Result<Block> placed = place_block(context_, request, info);
+  if (!placed) return keep(read, std::move(placed));
+  read.unverified = *std::move(placed);
+  runs_.add(read, version, info.critical, read.unverified.data);
+}
+
+void Stream::on_outcome(Read& read, bool is_verified) {
+  Block block = std::move(read.unverified);
+  if (is_verified) return keep(read, std::move(block));
+  std::ranges::fill(std::exchange(read.memory, {}), std::byte{0});
+  ReadRequest request = request_for(read, block.info.critical);
+  request.earlier = read.attempt;
+  read_alone(read, std::move(request));
+}
+
+// The log's own version comes first, because it may be a copy whose original has gone.
+void Stream::read_alone(Read& read, ReadRequest request) {
+  read.work = reader_.read(std::move(request), [this, &read](Result<Block> block) {
+    if (block || block.is(ErrorCode::kFenced)) return keep(read, std::move(block));
+    if (snapshot_.has_missed(read.index)) return keep(read, missed_error(read.index));
+    if (!snapshot_.has_superseded(read.index)) return keep(read, std::move(block));
+    const bool is_critical = snapshot_.info(read.index).critical;
+    read.work = snapshot_.read_superseded(request_for(read, is_critical),
+                                          std::bind_front(&Stream::keep, this, std::ref(read)));
   });
 }
 
-void Stream::start_read(std::list<Read>& reads, const BlockInfo& info) {
-  read_bytes_ += info.size;
-  Read& read = reads.emplace_back(Read{info.index, info.size});
-  // The log's own version comes first, because it may be a copy whose original has gone.
-  read.work = reader_.read(request_for(read, info.critical), [this, &read](Result<Block> block) {
-    const auto keep = [this, &read](Result<Block> outcome) {
-      read.result = std::move(outcome);
-      if (!reads_.empty() && &read == &reads_.front()) deliver_soon();
-    };
-    if (block || block.is(ErrorCode::kFenced)) return keep(std::move(block));
-    if (snapshot_.has_missed(read.index)) return keep(missed_error(read.index));
-    if (!snapshot_.has_superseded(read.index)) return keep(std::move(block));
-    const bool is_critical = snapshot_.info(read.index).critical;
-    read.work = snapshot_.read_superseded(request_for(read, is_critical), keep);
-  });
+void Stream::keep(Read& read, Result<Block> outcome) {
+  read.result = std::move(outcome);
+  if (!reads_.empty() && &read == &reads_.front()) deliver_soon();
 }
 
 ReadRequest Stream::request_for(Read& read, bool is_critical) {
@@ -202,6 +237,7 @@ ByteSpan Stream::place(Read& read, const BlockInfo& info) {
 
 // What an unfinished read has received is unverified, and must not be taken for the block.
 void Stream::stop_reads() {
+  runs_.clear();
   for (std::list<Read>* reads : {&reads_, &out_of_turn_}) {
     for (Read& read : *reads) {
       if (&read == placing_ || read.result) continue;

@@ -6,6 +6,7 @@
 #include <list>
 #include <vector>
 
+#include "core/session/read/run_reader.h"
 #include "core/session/read/snapshot.h"
 
 namespace shardkeep {
@@ -54,10 +55,11 @@ class Stream {
   void abandon(Error error);
 
  private:
-  struct Read {
+  struct Read : RunReader::Member {
     uint32_t index = 0;
     size_t bytes = 0;
-    std::unique_ptr<Fetch> work;
+    std::unique_ptr<Fetch> work;  // Null while a run is reading it into `unverified`.
+    Block unverified;
     std::optional<Result<Block>> result;
     ByteSpan memory;  // The caller's, once the block has been placed.
   };
@@ -67,7 +69,10 @@ class Stream {
   void choose();
   void read_ahead();
   void read_out_of_turn();
-  void start_read(std::list<Read>& reads, const BlockInfo& info);
+  void start_read(std::list<Read>& reads, const BlockInfo& info, const Version* certain);
+  void on_outcome(Read& read, bool is_verified);
+  void read_alone(Read& read, ReadRequest request);
+  void keep(Read& read, Result<Block> outcome);
   ReadRequest request_for(Read& read, bool is_critical);
   ByteSpan place(Read& read, const BlockInfo& info);
   void stop_reads();
@@ -93,6 +98,9 @@ class Stream {
   std::optional<Error> error_;
   std::list<Read> reads_;
   std::list<Read> out_of_turn_;
+  RunReader runs_{context_, reader_.log(), size_, [this](auto& read, bool is_verified) {
+                    on_outcome(static_cast<Read&>(read), is_verified);
+                  }};
   size_t read_bytes_ = 0;
   size_t offered_ = 0;  // The first of `reads_`, by `ready_blocks`.
   const Read* placing_ = nullptr;

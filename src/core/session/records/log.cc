@@ -319,6 +319,26 @@ SlotMask Log::likely_holders(const Version& version) const {
   return held | (first_slots & ~seen->second.listed);
 }
 
+RangeSet::Range Log::outlined_alike(const Version& version) const {
+  RangeSet::Range alike{0, UINT32_MAX};
+  const auto seen = seen_.find(version.extent);
+  if (seen == seen_.end()) return alike;
+  const uint32_t number = version.place.number;
+  const auto stop_at = [&](uint32_t border) {
+    border <= number ? alike.start = std::max(alike.start, border)
+                     : alike.end = std::min(alike.end, border);
+  };
+  for (const auto& [slot, numbers] : seen->second.fragments) {
+    const auto& ranges = numbers.ranges();
+    const auto next = std::ranges::upper_bound(ranges, number, {}, &RangeSet::Range::end);
+    if (next != ranges.begin()) stop_at(std::prev(next)->end);
+    if (next == ranges.end()) continue;
+    stop_at(next->start);
+    stop_at(next->end);
+  }
+  return alike;
+}
+
 SlotMask Log::possible_holders(const Version& version) const {
   const auto seen = seen_.find(version.extent);
   return known_holders(version) | ~(seen == seen_.end() ? SlotMask() : seen->second.listed);

@@ -114,6 +114,8 @@ class Log {
   // The slots to ask first. These are the slots seen to hold the version, and among those not
   // listed yet, the ones that a write uses when no holder is late.
   SlotMask likely_holders(const Version& version) const;
+  // The numbers around the version's own, of which each slot's outline says the same as of that.
+  RangeSet::Range outlined_alike(const Version& version) const;
   // All slots, except those that were listed and did not have the version.
   SlotMask possible_holders(const Version& version) const;
 
