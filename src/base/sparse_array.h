@@ -15,10 +15,18 @@ class SparseArray {
  public:
   // If nothing was stored at the index, returns null or a default T.
   const T* find(uint32_t index) const {
-    const auto page = pages_.find(index / kPageSize);
-    return page == pages_.end() ? nullptr : &page->second[index % kPageSize];
+    if (!last_.page || last_.number != index / kPageSize) {
+      const auto page = pages_.find(index / kPageSize);
+      if (page == pages_.end()) return nullptr;
+      last_.number = page->first;
+      last_.page = &page->second;
+    }
+    return &(*last_.page)[index % kPageSize];
   }
-  T& operator[](uint32_t index) { return pages_[index / kPageSize][index % kPageSize]; }
+  T& operator[](uint32_t index) {
+    if (const T* found = find(index)) return const_cast<T&>(*found);
+    return pages_[index / kPageSize][index % kPageSize];
+  }
 
   // Calls `see(index, element)` in order, for each index from `from` on where `find` is not null.
   template <typename See>
@@ -32,6 +40,7 @@ class SparseArray {
   }
 
   void erase_from(uint32_t from) {
+    last_.page = nullptr;
     pages_.erase(pages_.upper_bound(from / kPageSize), pages_.end());
     const auto page = pages_.find(from / kPageSize);
     if (page == pages_.end()) return;
@@ -39,7 +48,21 @@ class SparseArray {
   }
 
  private:
+  // Most callers go through the indexes in order. This is forgotten by a copy and by a move.
+  struct LastPage {
+    LastPage() = default;
+    LastPage(const LastPage& other) noexcept { other.page = nullptr; }
+    LastPage& operator=(LastPage /*other*/) noexcept {
+      page = nullptr;
+      return *this;
+    }
+
+    uint32_t number = 0;
+    mutable const std::array<T, kPageSize>* page = nullptr;
+  };
+
   std::map<uint32_t, std::array<T, kPageSize>> pages_;
+  mutable LastPage last_;
 };
 
 }  // namespace shardkeep

@@ -5,6 +5,7 @@
 #include "core/session/records/log.h"
 #include "tests/fuzz/tamper.h"
 #include "wire/extent.h"
+#include "wire/joined_headers.h"
 
 namespace shardkeep::fuzz {
 namespace {
@@ -53,6 +54,10 @@ void build_table(FuzzedDataProvider& input) {
   }
   if (!is_well_formed(manifest) || !is_well_formed(mark)) return;
 
+  for (const auto& entry : listing.entries()) {
+    join_header(*listing.mutable_headers(), entry.header());
+    listing.add_held(entry.held());
+  }
   LogEnd end;
   *end.view.mutable_manifest() = manifest;
   end.mark = mark;

@@ -24,7 +24,7 @@ ScriptedSession fill(Scenario& s, uint32_t blocks) {
 std::shared_ptr<int> count_headers_sent_to(Scenario& s, Host& host) {
   auto headers = std::make_shared<int>(0);
   s.network().tap([headers, &host](const Packet& packet) {
-    if (packet.reply && packet.to == &host) *headers += packet.reply->listing().entries_size();
+    if (packet.reply && packet.to == &host) *headers += packet.reply->listing().held_size();
   });
   return headers;
 }

@@ -57,6 +57,22 @@ bool has_ended(const wire::Vote& vote, const wire::CatalogAnchor& anchor) {
 
 Answer plain(Reply::Status status, const char* detail = "") { return {reply_of(status, detail)}; }
 
+// The processor cannot foresee where the next fragment begins.
+Bytes join(const std::vector<ByteView>& fragments, Bytes into) {
+  constexpr size_t kAhead = 2;
+  constexpr size_t kCacheLineBytes = 64;
+  ByteSpan rest = into.span;
+  for (size_t i = 0; i < fragments.size(); ++i) {
+    const ByteView later = i + kAhead < fragments.size() ? fragments[i + kAhead] : ByteView{};
+    for (size_t at = 0; at < std::min(later.size(), kKiB); at += kCacheLineBytes) {
+      __builtin_prefetch(&later[at]);
+    }
+    copy_bytes(fragments[i], rest);
+    rest = rest.subspan(fragments[i].size());
+  }
+  return into;
+}
+
 Answer not_admitted() {
   return plain(Reply::UNAVAILABLE, "this node has yet to make sure that it was not forgotten");
 }
@@ -336,22 +352,25 @@ Answer Holder::join_fragments(const wire::Get& request, wire::Priority priority)
       request.offset() != 0 || request.verify() || request.for_verdict()) {
     return plain(Reply::INVALID, "a Get of several records is for a few small, whole fragments");
   }
-  const Bytes joined = runtime_.buffers.take(request.length());
+  const HoldingKey key = key_of(request.slot());
+  std::vector<ByteView> fragments(1 + request.further_size());
+  std::vector<Bytes> owners;
   size_t bytes = 0;
   bool has_all = true;
   // It goes on after a miss, so that a store which has to load fragments learns of them all.
   for (int i = 0; i <= request.further_size(); ++i) {
     const uint32_t number = i == 0 ? request.number() : request.further(i - 1);
-    const auto fragment = fragment_for(request, number, priority);
-    has_all &= fragment.has_value();
-    if (!has_all) continue;
-    const size_t offset = std::exchange(bytes, bytes + fragment->size());
-    if (bytes <= joined.size()) copy_bytes(fragment->span, joined.span.subspan(offset));
+    fragments[i] = store_.glance_at_fragment(key, {number, Ballot{request.ballot()}});
+    if (fragments[i].empty()) {
+      const auto fragment = fragment_for(request, number, priority);
+      has_all &= fragment.has_value();
+      if (fragment) fragments[i] = owners.emplace_back(*fragment).span;
+    }
+    bytes += fragments[i].size();
   }
   if (!has_all) return plain(Reply::NO_FRAGMENT);
-  // The buffer is recycled, so any rest of it may hold another tenant's bytes.
-  if (bytes != joined.size()) return plain(Reply::INVALID, "the fragments have another length");
-  return {{}, joined};
+  if (bytes != request.length()) return plain(Reply::INVALID, "the fragments have another length");
+  return {{}, join(fragments, runtime_.buffers.take(bytes))};
 }
 
 // The record is in the log, and so are all before it. A Put of them can only be a straggler.

@@ -44,7 +44,9 @@ std::optional<wire::Listing> outline_of(const HoldingView& holding, const RangeS
   return listing;
 }
 
-wire::Listing page_of(Storage& store, HoldingKey key, const RangeSet& numbers, bool verify) {
+wire::Listing page_of(Storage& store, HoldingKey key, const RangeSet& numbers,
+                      const wire::List& request) {
+  const bool verify = request.verify();
   wire::Listing listing;
   size_t bytes = 0;
   size_t verified_bytes = 0;
@@ -52,16 +54,23 @@ wire::Listing page_of(Storage& store, HoldingKey key, const RangeSet& numbers, b
       *store.find(key), numbers,
       [&] {
         return bytes >= kListingPageBytes || verified_bytes >= kListingPageVerifiedBytes ||
-               listing.entries_size() >= kListingPageRecords;
+               listing.entries_size() + listing.held_size() >= kListingPageRecords;
       },
       [&](const RecordInfo& record) {
-        auto header = store.header(key, record.id);
-        if (!header) return;
-        wire::Listing::Entry& entry = *listing.add_entries();
-        *entry.mutable_header() = *std::move(header);
-        entry.set_held(record.has_fragment && (!verify || store.verify(key, record.id)));
+        const auto is_held = [&] {
+          return record.has_fragment && (!verify || store.verify(key, record.id));
+        };
         if (verify) verified_bytes += record.fragment_bytes;
-        bytes += entry.ByteSizeLong();
+        if (request.joined()) {
+          if (store.join_header_to(*listing.mutable_headers(), key, record.id))
+            listing.add_held(is_held());
+          bytes = listing.headers().size();
+        } else if (auto header = store.header(key, record.id)) {
+          wire::Listing::Entry& entry = *listing.add_entries();
+          *entry.mutable_header() = *std::move(header);
+          entry.set_held(is_held());
+          bytes += entry.ByteSizeLong();
+        }
       });
   if (next) listing.set_next(*next);
   return listing;
@@ -76,7 +85,7 @@ wire::Listing listing_of(Storage& store, HoldingKey key, const wire::List& reque
     auto outline = outline_of(*store.find(key), numbers, request.outline_beyond());
     if (outline) return *std::move(outline);
   }
-  wire::Listing page = page_of(store, key, numbers, request.verify());
+  wire::Listing page = page_of(store, key, numbers, request);
   if (request.verify() || request.stamp() != 0) page.set_integrity(store.find(key)->integrity);
   return page;
 }

@@ -33,6 +33,10 @@ class Arena {
 
   std::optional<Place> add_entry(const wire::StoredEntry& entry, Purpose purpose);
   std::optional<wire::StoredEntry> entry_at(Place place) const;
+  std::optional<std::string_view> header_at(Place place) const {
+    return read_header(memory_, place);
+  }
+  ByteView bytes_at(Place place) const { return memory_.subspan(place.offset(), place.size()); }
   // Does nothing if the place is empty, as does remove_fragment().
   void remove_entry(Place place);
 

@@ -1,6 +1,7 @@
 #include "core/store/format.h"
 
 #include <fmt/core.h>
+#include <google/protobuf/wire_format_lite.h>
 
 #include <algorithm>
 #include <cstddef>
@@ -196,6 +197,26 @@ std::optional<wire::StoredEntry> read_entry(ByteView arena, Place place) {
   wire::StoredEntry entry;
   if (!entry.ParseFromArray(body.data(), static_cast<int>(body.size()))) return std::nullopt;
   return entry;
+}
+
+std::optional<std::string_view> read_header(ByteView arena, Place place) {
+  using Format = google::protobuf::internal::WireFormatLite;
+  const ByteView bytes = arena.subspan(place.offset(), place.size());
+  if (load<EntryHead>(bytes, 0).checksum != entry_checksum(arena, place.offset(), bytes)) {
+    return std::nullopt;
+  }
+  const ByteView body = bytes.subspan(sizeof(EntryHead));
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(body.data()),
+                                               static_cast<int>(body.size()));
+  const uint32_t wanted =
+      Format::MakeTag(wire::StoredEntry::kHeaderFieldNumber, Format::WIRETYPE_LENGTH_DELIMITED);
+  for (uint32_t tag = input.ReadTag(); tag != wanted; tag = input.ReadTag()) {
+    if (tag == 0 || !Format::SkipField(&input, tag)) return std::nullopt;
+  }
+  int size = 0;
+  if (!input.ReadVarintSizeAsInt(&size) || !input.Skip(size)) return std::nullopt;
+  return std::string_view(
+      reinterpret_cast<const char*>(body.data()) + input.CurrentPosition() - size, size);
 }
 
 void scan_entries(ByteView arena, const std::function<void(Place, wire::StoredEntry&)>& visit,

@@ -73,6 +73,8 @@ uint64_t entry_digest(ByteView arena, Place place);
 
 // Nothing if the entry is damaged.
 std::optional<wire::StoredEntry> read_entry(ByteView arena, Place place);
+// The same for an entry's header alone, in place and still serialized.
+std::optional<std::string_view> read_header(ByteView arena, Place place);
 
 // Visits every intact entry, by rising offset. Another process may be writing meanwhile. An entry
 // for which `is_known` returns true is passed over without being read.

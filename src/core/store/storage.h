@@ -10,6 +10,7 @@
 #include "base/runtime.h"
 #include "core/store/arena.h"
 #include "core/store/unlisted_bytes.h"
+#include "wire/joined_headers.h"
 #include "wire/status.pb.h"
 
 namespace shardkeep {
@@ -92,9 +93,17 @@ class Storage {
 
   // A record whose header turns out to be damaged is erased.
   virtual std::optional<wire::RecordHeader> header(HoldingKey key, RecordId id) = 0;
+  // The same, for a listing. Returns whether there was a header.
+  virtual bool join_header_to(std::string& joined, HoldingKey key, RecordId id) {
+    const auto found = header(key, id);
+    if (found) join_header(joined, *found);
+    return found.has_value();
+  }
   virtual bool has_fragment(HoldingKey key, RecordId id) const = 0;
   // In place and unchecked. The bytes stay as they are for as long as they have an owner.
   virtual std::optional<Bytes> fragment(HoldingKey key, RecordId id) = 0;
+  // The same without an owner, so only until the store changes. If it is empty, use the above.
+  virtual ByteView glance_at_fragment(HoldingKey /*key*/, RecordId /*id*/) const { return {}; }
   // Whether the fragment is there and intact. A damaged one is dropped.
   virtual bool verify(HoldingKey key, RecordId id) = 0;
   // The sessions of which something was dropped as damaged since the last call.

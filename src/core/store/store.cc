@@ -68,13 +68,24 @@ RecordInfo info_of(const std::pair<RecordId, HeldRecord>& entry) {
 
 }  // namespace
 
+Holding::Records::const_iterator Holding::seek(RecordId id) const {
+  auto at = records.nth(std::min<size_t>(last_sought, records.size()));
+  if (at != records.end() && at->first < id) ++at;
+  if ((at != records.end() && at->first < id) || (at != records.begin() && (at - 1)->first >= id)) {
+    at = records.lower_bound(id);
+  }
+  last_sought = records.index_of(at);
+  return at;
+}
+
 std::optional<RecordInfo> Holding::record_from(RecordId id) const {
-  const auto found = records.lower_bound(id);
+  const auto found = seek(id);
   return found == records.end() ? std::nullopt : std::optional(info_of(*found));
 }
 
 std::optional<RecordInfo> Holding::record_after(RecordId id) const {
-  const auto found = records.upper_bound(id);
+  auto found = seek(id);
+  if (found != records.end() && found->first == id) ++found;
   return found == records.end() ? std::nullopt : std::optional(info_of(*found));
 }
 
@@ -88,8 +99,17 @@ Store::Store(Runtime runtime, ByteSpan memory, Witness& witness, double repair_r
     : runtime_(runtime), arena_(memory, witness, repair_reserve) {}
 
 const Holding* Store::find(HoldingKey key) const {
+  if (last_found_ && last_found_->first == key) return &last_found_->second;
   const auto found = holdings_.find(key);
-  return found == holdings_.end() ? nullptr : &found->second;
+  if (found == holdings_.end()) return nullptr;
+  last_found_ = &*found;
+  return &found->second;
+}
+
+Holding& Store::holding_at(HoldingKey key) const {
+  const Holding* holding = find(key);
+  check(holding != nullptr, "only a holding that exists is used");
+  return const_cast<Holding&>(*holding);
 }
 
 std::optional<HoldingKey> Store::holding_from(HoldingKey key) const {
@@ -106,12 +126,12 @@ bool Store::adopt(HoldingKey key, const wire::StoredHolding& state) {
     holding.entry = *entry;
     holding.created_at = runtime_.clock.now();
   }
-  begin_generation(key, holdings_.at(key));
+  begin_generation(key, holding_at(key));
   return true;
 }
 
 void Store::erase(HoldingKey key) {
-  Holding& holding = holdings_.at(key);
+  Holding& holding = holding_at(key);
   const auto session = sessions_.find(holding.state.session());
   check(session != sessions_.end() && session->second.contains(key),
         "a holding is listed under its session");
@@ -123,11 +143,12 @@ void Store::erase(HoldingKey key) {
   }
   session->second.erase(key);
   if (session->second.empty()) sessions_.erase(session);
+  last_found_ = nullptr;
   holdings_.erase(key);
 }
 
 bool Store::set_vote(HoldingKey key, const wire::Vote& vote) {
-  Holding& holding = holdings_.at(key);
+  Holding& holding = holding_at(key);
   // Skip the write if nothing changes, because an owner repeats its mark with every read.
   if (holding.state.vote().SerializeAsString() == vote.SerializeAsString()) return true;
   wire::StoredHolding state = holding.state;
@@ -162,7 +183,7 @@ bool Store::put(HoldingKey key, const wire::RecordHeader& header, const Bytes& f
     if (!had_header) erase_record(key, id);
     return false;
   }
-  Holding& holding = holdings_.at(key);
+  Holding& holding = holding_at(key);
   holding.record_bytes += place->size();
   HeldRecord& record = holding.records.at(id);
   record.fragment_entry = *entry;
@@ -172,7 +193,7 @@ bool Store::put(HoldingKey key, const wire::RecordHeader& header, const Bytes& f
 }
 
 bool Store::put_header(HoldingKey key, const wire::RecordHeader& header, Purpose purpose) {
-  Holding& holding = holdings_.at(key);
+  Holding& holding = holding_at(key);
   if (holding.records.contains(id_of(header))) return true;
   wire::StoredEntry entry = entry_of(key);
   *entry.mutable_header() = header;
@@ -190,9 +211,21 @@ std::optional<wire::RecordHeader> Store::header(HoldingKey key, RecordId id) {
     return std::move(*entry->mutable_header());
   }
   runtime_.counters.add("store.corrupt_headers");
-  note_damage(holdings_.at(key));
+  note_damage(holding_at(key));
   erase_record(key, id);
   return std::nullopt;
+}
+
+bool Store::join_header_to(std::string& joined, HoldingKey key, RecordId id) {
+  const HeldRecord* record = find_record(key, id);
+  const auto stored = record ? arena_.header_at(record->header_entry) : std::nullopt;
+  if (stored) join_serialized_header(joined, *stored);
+  return stored || Storage::join_header_to(joined, key, id);
+}
+
+ByteView Store::glance_at_fragment(HoldingKey key, RecordId id) const {
+  const HeldRecord* record = find_record(key, id);
+  return record ? arena_.bytes_at(record->fragment) : ByteView{};
 }
 
 bool Store::has_fragment(HoldingKey key, RecordId id) const {
@@ -215,7 +248,7 @@ bool Store::verify(HoldingKey key, RecordId id) {
     return true;
   }
   runtime_.counters.add("store.corrupt_fragments");
-  note_damage(holdings_.at(key));
+  note_damage(holding_at(key));
   drop_fragment(key, id);
   return false;
 }
@@ -226,12 +259,12 @@ void Store::note_damage(Holding& holding) {
 }
 
 void Store::drop_fragment(HoldingKey key, RecordId id) {
-  Holding& holding = holdings_.at(key);
+  Holding& holding = holding_at(key);
   if (has_fragment(key, id)) release_fragment(holding, holding.records.at(id));
 }
 
 void Store::erase_record(HoldingKey key, RecordId id) {
-  Holding& holding = holdings_.at(key);
+  Holding& holding = holding_at(key);
   auto& records = holding.records;
   const auto found = records.find(id);
   if (found == records.end()) return;
@@ -241,7 +274,7 @@ void Store::erase_record(HoldingKey key, RecordId id) {
 
 void Store::erase_records(HoldingKey key, const std::set<RecordId>& ids) {
   if (ids.empty()) return;
-  Holding& holding = holdings_.at(key);
+  Holding& holding = holding_at(key);
   auto& records = holding.records;
   for (const RecordId id : ids) {
     if (const auto found = records.find(id); found != records.end())
@@ -279,9 +312,9 @@ wire::MemoryUse Store::memory_use() const {
 }
 
 const HeldRecord* Store::find_record(HoldingKey key, RecordId id) const {
-  const auto& records = holdings_.at(key).records;
-  const auto found = records.find(id);
-  return found == records.end() ? nullptr : &found->second;
+  const Holding& holding = holding_at(key);
+  const auto found = holding.seek(id);
+  return found == holding.records.end() || found->first != id ? nullptr : &found->second;
 }
 
 void Store::begin_generation(HoldingKey key, Holding& holding) {

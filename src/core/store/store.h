@@ -31,8 +31,13 @@ struct Holding final : HoldingView {
   std::optional<RecordId> last_record() const override;
   Usage usage() const override;
 
-  boost::container::flat_map<RecordId, HeldRecord> records;
-  uint64_t record_bytes = 0;  // Of their headers and fragments.
+  using Records = boost::container::flat_map<RecordId, HeldRecord>;
+  // As lower_bound(). Most requests go through the records in order, and so need no search.
+  Records::const_iterator seek(RecordId id) const;
+
+  Records records;
+  mutable uint32_t last_sought = 0;  // Its place among them, as a hint.
+  uint64_t record_bytes = 0;         // Of their headers and fragments.
   Place entry;
   uint64_t version = 0;
 };
@@ -64,7 +69,9 @@ class Store final : public Storage {
                                 Purpose purpose) override;
 
   std::optional<wire::RecordHeader> header(HoldingKey key, RecordId id) override;
+  bool join_header_to(std::string& joined, HoldingKey key, RecordId id) override;
   bool has_fragment(HoldingKey key, RecordId id) const override;
+  ByteView glance_at_fragment(HoldingKey key, RecordId id) const override;
   std::optional<Bytes> fragment(HoldingKey key, RecordId id) override;
   bool verify(HoldingKey key, RecordId id) override;
   std::set<std::string> take_damaged() override { return std::exchange(damaged_, {}); }
@@ -87,6 +94,7 @@ class Store final : public Storage {
 
   Store(Runtime runtime, ByteSpan memory, Witness& witness, double repair_reserve);
 
+  Holding& holding_at(HoldingKey key) const;
   const HeldRecord* find_record(HoldingKey key, RecordId id) const;
   void begin_generation(HoldingKey key, Holding& holding);
   void note_damage(Holding& holding);
@@ -107,6 +115,8 @@ class Store final : public Storage {
   Runtime runtime_;
   Arena arena_;
   std::map<HoldingKey, Holding> holdings_;
+  // A request for many records looks up one holding several times for each.
+  mutable const std::pair<const HoldingKey, Holding>* last_found_ = nullptr;
   std::map<std::string, std::set<HoldingKey>> sessions_;
   std::set<std::string> damaged_;
   uint64_t generations_ = 0;

@@ -373,6 +373,20 @@ TEST_F(HolderTest, ChecksAFragmentOnlyWhenAskedAndThenDropsACorruptOne) {
   EXPECT_FALSE(ask(list()).reply.listing().entries(0).held());
 }
 
+TEST_F(HolderTest, AJoinedListingHasTheSameEntriesAndNoDamagedOne) {
+  for (uint32_t i = 0; i < 4; ++i) ASSERT_EQ(put(i, 10), Reply::OK);
+  ASSERT_EQ(status(release(2, 50)), Reply::OK);
+  const Place header = rig_.store->find(kKey)->records.at(record(1)).header_entry;
+  rig_.memory[header.offset() + header.size() - 1] ^= std::byte{1};
+  Request request = list();
+  request.mutable_list()->set_joined(true);
+  const wire::Listing listing = ask(request).reply.listing();
+  std::string expected;
+  for (const uint32_t number : {0, 2, 3}) join_header(expected, header_of(number, 10));
+  EXPECT_EQ(listing.headers(), expected);
+  EXPECT_TRUE(std::ranges::equal(listing.held(), std::array{true, false, true}));
+}
+
 TEST_F(HolderTest, NeverListsADamagedHeader) {
   for (uint32_t i = 0; i < 3; ++i) ASSERT_EQ(put(i, 10), Reply::OK);
   const Place header = rig_.store->find(kKey)->records.at(record(1)).header_entry;

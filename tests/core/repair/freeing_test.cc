@@ -17,7 +17,7 @@ TEST_F(Freeing, BlocksThatLeaveTheWindowAreTrimmedWithinSecondsWithoutListingEve
   ScriptedSession owner = fill("s", 0, 0, {.critical_last = 2});
   size_t listed = 0;
   cluster().network().tap([&](const Packet& packet) {
-    if (packet.reply) listed += packet.reply->listing().entries_size();
+    if (packet.reply) listed += packet.reply->listing().held_size();
   });
   for (int blocks = 1; blocks <= 50; ++blocks) {
     listed = 0;

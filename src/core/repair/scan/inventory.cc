@@ -5,6 +5,7 @@
 
 #include "core/repair/tuning.h"
 #include "wire/extent.h"
+#include "wire/joined_headers.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -99,6 +100,7 @@ class TakeInventory : public Operation {
     const wire::Slot& named = asked->extent.extent.slots(asked->contents.slot);
     list.set_verify(listing_.verify || named_in(named).size() > 1);
     list.set_recoveries(recoveries_);
+    list.set_joined(true);
     call(asked, request, [=, this](wire::Reply& reply) {
       if (reply.status() == wire::Reply::NO_SLOT)
         return close(asked, NodeInventory::Answer::kEmpty);
@@ -197,21 +199,22 @@ void ExtentInventory::add(const NodeInventory& contents, wire::Listing& page,
   std::vector<ListedRecord> added;
   auto next = records_.begin();
   std::optional<RecordId> last;
-  for (auto& entry : *page.mutable_entries()) {
-    const RecordId id = id_of(entry.header());
-    if (!is_well_formed(entry.header()) || id.number < from || id <= last) continue;
+  for_each_header(page.headers(), page.held_size(), [&](int i, wire::RecordHeader& header) {
+    const RecordId id = id_of(header);
+    if (!is_well_formed(header) || id.number < from || id <= last) return true;
     last = id;
-    runs.learn(entry.header());
+    runs.learn(header);
     if (next != records_.end() && next->id < id) {
       next = std::lower_bound(next, records_.end(), id, comes_before);
     }
     const bool is_known = next != records_.end() && next->id == id;
-    if (!is_known) added.push_back(keep(*entry.mutable_header(), headers));
+    if (!is_known) added.push_back(keep(header, headers));
     ListedRecord& record = is_known ? *next++ : added.back();
     ListedRecord::Slots& side = contents.is_incoming ? record.incoming : record.holders;
     side.header.set(contents.slot);
-    side.fragment.set(contents.slot, entry.held());
-  }
+    side.fragment.set(contents.slot, page.held(i));
+    return true;
+  });
   if (added.empty()) return;
   const auto first_added = records_.insert(records_.end(), added.begin(), added.end());
   std::inplace_merge(std::lower_bound(records_.begin(), first_added, added[0].id, comes_before),

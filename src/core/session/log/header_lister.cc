@@ -13,6 +13,7 @@ wire::Request list_request(ExtentId extent, const Source& source, wire::Priority
   request.set_priority(priority);
   request.mutable_list()->mutable_slot()->set_extent(raw(extent));
   request.mutable_list()->mutable_slot()->set_slot(source.slot);
+  request.mutable_list()->set_joined(true);
   return request;
 }
 

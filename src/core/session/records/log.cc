@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "core/paxos/mark.h"
 #include "core/stripe/scatter.h"
+#include "wire/joined_headers.h"
 #include "wire/packed.h"
 
 namespace shardkeep {
@@ -158,10 +159,10 @@ void Log::learn(ExtentId extent, int slot, const wire::Listing& listing) {
   Seen& seen = seen_[extent];
   seen.listed.set(slot);
   if (listing.has_outline()) seen.fragments[slot].add(numbers_in(listing.outline().fragments()));
-  for (const auto& entry : listing.entries()) {
-    if (!is_well_formed(entry.header())) continue;
-    learn(*found, entry.header(), SlotMask().set(slot, entry.held()));
-  }
+  for_each_header(listing.headers(), listing.held_size(), [&](int i, const auto& header) {
+    if (is_well_formed(header)) learn(*found, header, SlotMask().set(slot, listing.held(i)));
+    return true;
+  });
 }
 
 std::optional<Version> Log::learn(const wire::Extent& extent, const wire::RecordHeader& header,
