@@ -31,14 +31,14 @@ int AckTracker::margin_of(ByteView block) const {
 }
 
 void AckTracker::observe(const Packet& packet) {
-  for_each_answered_put(
-      packet, [&](const wire::SlotRef& slot, const wire::Put& put, const wire::Reply& reply) {
-        if (reply.status() != wire::Reply::OK || reply.partial()) return;
-        Spread& spread = by_checksum_[put.header().block().checksum()]
-                                     [{ExtentId{slot.extent()}, id_of(put.header())}];
-        spread.slots.insert(slot.slot());
-        spread.racks.insert(packet.from_rack);
-      });
+  for_each_answered_put(packet, [&](const wire::SlotRef& slot, const wire::RecordHeader& header,
+                                    const wire::Reply& reply) {
+    if (reply.status() != wire::Reply::OK || reply.partial()) return;
+    Spread& spread =
+        by_checksum_[header.block().checksum()][{ExtentId{slot.extent()}, id_of(header)}];
+    spread.slots.insert(slot.slot());
+    spread.racks.insert(packet.from_rack);
+  });
 }
 
 }  // namespace shardkeep::sim

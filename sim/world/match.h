@@ -6,24 +6,35 @@
 #include <vector>
 
 #include "sim/world/network.h"
+#include "wire/joined_headers.h"
 
 namespace shardkeep::sim {
 
 // A batch counts as being of the kind of its parts too.
 inline bool is_of_kind(const wire::Request& request, wire::Request::BodyCase kind) {
-  return request.body_case() == kind ||
-         (kind == wire::Request::kPut && !request.batch().puts().empty());
+  return request.body_case() == kind || (kind == wire::Request::kPut && request.has_batch());
 }
 
-// Calls `see(slot, put, reply)` for each Put that the packet answers, alone or in a batch.
+// Those that a Put or a Batch writes.
+inline std::vector<wire::RecordHeader> headers_in(const wire::Request& request) {
+  if (request.has_put()) return {request.put().header()};
+  std::vector<wire::RecordHeader> headers;
+  for_each_header(request.batch().headers(), request.batch().put_bytes_size(),
+                  [&](int, const wire::RecordHeader& header) {
+                    headers.push_back(header);
+                    return true;
+                  });
+  return headers;
+}
+
+// Calls `see(slot, header, reply)` for each record whose Put or Batch the packet answers.
 template <typename See>
 void for_each_answered_put(const Packet& packet, See see) {
   if (packet.reply == nullptr) return;
   const wire::Request& request = *packet.request;
-  if (request.has_put()) see(request.put().slot(), request.put(), *packet.reply);
-  const wire::Batch& batch = request.batch();
-  for (int i = 0; i < std::min(batch.puts_size(), packet.reply->parts_size()); ++i) {
-    see(batch.slot(), batch.puts(i), packet.reply->parts(i));
+  if (!is_of_kind(request, wire::Request::kPut)) return;
+  for (const wire::RecordHeader& header : headers_in(request)) {
+    see(request.has_put() ? request.put().slot() : request.batch().slot(), header, *packet.reply);
   }
 }
 

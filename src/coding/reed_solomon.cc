@@ -93,13 +93,6 @@ std::vector<uint64_t> code(std::span<const KnownPiece> known, std::span<const Wa
   return checksums;
 }
 
-// What that slot's fragment has of the block itself. That is nothing for parity.
-template <typename Span>
-Span part_of(Span block, int slot, size_t fragment_bytes) {
-  const size_t start = std::min(block.size(), slot * fragment_bytes);
-  return block.subspan(start, std::min(fragment_bytes, block.size() - start));
-}
-
 }  // namespace
 
 std::vector<uint64_t> reconstruct(std::span<const KnownPiece> known,
@@ -112,15 +105,34 @@ std::vector<uint64_t> reconstruct(std::span<const KnownPiece> known,
   return code(sorted, wanted, {});
 }
 
-uint64_t join_block(ByteView block, int k, ByteSpan joined, size_t offset) {
+uint64_t write_fragments(ByteView block, int k, std::span<const WantedPiece> wanted,
+                         std::span<uint64_t> checksums) {
   const size_t size = fragment_size(block.size(), k);
-  for (int slot = 0; slot < k; ++slot) {
-    const ByteView from = part_of(block, slot, size);
-    const ByteSpan to = part_of(joined, slot, joined.size() / k).subspan(offset, size);
-    copy_bytes(from, to);
-    std::ranges::fill(to.subspan(from.size()), std::byte{0});
+  const size_t whole = block.size() / size;
+  const ByteView tail = block.subspan(whole * size);
+  std::vector<std::byte> padded_tail((k - whole) * size);
+  copy_bytes(tail, padded_tail);
+  BySlot<KnownPiece> data;
+  for (size_t slot = 0; slot < static_cast<size_t>(k); ++slot) {
+    const std::byte* start =
+        slot < whole ? &block[slot * size] : &padded_tail[(slot - whole) * size];
+    data.push_back({static_cast<int>(slot), {start, size}});
   }
-  return checksum(block);
+  BySlot<WantedPiece> parity;
+  for (const WantedPiece& piece : wanted) {
+    if (piece.slot >= k) parity.push_back(piece);
+  }
+  BySlot<uint64_t> of_data(k);
+  const std::vector<uint64_t> of_parity = code(
+      {data.data(), data.size()}, {parity.data(), parity.size()}, {of_data.data(), of_data.size()});
+  for (size_t i = 0, next_parity = 0; i < wanted.size(); ++i) {
+    const auto [slot, bytes] = wanted[i];
+    if (slot < k) copy_bytes(data[slot].bytes, bytes);
+    checksums[i] = slot < k ? of_data[slot] : of_parity[next_parity++];
+  }
+  uint64_t sum = 0;
+  for (size_t slot = 0; slot < whole; ++slot) sum = share_of_whole(sum, size) ^ of_data[slot];
+  return checksum(tail, sum);
 }
 
 Fragments::Fragments(ByteView block, int k, BufferPool& buffers)

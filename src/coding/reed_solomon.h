@@ -31,9 +31,10 @@ struct WantedPiece {
 std::vector<uint64_t> reconstruct(std::span<const KnownPiece> known,
                                   std::span<const WantedPiece> wanted);
 
-// Copies the block's data fragments to that offset in each of the k equal parts of
-// `joined`, and returns its checksum. The parity of `joined` then has the block's at that offset.
-uint64_t join_block(ByteView block, int k, ByteSpan joined, size_t offset);
+// Writes those whole fragments of a block that is not empty, and the checksum of each. Returns the
+// block's own checksum.
+uint64_t write_fragments(ByteView block, int k, std::span<const WantedPiece> wanted,
+                         std::span<uint64_t> checksums);
 
 // The fragments of one block. Data fragments point into the block, which must outlive this; parity
 // and checksums are computed when they are first asked for.

@@ -48,12 +48,19 @@ class Inspector {
     return input_.ConsumedEntireMessage();
   }
 
+  bool walk_joined(const Descriptor* type) {
+    while (!input_.ExpectAtEnd()) {
+      if (!enter({type, nullptr})) return false;
+    }
+    return true;
+  }
+
   size_t fields = 0;
   const char* broken_rule = nullptr;
 
  private:
   bool enter(const Nesting& nesting) {
-    if (nesting.outer->has(nesting.type)) {
+    if (nesting.outer && nesting.outer->has(nesting.type)) {
       return refuse("the request has a message within one of the same type");
     }
     int size = 0;
@@ -79,6 +86,11 @@ Inspection inspect_request(ByteView header) {
   if (!inspector.walk({wire::Request::descriptor(), nullptr})) return {inspector.broken_rule};
   return {.may_be_parsed = true,
           .heap_bytes = inspector.fields * kHeapPerFieldBytes + header.size() * kHeapPerByte};
+}
+
+bool are_fit_to_parse(std::string_view joined_headers) {
+  return Inspector(std::as_bytes(std::span(joined_headers)))
+      .walk_joined(wire::RecordHeader::descriptor());
 }
 
 }  // namespace shardkeep

@@ -7,6 +7,8 @@
 // release sends either, and without them the schema bounds the depth.
 #pragma once
 
+#include <string_view>
+
 #include "base/bytes.h"
 
 namespace shardkeep {
@@ -18,5 +20,7 @@ struct Inspection {
 };
 
 Inspection inspect_request(ByteView header);
+// The same rules for the headers of a Batch, which are only bytes to the request.
+bool are_fit_to_parse(std::string_view joined_headers);
 
 }  // namespace shardkeep

@@ -54,6 +54,25 @@ TEST(ReedSolomon, AnyKSlotsRebuildAllOthersInEveryCode) {
   }
 }
 
+TEST(ReedSolomon, FragmentsThatAreWrittenOutAreTheUsualOnes) {
+  BufferPool buffers;
+  for (const size_t size : {1, 5, 100, 4096, 1001, 70'001}) {
+    const auto block = random_block(size);
+    Fragments fragments(block, 4, buffers);
+    for (const std::vector<int>& slots : {std::vector{6, 0, 3, 4, 2, 1}, {2}, {7}}) {
+      std::vector made(slots.size(), std::vector<std::byte>(fragment_size(size, 4)));
+      std::vector<WantedPiece> wanted;
+      for (size_t i = 0; i < slots.size(); ++i) wanted.push_back({slots[i], made[i]});
+      std::vector<uint64_t> sums(slots.size());
+      EXPECT_EQ(write_fragments(block, 4, wanted, sums), checksum(block)) << size;
+      for (size_t i = 0; i < slots.size(); ++i) {
+        EXPECT_TRUE(std::ranges::equal(made[i], fragments.of(slots[i]))) << size;
+        EXPECT_EQ(sums[i], checksum(made[i])) << size;
+      }
+    }
+  }
+}
+
 TEST(ReedSolomon, DataSlotsAreTheBlockPaddedWithZeros) {
   BufferPool buffers;
   for (const size_t size : {0UL, 1UL, 7UL, 9UL, 4096UL, 2 * kMiB - 1, 16 * kMiB}) {

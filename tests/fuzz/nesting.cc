@@ -40,7 +40,7 @@ void pass_on(const std::string& bytes) {
   check(wire::StoredEntry().ParseFromString(entry.SerializeAsString()), "it can be read back");
 
   wire::Reply reply;
-  *reply.add_parts()->mutable_view()->mutable_manifest()->add_extents()->mutable_mark() = mark;
+  *reply.mutable_view()->mutable_manifest()->add_extents()->mutable_mark() = mark;
   check(wire::Reply().ParseFromString(reply.SerializeAsString()), "it can be in a reply");
 
   wire::Request seal;

@@ -11,8 +11,8 @@ plant(AWithdrawnNumberIsUsedAgain campaign core/session/write/writer.cc
   [[if (records_.size() < in_flight && owner_.is_open()) owner_.retake();]] [[]])
 
 # R2
-plant(EveryPartOfABatchCountsAsStored campaign wire/batch.cc
-  [[part.partial()) return part;]] [[part.partial()) return reply;]])
+plant(EveryPartOfABatchCountsAsStored campaign core/holder/holder.cc
+  [[if (status != Reply::OK) failure = plain(status);]] [[(void)status;]])
 plant(AFragmentWithLostPiecesCountsAsStored IsNotNeededAfterHoldersRestartBetweenThePiecesOfAWrite
   core/stripe/upload.cc [[reply.set_status(wire::Reply::UNAVAILABLE);]] [[]])
 plant(CriticalBlocksAreSpreadLikeBulk campaign core/session/write/plan.cc

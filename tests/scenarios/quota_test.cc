@@ -21,9 +21,11 @@ class Shares {
  public:
   explicit Shares(Scenario& s) {
     s.network().tap([this](const Packet& packet) {
-      for_each_answered_put(packet, [&](auto& /*slot*/, const wire::Put& put, auto& reply) {
-        if (put.header().has_block()) answer(*packet.from, put, const_cast<wire::Reply&>(reply));
-      });
+      for_each_answered_put(packet,
+                            [&](auto& /*slot*/, const wire::RecordHeader& header, auto& reply) {
+                              if (header.has_block())
+                                answer(*packet.from, header, const_cast<wire::Reply&>(reply));
+                            });
     });
   }
 
@@ -37,12 +39,12 @@ class Shares {
   size_t takers_of(size_t block_bytes) { return takers_[block_bytes].size(); }
 
  private:
-  void answer(const Host& node, const wire::Put& put, wire::Reply& reply) {
-    if (std::ranges::count(used_up_, &node) != 0 && put.header().block().size() > fitting_bytes_) {
+  void answer(const Host& node, const wire::RecordHeader& header, wire::Reply& reply) {
+    if (std::ranges::count(used_up_, &node) != 0 && header.block().size() > fitting_bytes_) {
       reply.set_status(wire::Reply::FULL);
       reply.set_detail(why_);
     } else if (reply.status() == wire::Reply::OK) {
-      takers_[put.header().block().size()].insert(node.name);
+      takers_[header.block().size()].insert(node.name);
     }
   }
 

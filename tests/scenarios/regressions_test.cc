@@ -41,9 +41,7 @@ TEST(Regression, CompactionWaitsForAWriteToTheBlockThatItWants) {
 
   // The second extent is left with one live demotion, of a block whose overwrite is stuck.
   GatePtr fragments = s.hold(requests(Request::kPut) & [](const Packet& packet) {
-    const auto has_block = [](const wire::Put& put) { return put.header().has_block(); };
-    return has_block(packet.request->put()) ||
-           std::ranges::any_of(packet.request->batch().puts(), has_block);
+    return std::ranges::any_of(headers_in(*packet.request), &wire::RecordHeader::has_block);
   });
   GatePtr sealed = s.hold(replies(Request::kSeal));
   for (int i = 0; i < 8; ++i) ASSERT_TRUE(a.demote(0).ok());

@@ -27,11 +27,9 @@ class CompactedBlock : public testing::Test {
     ASSERT_TRUE(owner.append("kept").ok() && owner.append("passing").ok());
     first = s.manifest(kName)->extents(0);
     copy = s.hold(requests(Request::kPut) & [](const Packet& packet) {
-      const auto is_copy = [](const wire::Put& put) {
-        return put.header().block().has_origin() && put.header().block().index() == 0;
-      };
-      return is_copy(packet.request->put()) ||
-             std::ranges::any_of(packet.request->batch().puts(), is_copy);
+      return std::ranges::any_of(headers_in(*packet.request), [](const auto& header) {
+        return header.block().has_origin() && header.block().index() == 0;
+      });
     });
   }
   void fill_the_extent() {

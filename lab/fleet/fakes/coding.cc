@@ -41,9 +41,13 @@ std::vector<uint64_t> reconstruct(std::span<const KnownPiece> known,
   return checksums;
 }
 
-uint64_t join_block(ByteView block, int /*k*/, ByteSpan /*joined*/, size_t /*offset*/) {
-  charge_coding(1, 1, block.size());
-  return checksum(block);
+uint64_t write_fragments(ByteView block, int k, std::span<const WantedPiece> wanted,
+                         std::span<uint64_t> checksums) {
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    charge_coding(wanted[i].slot < k ? 1 : k, 1, wanted[i].bytes.size());
+    checksums[i] = checksum(wanted[i].bytes);
+  }
+  return block.size();
 }
 
 Fragments::Fragments(ByteView block, int k, BufferPool& buffers)

@@ -35,6 +35,8 @@ Scope scope_of(const Request& request) {
       return {Scope::kVote, request.end().slot()};
     case Request::kPut:
       return {Scope::kHolding, request.put().slot()};
+    case Request::kBatch:
+      return {Scope::kHolding, request.batch().slot()};
     case Request::kList:
       return {Scope::kHolding, request.list().slot()};
     case Request::kRelease:
@@ -69,11 +71,12 @@ bool Gate::is_stalled() const { return store_.stalled_for() >= kStalledAfter; }
 
 // Placement pings a node first, so a stalled one gets no new slot.
 void Gate::handle(const Request& request, const Bytes& payload, Responder respond) {
-  if ((request.has_ping() || request.has_put() || request.has_restore()) && is_stalled()) {
+  const bool is_write = request.has_put() || request.has_batch();
+  if ((request.has_ping() || is_write || request.has_restore()) && is_stalled()) {
     runtime_.counters.add("disk.refusals");
     return respond(stalled(), {});
   }
-  if (request.has_put() && store_.is_backlogged()) {
+  if (is_write && store_.is_backlogged()) {
     runtime_.counters.add("disk.refusals");
     return respond(busy(), {});
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 #include "base/check.h"
 #include "coding/checksum.h"
@@ -13,6 +14,8 @@
 #include "shardkeep/types.h"
 #include "wire/batch.h"
 #include "wire/extent.h"
+#include "wire/inspection.h"
+#include "wire/joined_headers.h"
 #include "wire/notice.h"
 #include "wire/reply.h"
 #include "wire/traffic_class.h"
@@ -73,6 +76,11 @@ Bytes join(const std::vector<ByteView>& fragments, Bytes into) {
   return into;
 }
 
+std::optional<RecordId> id_if_bulk(const wire::RecordHeader& header) {
+  const bool is_bulk = header.has_block() && header.block().tier() == wire::RecordHeader::BULK;
+  return is_bulk ? std::optional(id_of(header)) : std::nullopt;
+}
+
 Answer not_admitted() {
   return plain(Reply::UNAVAILABLE, "this node has yet to make sure that it was not forgotten");
 }
@@ -101,9 +109,14 @@ void Holder::erase_all() {
 }
 
 Bytes Holder::receive_buffer_for(const wire::Request& request, size_t size) {
+  if (request.has_batch()) return size <= kMaxBatchBytes ? runtime_.buffers.take(size) : Bytes{};
   if (!request.has_put() || !store_.find(key_of(request.put().slot()))) return {};
   held_.make_room_for(std::max<size_t>(size, request.put().fragment_bytes()));
   if (request.put().fragment_bytes() > 0) return runtime_.buffers.take(size);
+  return memory_for_fragment(size);
+}
+
+Bytes Holder::memory_for_fragment(size_t size) {
   Bytes receive_buffer = store_.receive_buffer(size, Purpose::kNewData);
   if (receive_buffer.size() < size && held_.let_go_of_all()) {
     receive_buffer = store_.receive_buffer(size, Purpose::kNewData);
@@ -126,6 +139,8 @@ std::optional<Answer> Holder::answer(const wire::Request& request, const Bytes& 
       return end(request.end());
     case wire::Request::kPut:
       return put(request.put(), payload);
+    case wire::Request::kBatch:
+      return put_batch(request.batch(), payload.span);
     case wire::Request::kGet:
       return get(request.get(), request.priority());
     case wire::Request::kList:
@@ -249,18 +264,65 @@ Answer Holder::end(const wire::End& request) {
 
 Answer Holder::put(const wire::Put& request, const Bytes& payload) {
   const auto& header = request.header();
-  if (!request.has_header() || !is_storable(header) || payload.size() > kMaxBlockBytes) {
+  if (!request.has_header() || payload.size() > kMaxBlockBytes) {
     return plain(Reply::INVALID, "the record is malformed");
   }
+  std::optional<Answer> answer = answer_without_storing(request.slot(), header);
+  if (!answer && request.fragment_bytes() > 0) answer = put_piece(request, payload);
+  if (!answer)
+    answer = stored(store(request.slot(), header, request.checksum(), payload), payload.size());
+  answer->bulk_record = id_if_bulk(header);
+  return *std::move(answer);
+}
+
+Answer Holder::put_batch(const wire::Batch& request, ByteView payload) {
+  const auto& sizes = request.put_bytes();
+  const uint64_t bytes = std::accumulate(sizes.begin(), sizes.end(), uint64_t{0});
+  const auto malformed = [] {
+    return plain(Reply::INVALID, "the batch is malformed or too large");
+  };
+  if (sizes.empty() || sizes.size() > kMaxBatchParts || sizes.size() != request.checksums_size() ||
+      bytes > kMaxBatchBytes || std::ranges::count(sizes, 0U) > 0 ||
+      request.headers().size() > 2 * kMaxRecordHeaderBytes * sizes.size() ||
+      !are_fit_to_parse(request.headers())) {
+    return malformed();
+  }
+  // The transport skips a payload that arrives before its sender is known to have the right.
+  if (payload.size() != bytes) return plain(Reply::UNAVAILABLE, "the batch's payload is missing");
+  std::optional<Answer> failure;
+  std::optional<RecordId> bulk_record;
+  const auto put_next = [&](int i, const wire::RecordHeader& header) {
+    const ByteView from = std::exchange(payload, payload.subspan(sizes[i])).first(sizes[i]);
+    if (!bulk_record) bulk_record = id_if_bulk(header);
+    if (auto answer = answer_without_storing(request.slot(), header)) {
+      if (answer->reply.status() != Reply::OK) failure = std::move(answer);
+      return !failure;
+    }
+    held_.make_room_for(from.size());
+    const Bytes fragment = memory_for_fragment(from.size());
+    copy_bytes(from.first(fragment.size()), fragment.span);
+    const Reply::Status status = store(request.slot(), header, request.checksums(i), fragment);
+    if (status != Reply::OK) failure = plain(status);
+    return !failure;
+  };
+  if (!for_each_header(request.headers(), sizes.size(), put_next)) {
+    return failure ? *std::move(failure) : malformed();
+  }
+  Answer answer = stored(Reply::OK, bytes);
+  answer.bulk_record = bulk_record;
+  return answer;
+}
+
+std::optional<Answer> Holder::answer_without_storing(const wire::SlotRef& slot,
+                                                     const wire::RecordHeader& header) {
+  if (!is_storable(header)) return plain(Reply::INVALID, "the record is malformed");
   if (header.number() >= kMaxExtentRecords) {
     return plain(Reply::INVALID, "the extent has as many records as it may");
   }
-  if (auto away = reject_unless_voter(request.slot())) return std::move(*away);
-  const HoldingKey key = key_of(request.slot());
+  if (auto away = reject_unless_voter(slot)) return away;
+  const HoldingKey key = key_of(slot);
   const RecordId id = id_of(header);
-  if (!takes_records(vote_of(request.slot()), id.ballot)) {
-    return with_vote(Reply::REFUSED, request.slot());
-  }
+  if (!takes_records(vote_of(slot), id.ballot)) return with_vote(Reply::REFUSED, slot);
   if (const auto last = testified_.find(key); last != testified_.end() &&
                                               id.number <= last->second.number &&
                                               id.ballot <= last->second.ballot) {
@@ -274,7 +336,7 @@ Answer Holder::put(const wire::Put& request, const Bytes& payload) {
   } else if (store_.find(key)->usage().records >= kMaxRecordsOfSlot) {
     return plain(Reply::FULL);  // Its owner rolls, as from any full slot.
   }
-  return request.fragment_bytes() > 0 ? put_piece(request, payload) : store(request, payload);
+  return std::nullopt;
 }
 
 Answer Holder::put_piece(const wire::Put& request, const Bytes& piece) {
@@ -294,24 +356,27 @@ Answer Holder::put_piece(const wire::Put& request, const Bytes& piece) {
     return answer;
   }
   runtime_.counters.add("holder.fragments_assembled");
-  return store(request, fragment);
+  return stored(store(request.slot(), request.header(), request.checksum(), fragment), size);
 }
 
-Answer Holder::store(const wire::Put& request, const Bytes& payload) {
-  const auto& header = request.header();
-  const HoldingKey key = key_of(request.slot());
-  const RecordId id = id_of(header);
-  const int slot = static_cast<int>(key.slot);
-  if (request.checksum() != fragment_checksum(key.extent, slot, id, payload.span)) {
+Reply::Status Holder::store(const wire::SlotRef& slot, const wire::RecordHeader& header,
+                            uint64_t checksum, const Bytes& fragment) {
+  const HoldingKey key = key_of(slot);
+  if (checksum !=
+      fragment_checksum(key.extent, static_cast<int>(key.slot), id_of(header), fragment.span)) {
     // The transport skips a payload that got no receive buffer. That may be for a tenant's quota,
-    // so only receive_buffer_for() counts it as a lack of memory.
-    if (payload.size() == 0 && header.block().size() > 0) return plain(Reply::FULL);
+    // so only memory_for_fragment() counts it as a lack of memory.
+    if (fragment.size() == 0 && header.block().size() > 0) return Reply::FULL;
     runtime_.counters.add("holder.corrupt_puts");
-    return plain(Reply::CORRUPT);
+    return Reply::CORRUPT;
   }
   const Purpose purpose = is_truncation(header) ? Purpose::kControl : Purpose::kNewData;
-  if (!store_.put(key, header, payload, request.checksum(), purpose)) return full();
-  runtime_.counters.add("holder.stored_bytes", payload.size());
+  return store_.put(key, header, fragment, checksum, purpose) ? Reply::OK : full().reply.status();
+}
+
+Answer Holder::stored(Reply::Status status, size_t bytes) {
+  if (status != Reply::OK) return plain(status);
+  runtime_.counters.add("holder.stored_bytes", bytes);
   Answer answer;
   answer.reply.set_free_bytes(store_.free_bytes());
   return answer;

@@ -15,6 +15,7 @@ namespace shardkeep {
 struct Answer {
   wire::Reply reply;
   Bytes payload;
+  std::optional<RecordId> bulk_record;  // The first bulk block of a Put or a Batch.
 };
 
 bool is_storable(const wire::RecordHeader& header);
@@ -49,8 +50,15 @@ class Holder {
   Answer peek(const wire::Peek& request);
   Answer end(const wire::End& request);
   Answer put(const wire::Put& request, const Bytes& payload);
+  Answer put_batch(const wire::Batch& request, ByteView payload);
+  // Nothing if the slot takes the record, and has yet to store it.
+  std::optional<Answer> answer_without_storing(const wire::SlotRef& slot,
+                                               const wire::RecordHeader& header);
+  Bytes memory_for_fragment(size_t size);
   Answer put_piece(const wire::Put& request, const Bytes& piece);
-  Answer store(const wire::Put& request, const Bytes& payload);
+  wire::Reply::Status store(const wire::SlotRef& slot, const wire::RecordHeader& header,
+                            uint64_t checksum, const Bytes& fragment);
+  Answer stored(wire::Reply::Status status, size_t bytes);
   Answer get(const wire::Get& request, wire::Priority priority);
   std::optional<Bytes> fragment_for(const wire::Get& request, uint32_t number,
                                     wire::Priority priority);

@@ -10,6 +10,7 @@ namespace {
 
 const wire::SlotRef* slot_written_by(const wire::Request& request) {
   if (request.has_put()) return &request.put().slot();
+  if (request.has_batch()) return &request.batch().slot();
   if (request.has_accept()) return &request.accept().slot();
   if (request.peek().touch()) return &request.peek().slot();
   return request.has_promise() ? &request.promise().slot() : nullptr;
@@ -210,9 +211,9 @@ void Repair::observe(const wire::Request& request, Answer& answer) {
   const wire::SlotRef* slot = slot_written_by(request);
   if (!slot || answer.reply.status() != wire::Reply::OK) return;
   const HoldingKey key{ExtentId{slot->extent()}, slot->slot()};
-  if (request.has_put()) damage_reporter_.on_put(key);
+  if (request.has_put() || request.has_batch()) damage_reporter_.on_put(key);
   const std::string& session = ctx_.store.find(key)->state.session();
-  if (request.has_put()) bulk_notes_.on_put(session, key, request.put().header());
+  if (answer.bulk_record) bulk_notes_.on_put(session, key, *answer.bulk_record);
   if (request.accept().fell_short()) damage_reporter_.on_short_write(session);
   if (request.has_accept()) evictor_.on_accept(session);
   if (request.has_peek()) evictor_.on_touch(session);

@@ -25,7 +25,6 @@
 #include "core/server/admission.h"
 #include "core/server/stamper.h"
 #include "core/store/store.h"
-#include "wire/batch.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
@@ -377,7 +376,6 @@ bool Server::is_for_another(const wire::Request& request) const {
 
 Bytes Server::receive_buffer_for(const wire::Request& request, size_t size) {
   if (is_for_another(request)) return {};
-  if (request.has_batch()) return receive_buffer_for_batch(runtime_.buffers, size);
   return serving() ? roles_->holder.receive_buffer_for(request, size) : Bytes{};
 }
 
@@ -401,7 +399,6 @@ void Server::handle(const wire::Request& request, Bytes payload, Responder respo
     const std::string& alarm = catalog_.alarm();
     return respond(reply_of(wire::Reply::UNREACHABLE, alarm.empty() ? kOfAnotherEra : alarm), {});
   }
-  if (request.has_batch()) return serve_batch(*this, request, payload, respond);
   if (request.has_node_status() && !request.node_status().has_stopping()) {
     wire::Reply reply;
     *reply.mutable_report() = report();

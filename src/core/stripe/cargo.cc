@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "coding/checksum.h"
 #include "wire/extent.h"
+#include "wire/joined_headers.h"
 
 namespace shardkeep {
 
@@ -22,31 +23,45 @@ Cargo::Cargo(const wire::Extent& extent, std::vector<RecordToWrite> records, Buf
 }
 
 void Cargo::encode(std::span<const int> slots) {
-  const bool is_alone = records_.size() == 1;
-  const bool is_first = !fragments_;
-  if (is_first && !is_alone) {
-    joined_ = buffers_.take(k_ * bytes_for_each_slot());
-    for (size_t i = 0; i < records_.size(); ++i) {
-      auto& [header, block] = records_[i];
-      header.mutable_block()->set_checksum(join_block(block, k_, joined_.span, start_of(i)));
-    }
-  }
-  if (is_first) fragments_.emplace(is_alone ? records_[0].block : joined_.span, k_, buffers_);
+  records_.size() == 1 ? encode_alone(slots) : encode_together(slots);
+  has_block_checksums_ = true;
+}
+
+void Cargo::encode_alone(std::span<const int> slots) {
+  auto& [header, block] = records_[0];
+  if (!fragments_) fragments_.emplace(block, k_, buffers_);
   fragments_->prepare(slots);
-  if (is_first && is_alone && bytes_for_each_slot() > 0) {
-    records_[0].header.mutable_block()->set_checksum(fragments_->block_checksum());
+  if (!has_block_checksums_ && !block.empty()) {
+    header.mutable_block()->set_checksum(fragments_->block_checksum());
   }
-  const ExtentId extent{extent_.id()};
   for (const int slot : slots) {
-    auto& [bytes, checksums] = by_slot_[slot];
-    bytes = fragments_->of(slot);
-    checksums.resize(records_.size());
-    for (size_t i = 0; i < records_.size(); ++i) {
-      const RecordId id = id_of(records_[i].header);
-      checksums[i] =
-          is_alone
-              ? fragment_checksum(extent, slot, id, fragments_->checksum_of(slot), bytes.size())
-              : fragment_checksum(extent, slot, id, bytes.first(ends_[i]).subspan(start_of(i)));
+    by_slot_[slot] = {fragments_->of(slot),
+                      {fragment_checksum(ExtentId{extent_.id()}, slot, id_of(header),
+                                         fragments_->checksum_of(slot), bytes_for_each_slot())}};
+  }
+}
+
+// Each block is finished while it is in the core's cache.
+void Cargo::encode_together(std::span<const int> slots) {
+  for (const int slot : slots) {
+    Encoded& encoded = by_slot_[slot];
+    encoded.buffer = buffers_.take(bytes_for_each_slot());
+    encoded.bytes = encoded.buffer.span;
+    encoded.checksums.resize(records_.size());
+  }
+  std::vector<WantedPiece> wanted(slots.size());
+  std::vector<uint64_t> sums(slots.size());
+  for (size_t i = 0; i < records_.size(); ++i) {
+    auto& [header, block] = records_[i];
+    const size_t size = ends_[i] - start_of(i);
+    for (size_t j = 0; j < slots.size(); ++j) {
+      wanted[j] = {slots[j], by_slot_[slots[j]].buffer.span.subspan(start_of(i), size)};
+    }
+    const uint64_t block_checksum = write_fragments(block, k_, wanted, sums);
+    if (!has_block_checksums_) header.mutable_block()->set_checksum(block_checksum);
+    for (size_t j = 0; j < slots.size(); ++j) {
+      by_slot_[slots[j]].checksums[i] =
+          fragment_checksum(ExtentId{extent_.id()}, slots[j], id_of(header), sums[j], size);
     }
   }
 }
@@ -66,16 +81,16 @@ const wire::Request& Cargo::request_for(int slot, size_t offset, size_t size) {
   const size_t count = is_alone ? 1 : record_at(offset + size) - first;
   if (std::exchange(in_request_, {first, count}) != std::pair(first, count)) {
     request_.clear_body();
-    for (size_t i = first; i < first + count; ++i) {
-      wire::Put& put = count == 1 ? *request_.mutable_put() : *request_.mutable_batch()->add_puts();
-      *put.mutable_header() = records_[i].header;
-      if (count > 1) request_.mutable_batch()->add_put_bytes(ends_[i] - start_of(i));
+    if (count == 1) *request_.mutable_put()->mutable_header() = records_[first].header;
+    for (size_t i = first; count > 1 && i < first + count; ++i) {
+      join_header(*request_.mutable_batch()->mutable_headers(), records_[i].header);
+      request_.mutable_batch()->add_put_bytes(ends_[i] - start_of(i));
     }
   }
   const uint64_t* checksums = &by_slot_[slot].checksums[first];
   if (count > 1) {
     *request_.mutable_batch()->mutable_slot() = slot_ref(extent_, slot);
-    for (wire::Put& put : *request_.mutable_batch()->mutable_puts()) put.set_checksum(*checksums++);
+    request_.mutable_batch()->mutable_checksums()->Assign(checksums, checksums + count);
     return request_;
   }
   wire::Put& put = *request_.mutable_put();

@@ -1,7 +1,7 @@
 // What one scatter writes: a record, or several small ones that follow each other in the log.
 //
-// Several are encoded as one block whose fragments are theirs, one after another. A holder gets
-// them in a Batch, and stores each as if it had come alone.
+// A holder gets the fragments of several in a Batch, one after another, and stores each as if it
+// had come alone.
 #pragma once
 
 #include <optional>
@@ -38,8 +38,11 @@ class Cargo {
   struct Encoded {
     ByteView bytes;
     std::vector<uint64_t> checksums;
+    Bytes buffer;  // Only for several records.
   };
 
+  void encode_alone(std::span<const int> slots);
+  void encode_together(std::span<const int> slots);
   size_t start_of(size_t record) const { return record == 0 ? 0 : ends_[record - 1]; }
   size_t record_at(size_t offset) const;
 
@@ -47,10 +50,10 @@ class Cargo {
   const int k_;
   BufferPool& buffers_;
   std::vector<RecordToWrite> records_;
-  std::vector<size_t> ends_;  // Of their fragments, in a slot's bytes.
-  Bytes joined_;
-  std::optional<Fragments> fragments_;
+  std::vector<size_t> ends_;            // Of their fragments, in a slot's bytes.
+  std::optional<Fragments> fragments_;  // Of a record that is alone.
   std::vector<Encoded> by_slot_;
+  bool has_block_checksums_ = false;
   wire::Request request_;
   std::pair<size_t, size_t> in_request_;  // The first record, and how many.
 };

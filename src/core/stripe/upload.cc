@@ -1,7 +1,6 @@
 #include "core/stripe/upload.h"
 
 #include "core/stripe/tuning.h"
-#include "wire/batch.h"
 
 namespace shardkeep {
 
@@ -31,7 +30,7 @@ bool Upload::pull() {
   const size_t size = cargo_.piece_bytes(sent_bytes_, flow_.window().next_piece_bytes(rest.size()));
   const wire::Request& request = cargo_.request_for(slot_, sent_bytes_, size);
   const auto piece = pieces_.emplace(pieces_.end());
-  piece->batched_records = request.batch().puts_size();
+  piece->batched_records = request.batch().put_bytes_size();
   piece->flight.emplace(flow_, peer_, wire::WRITE, size + piece->batched_records * kBatchedPutBytes,
                         on_pace_);
   piece->call = peer_.call(request, [this, piece](wire::Reply& reply) { on_reply(piece, reply); },
@@ -48,7 +47,6 @@ bool Upload::pull() {
 void Upload::on_reply(std::list<Piece>::iterator piece, wire::Reply& reply) {
   const bool was_late = piece->flight->is_late();
   if (reply.status() == wire::Reply::OK) piece->flight->arrive(reply);
-  if (piece->batched_records > 0) reply = verdict_on_batch(reply, piece->batched_records);
   if (reply.status() != wire::Reply::OK) return finish(done_, reply);
   if (!reply.partial()) stored_records_ += std::max(piece->batched_records, 1);
   if (stored_records_ == cargo_.records().size()) return finish(done_, reply);

@@ -4,7 +4,6 @@
 
 #include "io/access/rules.h"
 #include "io/access/vouchers.h"
-#include "wire/batch.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
@@ -48,10 +47,8 @@ class Guard::GuardedService final : public ConnectionService {
   Bytes receive_buffer_for(const Request& request, size_t size) override {
     if (guard_.node_.is_for_another(request)) return {};
     if (!(request.has_put() || request.has_batch()) || refusal_of(request)) return {};
-    if (request.has_batch()) return receive_buffer_for_batch(guard_.runtime_.buffers, size);
     if (has_quota()) {
-      reservation_ =
-          guard_.quotas_.reserve(*claims_, std::max<size_t>(size, request.put().fragment_bytes()));
+      reservation_ = guard_.quotas_.reserve(*claims_, request, size);
       // Without a receive buffer, the holder answers FULL.
       over_quota_ = !reservation_;
       if (over_quota_) return {};
@@ -61,7 +58,8 @@ class Guard::GuardedService final : public ConnectionService {
 
   void handle(const Request& request, Bytes payload, Responder respond) override {
     reservation_.reset();
-    if (std::exchange(over_quota_, false)) respond = blaming_the_quota(std::move(respond));
+    const bool is_over_quota = std::exchange(over_quota_, false);
+    if (is_over_quota) respond = blaming_the_quota(std::move(respond));
     if (request.has_hello()) return respond(greet(request.hello()), {});
     // This comes first, because a refusal would be taken for the word of the node that was meant.
     if (guard_.node_.is_for_another(request)) {
@@ -70,9 +68,7 @@ class Guard::GuardedService final : public ConnectionService {
       return respond(not_the_addressee(), {});
     }
     if (const auto refusal = refusal_of(request)) return refuse(*refusal, respond);
-    if (request.has_batch()) {
-      return serve_batch(*this, request, payload, respond);
-    }
+    if (request.has_batch() && is_over_quota) return respond(reply_of(Reply::FULL), {});
     if (!claims_ || claims_->tenant.empty()) {
       if (request.has_node_status()) {
         guard_.refresh_keys();
@@ -128,7 +124,7 @@ class Guard::GuardedService final : public ConnectionService {
     const Role role = this->role();
     if (role < requirement.role) return reply_of(Reply::DENIED, why_not(role, requirement.role));
     if (role != Role::kTenant) return std::nullopt;
-    if ((request.has_put() || request.has_prepare()) && has_quota() &&
+    if ((request.has_put() || request.has_batch() || request.has_prepare()) && has_quota() &&
         !guard_.quotas_.knows_shares()) {
       return reply_of(Reply::UNAVAILABLE, "this node is still learning the member list");
     }

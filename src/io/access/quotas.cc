@@ -28,6 +28,10 @@ uint64_t bytes_of(const HoldingView& holding) {
   return kHoldingBytes + kRecordBytes * usage.records + usage.bytes;
 }
 
+uint64_t bytes_of_records(const wire::Batch& batch) {
+  return kRecordBytes * batch.put_bytes_size() + batch.headers().size();
+}
+
 // For a slot that is in none of the extents of a known manifest. An extent has at least three,
 // which together cover the most that an open extent is charged.
 inline constexpr uint64_t kUnpublishedSlotBytes = kKiB;
@@ -48,7 +52,10 @@ uint64_t etcd_charge(std::span<const ExtentSize> extents, ExtentId extent) {
 
 }  // namespace
 
-Pending Quotas::reserve(const Claims& claims, uint64_t bytes) {
+Pending Quotas::reserve(const Claims& claims, const wire::Request& request,
+                        uint64_t payload_bytes) {
+  const uint64_t bytes = std::max<uint64_t>(payload_bytes, request.put().fragment_bytes()) +
+                         bytes_of_records(request.batch());
   if (!fits(claims, bytes + kRecordBytes, 0)) return nullptr;
   Account& account = accounts_[claims.tenant];
   account.arriving_bytes += bytes;
@@ -56,6 +63,9 @@ Pending Quotas::reserve(const Claims& claims, uint64_t bytes) {
 }
 
 bool Quotas::charge(const Claims& claims, const wire::Request& request, uint64_t fragment_bytes) {
+  if (request.has_batch() && fragment_bytes > 0) {
+    accounts_[claims.tenant].held_bytes += bytes_of_records(request.batch()) + fragment_bytes;
+  }
   if (!request.has_put()) return true;
   const uint64_t bytes = kRecordBytes + request.put().header().ByteSizeLong();
   Account& account = accounts_[claims.tenant];

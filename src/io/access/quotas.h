@@ -32,7 +32,8 @@ class Quotas {
 
   // Reserves quota for a fragment that is arriving, for as long as the result lives. Null if the
   // quota is used up.
-  [[nodiscard]] Pending reserve(const Claims& claims, uint64_t bytes);
+  [[nodiscard]] Pending reserve(const Claims& claims, const wire::Request& request,
+                                uint64_t payload_bytes);
   // Charges for a request that has arrived, with its fragment if any. Records without a payload may
   // slightly exceed the share. Truncations have an allowance of their own however far the tenant is
   // beyond it, because they are how it gets back. Marks are never refused.

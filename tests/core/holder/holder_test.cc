@@ -387,6 +387,36 @@ TEST_F(HolderTest, AJoinedListingHasTheSameEntriesAndNoDamagedOne) {
   EXPECT_TRUE(std::ranges::equal(listing.held(), std::array{true, false, true}));
 }
 
+TEST_F(HolderTest, ABatchIsOkOnlyIfEveryRecordIsStored) {
+  const Bytes payload = BufferPool().copy(std::vector<std::byte>(30));
+  Request sound;
+  wire::Batch& batch = *sound.mutable_batch();
+  *batch.mutable_slot() = slot_;
+  for (uint32_t i = 0; i < 3; ++i) {
+    join_header(*batch.mutable_headers(), header_of(i, 10));
+    batch.add_put_bytes(10);
+    batch.add_checksums(fragment_checksum(kKey.extent, 3, record(i), payload.span.first(10)));
+  }
+  const auto status_after = [&](auto change) {
+    Request request = sound;
+    change(*request.mutable_batch());
+    return holder_->answer(request, payload)->reply.status();
+  };
+  EXPECT_EQ(status_after([](auto& b) { b.add_checksums(0); }), Reply::INVALID);
+  EXPECT_EQ(status_after([](auto& b) { b.mutable_headers()->pop_back(); }), Reply::INVALID);
+  const std::string with_a_group = "\x02\x73\x74";
+  EXPECT_EQ(status_after([&](auto& b) { b.mutable_headers()->insert(0, with_a_group); }),
+            Reply::INVALID);
+  EXPECT_EQ(status_after([](auto& b) { b.set_put_bytes(2, 11); }), Reply::UNAVAILABLE);
+  EXPECT_EQ(ask(list()).reply.listing().entries_size(), 0);
+  EXPECT_EQ(status_after([](auto& b) { b.set_checksums(1, 0); }), Reply::CORRUPT);
+  EXPECT_EQ(status(get(1, 0, 10)), Reply::NO_FRAGMENT);
+  EXPECT_EQ(status_after([](auto&) {}), Reply::OK);
+  for (uint32_t i = 0; i < 3; ++i) EXPECT_EQ(status(get(i, 0, 10, true)), Reply::OK);
+  ASSERT_EQ(status(promise(raw(record(0).ballot) + 1)), Reply::OK);
+  EXPECT_EQ(status_after([](auto&) {}), Reply::REFUSED);
+}
+
 TEST_F(HolderTest, NeverListsADamagedHeader) {
   for (uint32_t i = 0; i < 3; ++i) ASSERT_EQ(put(i, 10), Reply::OK);
   const Place header = rig_.store->find(kKey)->records.at(record(1)).header_entry;

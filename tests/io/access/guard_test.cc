@@ -113,6 +113,18 @@ class GuardTest : public testing::Test {
     request.mutable_put()->set_checksum(fragment_checksum(ExtentId{extent}, 0, {number}, zeros));
     return request;
   }
+  Request batch_request(uint64_t extent, int puts, size_t size) {
+    Request request;
+    wire::Batch& batch = *request.mutable_batch();
+    batch.mutable_slot()->set_extent(extent);
+    for (int i = 0; i < puts; ++i) {
+      const wire::Put put = put_request(extent, records_++, size).put();
+      join_header(*batch.mutable_headers(), put.header());
+      batch.add_checksums(put.checksum());
+      batch.add_put_bytes(size);
+    }
+    return request;
+  }
   Reply::Status put(ConnectionService& service, uint64_t extent, size_t size) {
     const Request request = put_request(extent, records_++, size);
     const Bytes receive_buffer = size > 0 ? service.receive_buffer_for(request, size) : Bytes{};
@@ -146,7 +158,7 @@ class GuardTest : public testing::Test {
 const Kinds kOwnersKinds = {"ping", "promise", "accept",        "peek",    "put",      "get",
                             "list", "release", "lookup",        "prepare", "create",   "seal",
                             "drop", "remove",  "list_sessions", "hold",    "copy_ttl", "protect",
-                            "end",  "publish", "sum_usage"};
+                            "end",  "publish", "sum_usage",     "batch"};
 
 TEST_F(GuardTest, LetsNothingInWithoutAGoodToken) {
   TokenKeys others;
@@ -192,52 +204,47 @@ TEST_F(GuardTest, LetsNoTokenDoWhatOnlyNodesDo) {
   peek.mutable_peek()->mutable_notice()->set_revision(1);
   EXPECT_EQ(ask(*as({"alice"}), peek).status(), Reply::DENIED);
 
-  // The guard answers a Hello itself, and passes on only the parts of a batch.
-  const int all_but_hello_and_batch =
-      Request::descriptor()->FindOneofByName("body")->field_count() - 2;
+  // The guard answers a Hello itself.
+  const int all_but_hello = Request::descriptor()->FindOneofByName("body")->field_count() - 1;
   EXPECT_EQ(kinds_let_in(*guard_->admit([] { return true; }), "bob/s", kBobsExtent).size(),
-            all_but_hello_and_batch);
+            all_but_hello);
 }
 
 TEST_F(GuardTest, ServesABatchOnlyForTheTenantsOwnSlotWhateverItsPartsName) {
   const auto alice = as({"alice"});
   const Bytes payload = runtime_.buffers.copy(std::vector<std::byte>(100));
-  Request request;
-  *request.mutable_batch()->add_puts() = put_request(kBobsExtent, 0, 100).put();
-  request.mutable_batch()->add_put_bytes(100);
+  Request request = batch_request(kBobsExtent, 1, 100);
   const auto bob_has_it = [&] {
     Request get;
-    *get.mutable_get()->mutable_slot() = request.batch().puts(0).slot();
-    get.mutable_get()->set_ballot(request.batch().puts(0).header().ballot());
+    get.mutable_get()->mutable_slot()->set_extent(kBobsExtent);
     return ask(*as({"bob"}), get).status() == Reply::OK;
   };
   request.mutable_batch()->mutable_slot()->set_extent(kAlicesExtent);
-  EXPECT_EQ(ask(*alice, request, payload).parts(0).status(), Reply::CORRUPT);
+  EXPECT_EQ(ask(*alice, request, payload).status(), Reply::CORRUPT);
   request.mutable_batch()->mutable_slot()->set_extent(kBobsExtent);
   EXPECT_EQ(ask(*alice, request, payload).status(), Reply::DENIED);
   EXPECT_EQ(ask(*with_token(""), request, payload).status(), Reply::DENIED);
   EXPECT_EQ(alice->receive_buffer_for(request, 100).size(), 0);
   EXPECT_FALSE(bob_has_it());
-  EXPECT_EQ(ask(*as({"bob"}), request, payload).parts(0).status(), Reply::OK);
+  EXPECT_EQ(ask(*as({"bob"}), request, payload).status(), Reply::OK);
   EXPECT_TRUE(bob_has_it());
 }
 
 TEST_F(GuardTest, HoldsEachPutOfABatchToTheQuota) {
   constexpr size_t kBytes = 2000;
-  constexpr int kPuts = 8;
-  const auto alice = as({"alice", kPuts / 2 * kBytes});
-  Request request;
-  request.mutable_batch()->mutable_slot()->set_extent(kAlicesExtent);
-  for (int number = 0; number < kPuts; ++number) {
-    *request.mutable_batch()->add_puts() = put_request(kAlicesExtent, number, kBytes).put();
-    request.mutable_batch()->add_put_bytes(kBytes);
-  }
-  const Bytes payload = alice->receive_buffer_for(request, kPuts * kBytes);
-  std::ranges::fill(payload.span, std::byte{});
-  const Reply reply = ask(*alice, request, payload);
-  ASSERT_EQ(reply.parts_size(), kPuts);
-  EXPECT_EQ(reply.parts(0).status(), Reply::OK);
-  for (int i = kPuts / 2; i < kPuts; ++i) EXPECT_EQ(reply.parts(i).status(), Reply::FULL);
+  const auto alice = as({"alice", 4 * kBytes});
+  const auto put_batch = [&](int puts, size_t bytes) {
+    const Request request = batch_request(kAlicesExtent, puts, bytes);
+    const Bytes payload = bytes > 0 ? alice->receive_buffer_for(request, puts * bytes) : Bytes{};
+    std::ranges::fill(payload.span, std::byte{});
+    return ask(*alice, request, payload).status();
+  };
+  EXPECT_EQ(put_batch(5, kBytes), Reply::FULL);
+  EXPECT_EQ(put_batch(200, 1), Reply::FULL);  // Their headers count too.
+  EXPECT_THAT(inside_.seen, IsEmpty());
+  EXPECT_EQ(put_batch(200, 0), Reply::INVALID);
+  EXPECT_EQ(put_batch(2, kBytes), Reply::OK);
+  EXPECT_EQ(put_batch(2, kBytes), Reply::FULL);
 }
 
 TEST_F(GuardTest, LetsATenantPublishOnlyAnExtentThatWasMadeForThatSession) {

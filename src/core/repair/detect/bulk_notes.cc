@@ -5,14 +5,12 @@
 namespace shardkeep::repair {
 
 // The oldest record is kept, because a truncation takes it last.
-void BulkNotes::on_put(const std::string& session, HoldingKey key,
-                       const wire::RecordHeader& header) {
-  if (!header.has_block() || header.block().tier() != wire::RecordHeader::BULK) return;
+void BulkNotes::on_put(const std::string& session, HoldingKey key, RecordId bulk_record) {
   const uint32_t parity = ctx_.store.find(key)->state.lineage().code().bulk_parity();
   auto& notes = notes_[static_cast<int>(std::min<uint32_t>(parity, kMaxSlots))];
   const auto [entry, is_new] = notes.try_emplace(session);
   if (is_new || entry->second.key != key || !is_held(entry->second))
-    entry->second = {key, id_of(header)};
+    entry->second = {key, bulk_record};
   const auto& held = ctx_.store.sessions();
   if (notes.size() > 2 * held.size())
     std::erase_if(notes, [&](const auto& noted) { return !held.contains(noted.first); });

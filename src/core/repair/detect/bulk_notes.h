@@ -16,7 +16,7 @@ class BulkNotes {
   explicit BulkNotes(RepairContext& ctx) : ctx_(ctx) {}
 
   // For a Put that this node has taken.
-  void on_put(const std::string& session, HoldingKey key, const wire::RecordHeader& header);
+  void on_put(const std::string& session, HoldingKey key, RecordId bulk_record);
   // The least parity of the bulk records that are noted and still held.
   std::optional<int> least_parity();
 
