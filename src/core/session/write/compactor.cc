@@ -125,11 +125,15 @@ void Compactor::on_progress() {
   const LogPlace end = log_.end();
   const bool truncated = log_.table().size() < last_size_;
   last_size_ = log_.table().size();
+  // Appends leave the sealed extents as they are, and each round walks the whole table.
+  const uint32_t records = end.number - last_round_.number;
+  const bool has_only_grown = last_size_ == size_at_last_round_ + records && !failed_after_writes_;
   const bool due =
       truncated || stalled_ || end.position != last_round_.position ||
-      end.number > last_round_.number + context_.limits.extent_records / kCompactionChecksPerExtent;
+      (records > context_.limits.extent_records / kCompactionChecksPerExtent && !has_only_grown);
   if (busy_ || !due) return;
   last_round_ = end;
+  size_at_last_round_ = last_size_;
   stalled_ = false;
   rest(true);
 }
@@ -151,6 +155,7 @@ Compactor::UsageByPosition Compactor::usage_by_position() const {
   UsageByPosition usage;
   for (const wire::Extent& extent : log_.manifest().extents()) usage[extent.position()];
   const std::vector<Gap> gaps = log_.gaps();
+  auto last = usage.end();
   for (uint32_t index = 0; index < log_.table().size(); ++index) {
     const Version* version = log_.table().version(index);
     const std::optional<LogPlace> demotion = log_.table().demotion(index);
@@ -165,8 +170,11 @@ Compactor::UsageByPosition Compactor::usage_by_position() const {
       if (demotion) usage[demotion->position].is_uncertain = true;
       continue;
     }
-    usage[version->place.position].blocks.push_back(index);
-    usage[version->place.position].bytes += version->size;
+    if (last == usage.end() || last->first != version->place.position) {
+      last = usage.try_emplace(version->place.position).first;
+    }
+    last->second.blocks.push_back(index);
+    last->second.bytes += version->size;
     if (demotion && version->tier == wire::RecordHeader::PINNED &&
         demotion->position != version->place.position) {
       usage[demotion->position].demotions.push_back(index);

@@ -68,6 +68,7 @@ class Compactor {
   LogPlace last_round_;
   LogPlace pass_began_at_;
   uint32_t last_size_ = 0;
+  uint32_t size_at_last_round_ = 0;
   uint64_t victim_ = 0;  // The position of the extent that is being emptied.
   Usage to_move_;
   std::shared_ptr<void> announcement_;  // Of the extent that is read. Each move shares it.

@@ -40,13 +40,11 @@ const std::string& WritePlanner::name_of(uint32_t index) const {
 }
 
 bool WritePlanner::is_pinned(uint32_t index) const {
-  bool pinned = log_.table().is_pinned(index);
-  for (const Plan* plan : in_flight_) {
-    const Header& header = plan->header;
-    if (plan->index == index && !is_truncation(header))
-      pinned = header.block().tier() == Header::PINNED;
-  }
-  return pinned;
+  const auto last = std::find_if(in_flight_.rbegin(), in_flight_.rend(), [&](const Plan* plan) {
+    return plan->index == index && !is_truncation(plan->header);
+  });
+  if (last == in_flight_.rend()) return log_.table().is_pinned(index);
+  return (*last)->header.block().tier() == Header::PINNED;
 }
 
 bool WritePlanner::is_critical(uint32_t index, uint32_t blocks) const {

@@ -35,7 +35,8 @@ void Roller::on_interrupted() {
 void Roller::on_open() {
   extent_bytes_ = 0;
   const ExtentId open{open_extent(log_.manifest()).id()};
-  for (uint32_t index = 0; index < log_.table().size(); ++index) {
+  if (length_of(log_.mark()) == 0) return;
+  for (uint32_t index = log_.mark().unchanged_below(); index < log_.table().size(); ++index) {
     const Version* version = log_.table().version(index);
     if (version && version->extent == open) extent_bytes_ += version->size;
   }
