@@ -115,11 +115,7 @@ bool EventLoop::run_one() {
   }
   if (scheduler.owed_at() > now && io.poll_one() > 0) return true;
   if (io.stopped()) return false;
-  impl_->workers.use_at_least(scheduler.threads_for_next_turn());
-  impl_->workers.in_turn = true;
   scheduler.take_turn();
-  impl_->workers.in_turn = false;
-  impl_->workers.use_at_least(1);
   return true;
 }
 

@@ -66,10 +66,6 @@ inline constexpr int kIdleMostPercent = 75;
 // longer for its turns on average, the machine is busy. That is judged this often.
 inline constexpr Duration kLongestWakeUp = 200us;
 inline constexpr Duration kCoreWaitsPeriod = 10ms;
-// A thread's share of a core is measured over this period, in which it has several turns even on a
-// crowded machine. It makes up for a small share with at most so many threads.
-inline constexpr Duration kCoreSharePeriod = 100ms;
-inline constexpr int64_t kMostThreadsForACore = 8;
 // How far tasks may get ahead of their share, or behind it. A shorter rest would cost more
 // than it saves.
 inline constexpr Duration kShareSlack = 500us;

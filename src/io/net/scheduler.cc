@@ -56,33 +56,11 @@ Pending Scheduler::push(Rank rank, std::function<void()> work) {
 Time Scheduler::ready_at() const { return std::min(resumes_.ready_at(), background_.ready_at()); }
 Time Scheduler::owed_at() const { return std::min(resumes_.owed_at(), background_.owed_at()); }
 
-bool Scheduler::is_background_next(Time now) const {
-  return resumes_.tasks.empty() || background_.owed_at() <= now;
-}
-
-// The kernel shares cores out by thread. So a thread that has work all the time, but gets a fifth
-// of a core, needs five to do one core's work. With their help it is no longer always busy, so they
-// stay for as long as it waits more than it runs.
-size_t Scheduler::threads_for_next_turn() {
-  const Time now = now_();
-  if (is_background_next(now)) return 1;
-  if (now - share_measured_at_ < kCoreSharePeriod) return threads_for_resumes_;
-  const Duration elapsed = now - std::exchange(share_measured_at_, now);
-  const CoreWaits before = std::exchange(waits_of_share_, core_waits_());
-  const Duration waited = waits_of_share_.waited - before.waited;
-  const Duration ran = std::max(waits_of_share_.ran - before.ran, Duration(1));
-  const bool is_helped = threads_for_resumes_ > 1 && elapsed < kWorkerIdlePeriod;
-  const bool is_starved = waited > ran && (is_helped || waited + ran > elapsed / 10 * 9);
-  static const int64_t most = getenv("MAXT") ? atoi(getenv("MAXT")) : kMostThreadsForACore;
-  threads_for_resumes_ = is_starved ? std::min(1 + waited / ran, most) : 1;
-  return threads_for_resumes_;
-}
-
 // The time that a task waited for a core counts as its own, so a busy host does less of this work.
 void Scheduler::take_turn() {
   const Time began = now_();
   check(ready_at() <= began, "a turn is taken only when one is ready");
-  const bool is_background = is_background_next(began);
+  const bool is_background = resumes_.tasks.empty() || background_.owed_at() <= began;
   Queue& queue = is_background ? background_ : resumes_;
   Time ended = began;
   for (; !queue.tasks.empty() && ended - began < kShortestTurn; ended = now_()) {

@@ -32,11 +32,10 @@ struct Rank {
 std::optional<Rank> rank_of(const wire::Request& request, Time arrived);
 Rank rank_of_idle_work(Time arrived);
 
-// How often a thread has been given a core, how long it has waited for one, and how long it ran.
+// How often a thread has been given a core, and how long it has waited for one in all.
 struct CoreWaits {
   int64_t turns = 0;
   Duration waited{};
-  Duration ran{};
 };
 
 class Scheduler {
@@ -51,9 +50,6 @@ class Scheduler {
   // are Time::max() while no task waits.
   Time ready_at() const;
   Time owed_at() const;
-  // How many threads should share the next turn's work on bytes, because other programs leave this
-  // one too little of a core.
-  size_t threads_for_next_turn();
   // Runs one task, or several very short ones. A turn must be ready.
   void take_turn();
 
@@ -72,7 +68,6 @@ class Scheduler {
     Time rests_until{};
   };
 
-  bool is_background_next(Time now) const;
   void rest_background(Time began, Time ended, Duration took);
 
   std::function<Time()> now_;
@@ -83,9 +78,6 @@ class Scheduler {
   CoreWaits last_waits_;
   Time next_look_{};
   bool is_machine_busy_ = false;
-  CoreWaits waits_of_share_;
-  Time share_measured_at_{};
-  size_t threads_for_resumes_ = 1;
 };
 
 }  // namespace shardkeep::net

@@ -9,14 +9,9 @@
 
 #include "base/check.h"
 #include "io/net/limits.h"
-#include "io/net/timers.h"
 
 namespace shardkeep::net {
 namespace {
-
-int knob(const char* name, int usual) { return getenv(name) ? atoi(getenv(name)) : usual; }
-const int kMode = knob("MODE", 0);
-const int64_t kMost = knob("MAXT", 8);
 
 using Next = Watcher::Next;
 
@@ -165,9 +160,7 @@ Pending WorkerPool::run(size_t bytes, std::function<void()> work, std::function<
   counters_.add("threads.shared_jobs");
   auto job = std::make_unique<Job>(*this, std::move(work), std::move(done));
   Lock lock(mutex_);
-  static const bool nohelp = getenv("NOHELP");
-  spares_the_loop_ = nohelp && (kMode == 1 ? least_workers_ : workers_for_a_core_) > 0;
-  kMode == 3 && !in_turn ? queued_.push_front(*job) : queued_.push_back(*job);
+  queued_.push_back(*job);
   find_a_thread(lock);
   return job;
 }
@@ -205,12 +198,8 @@ void WorkerPool::end_watches() {
 bool WorkerPool::would_share(size_t bytes) {
   if (bytes < kMinSharedJobBytes || limits_.most_threads <= 1) return false;
   measure_load();
-  if (kMode >= 2) measure_share();
-  const size_t least = kMode == 1 ? least_workers_ : workers_for_a_core_;
-  if (workers_.size() < least) start_workers(least);
-  const bool shares = std::max(wanted_workers_, least) > 0 && !workers_.empty();
-  were_workers_used_ |= shares;
-  return shares;
+  if (wanted_workers_ > 0) were_workers_used_ = true;
+  return wanted_workers_ > 0;
 }
 
 // It counts processor time, so a thread that waits for a core is not taken for a busy one: more
@@ -225,23 +214,8 @@ void WorkerPool::measure_load() {
   wanted_workers_ =
       std::max(static_cast<size_t>(std::clamp<double>(busy_threads, 0, limits_.most_threads - 1)),
                wanted_workers_ - std::min(wanted_workers_, periods));
-  if (workers_.size() < wanted_workers_) start_workers(wanted_workers_);
-  wanted_workers_ = std::min(wanted_workers_, workers_.size());
+  if (workers_.size() < wanted_workers_) start_workers();
   measured_at_ = now;
-}
-
-void WorkerPool::measure_share() {
-  const Time now = clock_.now();
-  if (now - share_measured_at_ < kCoreSharePeriod) return;
-  const Duration elapsed = now - std::exchange(share_measured_at_, now);
-  const CoreWaits before = std::exchange(waits_, read_core_waits());
-  const Duration waited = waits_.waited - before.waited;
-  const Duration ran = std::max(waits_.ran - before.ran, Duration(1));
-  const bool is_helped = workers_for_a_core_ > 0 && elapsed < 2 * kCoreSharePeriod;
-  const bool is_busy = waited + ran > elapsed * limits_.busy_share / (is_helped ? 2 : 1);
-  workers_for_a_core_ = is_busy ? std::min<size_t>(std::min((waited + ran / 2) / ran, kMost - 1),
-                                                   limits_.most_threads - 1)
-                                : 0;
 }
 
 Duration WorkerPool::processor_time() {
@@ -251,15 +225,16 @@ Duration WorkerPool::processor_time() {
 }
 
 // If the system has no more descriptors or threads to give, the pool does with those it has.
-void WorkerPool::start_workers(size_t count) {
+void WorkerPool::start_workers() {
   if (!poller_) poller_ = Poller::open();
+  if (!poller_) wanted_workers_ = 0;
   try {
-    while (poller_ && workers_.size() < count) {
+    while (workers_.size() < wanted_workers_) {
       workers_.emplace_back([this] { serve(); });
       counters_.add("threads.started");
     }
   } catch (const std::system_error&) {
-    counters_.add("threads.refused");
+    wanted_workers_ = workers_.size();
   }
   if (!idle_check_) stop_workers_when_unused();
 }
@@ -337,11 +312,11 @@ void WorkerPool::work_on_the_loop(Lock& lock) {
 // Waking a worker costs a good part of a job, so a lone one waits for the loop's thread. But not
 // while sockets are watched, since many reports would then have to wait for that job.
 bool WorkerPool::is_left_to_the_loop() const {
-  return queued_.size() == 1 && watches_.empty() && !is_loop_working_ && !spares_the_loop_;
+  return queued_.size() == 1 && watches_.empty() && !is_loop_working_;
 }
 
 void WorkerPool::find_a_thread(Lock& lock) {
-  may_need_help_ = !spares_the_loop_;
+  may_need_help_ = true;
   is_left_to_the_loop() ? post_turn(lock) : wake_if_needed(lock);
 }
 

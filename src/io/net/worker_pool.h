@@ -15,7 +15,6 @@
 
 #include "base/runtime.h"
 #include "io/net/poller.h"
-#include "io/net/scheduler.h"
 #include "io/net/thread_limits.h"
 
 namespace shardkeep::net {
@@ -45,11 +44,6 @@ class WorkerPool final : public Executor {
 
   Pending run(size_t bytes, std::function<void()> work, std::function<void()> done) override;
 
-  // From now on jobs are shared among so many threads, the loop's included, whatever the load.
-  void use_at_least(size_t threads) {
-    least_workers_ = std::min(threads, limits_.most_threads) - 1;
-  }
-
   // Whether a socket on which so many bytes are due should be watched.
   bool would_watch(size_t bytes);
   // Takes steps whenever the socket is readable, until the result is destroyed. That waits for a
@@ -62,7 +56,6 @@ class WorkerPool final : public Executor {
   // The loop calls `help` in place of sleeping. It returns whether it has done any work.
   bool may_need_help() const { return may_need_help_; }
   bool help();
-  bool in_turn = false;
 
  private:
   using Lock = std::unique_lock<std::mutex>;
@@ -85,9 +78,8 @@ class WorkerPool final : public Executor {
   void end_watches();
   bool would_share(size_t bytes);
   void measure_load();
-  void measure_share();
   Duration processor_time();
-  void start_workers(size_t count);
+  void start_workers();
   void stop_workers_when_unused();
   void stop_workers();
 
@@ -112,11 +104,6 @@ class WorkerPool final : public Executor {
   std::unique_ptr<Poller> poller_;  // While there are workers.
   std::vector<std::thread> workers_;
   size_t wanted_workers_ = 0;
-  size_t least_workers_ = 0;
-  size_t workers_for_a_core_ = 0;
-  Time share_measured_at_{};
-  CoreWaits waits_;
-  bool spares_the_loop_ = false;
   Time measured_at_{};
   Duration processor_time_{};
   bool were_workers_used_ = false;
