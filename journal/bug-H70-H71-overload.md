@@ -78,8 +78,21 @@ jam now waits up to 19 s, and for 3 s after the jam. The guarantees say so. Dead
 **A bound that was borrowed.** The 64 writes were the limit of a session's pipeline. The work on small blocks raised that to 1,024, and H71's model was back at 15 late sessions.
 The bound is now a constant of its own. A review also found two ways to refuse needlessly (reasoned): beside a steady pool of readers, and when 16 small writes end in two bunches.
 
+These are all the real runs with the new windows, each on five cores that were set aside on a busy machine, two clusters at a time.
+
+| Timely after; goodput or failed calls | Starved core | H70 | Capped link | H71 |
+|---|---|---|---|---|
+| A patience of 9.5 s | 1 s; **1** | 4 s; 93% | 4 s; **9** | 4 s; 97% |
+| Patience in a jam | 1 s; 0 | | 4 s; 0 | |
+| And the bound of its own | 4 s; 0 | 7 s; 81% | 2 s; 0 | 6 s; 83% |
+| The same, disturbed | | **16 s; 3%** | **20 s; 3** | |
+| The same | | 10 s; 90% | 5 s; **1** | |
+
+In the disturbed pair, both clusters nearly stopped in the same seconds, their unloaded machines too. We infer that something else took the cores, but did not see it.
+**The last row's failed call was not traced.** It was *lost for now*. The 3 s after a jam may be too few, since the machine drops one packet in seven for 5 s while it catches up.
+
 **Tests.** `RisingLoad.*` and `Strain.AClientOnAJammedMachineGivesUpNoHolder`, which fails without its fix. H70's model used to lose dropped messages for good, which TCP does
 not allow, and which the client notices only after 3 s. In that form it still reaches only 0% to 20%. It now sends them again after 200 ms, with the same load, queue, seed and bound.
 With seeds 1 to 8 it gives 87% to 93%, and H71's model no late session. The latter's control missed with seed 5. Its nodes do not quite keep up with twice the load.
 
-**The cost.** In H71's overload, 2,480 calls failed before 64 had to be waiting for a refusal, and none in the last run. Before the fix, 186 to 1,145 did. Beside a pool of readers that always has a backlog, writes keep to their small share.
+**The cost.** In H71's overload, 2,480 calls failed before 64 had to be waiting for a refusal, and since then none, none and 2,908, the last on cores that did a third less. Before the fix, 186 to 1,145 did. Beside a pool of readers that always has a backlog, writes keep to their small share.

@@ -21,9 +21,39 @@ quarter of its sessions, on three cores that were also compiling, and alternated
 | A quarter: `8134435` | 2.8, 3.4 | 432, 463 | 559, 951 |
 | A quarter: the scheduler, with `--nice 0` | 2.9, 3.1 | 180, 265 | 463, 417 |
 
-In the run of 12.2 s, nearly every stream waited 2 to 4 s for one block. That was not traced. A node that gets a tenth of a core may have little left once it has served the reads.
+In the run of 12.2 s, nearly every stream waited 2 to 4 s for one block. It did not recur [with the new windows](#without-the-weight).
 
 **The weight** gains more than the order, so it is the node's own default. The unit's `CPUWeight` and the chart's request were chosen by reasoning, and were not measured.
+
+## Without the weight
+
+Here slow-holders ran with `--nice 0` and TLS, in turn with 0.2.0 on a quiet virtual machine, with seeds 9101 to 9103. The resumes take as long as before, and others wait a sixth as long.
+
+| | Resumes' p99, s | Others' reads in the worst 5 s, ms |
+|---|---|---|
+| 20 cores: 0.2.0 | 6.1, 5.5, 6.4 | 4,133, 2,679, 3,953 |
+| 20 cores: the scheduler and the new windows | 5.9, 5.8, 5.8 | 604, 629, 463 |
+| 10 cores: 0.2.0 | 8.6, 8.2, 7.8 | 7,116, 5,805, 4,846 |
+| 10 cores: the scheduler and the new windows | 9.4, 8.1, 8.1 | 1,264, 1,215, 800 |
+
+**The limit is one thread's share of a core.** On ten cores, each node's loop was runnable all the time and got 0.17 of a core. Of that, 42% went to soft interrupts, which are
+mostly the lab's switches and TCP, and 10% to the cipher. None of our own functions took 1%. The worker pool counts only processor time, so it stays unused.
+
+Linux shares cores out by thread, so the commit "Try more threads for a loop that gets only a part of a core" started workers for a loop that waits more than it runs.
+These ran on 16 cores, two clusters at a time, with seeds 9201 to 9203 and earlier events.
+
+| Workers take | Resumes' p99, s | Others' reads, ms | Their appends |
+|---|---|---|---|
+| Nothing | 5.4, 6.0, 5.4 | 325, 730, 387 | 822, 793, 496 |
+| The pieces of resumes, with up to 8 threads | 3.8, 4.0, 3.9 | 888, 878, 666 | 841, 1,285, 801 |
+| The same, with up to 3 | 3.6, 3.9, 4.0 | 485, 648, 1,011 | 639, 563, 1,293 |
+| All large jobs, those of reads first, and in clients too | 2.9, 3.6, 3.2 | 647, 1,042, 747 | 576, 1,042, 670 |
+
+In random storm 119 a client's thread is the limit. There the last row took the resume from 4.3, 4.7 and 4.1 s to 2.8, 2.7 and 2.8, and others' reads from 20-27 ms to 21-30. The loop stayed
+full with the work that each piece costs it.
+
+**It was removed.** In slow-holders it nearly doubles others' reads, and so trades the bound that is at risk for the one that is met. The workers probably take the loops' own share (reasoned).
+For clients alone it looks worth having, but that was not measured, nor what it costs where resumes themselves use up the cores.
 
 ## The node's link
 
@@ -47,3 +77,15 @@ others. Asking netlink takes a global lock, and time stamps of sent packets need
 That roll waited 500 ms for the other nodes of racks in which the owner had already lost one, before it chose a narrower code. It now waits only until their probes are late.
 The median resume fell from 744 to 231 ms with seed 2, and from 687 to 200 ms with seed 7, whose p99 fell from 2.4 to 1.5 times the wire time. Others' worst appends fell from 707 and 911 ms to 219 and 189.
 Seeds 6 and 8 did not change. The cost is a narrower extent whenever a rack has one silent node and another that is slow.
+
+**A second draw,** with the new windows. Of seeds 101 to 124, simulated, 17 met 1.25 times the wire time.
+
+| Seeds | p99 over the wire time | Cause |
+|---|---|---|
+| 102, 119, 112 | 9.0, 5.4, 1.6 | Busy cores, as above |
+| 103, 124, 116 | 3.3, 3.1, 1.5 | With 14 racks the first append waits 0.9 to 1.5 s for a roll. That fits etcd's election, and 124 did lose two of its members |
+| 120 | 3.5 | First appends take 3.2 s behind a queue of 1 ms, with 467,000 overflows. Not traced |
+
+Seeds 201 to 218 ran once each on real processes, with TLS on 16 cores. Three (209, 210, 215) were stopped at our limit of 50 s, and meet the aim in the simulator. The other 15 had no violation and no failed call.
+Four met the aim, eight took 1.3 to 1.8 times the wire time, and 207, 211 and 216 took 2.2, 2.8 and 2.8. The last two have queues of 2 ms, and take 1.2 and 1.7 in the simulator, which drops no
+packets. So loss is the likely cause. No storm was traced to the order on a node's link.
