@@ -28,11 +28,18 @@ def test_a_second_process_on_the_same_folder_arena_or_port_is_turned_away(shell)
     assert (after["state"], after["incarnation"]) == ("up", before["incarnation"])
 
 
-def test_a_node_goes_before_other_programs_where_it_may(shell):
+def test_a_node_goes_before_programs_that_keep_its_cores_busy_where_it_may(shell):
     own = os.getpriority(os.PRIO_PROCESS, 0)
     allowed = int(subprocess.check_output(["nice", "-n", "-10", "nice"]))
     node = shell.up_small()["nodes"][0]
-    assert os.getpriority(os.PRIO_PROCESS, node["pid"]) == (own or allowed)
+    core = {min(os.sched_getaffinity(0))}
+    os.sched_setaffinity(node["pid"], core)
+    with subprocess.Popen(["sh", "-c", "while :; do :; done"]) as spinner:
+        try:
+            os.sched_setaffinity(spinner.pid, core)
+            shell.until(lambda: os.getpriority(os.PRIO_PROCESS, node["pid"]) == (own or allowed))
+        finally:
+            spinner.kill()
     assert "--nice" in shell.run("node", "--rack=r", "--dir=d", ANY_ID, "--nice=-21", code=2)
 
 

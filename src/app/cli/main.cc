@@ -242,7 +242,7 @@ void add_node(CLI::App& app, Invocation& in) {
                   "interactive=34,write=34,critical=18,bulk=0,background=8");
   node.add_option("--nice", config.nice,
                   "Its claim on a busy host's cores, from -20, the strongest, to 19 (default: -10 "
-                  "if that is allowed, and it was started with 0)")
+                  "while the cores are busy, if that is allowed and it was started with 0)")
       ->check(CLI::Range(-20, 19));
   node.add_option("--log-level", config.log_level)
       ->check(CLI::IsMember({"debug", "info", "warn", "error"}))

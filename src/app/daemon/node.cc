@@ -1,17 +1,16 @@
 #include "app/daemon/node.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
-#include <system_error>
 
 #include "app/daemon/arena_file.h"
 #include "app/daemon/etcd_members.h"
 #include "app/daemon/fatal_error.h"
 #include "app/daemon/identity_file.h"
+#include "app/daemon/priority.h"
 #include "app/daemon/witness_segment.h"
 #include "core/server/server.h"
 #include "core/store/storage.h"
@@ -29,18 +28,6 @@ namespace {
 constexpr Duration kStartCheckPeriod = 100ms;
 constexpr int kChecksPerComplaint = 50;
 constexpr Duration kStorageCheckPeriod = 1s;
-// This weighs nine ordinary threads. A node needs its cores only for moments, but every read and
-// resume in the cluster waits for the slowest of its holders (journal/scheduler.md).
-constexpr int kUsualNice = -10;
-
-// Linux keeps the value for each thread, so this comes before any other thread is started.
-void claim_cores(std::optional<int> nice) {
-  if (!nice && getpriority(PRIO_PROCESS, 0) != 0) return;
-  if (setpriority(PRIO_PROCESS, 0, nice.value_or(kUsualNice)) == 0 || !nice) return;
-  throw FatalError(ErrorCode::kInvalid,
-                   fmt::format("--nice {}: {}. It needs CAP_SYS_NICE, or a higher `ulimit -e`",
-                               *nice, std::generic_category().message(errno)));
-}
 
 // The members are declared in the order of their construction, and each needs those above it.
 class Node {
@@ -68,6 +55,7 @@ class Node {
     });
     announce_when_ready(1);
     keep_checking_storage();
+    const Pending priority = config_.nice ? nullptr : go_first_while_busy(loop_.runtime().clock);
     loop_.run();
     // The witness may have been removed since the last check.
     if (const std::string loss = what_a_restart_would_lose(); !loss.empty()) spdlog::warn(loss);
@@ -226,7 +214,7 @@ class Node {
 
 void run_node(const NodeConfig& given) {
   auto config = complete(given);
-  claim_cores(config.nice);
+  if (config.nice) set_nice(*config.nice);
   net::reserve_descriptors(net::limits_of_node());
 
   start_log(config.name, config.rack, config.log_level);
