@@ -181,9 +181,9 @@ TEST_F(GivingWay, AReadOnlyStreamIsNotPaced) {
   EXPECT_GT(stream_mb_per_s(*s_.open("reader")), 500);
 }
 
-TEST_F(GivingWay, RepairIsPacedWhileOtherSessionsWork) {
+TEST_F(GivingWay, RepairGetsWhatWorkingSessionsLeave) {
   start_working();
-  EXPECT_LT(repair_mb_per_s(1), 130);
+  EXPECT_GT(repair_mb_per_s(1), 300);
 }
 
 TEST_F(GivingWay, RepairIsNotPacedOnceTheyHaveStopped) {

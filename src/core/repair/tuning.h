@@ -180,9 +180,6 @@ inline constexpr size_t kMaxRebuildJobs = 4096;
 // urgent jobs do not count against these. The second applies if the operator turns pacing off.
 inline constexpr size_t kFetchesAtOnce = 4;
 inline constexpr size_t kFetchesAtOnceUnpaced = 64;
-// While a node serves working sessions, it reads blocks that still have a margin no faster than
-// this. With TLS, more takes so much of the nodes' threads that those sessions' reads slow down.
-inline constexpr double kGentleRebuildBytesPerS = 100e6;
 // The jobs that may hold a decoded block for other nodes to fetch, which bounds that memory.
 inline constexpr size_t kMaxJobsForwarding = 32;
 // How long a job may wait in the queue, and how long for other nodes to fetch its result.

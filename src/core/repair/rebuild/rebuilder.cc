@@ -105,8 +105,6 @@ void Rebuilder::pump() {
   const size_t at_once = ctx_.settings().unpaced() ? kFetchesAtOnceUnpaced : kFetchesAtOnce;
   const size_t forwarding = std::ranges::count(
       jobs_, Stage::kForwarding, [](const auto& entry) { return entry.second.stage; });
-  const Time now = ctx_.now();
-  bool is_pacing = false;
   size_t fetching = 0;
   for (auto next = jobs_.begin(); next != jobs_.end() && fetching < at_once;) {
     Job& job = (next++)->second;
@@ -114,20 +112,10 @@ void Rebuilder::pump() {
     if (job.stage == Stage::kQueued) {
       if (job.decodes() && forwarding >= kMaxJobsForwarding) continue;
       if (next_start_ > ctx_.now()) return pump_after(next_start_ - ctx_.now());
-      if (gives_way(job) && gentle_.next() > now) {
-        if (!std::exchange(is_pacing, true)) pump_after(gentle_.next() - now);
-        continue;
-      }
       start(job);
     }
     ++fetching;
   }
-}
-
-// A window sees only the queues of links, and on a fast one repair takes the hosts' cores first.
-// A copy costs little, and another node may be waiting for it.
-bool Rebuilder::gives_way(const Job& job) const {
-  return ctx_.gives_way() && job.decodes() && job.priority() != wire::REPAIR_NO_MARGIN;
 }
 
 void Rebuilder::start(Job& job) {
@@ -150,9 +138,8 @@ void Rebuilder::start(Job& job) {
 
   const size_t bytes = job.decodes() ? size * job.restore.k() : size;
   if (const uint64_t cap = ctx_.settings().cap_bytes_per_s(); cap > 0) {
-    next_start_ = ctx_.now() + time_to_move(bytes, static_cast<double>(cap));
+    next_start_ = ctx_.now() + Duration(1s) * static_cast<int64_t>(bytes) / cap;
   }
-  if (gives_way(job)) gentle_.begin(time_to_move(bytes, kGentleRebuildBytesPerS), ctx_.now());
   job.began = ctx_.now();
   enter(job, Stage::kFetching);
   if (only_reads) return announce(job);

@@ -12,7 +12,6 @@
 #include "core/repair/context/repair_context.h"
 #include "core/repair/detect/damage_reporter.h"
 #include "core/repair/rebuild/announced_reads.h"
-#include "core/repair/rebuild/pacer.h"
 #include "core/repair/rebuild/recent_bytes.h"
 #include "core/stripe/gather.h"
 
@@ -69,7 +68,6 @@ class Rebuilder {
   void enter(Job& job, Stage stage);
   void pump_after(Duration delay);
   void pump();
-  bool gives_way(const Job& job) const;
   void start(Job& job);
   void copy(Job& job);
   void announce(Job& job);
@@ -93,7 +91,6 @@ class Rebuilder {
   const Time started_ = ctx_.now();
   uint64_t jobs_taken_ = 0;
   Time next_start_ = Time::min();  // Enforces the operator's cap on the rate.
-  Pacer gentle_;                   // For the jobs that give way.
   RecentBytes recent_;
   Pending pump_;
   Pending subscription_;
