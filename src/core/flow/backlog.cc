@@ -106,7 +106,8 @@ void Backlog::start_next(Time now) {
   next.started_in_ = this;
   next.since_ = now;
   ++in_progress_;
-  excess_calls_ -= std::min<size_t>(excess_calls_, 1);
+  const bool counts_twice = !is_steady_ && period_.turns % flow::kTurnsPerSpareCall == 0;
+  excess_calls_ -= std::min<size_t>(excess_calls_, counts_twice ? 2 : 1);
   next.on_turn();
 }
 

@@ -134,7 +134,7 @@ void Flow::on_arrived(const Flight& flight, const wire::Reply& reply) {
   // A late piece may have been lost in a full queue, but says nothing of the usual waits.
   if (!flight.is_late_) {
     const Duration in_node = time_of(reply.sent_ns()) - time_of(reply.request_arrived_ns());
-    note_waits(flight, std::clamp(in_node, Duration{}, round_trip), unread, arrived);
+    note_waits(flight, std::clamp(in_node, Duration{}, round_trip), arrived);
   }
   // One that took longer than a few retransmissions has met a fault.
   if (!flight.is_late_ || round_trip < kPingPeriod) adjust_window(flight, unread, arrived);
@@ -151,12 +151,8 @@ void Flow::note_rivals(const Flight& flight, const wire::Reply& reply, Time now)
   rival_at_ = std::max(rival_at_, now - ago);
 }
 
-void Flow::note_waits(const Flight& flight, Duration in_node, Duration unread, Time now) {
+void Flow::note_waits(const Flight& flight, Duration in_node, Time now) {
   const Duration round_trip = now - flight.asked_;
-  // A thread on a busy host is late however little it has to do, so it may be so for longer.
-  const Duration in_hosts = in_node + unread / (kLongestQueueing / longest_wait_);
-  path_ += (std::max(round_trip - in_hosts, Duration{}) - path_) / 8;
-
   const Peer& peer = flight.peer_;
   const Duration wait = std::min(peer.outbound().latest_queueing(), round_trip) + in_node +
                         std::min(peer.inbound().latest_queueing(), round_trip);
@@ -164,7 +160,8 @@ void Flow::note_waits(const Flight& flight, Duration in_node, Duration unread, T
   std::erase_if(avoided_until_, [&](const auto& entry) { return entry.first == &peer; });
   const Duration lag = wait - usual_wait_;
   if (lag > usual_wait_ / 2 + kLeastLag) {
-    avoided_until_.emplace_back(&peer, now + std::min(kAvoidedPerLag * lag, kMostSilence));
+    const Duration longest = std::min(window_.time_for(kMostAvoidedBytes), kMostSilence);
+    avoided_until_.emplace_back(&peer, now + std::min(kAvoidedPerLag * lag, longest));
   }
 }
 
@@ -312,6 +309,8 @@ bool Flow::deserves_hedge(const Flight& flight, Time now) {
   if (is_in_the_way(flight, now)) return true;
   const PeerHealth health = flight.peer_.health(now);
   const Duration waited = now - flight.asked_;
+  const bool has_other_work = flight.priority_ >= wire::RESUME_CRITICAL && !wanting_.empty();
+  if (has_other_work && waited < kHiccup && health != PeerHealth::kSilent) return false;
   const bool is_long_overdue = health == PeerHealth::kOverdue && waited > 2 * piece_timeout();
   if (health == PeerHealth::kSilent || is_long_overdue || waited > kMostSilence) {
     return peers_.may_react(1, waited);

@@ -80,7 +80,7 @@ class Flow {
   };
 
   enum class Direction : uint8_t { kIn, kOut };
-  // It keeps no more in flight than makes its pieces wait in the hosts for `longest_wait`.
+  // It keeps no more in flight than makes its pieces wait, wherever, for `longest_wait`.
   Flow(Peers& peers, Direction direction, Window::Rank rank, Duration longest_wait);
 
   // While that flow falls behind its calls, this one keeps less in flight.
@@ -108,7 +108,7 @@ class Flow {
   Time now() const { return peers_.runtime().clock.now(); }
   void on_arrived(const Flight& flight, const wire::Reply& reply);
   void note_rivals(const Flight& flight, const wire::Reply& reply, Time now);
-  void note_waits(const Flight& flight, Duration in_node, Duration unread, Time now);
+  void note_waits(const Flight& flight, Duration in_node, Time now);
   void pause_for(Duration time);
   Window::Rank rank_of(const Flight& flight, Time now) const;
   void adjust_window(const Flight& flight, Duration unread, Time now);
@@ -134,7 +134,7 @@ class Flow {
   const Duration longest_wait_;
   const Flow* sibling_ = nullptr;
   Window window_;
-  Duration path_{};        // The usual round trip, less the waits that `longest_wait_` bounds.
+  Duration path_{};        // The latest piece's round trip without any waiting.
   Duration usual_wait_{};  // On the way there, in the holder, and on the way back.
   RttEstimator rtt_;
   RttEstimator unread_;  // How long pieces wait in this host before they are read.

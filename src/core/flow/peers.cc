@@ -335,7 +335,9 @@ void Peer::suspect_slow(wire::Priority priority, Time since) {
   slow_probe_ = send(ping_request(priority), {}, [=, this](wire::Reply& reply) {
     on_reply(reply, now);
     const Time answered = peers_.runtime_.clock.now();
-    slow_until_ = answered + std::min(kSlowFactor * (answered - since), kWatchedAfterLastUse);
+    const Duration took = answered - since;
+    slow_until_ =
+        answered + (took < kHiccup ? 0s : std::min(kSlowFactor * took, kWatchedAfterLastUse));
     slow_probe_ = nullptr;
   });
   ping_if_affordable({});

@@ -70,7 +70,8 @@ class Peer {
   Time last_heard() const { return last_heard_; }
 
   // A piece that was asked for at `since` has lost to a hedge. The peer is slow until it has
-  // answered a ping behind that piece, and then for a multiple of how long that took.
+  // answered a ping behind that piece, and then for a multiple of how long that took, unless that
+  // was a mere hiccup.
   void suspect_slow(wire::Priority priority, Time since);
 
   // The ways from and to the peer, as of its latest reply.

@@ -51,6 +51,8 @@ inline constexpr Duration kShortPath = 500us;
 // thread that needs more is short of processor time, which no queue can make up for.
 inline constexpr Duration kLongestAbsence = 10ms;
 inline constexpr size_t kMostAbsenceBytes = 2 * kMiB;
+// The usual target of a stream or of repair already covers absences of this length.
+inline constexpr Duration kUsualAbsence = 2ms;
 // A slower flow is probably one of many, which fill each other's gaps. So what it keeps queued for
 // jitter and absences shrinks in proportion.
 inline constexpr double kCrowdedBytesPerS = 50e6;
@@ -69,6 +71,11 @@ inline constexpr double kLeastStreamBytesInHosts = 1536 * kKiB;
 // time, since decoding costs less than that. It is passed over for so many times the excess.
 inline constexpr Duration kLeastLag = 3ms;
 inline constexpr int kAvoidedPerLag = 10;
+// But only while the flow moves this much, because a fast reader has no time to spare for decoding.
+inline constexpr size_t kMostAvoidedBytes = 8 * kMiB;
+// A healthy holder's thread is now and then this late. A stream with more to ask for does not hedge
+// so soon, and a holder that has answered within this time does not stay slow.
+inline constexpr Duration kHiccup = 8ms;
 
 // A node counts as serving working sessions for this long after one of their reads.
 inline constexpr Duration kWorkingAfterRead = 1s;
@@ -84,6 +91,10 @@ inline constexpr size_t kFirstWindowBytes = 32 * kKiB;
 inline constexpr size_t kFirstCallWindowBytes = 64 * kKiB;
 inline constexpr int kMostGrowth = 8;
 inline constexpr Duration kOpeningQueueing = 1ms;
+// A stream also doubles it until they wait for this share of the rest of their round trip.
+inline constexpr double kOpeningShareOfRoundTrip = 0.5;
+// A stream pauses for at most so many times its latest piece's wait, and lower ranks for longer.
+inline constexpr double kPausePerQueueing = 2;
 inline constexpr size_t kSmallestWindowBytes = 1 * kKiB;
 inline constexpr size_t kLargestWindowBytes = 64 * kMiB;
 
@@ -116,6 +127,9 @@ inline constexpr int kTurnsPerStarvingCall = 4;
 inline constexpr Duration kLeastTimeOfTrend = 1s;
 inline constexpr size_t kLeastTurnsOfTrend = 16;
 inline constexpr size_t kTurnsPerSteadyChange = 8;
+// Other backlogs fall behind only while one more call comes than begins in so many turns. What an
+// overload has left neither grows nor shrinks, and would otherwise hold writes back for long.
+inline constexpr size_t kTurnsPerSpareCall = 4;
 // In a steady backlog, the oldest call gets most turns once it has waited for this part of its
 // timeout.
 inline constexpr int kTimeoutOverLongWait = 8;

@@ -24,6 +24,11 @@ double first_bytes(Window::Rank rank) {
   return rank == Window::Rank::kStream ? kFirstWindowBytes : kFirstWindowBytes * kRepairWeight;
 }
 
+double weight_of(Window::Rank rank) {
+  if (rank == Window::Rank::kYielding) return kYieldingWeight;
+  return rank == Window::Rank::kRepair ? kRepairWeight : 1;
+}
+
 }  // namespace
 
 Window::Window(Rank rank)
@@ -45,6 +50,11 @@ size_t Window::bytes_moved_in(Duration time) const {
   const double least =
       rank_ == Rank::kStream ? kLeastStreamBytesInHosts : first_bytes(rank_) + earned_bytes();
   return static_cast<size_t>(std::max(least, usual_bytes_per_s() * seconds(time)));
+}
+
+Duration Window::time_for(size_t bytes) const {
+  return duration_cast<Duration>(round_trip_ *
+                                 (static_cast<double>(bytes) / (in_flight_bytes_ + 1)));
 }
 
 size_t Window::next_piece_bytes(size_t left_bytes) const {
@@ -72,8 +82,9 @@ double Window::earned_bytes() const {
 double Window::cushion_bytes(const Sample& sample) const {
   const double rate = usual_bytes_per_s();
   const Duration path = sample.path_round_trip;
-  double uneven = std::min<double>(rate * seconds(std::min(2 * long_unread_, kLongestAbsence)),
-                                   kMostAbsenceBytes);
+  const Duration absence = 2 * long_unread_ - (rank_ == Rank::kCall ? 0s : kUsualAbsence);
+  double uneven =
+      std::clamp<double>(rate * seconds(std::min(absence, kLongestAbsence)), 0, kMostAbsenceBytes);
   if (rank_ == Rank::kStream) {
     // A standing queue is not jitter: it changes by about the time that a piece takes.
     const double noise = std::min(rate * seconds(jitter_) - static_cast<double>(sample.bytes),
@@ -99,9 +110,7 @@ double Window::target_bytes(const Sample& sample) const {
     const double needed = kStreamQueueingPerChange * rate * seconds(jitter_);
     bytes = std::min(bytes, std::max({needed, kSteadyShare * bytes, kSteadyQueuedBytes}));
   }
-  bytes += cushion_bytes(sample);
-  if (sample.rank == Rank::kYielding) return kYieldingWeight * bytes;
-  return sample.rank == Rank::kRepair ? kRepairWeight * bytes : bytes;
+  return weight_of(sample.rank) * (bytes + cushion_bytes(sample));
 }
 
 double Window::floor_bytes(const Sample& sample) {
@@ -114,9 +123,8 @@ double Window::floor_bytes(const Sample& sample) {
 
 void Window::adjust(const Sample& sample) {
   measure(sample);
-  is_opening_ = is_opening_ && sample.queueing < kOpeningQueueing && sample.was_window_used &&
-                sample.rank != Rank::kYielding;
-  is_opening_ ? open_up(sample) : follow_target(sample);
+  is_opening_ = is_opening_ && open_up(sample);
+  if (!is_opening_) follow_target(sample);
 }
 
 void Window::measure(const Sample& sample) {
@@ -134,20 +142,29 @@ void Window::measure(const Sample& sample) {
                                           kSmallestPieceBytes, kLargestPieceBytes);
 }
 
-// The last piece of a train waits for the link to carry all the others. So the window can grow at
-// once by the factor that brings that wait to kOpeningQueueing.
-void Window::open_up(const Sample& sample) {
-  if (sample.window_bytes != bytes()) return;
-  train_bytes_ += static_cast<double>(sample.bytes);
-  train_time_ = std::max(train_time_, sample.queueing);
-  if (train_bytes_ < bytes_ * 3 / 4) return;  // Some of its holders may be dead.
+// A piece waits for the link to carry those that are ahead of it. So the window can grow at once by
+// the factor that brings that wait to kOpeningQueueing. Where round trips are long, a stream needs
+// more than one such burst, and goes on doubling. Returns whether the flow is still opening up.
+bool Window::open_up(const Sample& sample) {
+  if (!sample.was_window_used || sample.rank == Rank::kYielding) return false;
+  const double on_long_path =
+      rank_ == Rank::kStream
+          ? kOpeningShareOfRoundTrip * seconds(sample.round_trip - sample.queueing)
+          : 0;
+  const double tolerated = std::max(seconds(kOpeningQueueing), on_long_path);
+  // No single piece decides, because its holder may have been late, or on this very host.
+  opening_wait_s_ += (std::min(seconds(sample.queueing), 2 * tolerated) - opening_wait_s_) / 4;
+  if (opening_wait_s_ > tolerated) return false;
+  const double wait = std::max(
+      {seconds(sample.queueing), opening_wait_s_, seconds(kOpeningQueueing) / kMostGrowth});
   const double growth =
-      seconds(kOpeningQueueing) / seconds(std::max(train_time_, kOpeningQueueing / kMostGrowth));
-  bytes_ = std::min<double>(bytes_ * growth, kMostUnreadBytes);
-  ++rounds_with_room_;
-  is_opening_ = growth >= 2 && bytes_ < kMostUnreadBytes;
-  train_bytes_ = 0;
-  train_time_ = {};
+      std::max(seconds(kOpeningQueueing) / wait, std::min(2.0, on_long_path / wait));
+  const auto ahead =
+      static_cast<double>(std::min(sample.arrived_meanwhile_bytes, sample.window_bytes));
+  bytes_ = std::max(bytes_, std::min<double>(growth * ahead, kMostUnreadBytes));
+  rounds_with_room_ =
+      std::log2(std::max(1.0, bytes_ / first_bytes(rank_))) / std::log2(kMostGrowth);
+  return bytes_ < kMostUnreadBytes;
 }
 
 void Window::follow_target(const Sample& sample) {
@@ -169,24 +186,30 @@ void Window::follow_target(const Sample& sample) {
   missing = std::min(
       {missing, std::max(target, window), kMostUnreadBytes - rate * seconds(sample.unread)});
   // The correction applies to the window that caused this sample. Applied to the present one, which
-  // earlier samples have corrected already, it would overshoot.
+  // earlier samples have corrected already, it would overshoot. No window has more queued than its
+  // own size, so it never has to go below the target.
   if (missing < 0 || sample.was_window_used) {
-    bytes_ += std::min(1.0, bytes / bytes_) * (std::max(0.0, window + missing) - bytes_);
+    const double wanted = std::max(std::min(window, target), window + missing);
+    bytes_ += std::min(1.0, bytes / bytes_) * (wanted - bytes_);
   }
   bytes_ = std::clamp<double>(std::max(bytes_, floor_bytes(sample)), kSmallestWindowBytes,
                               kLargestWindowBytes);
 }
 
+// A pause lets a queue drain, so it is bounded by the wait that the piece met. A row that was cut
+// for a large window would otherwise stop the flow for many round trips after each of its pieces.
 Duration Window::pause_after(const Sample& sample) const {
   if (sample.rank == Rank::kCall) return {};
   const double round_trips = std::max(0.0, static_cast<double>(sample.bytes) / bytes_ - 1);
-  return std::min(duration_cast<Duration>(sample.round_trip * round_trips), kLongestQueueing);
+  const auto pause = std::min(sample.round_trip * round_trips,
+                              sample.queueing * kPausePerQueueing / weight_of(sample.rank));
+  return std::min(duration_cast<Duration>(pause), kLongestQueueing);
 }
 
 void Window::restart() {
   bytes_ = std::min(bytes_, first_bytes(rank_) + earned_bytes() + path_bytes_);
-  long_unread_ = train_time_ = {};
-  rounds_with_room_ = train_bytes_ = 0;
+  long_unread_ = {};
+  rounds_with_room_ = opening_wait_s_ = 0;
   // Calls that were held up by a fault would all go at once, for versions that may be gone.
   is_opening_ = is_opening_ || rank_ == Rank::kStream;
 }

@@ -41,6 +41,7 @@ class Window {
   size_t bytes() const { return static_cast<size_t>(bytes_); }
   // At the flow's usual rate, and at least what it may have out however slow the hosts are.
   size_t bytes_moved_in(Duration time) const;
+  Duration time_for(size_t bytes) const;  // At the flow's usual rate.
   // How much of what is left of a fragment should go as one piece. That is little on slow links, so
   // that queues stay short, and much on fast or long ones, to save CPU.
   size_t next_piece_bytes(size_t left_bytes) const;
@@ -60,7 +61,7 @@ class Window {
   double target_bytes(const Sample& sample) const;
   static double floor_bytes(const Sample& sample);
   void measure(const Sample& sample);
-  void open_up(const Sample& sample);
+  bool open_up(const Sample& sample);
   void follow_target(const Sample& sample);
 
   const Rank rank_;
@@ -76,10 +77,8 @@ class Window {
   Duration long_unread_{};
   Duration jitter_{};
 
-  // While a flow opens up, each window is a train of pieces that measures the link.
   bool is_opening_;
-  double train_bytes_ = 0;
-  Duration train_time_{};
+  double opening_wait_s_ = 0;  // Smoothed over the latest pieces, while it opens up.
 };
 
 }  // namespace shardkeep

@@ -293,6 +293,18 @@ TEST_F(FlowTest, FillsAFastLinkAfterThreeRoundTrips) {
   EXPECT_GT(rates({&download}, 3ms)[0], 0.9 * 25'000 * kMbit);
 }
 
+TEST_F(FlowTest, AHoldersHiccupCostsAFastStreamNoHedgeAndLittleDecoding) {
+  Link link(process_, 40'000 * kMbit);
+  Download download(process_.runtime(), link, wire::RESUME_CRITICAL);
+  world_.run_for(100ms);
+  link.stalls["3"] = 5ms;
+  world_.run_for(300us);
+  link.stalls["3"] = 0ms;
+  world_.run_for(10ms);
+  EXPECT_EQ(download.late_pieces, 0);
+  EXPECT_EQ(download.flow.pace_of(download.peers.at("3")), Flow::Pace::kOnTime);
+}
+
 TEST_F(FlowTest, ACrowdOfResumesFillsALinkAndKeepsItsQueueShort) {
   Link link(process_, 1000 * kMbit);
   std::list<Download> crowd;
@@ -529,6 +541,17 @@ TEST_F(FlowTest, APeerThatLostToAHedgeIsSlowForAMultipleOfWhatItTook) {
   world_.run_for(flow::kSlowFactor * 10ms);
   EXPECT_EQ(peer.health(process_.now()), PeerHealth::kSlow);
   world_.run_for(20ms);
+  EXPECT_EQ(peer.health(process_.now()), PeerHealth::kGood);
+}
+
+TEST_F(FlowTest, APeerThatLostToAHedgeByAHiccupIsSlowOnlyUntilItAnswers) {
+  Link link(process_, 1000 * kMbit);
+  Peers peers(process_.runtime(), link);
+  Peer& peer = peers.at("0");
+  link.stalls["0"] = 2ms;
+  peer.suspect_slow(wire::PACED, process_.now());
+  EXPECT_EQ(peer.health(process_.now()), PeerHealth::kSlow);
+  world_.run_for(3ms);
   EXPECT_EQ(peer.health(process_.now()), PeerHealth::kGood);
 }
 
