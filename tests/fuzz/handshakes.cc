@@ -23,7 +23,7 @@ Tls& node() {
 }
 
 struct End {
-  explicit End(TlsSide side) : handshake(node(), side, sent) {}
+  explicit End(TlsSide side) : handshake(node(), side, sent) { hear({}, {}); }
 
   void hear(ByteSpan input, ByteView changes) {
     if (has_ended) return;
@@ -31,8 +31,11 @@ struct End {
     const size_t offered = input.size();
     const auto outcome = handshake.advance(input);
     for (size_t i = 0; i < std::min(offered - input.size(), changes.size()); ++i) {
-      was_misled = was_misled || changes[i] != std::byte{0};
+      // The standard says to ignore the version in front of a hello.
+      const bool counts = heard_bytes + i != 1 && heard_bytes + i != 2;
+      was_misled = was_misled || (counts && changes[i] != std::byte{0});
     }
+    heard_bytes += offered - input.size();
     has_ended = !outcome || outcome->has_value();
     check(!outcome || !*outcome || !(*outcome)->was_abbreviated || !was_misled,
           "a changed handshake fails");
@@ -40,6 +43,7 @@ struct End {
 
   std::vector<std::byte> sent;
   TlsHandshake handshake;
+  size_t heard_bytes = 0;
   bool was_misled = false;
   bool has_ended = false;
 };

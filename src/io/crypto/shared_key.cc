@@ -1,25 +1,28 @@
 #include "io/crypto/shared_key.h"
 
+#include <openssl/hmac.h>
 #include <openssl/rand.h>
 
 #include <algorithm>
+#include <cstring>
 #include <ctime>
 #include <string_view>
 
 #include "base/check.h"
-#include "io/crypto/key_schedule.h"
 
 namespace shardkeep {
 namespace {
 
 constexpr std::string_view kSecretLabel = "shardkeep pre-shared key 2";
+constexpr std::string_view kIssuerLabel = "issuer";
+constexpr std::string_view kNodeMark = "node";  // Of a session that is made of the nodes' key.
+constexpr std::array<unsigned char, 2> kAes128GcmSha256{0x13, 0x01};
+constexpr size_t kSecretBytes = SHA256_DIGEST_LENGTH;
 constexpr time_t kTicketLifeSeconds = 7200;
 // A ticket travels among the server's encrypted extensions, which its signature covers. So a client
 // has it a round trip sooner than a NewSessionTicket. The number is one of those for private use.
 constexpr unsigned kTicketExtension = 0xff53;
-constexpr size_t kTicketBytes = sizeof(SharedKey::Identity) + kSha256Bytes;
-// The first byte of an identity. A node's is all zeros, and the rest of a ticket's is random.
-constexpr std::byte kTicketMark{1};
+constexpr size_t kTicketBytes = sizeof(SharedKey::Identity) + kSecretBytes;
 
 int index_in_context() {
   static const int index = SSL_CTX_get_ex_new_index(
@@ -74,37 +77,81 @@ time_t trusted_until(SSL_CTX* context, const char* name) {
   return first;
 }
 
+TrafficSecret hmac(ByteView key, ByteView text) {
+  TrafficSecret signature{.size = kSecretBytes};
+  check(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), octets_of(text), text.size(),
+             octets_of(signature.bytes), nullptr) != nullptr,
+        "OpenSSL can sign");
+  return signature;
+}
+
+TrafficSecret derive(const TrafficSecret& secret, ByteView purpose) {
+  return hmac({secret.bytes.data(), secret.size}, purpose);
+}
+
+SharedKey key_of(const SharedKey::Identity& identity, const TrafficSecret& nodes_secret) {
+  return {identity, derive(nodes_secret, std::as_bytes(std::span(&identity, 1)))};
+}
+
 // Gives nothing if the key cannot be exported.
 std::optional<TrafficSecret> secret_of(const EVP_PKEY* private_key) {
   unsigned char* encoded = nullptr;
   const int size = i2d_PrivateKey(private_key, &encoded);
   if (size <= 0) return std::nullopt;
   const TrafficSecret secret =
-      Hmac().sign(std::as_bytes(std::span(kSecretLabel)), std::as_bytes(std::span(encoded, size)));
+      hmac(std::as_bytes(std::span(kSecretLabel)), std::as_bytes(std::span(encoded, size)));
   OPENSSL_clear_free(encoded, size);
   return secret;
 }
 
+// OpenSSL takes a key in the form of an earlier session. Null declines.
+SSL_SESSION* as_session(const SharedKey& key, SSL* session) {
+  const SSL_CIPHER* suite = SSL_CIPHER_find(session, kAes128GcmSha256.data());
+  const ByteView issuer = key.identity.issuer;
+  const bool is_of_a_node = key.identity.holder == SharedKey::Identity{}.holder;
+  Owned<SSL_SESSION, SSL_SESSION_free> made(SSL_SESSION_new());
+  const bool is_made =
+      made && suite != nullptr && SSL_SESSION_set_cipher(made.get(), suite) == 1 &&
+      SSL_SESSION_set_protocol_version(made.get(), TLS1_3_VERSION) == 1 &&
+      SSL_SESSION_set1_master_key(made.get(), octets_of(ByteView(key.secret.bytes)),
+                                  key.secret.size) == 1 &&
+      SSL_SESSION_set1_id_context(made.get(), octets_of(issuer), issuer.size()) == 1 &&
+      SSL_set_session_id_context(session, octets_of(issuer), issuer.size()) == 1 &&
+      (!is_of_a_node ||
+       SSL_SESSION_set1_ticket_appdata(made.get(), kNodeMark.data(), kNodeMark.size()) == 1);
+  return is_made ? made.release() : nullptr;
+}
+
+int offer_key(SSL* session, const EVP_MD* digest, const unsigned char** name, size_t* bytes,
+              SSL_SESSION** offered) {
+  thread_local SharedKey::Identity identity;  // OpenSSL copies it on return.
+  const auto key = Keyring::of(SSL_get_SSL_CTX(session)).key_to_offer();
+  *offered = nullptr;
+  if (!key || (digest != nullptr && EVP_MD_is_a(digest, "SHA256") != 1)) return 1;
+  identity = key->identity;
+  *name = reinterpret_cast<const unsigned char*>(&identity);
+  *bytes = sizeof identity;
+  *offered = as_session(*key, session);
+  return 1;
+}
+
 }  // namespace
 
-bool SharedKey::is_of_a_node() const { return identity == Identity{}; }
-
-void Keyring::add_to(SSL_CTX* context, const char* name, const KeyGroup* best_group) {
+void Keyring::add_to(SSL_CTX* context, const char* name) {
   check(SSL_CTX_set_ex_data(context, index_in_context(), new Keyring) == 1,
         "OpenSSL has memory for a context");
-  Keyring& keys = of(context);
-  keys.suite_ = sk_SSL_CIPHER_value(SSL_CTX_get_ciphers(context), 0);
-  if (best_group == nullptr || keys.suite_ == nullptr ||
-      SSL_CIPHER_get_id(keys.suite_) != TLS1_3_CK_AES_128_GCM_SHA256) {
-    return;
-  }
-  keys.best_group_ = best_group;
   add_the_ticket_extension(context);
   if (SSL_CTX_get0_certificate(context) == nullptr) return;
+  Keyring& keys = of(context);
   keys.expires_ = trusted_until(context, name);
   keys.nodes_secret_ = secret_of(SSL_CTX_get0_privatekey(context));
-  keys.own_ = keys.key_to_accept({}, *best_group);
   ERR_clear_error();
+  if (!keys.nodes_secret_) return;
+  SharedKey::Identity identity;
+  const TrafficSecret issuer = derive(*keys.nodes_secret_, std::as_bytes(std::span(kIssuerLabel)));
+  std::copy_n(issuer.bytes.begin(), identity.issuer.size(), identity.issuer.begin());
+  keys.own_ = key_of(identity, *keys.nodes_secret_);
+  SSL_CTX_set_psk_find_session_callback(context, find_key);
 }
 
 Keyring& Keyring::of(const SSL_CTX* context) {
@@ -116,46 +163,72 @@ std::optional<SharedKey> Keyring::key_to_offer() {
   return time(nullptr) < expires_ ? own_ : std::nullopt;
 }
 
-std::optional<SharedKey> Keyring::key_to_accept(const SharedKey::Identity& identity,
-                                                const KeyGroup& group) {
-  const std::lock_guard lock(mutex_);
-  const bool has_group = &group == best_group_ || &group == &kX25519;
-  if (!nodes_secret_ || !has_group || time(nullptr) >= expires_) return std::nullopt;
-  return SharedKey{identity, Hmac().sign(view_of(*nodes_secret_), identity), &group};
+std::optional<SharedKey> Keyring::key_to_accept(const SharedKey::Identity& identity) {
+  const auto own = key_to_offer();
+  if (!nodes_secret_ || !own || identity.issuer != own->identity.issuer) return std::nullopt;
+  return key_of(identity, *nodes_secret_);
+}
+
+int Keyring::find_key(SSL* session, const unsigned char* name, size_t bytes, SSL_SESSION** found) {
+  SharedKey::Identity identity;
+  *found = nullptr;
+  if (bytes != sizeof identity) return 1;
+  std::memcpy(&identity, name, bytes);
+  const auto key = of(SSL_get_SSL_CTX(session)).key_to_accept(identity);
+  if (key) *found = as_session(*key, session);
+  return 1;
 }
 
 // The server alone chooses the identity, so nobody can ask for the secret of another's ticket.
 std::optional<SharedKey> Keyring::new_ticket() {
-  SharedKey::Identity identity{};
-  check(RAND_bytes(octets_of(identity), identity.size()) == 1, "OpenSSL has randomness");
-  identity[0] = kTicketMark;
-  return key_to_accept(identity, kX25519);
+  const auto own = key_to_offer();
+  if (!own) return std::nullopt;
+  SharedKey::Identity identity = own->identity;
+  check(RAND_bytes(octets_of(identity.holder), identity.holder.size()) == 1,
+        "OpenSSL has randomness");
+  identity.holder[0] = std::byte{1};
+  return key_to_accept(identity);
 }
 
-// A node asks for none, because it would pass for a client with it.
-void Keyring::ask_for_a_ticket(SSL* session, std::optional<SharedKey>& into) {
-  if (SSL_get_certificate(session) == nullptr) SSL_set_ex_data(session, index_in_session(), &into);
+// A node asks for no ticket, because it would pass for a client with it.
+void Keyring::offer_a_key(SSL* session, std::optional<SharedKey>& ticket) {
+  SSL_set_psk_use_session_callback(session, offer_key);
+  if (SSL_get_certificate(session) == nullptr)
+    SSL_set_ex_data(session, index_in_session(), &ticket);
 }
 
-void Keyring::keep_the_ticket(SSL* session, SharedKey ticket) {
-  check(SSL_is_init_finished(session) == 1, "a ticket is kept only from a verified node");
+void Keyring::keep_the_ticket(SSL* session, const SharedKey& ticket) {
+  check(SSL_is_init_finished(session) == 1 && SSL_session_reused(session) == 0,
+        "a ticket is kept only from a verified node");
   Keyring& keys = of(SSL_get_SSL_CTX(session));
-  ticket.group = SSL_get_negotiated_group(session) == NID_X25519 ? &kX25519 : keys.best_group_;
   const std::lock_guard lock(keys.mutex_);
   keys.own_ = ticket;
   keys.expires_ =
       std::min(first_expiry(SSL_get0_verified_chain(session)), time(nullptr) + kTicketLifeSeconds);
 }
 
-// The caller's extension is empty. The server's has the identity and then the secret.
+// It looks at the session that was chosen. That a key was looked up proves nothing, because a
+// caller may name several.
+bool Keyring::has_used_the_nodes_key(const SSL* session) {
+  void* mark = nullptr;
+  size_t bytes = 0;
+  return SSL_session_reused(session) == 1 &&
+         SSL_SESSION_get0_ticket_appdata(SSL_get_session(session), &mark, &bytes) == 1 &&
+         std::string_view(static_cast<const char*>(mark), bytes) == kNodeMark;
+}
+
+// The caller's extension is empty. The server's has the identity and then the secret. A ticket
+// never earns another, so a client sees a certificate again when it runs out.
 void Keyring::add_the_ticket_extension(SSL_CTX* context) {
   const auto write = [](SSL* session, unsigned, unsigned, const unsigned char** content,
                         size_t* bytes, X509*, size_t, int*, void*) -> int {
     if (SSL_is_server(session) == 0) return room_for_a_ticket(session) != nullptr;
+    if (SSL_session_reused(session) == 1) return 0;
     const auto ticket = of(SSL_get_SSL_CTX(session)).new_ticket();
     auto* copy = static_cast<std::byte*>(ticket ? OPENSSL_malloc(kTicketBytes) : nullptr);
     if (copy == nullptr) return 0;
-    std::ranges::copy(view_of(ticket->secret), std::ranges::copy(ticket->identity, copy).out);
+    std::memcpy(copy, &ticket->identity, sizeof ticket->identity);
+    std::memcpy(copy + sizeof ticket->identity, ticket->secret.bytes.data(), kSecretBytes);
     *content = reinterpret_cast<unsigned char*>(copy);
     *bytes = kTicketBytes;
     return 1;
@@ -166,10 +239,10 @@ void Keyring::add_the_ticket_extension(SSL_CTX* context) {
   const auto read = [](SSL* session, unsigned, unsigned, const unsigned char* content, size_t bytes,
                        X509*, size_t, int*, void*) {
     std::optional<SharedKey>* room = room_for_a_ticket(session);
-    if (room == nullptr || bytes != kTicketBytes) return 1;
-    SharedKey& ticket = room->emplace(SharedKey{.secret = {.size = kSha256Bytes}});
-    std::copy_n(content, ticket.identity.size(), octets_of(ticket.identity));
-    std::copy_n(content + ticket.identity.size(), kSha256Bytes, octets_of(ticket.secret.bytes));
+    if (room == nullptr || bytes != kTicketBytes || SSL_session_reused(session) == 1) return 1;
+    SharedKey& ticket = room->emplace(SharedKey{.secret = {.size = kSecretBytes}});
+    std::memcpy(&ticket.identity, content, sizeof ticket.identity);
+    std::memcpy(ticket.secret.bytes.data(), content + sizeof ticket.identity, kSecretBytes);
     return 1;
   };
   check(SSL_CTX_add_custom_ext(context, kTicketExtension,

@@ -19,17 +19,13 @@ constexpr std::string_view kSignatures =
 
 // Prefers X25519 for the key exchange. A host's default may prefer P-384, which costs five times as
 // much and adds no strength beyond that of the cipher and the certificates. The first list needs
-// OpenSSL 3.5. A library that accepts neither list, as under FIPS, keeps its default. Returns the
-// group for short handshakes, which FIPS leaves to OpenSSL's full one.
-const KeyGroup* prefer_a_quick_key_exchange(SSL_CTX* context) {
-  const KeyGroup* best = nullptr;
-  if (SSL_CTX_set1_groups_list(context, "X25519MLKEM768:X25519:P-256:P-384:P-521") == 1) {
-    best = &kX25519MlKem768;
-  } else if (SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384:P-521") == 1) {
-    best = &kX25519;
+// OpenSSL 3.5. A library that accepts neither list, as under FIPS, keeps its default.
+void prefer_a_quick_key_exchange(SSL_CTX* context) {
+  for (const char* groups :
+       {"X25519MLKEM768:X25519:P-256:P-384:P-521", "X25519:P-256:P-384:P-521"}) {
+    if (SSL_CTX_set1_groups_list(context, groups) == 1) break;
   }
   ERR_clear_error();
-  return EVP_default_properties_is_fips_enabled(nullptr) == 0 ? best : nullptr;
 }
 
 // The first list needs OpenSSL 3.5, and the last has only what FIPS allows.
@@ -60,9 +56,10 @@ void set_policy(SSL_CTX* context) {
   X509_STORE_set_flags(SSL_CTX_get_cert_store(context), X509_V_FLAG_PARTIAL_CHAIN);
   SSL_CTX_set_ciphersuites(
       context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  prefer_a_quick_key_exchange(context);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_max_cert_list(context, kMaxPeerCertificatesBytes);
-  // OpenSSL resumes no session, so each of its handshakes has a certificate and a key exchange.
+  // Only the keys of shared_key.h stand in for certificates, and never for the key exchange.
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_clear_options(context, SSL_OP_ALLOW_NO_DHE_KEX);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
@@ -118,7 +115,7 @@ Status Tls::load() {
       return bad(files_[2]);
     }
   }
-  Keyring::add_to(context.get(), kNodeName, prefer_a_quick_key_exchange(context.get()));
+  Keyring::add_to(context.get(), kNodeName);
   context_ = std::move(context);
   return Ok{};
 }
@@ -133,14 +130,9 @@ std::shared_ptr<SSL_CTX> Tls::current_context() {
   return context_;
 }
 
-std::shared_ptr<Keyring> Tls::keys() {
-  const std::shared_ptr<SSL_CTX> context = current_context();
-  return {context, &Keyring::of(context.get())};
-}
-
 bool Tls::wants_a_ticket() {
   const OpenSslUse use;
-  return use && files_.size() == 1 && keys()->lacks_a_key();
+  return use && files_.size() == 1 && !Keyring::of(current_context().get()).key_to_offer();
 }
 
 TlsSession Tls::start(const std::string& peer_name) {

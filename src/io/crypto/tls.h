@@ -25,8 +25,6 @@ using TlsSession = Owned<SSL, SSL_free>;
 
 enum class TlsSide : uint8_t { kCaller, kServer };
 
-class Keyring;
-
 // Reloads the files when they change, so new connections use the current certificates. If the new
 // files do not load, the last good ones stay in use. This class is thread-safe.
 class Tls {
@@ -41,8 +39,6 @@ class Tls {
   // A client need not present a certificate. If it does, that must be a node's.
   TlsSession start_serving();
 
-  // The keys for short handshakes. Call it under an OpenSslUse.
-  std::shared_ptr<Keyring> keys();
   // Whether a full handshake would bring a ticket, which later ones can use.
   bool wants_a_ticket();
 

@@ -1,75 +1,22 @@
 #include "io/crypto/tls_handshake.h"
 
 #include <algorithm>
-#include <boost/endian/conversion.hpp>
 #include <utility>
 
 namespace shardkeep {
 
 TlsHandshake::TlsHandshake(Tls& tls, TlsSide side, std::vector<std::byte>& output)
-    : tls_(tls), side_(side), output_(output) {
-  const std::shared_ptr<Keyring> keys = tls.keys();
-  const auto offered = side == TlsSide::kCaller ? keys->key_to_offer() : std::nullopt;
-  if (offered || side == TlsSide::kServer) {
-    short_.emplace(keys, offered, output);
-  } else {
-    begin_full();
-  }
-}
-
-Result<std::optional<TlsHandshake::Outcome>> TlsHandshake::advance(ByteSpan& input) {
-  using Progress = ShortHandshake::Progress;
-  while (short_) {
-    if (!gather_record(input)) return std::optional<Outcome>();
-    std::vector<std::byte> whole = std::exchange(record_, {});
-    ByteSpan record = whole;
-    switch (short_->take(record)) {
-      case Progress::kNeedsMore:
-        break;
-      case Progress::kDone:
-        return outcome(short_->suite(), short_->secrets(), short_->peer_is_node());
-      case Progress::kFailed:
-        ERR_clear_error();
-        return Error{ErrorCode::kUnavailable, "the peer sent a wrong message in the handshake"};
-      case Progress::kDeclined:
-        begin_full();
-        break;
-      case Progress::kNotShort:
-        begin_full();
-        if (auto begun = advance_full(record); !begun) return begun;
-    }
-  }
-  return advance_full(input);
-}
-
-// Returns whether the record is whole. Of one that no short handshake has, the header will do.
-bool TlsHandshake::gather_record(ByteSpan& input) {
-  const auto fill_to = [&](size_t bytes) {
-    const size_t missing = bytes - std::min(bytes, record_.size());
-    const ByteSpan taken = input.first(std::min(missing, input.size()));
-    record_.insert(record_.end(), taken.begin(), taken.end());
-    input = input.subspan(taken.size());
-    return record_.size() >= bytes;
-  };
-  if (!fill_to(kRecordHeaderBytes)) return false;
-  const size_t bytes = kRecordHeaderBytes + boost::endian::load_big_u16(octets_of(record_) + 3);
-  const bool is_foreign = boost::endian::load_big_u16(octets_of(record_) + 1) != TLS1_2_VERSION ||
-                          bytes > ShortHandshake::kMaxRecordBytes;
-  return is_foreign || fill_to(bytes);
-}
-
-void TlsHandshake::begin_full() {
-  short_.reset();
-  session_ = side_ == TlsSide::kCaller ? tls_.start_calling(kNodeName) : tls_.start_serving();
+    : output_(output),
+      session_(side == TlsSide::kCaller ? tls.start_calling(kNodeName) : tls.start_serving()) {
   BIO* bio = BIO_new(bio_method());
   BIO_set_data(bio, this);
   SSL_set_bio(session_.get(), bio, bio);
   take_secrets(session_.get(), secrets_);
-  Keyring::ask_for_a_ticket(session_.get(), ticket_);
+  if (side == TlsSide::kCaller) Keyring::offer_a_key(session_.get(), ticket_);
 }
 
 // OpenSSL does not read ahead unless it is told to, so it leaves the records that follow.
-Result<std::optional<TlsHandshake::Outcome>> TlsHandshake::advance_full(ByteSpan& input) {
+Result<std::optional<TlsHandshake::Outcome>> TlsHandshake::advance(ByteSpan& input) {
   SSL* session = session_.get();
   ERR_clear_error();
   input_ = input;
@@ -85,19 +32,16 @@ Result<std::optional<TlsHandshake::Outcome>> TlsHandshake::advance_full(ByteSpan
     return error;
   }
   if (ticket_) Keyring::keep_the_ticket(session, *ticket_);
-  return outcome(SSL_get_current_cipher(session), secrets_,
-                 SSL_get0_peer_certificate(session) != nullptr);
-}
-
-std::optional<TlsHandshake::Outcome> TlsHandshake::outcome(const SSL_CIPHER* suite,
-                                                           const TrafficSecrets& secrets,
-                                                           bool peer_is_authenticated) const {
-  const bool serves = side_ == TlsSide::kServer;
-  const auto& [of_caller, of_server] = secrets;
-  return Outcome{.sealer = {suite, serves ? of_server : of_caller, Aead::Direction::kSeal},
-                 .opener = {suite, serves ? of_caller : of_server, Aead::Direction::kOpen},
-                 .peer_is_authenticated = peer_is_authenticated,
-                 .was_abbreviated = short_.has_value()};
+  const SSL_CIPHER* suite = SSL_get_current_cipher(session);
+  const bool serves = SSL_is_server(session) == 1;
+  const bool is_short = SSL_session_reused(session) == 1;
+  const auto& [of_caller, of_server] = secrets_;
+  return std::optional(Outcome{
+      .sealer = {suite, serves ? of_server : of_caller, Aead::Direction::kSeal},
+      .opener = {suite, serves ? of_caller : of_server, Aead::Direction::kOpen},
+      .peer_is_authenticated = is_short ? !serves || Keyring::has_used_the_nodes_key(session)
+                                        : SSL_get0_peer_certificate(session) != nullptr,
+      .was_abbreviated = is_short});
 }
 
 const BIO_METHOD* TlsHandshake::bio_method() {

@@ -1,12 +1,11 @@
-// Runs a handshake on bytes in memory, and hands over the keys for what follows. It is a short one
-// if the caller has a shared key. Otherwise, or if the server declines that key, it is OpenSSL's
-// full one, with certificates.
+// Runs OpenSSL's handshake on bytes in memory, and hands over the keys for what follows. It is a
+// short one if the caller has a shared key that the server accepts, and otherwise has certificates.
 #pragma once
 
 #include <string>
 #include <vector>
 
-#include "io/crypto/short_handshake.h"
+#include "io/crypto/shared_key.h"
 #include "io/crypto/tls.h"
 #include "shardkeep/result.h"
 
@@ -33,17 +32,7 @@ class TlsHandshake {
  private:
   static const BIO_METHOD* bio_method();
 
-  bool gather_record(ByteSpan& input);
-  void begin_full();
-  Result<std::optional<Outcome>> advance_full(ByteSpan& input);
-  std::optional<Outcome> outcome(const SSL_CIPHER* suite, const TrafficSecrets& secrets,
-                                 bool peer_is_authenticated) const;
-
-  Tls& tls_;
-  const TlsSide side_;
   std::vector<std::byte>& output_;
-  std::optional<ShortHandshake> short_;
-  std::vector<std::byte> record_;  // What has arrived of its next record.
   TrafficSecrets secrets_;
   std::optional<SharedKey> ticket_;
   TlsSession session_;

@@ -1,6 +1,8 @@
 // Handshakes in memory, where a test can change or repeat what is sent.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "io/crypto/certificates.h"
 #include "io/crypto/tls_handshake.h"
 #include "tests/io/access/folder.h"
@@ -64,6 +66,56 @@ struct Pair {
   End server;
 };
 
+SharedKey key_offered_by(Tls& tls) {
+  const TlsSession session = tls.start_calling(kNodeName);
+  return Keyring::of(SSL_get_SSL_CTX(session.get())).key_to_offer().value();
+}
+
+// The hello of a caller that offers this key, and nothing of ours.
+Sent hello_with(Tls& tls, SharedKey key) {
+  const TlsSession caller = tls.start_calling(kNodeName);
+  SSL_set_app_data(caller.get(), &key);
+  SSL_set_psk_use_session_callback(
+      caller.get(), [](SSL* session, const EVP_MD*, const unsigned char** name, size_t* bytes,
+                       SSL_SESSION** offered) {
+        auto& given = *static_cast<SharedKey*>(SSL_get_app_data(session));
+        *name = reinterpret_cast<const unsigned char*>(&given.identity);
+        *bytes = sizeof given.identity;
+        *offered = SSL_SESSION_new();
+        SSL_SESSION_set1_master_key(*offered, octets_of(given.secret.bytes), given.secret.size);
+        SSL_SESSION_set_cipher(*offered, sk_SSL_CIPHER_value(SSL_get_ciphers(session), 0));
+        return SSL_SESSION_set_protocol_version(*offered, TLS1_3_VERSION);
+      });
+  SSL_set_bio(caller.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  SSL_do_handshake(caller.get());
+  Sent hello(BIO_pending(SSL_get_wbio(caller.get())));
+  BIO_read(SSL_get_wbio(caller.get()), hello.data(), static_cast<int>(hello.size()));
+  return hello;
+}
+
+// The content of a hello's extension of that type.
+ByteSpan extension_in(Sent& hello, uint16_t type) {
+  ByteSpan rest = ByteSpan(hello).subspan(kRecordHeaderBytes);
+  const auto take = [&](size_t bytes) {
+    return std::exchange(rest, rest.subspan(bytes)).first(bytes);
+  };
+  const auto number = [&](size_t bytes) {
+    size_t value = 0;
+    for (const std::byte byte : take(bytes)) value = value << 8 | std::to_integer<size_t>(byte);
+    return value;
+  };
+  const bool is_callers = number(1) == SSL3_MT_CLIENT_HELLO;
+  take(3 + 2 + 32);                  // The length, the version and the random number.
+  take(number(1));                   // The session's id.
+  take(is_callers ? number(2) : 2);  // The suites.
+  take(is_callers ? number(1) : 1);  // The compression.
+  for (rest = take(number(2)); !rest.empty();) {
+    const bool is_wanted = number(2) == type;
+    if (const ByteSpan content = take(number(2)); is_wanted) return content;
+  }
+  return {};
+}
+
 class Handshakes : public testing::Test {
  protected:
   const OpenSslUse use_;
@@ -100,20 +152,28 @@ TEST_F(Handshakes, ATicketProvesNothingAboutTheCaller) {
   EXPECT_EQ(second.proof(), "none");
   EXPECT_TRUE(second.server.keys.value().was_abbreviated);
 
-  SharedKey renamed = client_->keys()->key_to_offer().value();
-  renamed.identity = node_->keys()->key_to_offer().value().identity;
-  Sent hello;
-  ShortHandshake caller(client_->keys(), renamed, hello);
-  End server(node_, TlsSide::kServer);
-  server.hear(hello);
-  EXPECT_EQ(caller.take(server.sent), ShortHandshake::Progress::kDeclined);
+  const auto is_refused = [&](const SharedKey& key) {
+    End server(node_, TlsSide::kServer);
+    server.hear(hello_with(*client_, key));
+    return server.has_failed;
+  };
+  SharedKey ticket = key_offered_by(*client_);
+  EXPECT_FALSE(is_refused(ticket));
+  ticket.identity = key_offered_by(*node_).identity;
+  EXPECT_TRUE(is_refused(ticket));
+}
+
+TEST_F(Handshakes, ATicketEarnsNoOther) {
+  Pair(client_, node_).talk();
+  const SharedKey ticket = key_offered_by(*client_);
+  Pair(client_, node_).talk();
+  EXPECT_EQ(key_offered_by(*client_).secret.bytes, ticket.secret.bytes);
 }
 
 TEST_F(Handshakes, NoTwoClientsShareATicket) {
   const std::shared_ptr<Tls> other = *Tls::for_client(ours_.path);
   for (const auto& client : {client_, other}) Pair(client, node_).talk();
-  EXPECT_NE(client_->keys()->key_to_offer().value().secret.bytes,
-            other->keys()->key_to_offer().value().secret.bytes);
+  EXPECT_NE(key_offered_by(*client_).secret.bytes, key_offered_by(*other).secret.bytes);
 }
 
 TEST_F(Handshakes, NoTicketIsKeptFromAServerThatIsNotTrusted) {
@@ -123,10 +183,14 @@ TEST_F(Handshakes, NoTicketIsKeptFromAServerThatIsNotTrusted) {
   EXPECT_TRUE(client_->wants_a_ticket());
 }
 
+// Only the version in front of each hello may change, which the standard says to ignore.
 TEST_F(Handshakes, NoShortOneOutlivesAChangeOfAnyByte) {
-  constexpr size_t kCallersFinishedBytes = kRecordOverheadBytes + 4 + kSha256Bytes;
+  constexpr size_t kCallersFinishedBytes = kRecordOverheadBytes + 4 + SHA256_DIGEST_LENGTH;
+  const size_t hello_bytes = End(node_, TlsSide::kCaller).sent.size();
   const size_t bytes = Pair(node_, node_).talk();
   for (size_t flipped = 0; flipped < bytes; ++flipped) {
+    const size_t in_flight = flipped < hello_bytes ? flipped : flipped - hello_bytes;
+    if (in_flight == 1 || in_flight == 2) continue;
     Pair pair(node_, node_);
     pair.talk(flipped);
     const auto is_short = [](const End& end) { return end.keys && end.keys->was_abbreviated; };
@@ -151,59 +215,27 @@ TEST_F(Handshakes, NeitherEndOfAShortOneCanBeReplayed) {
   EXPECT_TRUE(second.caller.has_failed);
 }
 
-TEST_F(Handshakes, AShareThatFixesTheSecretIsRefused) {
-  Sent own_share;
-  EXPECT_FALSE(KeyExchange(kX25519).answer(Sent(kX25519.callers_share_bytes), own_share));
-}
-
-int find_the_key(SSL* server, const unsigned char* name, size_t bytes, SSL_SESSION** found) {
-  Keyring& keys = Keyring::of(SSL_get_SSL_CTX(server));
-  SharedKey::Identity identity{};
-  std::copy_n(name, std::min(bytes, identity.size()), octets_of(identity));
-  SharedKey key = keys.key_to_accept(identity, kX25519).value();
-  *found = SSL_SESSION_new();
-  SSL_SESSION_set1_master_key(*found, octets_of(key.secret.bytes), key.secret.size);
-  SSL_SESSION_set_cipher(*found, keys.suite());
-  return SSL_SESSION_set_protocol_version(*found, TLS1_3_VERSION);
-}
-
-TEST_F(Handshakes, OpenSslTakesAShortOneForTlsWithAKeyExchangeAndGetsTheSameKeys) {
+TEST_F(Handshakes, EachShortOneExchangesFreshKeys) {
   Pair(client_, node_).talk();
-  const TlsSession server = node_->start_serving();
-  SSL_set_verify(server.get(), SSL_VERIFY_NONE, nullptr);
-  SSL_set_psk_find_session_callback(server.get(), find_the_key);
-  SSL_set_bio(server.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-  const auto tell = [&](const Sent& bytes) {
-    BIO_write(SSL_get_rbio(server.get()), bytes.data(), static_cast<int>(bytes.size()));
-    return SSL_do_handshake(server.get());
-  };
-  const auto listen = [&] {
-    Sent bytes(BIO_pending(SSL_get_wbio(server.get())));
-    BIO_read(SSL_get_wbio(server.get()), bytes.data(), static_cast<int>(bytes.size()));
-    return bytes;
-  };
-  End caller(client_, TlsSide::kCaller);
-  tell(caller.speak());
-  caller.hear(listen());
-  ASSERT_EQ(tell(caller.speak()), 1) << take_openssl_error();
-  EXPECT_EQ(SSL_session_reused(server.get()), 1);
-  EVP_PKEY* share = nullptr;
-  ASSERT_EQ(SSL_get_peer_tmp_key(server.get(), &share), 1);
-  EXPECT_EQ(EVP_PKEY_is_a(share, OPENSSL_version_minor() >= 5 ? "X25519MLKEM768" : "X25519"), 1);
-  EVP_PKEY_free(share);
+  std::set<Sent> shares;
+  for (const auto& caller : {client_, client_, node_, node_}) {
+    Pair pair(caller, node_);
+    for (const auto& [from, to] :
+         {std::pair(&pair.caller, &pair.server), {&pair.server, &pair.caller}}) {
+      const ByteSpan share = extension_in(from->sent, TLSEXT_TYPE_key_share);
+      EXPECT_GE(share.size(), 32);
+      EXPECT_TRUE(shares.emplace(share.begin(), share.end()).second);
+      to->hear(from->speak());
+    }
+    EXPECT_TRUE(pair.caller.keys.value().was_abbreviated);
+  }
+}
 
-  std::array<std::byte, 2> text{std::byte{42}};
-  Sent record(kRecordOverheadBytes + 1);
-  caller.keys.value().sealer.seal(RecordType::kData, std::array{ByteView(text).first(1)},
-                                  record.data());
-  tell(record);
-  char heard = 0;
-  ASSERT_EQ(SSL_read(server.get(), &heard, 1), 1);
-  EXPECT_EQ(heard++, 42);
-  SSL_write(server.get(), &heard, 1);
-  record = listen();
-  EXPECT_TRUE(caller.keys.value().opener.open(record, text.data()));
-  EXPECT_EQ(text[0], std::byte{43});
+TEST_F(Handshakes, AShareThatFixesTheSecretIsRefused) {
+  Pair pair(client_, node_);
+  std::ranges::fill(extension_in(pair.caller.sent, TLSEXT_TYPE_key_share).last(32), std::byte{0});
+  pair.server.hear(pair.caller.speak());
+  EXPECT_TRUE(pair.server.has_failed);
 }
 
 }  // namespace
