@@ -11,6 +11,17 @@
 namespace shardkeep {
 namespace {
 
+// The slots that a round has gone on without, and that have yet to say a word to this process. A
+// new process cannot time their silence, because its first round trips have waited for handshakes.
+SlotMask mute_slots(Slots& slots, Time now) {
+  SlotMask mute;
+  for (int slot = 0; slot < slots.size(); ++slot) {
+    mute[slot] = slots.peer(slot).last_heard() == Time::min();
+    if (mute[slot] && slots.peer(slot).silence(now) == 0s) return {};
+  }
+  return 2 * static_cast<int>(mute.count()) < slots.size() ? mute : SlotMask{};
+}
+
 class Scatter : public Operation, Flow::Consumer {
  public:
   Scatter(Slots& slots, Flow& flow, std::vector<RecordToWrite> records, Spread spread,
@@ -24,7 +35,8 @@ class Scatter : public Operation, Flow::Consumer {
         has_payload_(cargo_.bytes_for_each_slot() > 0),
         puts_(slots.size()),
         done_(std::move(done)),
-        started_(ticket_.waiting_since) {
+        started_(ticket_.waiting_since),
+        were_mute_(mute_slots(slots, started_)) {
     if (cargo_.records().size() > 1)
       runtime_.counters.add("write.blocks_joined", cargo_.records().size());
     flow_.want(ticket_, *this);
@@ -67,14 +79,20 @@ class Scatter : public Operation, Flow::Consumer {
         result.push_back(slot);
       }
     }
-    std::ranges::stable_sort(result, {}, [&](int slot) { return rank(slots_.peer(slot), now); });
+    std::ranges::stable_sort(result, {}, [&](int slot) { return rank(slot, now); });
     return result;
   }
 
   // Spares are for slots that have failed us, not for those that we have only just asked: the more
   // slots a session's blocks are on, the more ways there are for three racks to hurt it.
-  static PeerHealth rank(Peer& peer, Time now) {
-    return std::max(peer.health(now), PeerHealth::kUntried);
+  PeerHealth rank(int slot, Time now) {
+    const bool is_given_up = !awaits_mute_slots_ && is_mute(slot);
+    return std::max(slots_.peer(slot).health(now),
+                    is_given_up ? PeerHealth::kOverdue : PeerHealth::kUntried);
+  }
+
+  bool is_mute(int slot) {
+    return were_mute_[slot] && slots_.peer(slot).last_heard() == Time::min();
   }
 
   // The slots that are still to get a fragment, best first.
@@ -86,7 +104,7 @@ class Scatter : public Operation, Flow::Consumer {
     // A fragment beyond the promise does not wait for an overdue node, nor twice for the same one.
     // It does for one that is merely slow, because repair would have to read the block to add it.
     while (!chosen.empty() && expected + std::ssize(chosen) > needed() &&
-           (sent_[chosen.back()] || slots_.peer(chosen.back()).health(now) > PeerHealth::kSlow)) {
+           (sent_[chosen.back()] || rank(chosen.back(), now) > PeerHealth::kSlow)) {
       chosen.pop_back();
     }
     return chosen;
@@ -99,8 +117,10 @@ class Scatter : public Operation, Flow::Consumer {
     if (chosen.empty() || !encode(chosen)) return false;
     // A fragment for a dead node holds its part of the window until it is late. So one that owes us
     // an answer goes last, when we know more, and an overdue one must answer first.
-    std::erase_if(chosen,
-                  [&](int slot) { return slots_.peer(slot).health(now) == PeerHealth::kOverdue; });
+    std::erase_if(chosen, [&](int slot) {
+      return slots_.peer(slot).health(now) == PeerHealth::kOverdue ||
+             (awaits_mute_slots_ && is_mute(slot));
+    });
     if (chosen.empty()) return false;
     send(*std::ranges::min_element(chosen, {},
                                    [&](int slot) { return slots_.peer(slot).silence(now); }));
@@ -147,6 +167,7 @@ class Scatter : public Operation, Flow::Consumer {
   }
 
   void advance(Time now) {
+    awaits_mute_slots_ = awaits_mute_slots_ && count(State::kSent) > 0;
     const SlotMask mask = held(now);
     const int stored = static_cast<int>(mask.count());
     if (stored >= spread_.target) return end({.held = mask});
@@ -209,6 +230,8 @@ class Scatter : public Operation, Flow::Consumer {
   std::vector<Put> puts_;
   std::function<void(const Scattered&)> done_;
   const Time started_;
+  const SlotMask were_mute_;
+  bool awaits_mute_slots_ = true;  // They have until the first fragments have been stored.
   Pending timer_;
 };
 
