@@ -62,6 +62,27 @@ TEST(Latency, AnAppendGoesAroundThreeDeadHoldersInAFewRoundTripsAndTheNextDoesNo
   EXPECT_LE(time_of(s, a.append("second", kCritical)), kUndisturbed);
 }
 
+// Its first answers take long, as when they wait for handshakes in a crowd.
+ScriptedSession resume_slowly(Scenario& s) {
+  GatePtr promises = s.hold(replies(Request::kPromise) | replies(Request::kList));
+  const Future<ScriptedSession> resumed = s.resume("b");
+  s.wait(100ms);
+  promises->release();
+  promises = nullptr;
+  return *resumed;
+}
+
+TEST(Latency, TheFirstAppendAfterASlowTakeoverDoesNotWaitForDeadSlots) {
+  for (const size_t dead : {1, 2, 3}) {
+    Scenario s;
+    s.create("a");
+    const GatePtr silent = s.hold(to(s.slots(0, dead)));
+    ScriptedSession b = resume_slowly(s);
+    EXPECT_LT(time_of(s, b.append("new", kCritical)), 2 * kUndisturbed) << dead;
+    EXPECT_EQ(s.world().count("write.short_of_target"), dead == 3) << "there are two spare slots";
+  }
+}
+
 TEST(Latency, AProcessThatHasMetOneDeadNodeDoesNotMeetThoseOfItsOtherSessions) {
   Scenario s({.racks = 14, .nodes_per_rack = 4});
   ScriptedSession a = working_session(s);
