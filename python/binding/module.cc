@@ -8,6 +8,8 @@
 #include <nanobind/stl/tuple.h>
 #include <nanobind/stl/vector.h>
 
+#include <cstring>
+
 #include "call.h"
 #include "shardkeep/client.h"
 
@@ -39,6 +41,19 @@ struct BoundStream {
   nb::object call = {};
 };
 
+// Python's collector would walk a batch's new objects many times while they are being made.
+class CollectorPause {
+ public:
+  CollectorPause() = default;
+  CollectorPause(const CollectorPause&) = delete;
+  ~CollectorPause() {
+    if (was_enabled_) PyGC_Enable();
+  }
+
+ private:
+  const bool was_enabled_ = PyGC_Disable() != 0;
+};
+
 Timeout timeout_of(TimeoutMs ms) { return ms ? Timeout(milliseconds(*ms)) : std::nullopt; }
 
 WriteOptions options_of(const WriteTuple& options) {
@@ -63,9 +78,18 @@ nb::object to_index(uint32_t index) { return nb::int_(index); }
 nb::object to_size(const Block& block) { return nb::int_(block.info.size); }
 nb::object to_session(const Session& session) { return nb::cast(BoundSession(session)); }
 
+// As `tuple.__new__(BlockInfo, fields)`, which runs no Python code.
 nb::object to_info(const BlockInfo& info) {
-  return nb::make_tuple(nb::make_tuple(info.index, info.size, info.critical, to_text(info.name)),
-                        info.version);
+  static const nb::handle type =
+      nb::getattr(PyImport_AddModule("shardkeep._handles"), "BlockInfo").release();
+  static const nb::handle version = PyUnicode_InternFromString("version");
+  const nb::tuple arguments =
+      nb::make_tuple(nb::make_tuple(info.index, info.size, info.critical, to_text(info.name)));
+  auto made = nb::steal(
+      PyTuple_Type.tp_new(reinterpret_cast<PyTypeObject*>(type.ptr()), arguments.ptr(), nullptr));
+  if (!made.is_valid()) throw nb::python_error();
+  nb::setattr(made, version, nb::int_(info.version));
+  return made;
 }
 
 nb::object to_names(const std::vector<std::string>& names) {
@@ -117,6 +141,24 @@ nb::object tensor_bytes(nb::handle capsule) {
   throw Error{ErrorCode::kInvalid, "__dlpack__ did not give a tensor"};
 }
 
+// Whether all can be borrowed as they are. The type of any other might run Python code to lend it.
+bool are_plain_buffers(const nb::list& buffers, bool writable) {
+  const int wanted = PyBUF_C_CONTIGUOUS | PyBUF_FORMAT | (writable ? PyBUF_WRITABLE : 0);
+  for (const nb::handle buffer : buffers) {
+    Py_buffer view{};
+    if (PyType_HasFeature(Py_TYPE(buffer.ptr()), Py_TPFLAGS_HEAPTYPE) != 0 ||
+        PyObject_GetBuffer(buffer.ptr(), &view, wanted) != 0) {
+      PyErr_Clear();
+      return false;
+    }
+    const bool may_hold_objects =
+        view.format != nullptr && std::strchr(view.format, 'O') != nullptr;
+    PyBuffer_Release(&view);
+    if (may_hold_objects) return false;
+  }
+  return true;
+}
+
 nb::object to_item(const std::optional<Block>& block, bool copies) {
   if (!block) return nb::none();
   if (!copies || block->lost) return nb::make_tuple(block->info.index, to_view(*block));
@@ -143,6 +185,7 @@ template <typename T, typename Convert>
 BatchCallback<T> ending_batch(Call& call, Convert convert) {
   return call.ending<Results<T>>([convert](const Results<T>& results) {
     must(results.if_empty);
+    const CollectorPause pause;
     nb::list list;
     for (const Result<T>& one : results)
       list.append(one ? convert(*one) : to_exception(one.error()));
@@ -451,6 +494,7 @@ NB_MODULE(_native, module) {
       .def("result", &Call::result)
       .def("cancel", &Call::cancel);
   module.def("tensor_bytes", tensor_bytes);
+  module.def("are_plain_buffers", are_plain_buffers);
   bind_client(module);
   bind_session(module);
 }

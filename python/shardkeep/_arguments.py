@@ -12,7 +12,7 @@ from datetime import timedelta
 from typing import Any, TypeAlias, TypeVar
 
 from ._errors import Invalid
-from ._native import Pipeline, tensor_bytes
+from ._native import Pipeline, are_plain_buffers, tensor_bytes
 
 # Whatever has the buffer protocol or DLPack. Python 3.11 has no type for that.
 Buffer: TypeAlias = Any
@@ -161,13 +161,8 @@ def indexes(values: Iterable[int]) -> list[int]:
     return [count(index, "an index") for index in given]
 
 
-def views(values: Iterable[Buffer], view_of: Callable[[Buffer], memoryview]) -> list[memoryview]:
+def views(values: Iterable[Buffer], view_of: Callable[[Buffer], memoryview]) -> list[Buffer]:
     given = list(several_buffers(values))
-    plain_view: Callable[[Buffer], memoryview] = memoryview
-    with suppress(TypeError, ValueError, BufferError, RuntimeError):
-        plain = list(map(plain_view, given))
-        kinds = map(operator.attrgetter("c_contiguous", "readonly", "format"), plain)
-        for one_of_its_kind in dict(zip(kinds, plain)).values():
-            view_of(one_of_its_kind)
-        return plain
+    if are_plain_buffers(given, view_of is writable):
+        return given
     return [view_of(buffer) for buffer in given]

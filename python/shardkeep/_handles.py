@@ -7,8 +7,6 @@ the blocking classes can run them too.
 from __future__ import annotations
 
 import copy
-import itertools
-import operator
 import os
 import time
 import weakref
@@ -47,14 +45,6 @@ class BlockInfo(_BlockFields):
         return f"{super().__repr__()[:-1]}, version={self.version:#018x})"
 
 
-def block_infos(natives: Sequence[Any]) -> list[BlockInfo]:
-    """From the binding's descriptions. It runs no Python code for each block."""
-    fields, versions = (map(operator.itemgetter(part), natives) for part in (0, 1))
-    infos: list[BlockInfo] = list(map(tuple.__new__, itertools.repeat(BlockInfo), fields))
-    list(map(setattr, infos, itertools.repeat("version"), versions))
-    return infos
-
-
 class SessionOptions(NamedTuple):
     """A session's options, as `create` takes them. `ttl` is in seconds, or None for never."""
 
@@ -70,15 +60,6 @@ class Recovered(NamedTuple):
     number: int  # It rises with each recovery, by one or more.
     blocks: int  # The length that the last one has found, and kept.
     writes_may_be_missing: bool  # False only if every recovery has proved that none is.
-
-
-def described(results: list[Any], return_errors: bool) -> list[BlockInfo | Error]:
-    """The outcome of a batch of reads."""
-    if set(map(type, results)) == {tuple}:
-        return list(block_infos(results))
-    return checked(
-        [one if isinstance(one, Error) else block_infos([one])[0] for one in results], return_errors
-    )
 
 
 def checked(results: list[T], return_errors: bool) -> list[T]:

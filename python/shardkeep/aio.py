@@ -30,10 +30,8 @@ from ._handles import (
     ClientBase,
     SessionBase,
     T,
-    block_infos,
     checked,
     connect_native,
-    described,
 )
 from ._waiting import OnBlock, Wait, Waiter
 
@@ -390,7 +388,7 @@ class Session(SessionBase[Blocks]):
                 check.timeout(timeout),
             )
         )
-        return described(results, return_errors)
+        return checked(results, return_errors)
 
     async def restore(
         self,
@@ -431,12 +429,12 @@ class Session(SessionBase[Blocks]):
     async def info(self, index: int, *, timeout: Seconds | None = None) -> BlockInfo:
         """Describes a block without reading it."""
         await self._listed(timeout)
-        return block_infos([self._native.info(check.count(index, "index"))])[0]
+        return self._native.info(check.count(index, "index"))
 
     async def list(self, *, timeout: Seconds | None = None) -> Sequence[BlockInfo]:
         """Describes all the blocks without reading them."""
         await self._listed(timeout)
-        return block_infos(self._native.list())
+        return self._native.list()
 
     async def refresh(self, *, timeout: Seconds | None = None) -> None:
         """Updates a read-only handle's view. For an owner, checks that it has not been fenced."""
