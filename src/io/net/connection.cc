@@ -12,7 +12,7 @@ Connection::Connection(boost::asio::io_context& io, Runtime& runtime, WorkerPool
 
 void Connection::attach(std::unique_ptr<ByteStream> stream) {
   stream_ = std::move(stream);
-  stream_->when_readable(later(&Connection::on_first_readable));
+  stream_->when_readable(later(&Connection::on_readable));
   schedule_write();
 }
 
@@ -84,8 +84,6 @@ void Connection::run_when_idle(void (Connection::*step)()) {
     if (!closed_) (this->*step)();
   });
 }
-
-void Connection::on_first_readable() { admit(later(&Connection::on_readable)); }
 
 void Connection::on_readable() {
   read_deferred_ = write_ != nullptr;

@@ -53,8 +53,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual bool wants_frames() const { return true; }
   // Some of the queue may have left.
   virtual void on_written() {}
-  // Runs the connection's first read, which may answer a handshake. It may put that off.
-  virtual void admit(std::function<void()> first_read) { first_read(); }
 
   // Queues a frame. Frames that are queued in one iteration of the loop are written together.
   SendQueue::Ticket send(wire::Priority priority, Frame frame);
@@ -83,7 +81,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   std::function<void()> later(void (Connection::*step)());
   void run_when_idle(void (Connection::*step)());
-  void on_first_readable();
   void on_readable();
   void read_for_a_turn();
   bool deliver_buffered(size_t& frames_left, Time turn_ends);

@@ -165,13 +165,6 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
     ask_for_turn();
   }
 
-  // A handshake costs as much as dozens of requests, and a crowd of new clients brings hundreds.
-  void admit(std::function<void()> first_read) override {
-    if (is_established()) return first_read();
-    admission_ =
-        scheduler_.push({Rank::Level::kResume, runtime().clock.now()}, std::move(first_read));
-  }
-
   void on_written() override { ask_for_turn(); }
 
   void ask_for_turn() {
@@ -251,7 +244,6 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
   std::multimap<Rank, Waiting> waiting_;  // They count among the replies that are owed.
   SendQueue::Ticket last_piece_;
   Pending turn_;
-  Pending admission_;
 };
 
 class RpcServer final : public Listening {

@@ -9,7 +9,6 @@
 
 #include "io/crypto/certificates.h"
 #include "io/crypto/records.h"
-#include "io/crypto/tls_handshake.h"
 #include "io/net/limits.h"
 #include "io/net/rpc_server.h"
 #include "tests/io/access/folder.h"
@@ -384,43 +383,6 @@ TEST_F(TlsTest, AFrozenFirstNodeHoldsUpNoOtherConnection) {
   const Pending second = caller.transport().call(at_port(secured_->port()), numbered(2), {}, note);
   run_until([&] { return poll_caller(), !statuses.empty(); });
   EXPECT_THAT(statuses, testing::ElementsAre(Reply::OK));
-}
-
-TEST_F(TlsTest, ARequestPassesTheHandshakesOfACrowd) {
-  constexpr size_t kCrowd = 40;
-  EventLoop caller(client_of(ours_));
-  const auto poll_caller = [&] {
-    caller.io().restart();
-    caller.io().poll();
-  };
-  int replies = 0;
-  const auto ask = [&] {
-    return caller.transport().call(at_port(secured_->port()), numbered(1), {},
-                                   [&](Reply&) { ++replies; });
-  };
-  Pending call = ask();
-  run_until([&] { return poll_caller(), replies == 1; });
-
-  const OpenSslUse use;
-  std::vector<std::byte> hello;
-  ByteSpan nothing;
-  ASSERT_TRUE(TlsHandshake(*tls_, TlsSide::kCaller, hello).advance(nothing));
-  std::array<PlainSocket, kCrowd> crowd;
-  for (PlainSocket& newcomer : crowd) {
-    newcomer.connect_to(secured_->port());
-    newcomer.offer({reinterpret_cast<const char*>(hello.data()), hello.size()});
-  }
-  // The server handles its sockets' events, but has no time left for a turn of its scheduler.
-  for (int expected = 2; expected < 6; ++expected) {
-    call = ask();
-    for (const Time end = now() + 60s; replies < expected; poll_caller()) {
-      ASSERT_LT(now(), end);
-      loop.io().restart();
-      loop.io().poll();
-    }
-  }
-  EXPECT_TRUE(std::ranges::none_of(crowd, &PlainSocket::readable));
-  run_until([&] { return std::ranges::all_of(crowd, &PlainSocket::readable); });
 }
 
 TEST_F(TlsTest, ServesACallerThatHasOnlyNistCurves) {
