@@ -1,4 +1,4 @@
-// The clients of run.py: many new processes that all begin at the same moment. Each prints a line
+// The clients of crowd.py: many new processes that all begin at the same moment. Each prints a line
 // of JSON with its time from that moment, its error if it had one, and its counters.
 #include <fmt/core.h>
 #include <sys/wait.h>
@@ -92,7 +92,7 @@ void print_line(const std::string& members) {
 
 int run(int argc, char** argv) {
   Options options;
-  CLI::App app("Start this through bench/crowd/run.py");
+  CLI::App app("Start this through bench/crowd/crowd.py");
   app.add_option("command", options.command)->required()->check(CLI::IsMember({"create", "read"}));
   app.add_option("--session", options.session, "The start of the sessions' names")->required();
   app.add_option("--processes", options.processes)->check(CLI::Range(1, 10'000));
