@@ -81,6 +81,19 @@ read 1.7 GB/s and took 3 ms for a write with its flush. The nodes stored ten tim
   node cures it is only reasoned.
 - 2,000 small sessions on 16 nodes were all revived 7 s after `shardkeep up` began, with no client (one run).
 
+### A storm
+
+storm-fast, scaled down to links of 5 Gbit/s, two sessions of 1 GiB and 30 working ones, with TLS, in turn, on ten saturated cores. All 30 nodes and etcd shared one virtual drive, and everything was cached.
+
+| Seeds 8101 to 8103, ms | Memory only | Disks |
+|---|---|---|
+| Resume, p99 | 496, 538, 449 | 629, 625, 694 |
+| Resume, median | 259, 250, 263 | 393, 365, 373 |
+| Append before the storm, median | 11, 11, 10 | 21, 16, 20 |
+
+**That is 16 to 55% slower, where the aim is 10%.** No run had a violation or a failed call. The lab's own reading of the indexes takes up to one of the ten cores, and only with disks.
+The first attempt failed altogether, because the lab took the arena of a frozen node for its store.
+
 ### A node's start
 
 One of three nodes with 64 MiB of memory lost its arena and was started again, three times for each size, on an overloaded machine with a warm page cache. Each session had 10,000 blocks of 1 KiB.
@@ -98,7 +111,7 @@ listed side by side loaded all their headers again for every page. Headers that 
 
 ## What remains
 
-- Measure the storm against a cluster without disks, and all the above with a drive for each node.
+- Measure all the above with a drive for each node.
 - The fleet simulator has no disks. The lab's `power_off` keeps unflushed pages.
 - A holding's headers are read on the node's thread. A start reads all holdings and the free map, which grows with fragmentation.
 - A revival needs a new extent, so a cluster with no rack to spare revives nothing while one is dead. A reader could do without it.
