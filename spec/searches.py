@@ -127,6 +127,7 @@ DROPS = Search("extents are dropped around a gap and a recovery", "dropping.pml"
 RESTORE = Search("etcd is restored, and the cluster enters a new epoch", "restoring.pml", {})
 FORGET = Search("nodes free around a restore of etcd", "forgetting.pml", {})
 PUBLISH = Search("an extent is published while its nodes reboot", "publishing.pml", {})
+DRAFTS = Search("drafts compete for a name", "drafts.pml", {})
 FINAL = Search("a verdict of lost races with a move and two rebuilds", "finality.pml", {})
 
 QUICK = [
@@ -139,6 +140,7 @@ QUICK = [
     DROPS,
     RESTORE,
     FORGET,
+    DRAFTS,
     PUBLISH,
     ROLL,
     STEWARDED,
@@ -222,6 +224,9 @@ PLANTED = [
     FORGET.planted("BUG_A_RESTORED_SESSION_IS_COLLECTED", "a node frees before the recovery"),
     FORGET.planted("BUG_A_RECOVERY_ONLY_COUNTS_ON", "a recovery repeats a forgotten one's count"),
     FORGET.planted("BUG_HEADERS_GO_WITHOUT_A_STUB", "a drop is noted only by the open extent"),
+    DRAFTS.planted("BUG_UNLINK_UNCHECKED", "a draft's link is removed after its heir has taken it"),
+    DRAFTS.planted("BUG_STAGE_UNCHECKED", "a draft that was given up replaces a session"),
+    DRAFTS.planted("BUG_REFUSAL_UNRECORDED", "a draft is published after it was refused"),
     PUBLISH.planted("BUG_PUBLISHES_WITHOUT_COMPARING", "publishing compares no registrations"),
     PUBLISH.planted("BUG_REVISION_READ_AFTER_AGREEING", "publishing compares too late a revision"),
     PUBLISH.planted("BUG_LOOKS_BEFORE_REGISTERING", "publishing follows a node's last look"),

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "shardkeep/types.h"
+#include "wire/draft.h"
 
 namespace shardkeep {
 namespace {
@@ -167,6 +168,7 @@ bool is_well_formed(const wire::Extent& extent) {
 
 bool fits_session_name(std::string_view name) {
   constexpr size_t kMaxTenantBytes = 63;
+  name = public_name(name);
   const size_t slash = name.find('/');
   const size_t prefix_bytes = slash > 0 && slash <= kMaxTenantBytes ? slash + 1 : 0;
   return name.size() - prefix_bytes <= kMaxNameBytes;

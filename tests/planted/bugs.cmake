@@ -508,3 +508,9 @@ plant(AVersionLeavesOutTheExtent campaign core/session/records/table.cc
   [[mix(raw(version.extent), 0)]] [[0]])
 plant(CompactionChangesVersions campaign core/session/records/table.cc
   [[header.block().version()}]] [[0}]])
+
+# R20
+plant(AReplacedSessionLeavesItsNameFree ReplacesOneSessionAfterAnotherAndLeavesNothingOnceItIsDeleted
+  core/catalog/manifests.cc [[if (manifest.heir() == 0) return change;]] [[if (manifest.id() != 0) return change;]])
+plant(APublishedDraftIsDiscarded IsSeenOnlyOnceItIsPublishedWithAllTheWritesBefore core/catalog/links.cc
+  [[is_unpublished(manifest) ?]] [[manifest.id() != 0 ?]])

@@ -45,7 +45,7 @@ PARTS = {
         *("clearance", "notices"),
     },
     "core/repair/steward": {"steward", "safety", "readiness"},
-    "core/repair/eviction": {"evictor"},
+    "core/repair/eviction": {"evictor", "draft_sweeper"},
 }
 
 IO_OR_CHANCE = re.compile(

@@ -113,6 +113,7 @@ Call Client::sessions_async(const std::string& prefix, Timeout timeout,
   Callback<std::vector<std::string>> shorten = [client = impl_,
                                                 done = or_nothing(std::move(done))](auto names) {
     if (names) {
+      std::erase_if(*names, is_draft_name);
       for (std::string& name : *names) name = client->short_name(name);
     }
     done(std::move(names));

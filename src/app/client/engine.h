@@ -16,6 +16,7 @@
 #include "io/net/event_loop.h"
 #include "shardkeep/client.h"
 #include "shardkeep/session.h"
+#include "wire/draft.h"
 
 namespace shardkeep {
 
@@ -146,7 +147,7 @@ struct Client::Impl {
 struct Session::Impl {
   Impl(std::shared_ptr<Client::Impl> client, std::unique_ptr<Handle> handle)
       : client(std::move(client)),
-        name(this->client->short_name(handle->log().manifest().name())),
+        name(this->client->short_name(std::string(public_name(handle->log().manifest().name())))),
         is_known_listed(handle->is_listed()),
         handle(std::move(handle)) {
     this->client->adopt(this->handle);

@@ -294,6 +294,20 @@ Call Session::set_ttl_async(std::chrono::milliseconds ttl, Timeout timeout, Call
                 });
 }
 
+Call Session::publish_async(PublishOptions options, Callback<Ok> done) {
+  const Change barrier = Joining(*impl_, options.pipeline)({.kind = Kind::kNothing});
+  return launch(impl_, "publish", options.timeout, std::move(done),
+                [barrier, options](Handle& handle, Duration limit, auto end) {
+                  handle.publish(barrier, options.replace, limit, std::move(end));
+                });
+}
+
+Call Session::discard_async(Timeout timeout, Callback<Ok> done) {
+  return launch(
+      impl_, "discard", timeout, std::move(done),
+      [](Handle& handle, Duration limit, auto end) { handle.discard(limit, std::move(end)); });
+}
+
 Call Session::read_async(uint32_t index, Timeout timeout, Callback<Block> done) {
   return launch(impl_, "read", timeout, std::move(done),
                 [index](Handle& handle, Duration limit, auto end) {
@@ -400,6 +414,14 @@ Status Session::demote(uint32_t index, EditOptions options) {
 
 Status Session::set_ttl(std::chrono::milliseconds ttl, Timeout timeout) {
   return impl_->client->wait<Ok>([&](auto done) { set_ttl_async(ttl, timeout, done); });
+}
+
+Status Session::publish(PublishOptions options) {
+  return impl_->client->wait<Ok>([&](auto done) { publish_async(options, done); });
+}
+
+Status Session::discard(Timeout timeout) {
+  return impl_->client->wait<Ok>([&](auto done) { discard_async(timeout, done); });
 }
 
 Result<Block> Session::read(uint32_t index, Timeout timeout) {

@@ -4,36 +4,19 @@
 #include <google/protobuf/arena.h>
 
 #include "base/check.h"
-#include "base/hash.h"
+#include "core/catalog/manifest_keys.h"
 #include "core/catalog/share.h"
 #include "core/catalog/tuning.h"
+#include "wire/draft.h"
 #include "wire/extent.h"
 #include "wire/packed.h"
 
 namespace shardkeep {
 namespace {
 
-constexpr std::string_view kPrefix = "sessions/";
 // etcd takes 1.5 MiB. Owners stop adding data at Limits::manifest_bytes, far below this, which
 // leaves room for repair to name an incoming holder in every slot.
 constexpr size_t kMaxManifestBytes = 1440 * kKiB;
-constexpr uint64_t kTombstoneBuckets = 65536;
-
-std::string key_of(std::string_view name) { return std::string(kPrefix).append(name); }
-
-// A deletion writes the tombstone of its name, so that a delayed creation can tell that it is late.
-// Names share tombstones, which bounds the number of keys, but occasionally makes an unrelated
-// creation retry.
-std::string tombstone_of(std::string_view name) {
-  return fmt::format("graves/{:04x}", hash_of(name) % kTombstoneBuckets);
-}
-
-// Only its revision matters, but the catalog reads nothing that is not in an envelope.
-std::string tombstone_value() {
-  wire::Stored stored;
-  stored.set_value("1");
-  return stored.SerializeAsString();
-}
 
 bool parse_value(const std::string& value, wire::Manifest& manifest) {
   if (!manifest.ParseFromString(value)) return false;
@@ -47,6 +30,7 @@ Result<ManifestRead> parse_any(const Catalog::Item& item, ErrorCode if_damaged) 
   google::protobuf::Arena arena;
   auto& manifest = *google::protobuf::Arena::CreateMessage<wire::Manifest>(&arena);
   if (!parse_value(*item.value, manifest)) {
+    if (linked_id(item) != 0) return read;
     if (!is_of_a_later_format(manifest)) return Error{if_damaged, item.key + " is damaged in etcd"};
     return Error{ErrorCode::kUnavailable,
                  item.key + " is in the format of a later release: upgrade the nodes"};
@@ -73,6 +57,20 @@ Result<ManifestRead> parse_one_of_many(const Result<Catalog::Item>& item,
                                        const CatalogStamp& stamp) {
   if (!item) return Error{ErrorCode::kLost, item.error().message};
   return parse(*item, stamp, ErrorCode::kLost);
+}
+
+// The session's heir gets its name in the same transaction (R20).
+Catalog::Change deletion_of(const wire::Manifest& manifest, bool is_expiry,
+                            const std::vector<KvCondition>& only_if) {
+  Catalog::Change change{.also_if = only_if, .also_write = {burial_of(manifest.name(), is_expiry)}};
+  if (manifest.heir() == 0) return change;
+  const std::string_view name = public_name(manifest.name());
+  if (name == manifest.name()) {
+    change.value = link_to(name, manifest.heir());
+  } else {
+    change.also_write.push_back(write_of(key_of(name), link_to(name, manifest.heir())));
+  }
+  return change;
 }
 
 }  // namespace
@@ -119,6 +117,17 @@ Pending Manifests::get(std::string_view name, Consistency consistency,
   return catalog_.get({key_of(name)}, consistency, [this, done](const auto& items) {
     done(items ? parse(items->front(), catalog_.stamp()) : items.error());
   });
+}
+
+Result<ManifestRead> Manifests::read_of(const Catalog::Item& item) const {
+  return parse(item, catalog_.stamp());
+}
+
+Result<KvWrite> Manifests::rewrite(const wire::Manifest& manifest) {
+  Attempt attempt;
+  auto change = attempt.change_to(manifest, {});
+  if (!change) return *attempt.error;
+  return write_of(key_of(manifest.name()), *std::move(change->value));
 }
 
 Pending Manifests::get_of_any_epoch(std::string_view name, Callback<ManifestRead> done) {
@@ -212,7 +221,8 @@ Pending Manifests::deleted_since(std::string_view name, Revision revision, Callb
 }
 
 Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgency urgency,
-                          Callback<ManifestOutcome> done, std::vector<KvCondition> only_if) {
+                          Callback<ManifestOutcome> done, std::vector<KvCondition> only_if,
+                          std::vector<KvWrite> also_write) {
   const auto attempt = std::make_shared<Attempt>();
   auto edit_item = [=,
                     epoch = epoch()](const Catalog::Item& item) -> std::optional<Catalog::Change> {
@@ -227,11 +237,25 @@ Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgenc
     const EditAction verdict = edit(manifest);
     if (verdict == EditAction::kLeave) return std::nullopt;
     attempt->is_announced = verdict != EditAction::kSwapQuietly;
-    if (verdict != EditAction::kDelete) return attempt->change_to(manifest, only_if);
-    return Catalog::Change{.also_if = only_if,
-                           .also_write = {{tombstone_of(manifest.name()), tombstone_value()}}};
+    const bool is_expiry = verdict == EditAction::kExpire;
+    if (verdict == EditAction::kDelete || is_expiry)
+      return deletion_of(manifest, is_expiry, only_if);
+    auto change = attempt->change_to(manifest, only_if);
+    if (change) change->also_write = also_write;
+    return change;
   };
-  return swap(std::string(name), attempt, std::move(edit_item), urgency, std::move(done));
+  if (!is_draft_name(name)) {
+    return swap(std::string(name), attempt, std::move(edit_item), urgency, std::move(done));
+  }
+  // A listing would show the name of a deleted session until some lookup had removed its link.
+  const auto step = std::make_shared<Pending>();
+  auto unlink = [this, &step = *step, linked = std::string(public_name(name)),
+                 done](const Result<ManifestOutcome>& outcome) {
+    if (!outcome || outcome->now.manifest) return done(outcome);
+    step = resolve(linked, Consistency::kLogged, [done, outcome](const auto&) { done(outcome); });
+  };
+  *step = swap(std::string(name), attempt, std::move(edit_item), urgency, std::move(unlink));
+  return on_destruction([step] {});
 }
 
 KvCondition Manifests::is_still_at(std::string_view name, Revision changed_at) {
@@ -247,7 +271,7 @@ Pending Manifests::find_damage(std::string_view name, Callback<Revision> done) {
 }
 
 Pending Manifests::erase_damaged(std::string_view name, Revision damaged_at, Callback<bool> done) {
-  return catalog_.erase_unread(key_of(name), damaged_at, {tombstone_of(name), tombstone_value()},
+  return catalog_.erase_unread(key_of(name), damaged_at, burial_of(name, /*is_expiry=*/false),
                                std::move(done));
 }
 
@@ -274,7 +298,8 @@ Pending Manifests::list(std::string_view prefix, std::string_view after,
   return lister_.list(key_of(prefix), key_of(after), [done](const auto& page) {
     if (!page) return done(page.error());
     wire::Names names;
-    for (const std::string& key : page->keys) names.add_names(key.substr(kPrefix.size()));
+    for (const std::string& key : page->keys)
+      names.add_names(key.substr(kManifestKeyPrefix.size()));
     names.set_more(page->has_more);
     done(std::move(names));
   });

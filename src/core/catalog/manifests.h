@@ -16,6 +16,10 @@ struct ManifestRead {
   Revision as_of = 0;  // Of the whole catalog.
 };
 
+struct NameRead : ManifestRead {
+  bool expired = false;  // The last session of that name has. Only a sure read says so.
+};
+
 using ManifestReads = std::vector<Result<ManifestRead>>;
 
 // Tells a node what was read of the session `name`.
@@ -36,6 +40,7 @@ class Manifests {
     kSwap,
     kSwapQuietly,  // The holders are not told. They learn of it with the next change, or by sweep.
     kDelete,
+    kExpire,  // As kDelete, and a lookup says for a while that the session has expired.
   };
 
   // Runs once for each attempt, the last time on the latest manifest. It may find its own change
@@ -46,6 +51,16 @@ class Manifests {
 
   [[nodiscard]] Pending get(std::string_view name, Consistency consistency,
                             Callback<ManifestRead> done);
+  // As `get`, but it follows a link to the published draft that has the name (R20). To every other
+  // call, a link reads as no manifest.
+  [[nodiscard]] Pending resolve(std::string_view name, Consistency consistency,
+                                Callback<NameRead> done);
+  // See wire::Publish. Ends with the session that has the name, with kExists or with kNotFound.
+  [[nodiscard]] Pending publish(const wire::Publish& request, Callback<ManifestRead> done);
+  // Deletes a draft unless it has been published.
+  [[nodiscard]] Pending discard(std::string_view name, SessionId id,
+                                Callback<ManifestOutcome> done);
+
   // At most Catalog::kMaxKeysPerGet, in one transaction. The answers are in the same order. A
   // manifest that cannot be read fails only its own answer: as kLost if it is damaged, and as
   // kUnavailable if it is in a later release's format. One that awaits its recovery after a restore
@@ -82,7 +97,8 @@ class Manifests {
   // The edit runs only while the name belongs to this very session.
   [[nodiscard]] Pending update(std::string_view name, SessionId id, Edit edit, Urgency urgency,
                                Callback<ManifestOutcome> done,
-                               std::vector<KvCondition> only_if = {});
+                               std::vector<KvCondition> only_if = {},
+                               std::vector<KvWrite> also_write = {});
 
   // Asked before each change of a session: for how many changes it should wait, as in Catalog.
   void find_company_by(std::function<size_t(std::string_view)> ask) {
@@ -121,6 +137,10 @@ class Manifests {
 
  private:
   struct Attempt;
+  class Resolving;
+  class Publishing;
+  Result<ManifestRead> read_of(const Catalog::Item& item) const;
+  static Result<KvWrite> rewrite(const wire::Manifest& manifest);
   uint64_t epoch() const { return catalog_.stamp().epoch; }
   [[nodiscard]] Pending swap(std::string name, std::shared_ptr<Attempt> attempt, Catalog::Edit edit,
                              Urgency urgency, Callback<ManifestOutcome> done);

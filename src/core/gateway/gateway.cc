@@ -13,6 +13,7 @@
 #include "core/paxos/ttl.h"
 #include "core/placement/code.h"
 #include "shardkeep/types.h"
+#include "wire/draft.h"
 #include "wire/extent.h"
 #include "wire/packed.h"
 #include "wire/reply.h"
@@ -30,6 +31,12 @@ Reply refusal_for(const Error& error) {
                   printable(error.message));
 }
 
+Reply not_found(const NameRead& read) {
+  Reply reply = reply_of(Reply::NOT_FOUND);
+  reply.set_expired(read.expired);
+  return reply;
+}
+
 bool is_name(const std::string& name) { return !name.empty() && fits_session_name(name); }
 
 bool is_well_formed(const Request& request) {
@@ -45,7 +52,7 @@ bool is_well_formed(const Request& request) {
                request.prepare().recovery().final_mark().closed()));
     case Request::kCreate:
       return shardkeep::is_well_formed(request.create().manifest()) &&
-             request.create().manifest().id() != 0 &&
+             request.create().manifest().id() != 0 && may_be_created(request.create().manifest()) &&
              request.create().manifest().retraced_in() == 0 &&
              request.create().prepared_at() < std::numeric_limits<Revision>::max() &&
              request.create().manifest().untold().empty() &&
@@ -54,6 +61,8 @@ bool is_well_formed(const Request& request) {
       return is_name(request.seal().session()) && request.seal().roll().final_mark().closed();
     case Request::kCopyTtl:
       return is_name(request.copy_ttl().session());
+    case Request::kPublish:
+      return is_name(request.publish().session()) && is_draft_name(request.publish().session());
     case Request::kDrop:
       return is_name(request.drop().session()) && request.drop().extents_size() <= kMaxIdsInRequest;
     case Request::kRemove:
@@ -70,6 +79,7 @@ const std::string& session_in(const Request& request) {
   if (request.has_prepare()) return request.prepare().session();
   if (request.has_seal()) return request.seal().session();
   if (request.has_copy_ttl()) return request.copy_ttl().session();
+  if (request.has_publish()) return request.publish().session();
   if (request.has_drop()) return request.drop().session();
   return request.has_remove() ? request.remove().session() : request.lookup().session();
 }
@@ -173,7 +183,8 @@ Gateway::Gateway(Peers& peers, Manifests& manifests, const Membership& membershi
 bool Gateway::serves(const Request& request) {
   return request.has_lookup() || request.has_prepare() || request.has_create() ||
          request.has_seal() || request.has_drop() || request.has_remove() ||
-         request.has_copy_ttl() || request.has_list_sessions() || request.has_list_members();
+         request.has_copy_ttl() || request.has_publish() || request.has_list_sessions() ||
+         request.has_list_members();
 }
 
 void Gateway::handle(const Request& request, Responder respond) {
@@ -219,6 +230,8 @@ void Gateway::start(Job& job) {
       return seal(job);
     case Request::kCopyTtl:
       return copy_ttl(job);
+    case Request::kPublish:
+      return job.request.publish().discards() ? discard(job) : publish(job);
     case Request::kDrop:
       return drop(job);
     case Request::kRemove:
@@ -231,7 +244,7 @@ void Gateway::start(Job& job) {
 }
 
 void Gateway::lookup(Job& job, Consistency consistency) {
-  const auto on_read = [this, &job, consistency](const Result<ManifestRead>& read) {
+  const auto on_read = [this, &job, consistency](const Result<NameRead>& read) {
     if (read && read->manifest) {
       return consistency == Consistency::kAnyCopy ? answer(job, with_view(Reply::OK, *read))
                                                   : answer_with_departures(job, *read);
@@ -240,9 +253,9 @@ void Gateway::lookup(Job& job, Consistency consistency) {
     if (consistency == Consistency::kAnyCopy) return lookup(job, Consistency::kLogged);
     if (!read && job.request.lookup().writable()) return look_for_damage(job, read.error());
     job.has_read_surely |= consistency != Consistency::kLinearizable;
-    answer(job, read ? reply_of(Reply::NOT_FOUND) : refusal_for(read.error()));
+    answer(job, read ? not_found(*read) : refusal_for(read.error()));
   };
-  job.step = manifests_.get(job.request.lookup().session(), consistency, on_read);
+  job.step = manifests_.resolve(job.request.lookup().session(), consistency, on_read);
 }
 
 // A caller that needs a linearizable read may be about to decide that slots are gone.
@@ -267,11 +280,11 @@ void Gateway::look_for_damage(Job& job, const Error& otherwise) {
 // and the catalog now rejects any older state.
 void Gateway::prove_absence(Job& job) {
   job.has_read_surely = true;
-  const auto on_read = [this, &job](const Result<ManifestRead>& read) {
+  const auto on_read = [this, &job](const Result<NameRead>& read) {
     if (read && read->manifest) return start(job);
-    answer(job, read ? reply_of(Reply::NOT_FOUND) : refusal_for(read.error()));
+    answer(job, read ? not_found(*read) : refusal_for(read.error()));
   };
-  job.step = manifests_.get(session_in(job.request), Consistency::kLogged, on_read);
+  job.step = manifests_.resolve(session_in(job.request), Consistency::kLogged, on_read);
 }
 
 // The same goes for *exists*, which a stale read would say of a session that has been deleted.
@@ -280,7 +293,7 @@ void Gateway::prove_presence(Job& job) {
     if (read && !read->manifest) return prepare(job);
     answer(job, read ? with_view(Reply::CONFLICT, *read) : refusal_for(read.error()));
   };
-  job.step = manifests_.get(job.request.prepare().session(), Consistency::kLogged, on_read);
+  job.step = manifests_.resolve(job.request.prepare().session(), Consistency::kLogged, on_read);
 }
 
 void Gateway::prepare(Job& job) {
@@ -303,7 +316,8 @@ void Gateway::prepare(Job& job) {
     }
     place(job, std::move(manifest), read->as_of);
   };
-  job.step = manifests_.get(job.request.prepare().session(), Consistency::kLinearizable, on_read);
+  job.step =
+      manifests_.resolve(job.request.prepare().session(), Consistency::kLinearizable, on_read);
 }
 
 // An extent that cannot be reserved keeps its slots until the session rolls. So after one such
@@ -446,6 +460,21 @@ void Gateway::copy_ttl(Job& job) {
                                });
 }
 
+void Gateway::publish(Job& job) {
+  job.step = manifests_.publish(job.request.publish(), [this, &job](const auto& holder) {
+    if (holder.is(ErrorCode::kExists)) return answer(job, reply_of(Reply::EXISTS));
+    if (holder.is(ErrorCode::kNotFound)) return answer(job, reply_of(Reply::NOT_FOUND));
+    answer(job, holder ? with_view(Reply::OK, *holder) : refusal_for(holder.error()));
+  });
+}
+
+void Gateway::discard(Job& job) {
+  const uint64_t id = job.request.publish().session_id();
+  job.step = manifests_.discard(
+      job.request.publish().session(), SessionId{id},
+      [this, &job, id](const auto& outcome) { answer(job, view_after(outcome, id)); });
+}
+
 void Gateway::drop(Job& job) {
   const wire::Drop& drop = job.request.drop();
   const auto on_outcome = [this, &job, &drop](const Result<ManifestOutcome>& outcome) {
@@ -463,8 +492,8 @@ void Gateway::drop(Job& job) {
 void Gateway::remove(Job& job) {
   const wire::Delete& remove = job.request.remove();
   const auto edit = [&remove](const wire::Manifest& manifest) {
-    return remove.closed_extent() == open_extent(manifest).id() ? EditAction::kDelete
-                                                                : EditAction::kLeave;
+    if (remove.closed_extent() != open_extent(manifest).id()) return EditAction::kLeave;
+    return remove.expiry() ? EditAction::kExpire : EditAction::kDelete;
   };
   const auto on_outcome = [this, &job, &remove](const Result<ManifestOutcome>& outcome) {
     if (outcome && outcome->applied) return answer(job, reply_of(Reply::OK));

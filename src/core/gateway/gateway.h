@@ -59,6 +59,8 @@ class Gateway {
   void create(Job& job);
   void seal(Job& job);
   void copy_ttl(Job& job);
+  void publish(Job& job);
+  void discard(Job& job);
   void drop(Job& job);
   void remove(Job& job);
   void fence_and_remove(Job& job);

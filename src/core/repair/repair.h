@@ -10,6 +10,7 @@
 #include "core/repair/detect/orphan_sweeper.h"
 #include "core/repair/detect/scrubber.h"
 #include "core/repair/detect/stand_in.h"
+#include "core/repair/eviction/draft_sweeper.h"
 #include "core/repair/eviction/evictor.h"
 #include "core/repair/rebuild/helpers.h"
 #include "core/repair/rebuild/rebuilder.h"
@@ -61,6 +62,7 @@ class Repair {
   Steward steward_;
   OrphanSweeper orphans_;
   Evictor evictor_;
+  DraftSweeper drafts_{ctx_};
   Rebuilder rebuilder_;
   HelpService help_;
   Scrubber scrubber_;

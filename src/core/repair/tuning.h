@@ -269,6 +269,13 @@ inline constexpr size_t kOrphanSweepBatch = 10;
 inline constexpr Duration kOrphanSweepBatchPause = 50ms;
 // It reads ten times as many while surveys wait for it, as after a large failure.
 inline constexpr size_t kAwaitedOrphanSweepBatch = 100;
+// A draft goes once its owner has missed several touches. It takes memory and quota until then.
+inline constexpr Duration kDraftAbandonedAfter = 60s;
+inline constexpr Duration kDraftVisitPeriod = 15s;
+// Whoever publishes a draft deletes the session that it replaces within a few round trips. A
+// steward that began sooner would only compete for ballots.
+inline constexpr Duration kHeirWaitsForItsOwner = 1s;
+
 // The pause after deleting an expired session, which limits the sweep's writes to etcd.
 inline constexpr Duration kPauseAfterExpiry = 10ms;
 // The pause between sweeps grows with the cluster, because a sweep may read every member's record.

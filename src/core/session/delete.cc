@@ -30,6 +30,11 @@ class Delete : public MultiStepCall<Ok> {
     });
   }
 
+  Delete(Context& context, const wire::SessionView& view, Duration timeout, Callback<Ok> done)
+      : MultiStepCall(context, timeout, std::move(done)) {
+    close(view);
+  }
+
  private:
   const wire::Manifest& manifest() const { return view_.manifest(); }
 
@@ -126,6 +131,11 @@ class Delete : public MultiStepCall<Ok> {
 };
 
 }  // namespace
+
+Pending delete_session(Context& context, const wire::SessionView& view, Duration timeout,
+                       Callback<Ok> done) {
+  return std::make_unique<Delete>(context, view, timeout, std::move(done));
+}
 
 Pending delete_session(Context& context, const std::string& name, Duration timeout,
                        Callback<Ok> done) {

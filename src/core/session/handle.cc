@@ -4,12 +4,14 @@
 
 #include "core/paxos/mark.h"
 #include "core/paxos/ttl.h"
+#include "core/session/draft.h"
 #include "core/session/log/listing_steps.h"
 #include "core/session/read/batch_read.h"
 #include "core/session/read/stream.h"
 #include "core/session/write/compactor.h"
 #include "core/session/write/ttl_setter.h"
 #include "core/session/write/writer.h"
+#include "wire/draft.h"
 
 namespace shardkeep {
 namespace {
@@ -20,6 +22,7 @@ bool may_be_behind_readers(const Owner& owner, const Log& log) {
 }
 
 Error closed_error() { return {ErrorCode::kInvalid, "the handle is closed"}; }
+Error no_draft_error() { return {ErrorCode::kInvalid, "the session was not created as a draft"}; }
 Error read_only_error() {
   return {ErrorCode::kInvalid, "the handle is read-only: resume to write"};
 }
@@ -42,6 +45,7 @@ void Handle::start_as_creator(const wire::SessionView& view, const wire::Extent&
   const wire::Extent& open = open_extent(view.manifest());
   log_.advance(LogEnd{view, open.mark()});
   become_owner(HandleId{first.mark().owner()});
+  if (is_unpublished(view.manifest())) keeping_draft_ = keep_draft_alive(context_, log_);
   if (open.id() != first.id() && writer_->owner().is_open()) writer_->owner().retake();
 }
 
@@ -103,7 +107,7 @@ Pending Handle::finish_listing(Callback<Ok> done) {
       return done(outcome);
     }
     writer_->hold_callers(false);
-    on_listing_ended(outcome.is(ErrorCode::kNotFound) ? fenced_error() : outcome);
+    on_listing_ended(outcome.is(ErrorCode::kNotFound) ? fenced_by(outcome.error()) : outcome);
     done(*listing_outcome_);
   });
 }
@@ -212,6 +216,50 @@ void Handle::set_ttl(std::chrono::milliseconds ttl, Duration timeout, Callback<O
   });
 }
 
+void Handle::publish(Change barrier, bool replaces, Duration timeout, Callback<Ok> done) {
+  if (!is_draft_name(log_.manifest().name()))
+    return outbox_.post(std::move(done), no_draft_error());
+  const auto is_sent = std::make_shared<bool>(false);
+  const auto conclude = [is_sent, done = std::move(done)](const Status& outcome) {
+    if (outcome || !*is_sent || outcome.is(ErrorCode::kExists)) return done(outcome);
+    done(
+        Error{ErrorCode::kInDoubt, "the session may yet get its name: " + outcome.error().message});
+  };
+  run<Ok>(timeout, conclude, [&](auto end) {
+    const auto on_outcome = [this, end](const Status& outcome) {
+      if (outcome) keeping_draft_ = nullptr;
+      if (outcome.is(ErrorCode::kExists)) on_discarded();
+      end(outcome);
+    };
+    const auto step = std::make_shared<Pending>();
+    change(std::move(barrier), timeout, [=, this, weak = std::weak_ptr(step)](const auto& written) {
+      if (weak.expired()) return;
+      if (!written) return end(written.error());
+      *weak.lock() = publish_draft(
+          context_, log_.view(), replaces, timeout, [is_sent] { *is_sent = true; }, on_outcome);
+    });
+    return on_destruction([step] {});
+  });
+}
+
+void Handle::discard(Duration timeout, Callback<Ok> done) {
+  if (!is_draft_name(log_.manifest().name()))
+    return outbox_.post(std::move(done), no_draft_error());
+  if (!writer_) return outbox_.post(std::move(done), read_only_error());
+  run(timeout, std::move(done), [&](auto end) {
+    keeping_draft_ = nullptr;
+    return discard_draft(context_, log_.manifest(), [this, end](const Status& outcome) {
+      if (outcome) on_discarded();
+      end(outcome);
+    });
+  });
+}
+
+void Handle::on_discarded() {
+  keeping_draft_ = nullptr;
+  writer_->owner().fence({ErrorCode::kFenced, "the draft was discarded; this handle is done"});
+}
+
 SessionOptions Handle::options() const {
   const wire::Manifest& manifest = log_.manifest();
   const uint64_t ttl_ms = std::min<uint64_t>(ttl_of(manifest, log_.mark()).ms(), INT64_MAX);
@@ -316,6 +364,7 @@ void Handle::close() {
   const Error closed{ErrorCode::kUnavailable, "the handle was closed"};
   while (!calls_.empty()) finish(calls_.begin()->second.fail, closed);
   std::exchange(streams_, {}).clear();
+  keeping_draft_ = nullptr;
   confirming_gaps_ = nullptr;
   observer_.reset();
   listing_.reset();

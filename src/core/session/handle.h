@@ -40,6 +40,9 @@ class Handle {
   void read_batch(std::vector<BlockToRead> blocks, Duration timeout, BatchCallback<BlockInfo> done);
   void refresh(Duration timeout, Callback<Ok> done);
   void set_ttl(std::chrono::milliseconds ttl, Duration timeout, Callback<Ok> done);
+  // For a draft. `barrier` is an empty change, by which it waits for the writes ahead of it.
+  void publish(Change barrier, bool replaces, Duration timeout, Callback<Ok> done);
+  void discard(Duration timeout, Callback<Ok> done);
   SessionOptions options() const;
 
   // Stream describes the last two. An owner that gives `on_version` must have been listed.
@@ -89,6 +92,7 @@ class Handle {
   void become_owner(HandleId id);
   Pending finish_listing(Callback<Ok> done);
   void on_listing_ended(const Status& outcome);
+  void on_discarded();
   Pending confirm(Callback<Ok> done);
 
   Context& context_;
@@ -105,6 +109,7 @@ class Handle {
   std::optional<Status> listing_outcome_ = Ok{};
   std::optional<Coalescer<Ok>> listing_;
   Pending listing_watch_;
+  Pending keeping_draft_;
   Pending confirming_gaps_;  // For the calls that answer from the log alone.
   std::map<StreamId, std::unique_ptr<Stream>> streams_;
   std::map<StreamId, uint64_t> awaiting_;  // The latest call on each stream.

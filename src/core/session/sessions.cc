@@ -4,6 +4,7 @@
 
 #include "core/session/multi_step_call.h"
 #include "core/session/tuning.h"
+#include "wire/draft.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
@@ -26,8 +27,13 @@ class Create : public MultiStepCall<std::unique_ptr<Handle>> {
     manifest_.set_ttl_ms(options.ttl.count());
     manifest_.set_created_s(std::max<int64_t>(0, context.runtime.clock.wall_time() / 1s));
     manifest_.set_evictable(options.evictable);
+    if (options.draft) manifest_.set_stage(wire::Manifest::DRAFT);
     if (options.ttl < 0ms) {
       step_ = context.runtime.clock.after({}, [this] { end(negative_ttl_error()); });
+    } else if (is_draft_name(name)) {
+      step_ = context.runtime.clock.after({}, [this] {
+        end(Error{ErrorCode::kInvalid, "names that end with ~id~ and 16 hex digits are reserved"});
+      });
     } else if (accepts_name(name)) {
       prepare();
     }
@@ -37,6 +43,9 @@ class Create : public MultiStepCall<std::unique_ptr<Handle>> {
   void prepare() {
     manifest_.clear_extents();
     manifest_.set_id(raw(context_.runtime.random.id<SessionId>()));
+    if (is_unpublished(manifest_)) {
+      manifest_.set_name(draft_name(public_name(manifest_.name()), manifest_.id()));
+    }
     step_ = context_.catalog_client.prepare(manifest_, {}, [this](Result<Preparation> result) {
       if (result.is(ErrorCode::kUnavailable) && context_.runtime.clock.now() < give_up_on_racks_) {
         return retry(10 * kCreateRetryDelay);

@@ -153,6 +153,10 @@ inline constexpr Duration kProtectionAskedAgainAfter = 2s;
 
 // Streaming reads (stream.cc).
 
+// How often a draft's owner shows that it is still there. Several touches in a row may fail before
+// a steward gives the draft up.
+inline constexpr Duration kDraftTouchPeriod = 10s;
+
 // A restore moves this much within its caller's buffer before it lets other calls go on, which
 // takes under a millisecond.
 inline constexpr size_t kBytesShiftedPerStep = size_t{4} << 20;

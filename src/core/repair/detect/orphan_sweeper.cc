@@ -8,6 +8,7 @@
 #include "core/repair/context/time_to_live.h"
 #include "core/repair/detect/loss_notes.h"
 #include "core/repair/tuning.h"
+#include "wire/draft.h"
 #include "wire/extent.h"
 
 namespace shardkeep::repair {
@@ -202,7 +203,9 @@ void OrphanSweeper::on_steward(bool found) {
   suspect().lost_blocks = found ? 0 : std::max(open.mark().blocks(), 1U);
   suspect().may_return = has_a_holder_down(manifest(), ctx_.membership);
 
-  const std::optional<Duration> ttl = time_to_live(manifest());
+  const std::optional<Duration> ttl = is_unpublished(manifest()) || manifest().heir() != 0
+                                          ? kDraftAbandonedAfter
+                                          : time_to_live(manifest());
   if (!ttl || (suspect().idle_since && ctx_.now() < *suspect().idle_since + *ttl)) {
     return examine_next();
   }
@@ -223,7 +226,7 @@ void OrphanSweeper::on_proof(bool proven) {
 void OrphanSweeper::expire() {
   const auto edit = [proven = read_.manifest](const wire::Manifest& latest) {
     const bool is_same = google::protobuf::util::MessageDifferencer::Equals(latest, *proven);
-    return is_same ? Manifests::EditAction::kDelete : Manifests::EditAction::kLeave;
+    return is_same ? Manifests::EditAction::kExpire : Manifests::EditAction::kLeave;
   };
   step_ = ctx_.manifests.update(manifest().name(), SessionId{manifest().id()}, edit,
                                 Urgency::kForeground, [this](const auto& outcome) {

@@ -195,10 +195,10 @@ void Evictor::begin_deletion(const std::string& session, const IdleSession& idle
   };
   Attempt& attempt = deletions_[session];
   const ManifestRead& read = *ctx_.cache.find(session);
-  attempt.step =
-      idle_.is_long_lost(idle) && !has_a_majority(*read.manifest, ctx_.membership)
-          ? delete_remains(ctx_, read, end)
-          : delete_if_idle(ctx_, view_of(ctx_, read), idle.mark, idle_.least_time(), end);
+  attempt.step = idle_.is_long_lost(idle) && !has_a_majority(*read.manifest, ctx_.membership)
+                     ? delete_remains(ctx_, read, end)
+                     : delete_if_idle(ctx_, view_of(ctx_, read), idle.mark, idle_.least_time(),
+                                      /*is_expiry=*/false, end);
   attempt.deadline = ctx_.runtime.clock.after(kPassCatalogTimeout, [end] {
     end(Error{ErrorCode::kUnavailable, "etcd does not answer"});
   });

@@ -321,8 +321,8 @@ Pending roll(RepairContext& ctx, wire::SessionView view, const std::vector<NodeI
 }
 
 Pending delete_if_idle(RepairContext& ctx, wire::SessionView view, wire::Mark idle,
-                       Duration idle_for, Callback<Ok> done) {
-  const log_end::DeleteIfUnused action{std::move(idle), idle_for - kTouchSpread};
+                       Duration idle_for, bool is_expiry, Callback<Ok> done) {
+  const log_end::DeleteIfUnused action{std::move(idle), idle_for - kTouchSpread, is_expiry};
   return std::make_unique<DeleteIfIdle>(ctx, std::move(view), action, std::move(done));
 }
 

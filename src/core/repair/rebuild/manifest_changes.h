@@ -34,6 +34,6 @@ void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random)
 // `idle` of the view's open extent, or touched within `idle_for`, which is `with_clock_slack`. Both
 // expiry and eviction end this way.
 [[nodiscard]] Pending delete_if_idle(RepairContext& ctx, wire::SessionView view, wire::Mark idle,
-                                     Duration idle_for, Callback<Ok> done);
+                                     Duration idle_for, bool is_expiry, Callback<Ok> done);
 
 }  // namespace shardkeep::repair

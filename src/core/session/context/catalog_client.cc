@@ -482,16 +482,23 @@ Pending CatalogClient::seal(const wire::Manifest& manifest, const wire::Roll& ro
 }
 
 Pending CatalogClient::erase(const wire::Manifest& manifest, ExtentId closed,
-                             Callback<wire::SessionView> done) {
+                             Callback<wire::SessionView> done, bool is_expiry) {
   wire::Request request;
   request.mutable_remove()->set_session(manifest.name());
   request.mutable_remove()->set_session_id(manifest.id());
   request.mutable_remove()->set_closed_extent(raw(closed));
-  return ask(std::move(request), [done = std::move(done)](wire::Reply& reply) {
+  request.mutable_remove()->set_expiry(is_expiry);
+  return ask(std::move(request), [is_expiry, done = std::move(done)](wire::Reply& reply) {
     if (reply.has_view()) return done(std::move(*reply.mutable_view()));
     if (reply.status() != wire::Reply::OK) return done(error_of(reply));
-    done(Error{ErrorCode::kNotFound, "the session was deleted"});
+    done(is_expiry ? expired_error() : Error{ErrorCode::kNotFound, "the session was deleted"});
   });
+}
+
+Error expired_error() {
+  return {.code = ErrorCode::kNotFound,
+          .message = "the session has expired: it was not used within its time to live",
+          .expired = true};
 }
 
 Error no_room_yet() {
@@ -510,6 +517,7 @@ Error error_of(const wire::Reply& reply) {
   };
   switch (reply.status()) {
     case wire::Reply::NOT_FOUND:
+      if (reply.expired()) return expired_error();
       return error(ErrorCode::kNotFound, "there is no session of that name");
     case wire::Reply::EXISTS:
       return error(ErrorCode::kExists, "a session of that name exists: resume it or delete it");

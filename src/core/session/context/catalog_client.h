@@ -70,7 +70,7 @@ class CatalogClient {
   // Deletes the session if `closed` is its open extent, and otherwise returns the view.
   // Ends with kNotFound once the session is gone.
   [[nodiscard]] Pending erase(const wire::Manifest& manifest, ExtentId closed,
-                              Callback<wire::SessionView> done);
+                              Callback<wire::SessionView> done, bool is_expiry = false);
 
   // Sends any request of wire/gateway.proto. A view in the reply has been checked to be well
   // formed.
@@ -119,5 +119,6 @@ Error error_of(const wire::Reply& reply);
 Error forgotten_end();
 // For a Preparation that awaits room.
 Error no_room_yet();
+Error expired_error();
 
 }  // namespace shardkeep

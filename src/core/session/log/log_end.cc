@@ -161,7 +161,10 @@ class FindLogEnd : public Operation {
     if (is<Retake>() && as<Retake>()->ttl_ms)
       change_ttl(view_.manifest(), mark, *as<Retake>()->ttl_ms);
     if (is<Roll>()) *mark.mutable_successor() = as<Roll>()->successor;
-    if (deletes() && !is_spared(promises)) mark.set_deletion(true);
+    if (deletes() && !is_spared(promises)) {
+      mark.set_deletion(true);
+      mark.set_expiry(is<DeleteIfUnused>() && as<DeleteIfUnused>()->is_expiry);
+    }
     mark.set_closed(mark.has_successor() || mark.deletion());
   }
 
@@ -357,7 +360,7 @@ class FindLogEnd : public Operation {
     if (!mark.closed()) return end_at(mark);
     count("mark.found_closed");
     reload_ = nullptr;
-    if (mark.deletion()) return finish_deletion();
+    if (mark.deletion()) return finish_deletion(mark.expiry());
     if (!can_follow(mark)) return give_up_unless_sealed(mark);
     if (is<Roll>() && as<Roll>()->leaves_seal) return end(LogEnd{view_, mark});
     // A deletion names the open extent to etcd, so etcd must know of that extent first.
@@ -378,12 +381,13 @@ class FindLogEnd : public Operation {
 
   // "Not found" is reported only once etcd agrees. Otherwise a create that follows could fail with
   // "exists".
-  void finish_deletion() {
-    step_ = context_.catalog_client.erase(
-        view_.manifest(), ExtentId{slots_->extent().id()}, [this](Result<wire::SessionView> view) {
-          if (!view) return end(view.error());
-          after_backoff([this, newer = *view] { move_to(newer); });
-        });
+  void finish_deletion(bool is_expiry) {
+    const auto on_erased = [this](Result<wire::SessionView> view) {
+      if (!view) return end(view.error());
+      after_backoff([this, newer = *view] { move_to(newer); });
+    };
+    step_ = context_.catalog_client.erase(view_.manifest(), ExtentId{slots_->extent().id()},
+                                          on_erased, is_expiry);
   }
 
   // Runs `if_same` only if a linearizable read of the manifest has nothing new to try.
@@ -489,6 +493,11 @@ bool deposes(const wire::Mark& seen, HandleId handle, Ballot ballot) {
 
 Error recovered_error() {
   return {ErrorCode::kFenced, "the session was recovered and may lack writes: open it again"};
+}
+
+Error fenced_by(const Error& not_found) {
+  if (!not_found.expired) return fenced_error();
+  return {.code = ErrorCode::kFenced, .message = not_found.message, .expired = true};
 }
 
 Error fenced_error() {

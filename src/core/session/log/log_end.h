@@ -49,6 +49,7 @@ struct Delete {};
 struct DeleteIfUnused {
   wire::Mark mark;
   Duration untouched_for{};
+  bool is_expiry = false;
 };
 
 using Action =
@@ -69,6 +70,8 @@ using Action =
 bool deposes(const wire::Mark& seen, HandleId handle, Ballot ballot);
 
 Error fenced_error();
+// What an owner is told once its session is not found.
+Error fenced_by(const Error& not_found);
 Error recovered_error();
 
 }  // namespace shardkeep

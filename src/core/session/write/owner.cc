@@ -106,7 +106,7 @@ void Owner::seal() {
       log_.note_sealed(*view);
       return listener_.on_sealed();
     }
-    if (view.is(ErrorCode::kNotFound)) return fence(fenced_error());
+    if (view.is(ErrorCode::kNotFound)) return fence(fenced_by(view.error()));
     if (view.is(ErrorCode::kLost) || view.is(ErrorCode::kDenied)) return fence(view.error());
     seal_ = context_.runtime.clock.after(kSealRetryDelay, [this] { seal(); });
   });
@@ -175,7 +175,7 @@ void Owner::update_compacting() {
 void Owner::take_new_ballot() {
   const log_end::Retake action{handle_, Ballot{proposed_.ballot()}, new_ttl_ms_};
   step_ = find_log_end(context_, log_.view(), action, [this](Result<LogEnd> end) {
-    if (end.is(ErrorCode::kNotFound)) return fence(fenced_error());
+    if (end.is(ErrorCode::kNotFound)) return fence(fenced_by(end.error()));
     if (end.is(ErrorCode::kLostForNow)) {
       // Waiting reads fail. The handle keeps trying, because the silent slots may return.
       rounds_.fail(end.error());

@@ -137,7 +137,7 @@ void Roller::on_prepared(Result<SuccessorSearch> result) {
   if (!result || owner_.slots().unfit().any()) last_prepared_ = context_.runtime.clock.now();
   if (!result) found_full_.clear();
   why_no_successor_ = result ? "" : result.error().message;
-  if (result.is(ErrorCode::kNotFound)) return owner_.fence(fenced_error());
+  if (result.is(ErrorCode::kNotFound)) return owner_.fence(fenced_by(result.error()));
   if (result.is(ErrorCode::kDenied)) return owner_.fence(result.error());
   if (result.is(ErrorCode::kFull) && stuck_) {
     const std::string& why = owner_.slots().why_full();

@@ -1,0 +1,143 @@
+// The calls of Manifests that give a draft its name, and that find it by that name (R20).
+// spec/drafts.pml models them.
+#include "core/catalog/manifest_keys.h"
+#include "core/catalog/manifests.h"
+#include "core/catalog/tuning.h"
+#include "wire/draft.h"
+
+namespace shardkeep {
+
+class Manifests::Resolving : public Operation {
+ public:
+  Resolving(Manifests& manifests, std::string_view name, Consistency consistency,
+            Callback<NameRead> done)
+      : manifests_(manifests), name_(name), consistency_(consistency), done_(std::move(done)) {
+    read(name_, /*linked_at=*/0);
+  }
+
+ private:
+  bool is_sure() const {
+    return consistency_ == Consistency::kLogged || consistency_ == Consistency::kProven;
+  }
+
+  void read(const std::string& name, Revision linked_at) {
+    std::vector<std::string> keys{key_of(name)};
+    if (is_sure()) keys.push_back(tombstone_of(name));
+    const auto on_read = [this, name, linked_at](const auto& items) {
+      if (!items) return finish(done_, items.error());
+      const Result<Catalog::Item>& item = items->front();
+      const Result<ManifestRead> found = item ? manifests_.read_of(*item) : item.error();
+      if (!found) return finish(done_, found.error());
+      if (found->manifest) return finish(done_, NameRead{*found});
+      if (item->value && linked_at == 0) {
+        return read(draft_name(name_, linked_id(*item)), item->changed_at);
+      }
+      const bool expired = is_sure() && items->back() && says_expired(*items->back(), name);
+      const NameRead absent{*found, expired};
+      linked_at == 0 ? finish(done_, absent) : unlink(linked_at, absent);
+    };
+    step_ = manifests_.catalog_.get_each(std::move(keys), consistency_, on_read);
+  }
+
+  // A session that is gone never comes back. But its heir may have taken the link over since that
+  // was read, and then the removal fails.
+  void unlink(Revision linked_at, const NameRead& absent) {
+    if (!is_sure()) {
+      consistency_ = Consistency::kLogged;
+      return read(name_, /*linked_at=*/0);
+    }
+    const auto on_erased = [this, absent](const Result<bool>& is_free) {
+      if (!is_free) return finish(done_, is_free.error());
+      *is_free ? finish(done_, absent) : read(name_, /*linked_at=*/0);
+    };
+    step_ = manifests_.catalog_.erase_unread(key_of(name_), linked_at,
+                                             burial_of(name_, absent.expired), on_erased);
+  }
+
+  Manifests& manifests_;
+  const std::string name_;
+  Consistency consistency_;
+  Callback<NameRead> done_;
+  Pending step_;
+};
+
+class Manifests::Publishing : public Operation {
+ public:
+  Publishing(Manifests& manifests, wire::Publish request, Callback<ManifestRead> done)
+      : manifests_(manifests), request_(std::move(request)), done_(std::move(done)) {
+    look();
+  }
+
+ private:
+  std::string_view name() const { return public_name(request_.session()); }
+  uint64_t id() const { return request_.session_id(); }
+
+  void look() {
+    step_ = manifests_.resolve(name(), Consistency::kLogged, [this](const Result<NameRead>& read) {
+      if (!read) return finish(done_, read.error());
+      const wire::Manifest* holder = read->manifest.get();
+      const bool must_go =
+          holder && holder->heir() != 0 && (request_.replaces() || holder->heir() == id());
+      // Its steward deletes it if the caller does not.
+      if (must_go) manifests_.announce(holder->name(), *read, nodes_of(*holder));
+      if (must_go || (holder && holder->id() == id())) return finish(done_, read);
+      if (++tries_ <= kMaxSwapTries) return decide(*read);
+      finish(done_, Error{ErrorCode::kUnavailable, "lost too many races for the name"});
+    });
+  }
+
+  // One transaction ends the draft's stage, and acts on the name as it was read.
+  void decide(const ManifestRead& read) {
+    const wire::Manifest* holder = read.manifest.get();
+    std::vector<KvWrite> writes;
+    if (!holder) {
+      writes.push_back(write_of(key_of(name()), link_to(name(), id())));
+    } else if (request_.replaces()) {
+      wire::Manifest doomed = *holder;
+      doomed.set_heir(id());
+      const Result<KvWrite> write = rewrite(doomed);
+      if (!write) return finish(done_, write.error());
+      writes.push_back(*write);
+    }
+    const auto edit = [is_refused = writes.empty()](wire::Manifest& draft) {
+      if (draft.stage() != wire::Manifest::DRAFT) return EditAction::kLeave;
+      draft.set_stage(is_refused ? wire::Manifest::REFUSED : wire::Manifest::PUBLISHED);
+      return EditAction::kSwap;
+    };
+    const auto on_outcome = [this](const Result<ManifestOutcome>& outcome) {
+      if (!outcome) return finish(done_, outcome.error());
+      const wire::Manifest* draft = outcome->now.manifest.get();
+      if (draft && draft->stage() != wire::Manifest::REFUSED) return look();
+      finish(done_, Error{draft ? ErrorCode::kExists : ErrorCode::kNotFound, ""});
+    };
+    const KvCondition unchanged =
+        holder ? is_still_at(holder->name(), read.changed_at) : is_still_at(name(), 0);
+    step_ = manifests_.update(request_.session(), SessionId{id()}, edit, Urgency::kForeground,
+                              on_outcome, {unchanged}, std::move(writes));
+  }
+
+  Manifests& manifests_;
+  const wire::Publish request_;
+  Callback<ManifestRead> done_;
+  int tries_ = 0;
+  Pending step_;
+};
+
+Pending Manifests::resolve(std::string_view name, Consistency consistency,
+                           Callback<NameRead> done) {
+  return std::make_unique<Resolving>(*this, name, consistency, std::move(done));
+}
+
+Pending Manifests::publish(const wire::Publish& request, Callback<ManifestRead> done) {
+  return std::make_unique<Publishing>(*this, request, std::move(done));
+}
+
+// It needs no fence, because a draft's writes promise nothing until it is published.
+Pending Manifests::discard(std::string_view name, SessionId id, Callback<ManifestOutcome> done) {
+  const auto edit = [](const wire::Manifest& manifest) {
+    return is_unpublished(manifest) ? EditAction::kDelete : EditAction::kLeave;
+  };
+  return update(name, id, edit, Urgency::kForeground, std::move(done));
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,53 @@
+#include "core/catalog/manifest_keys.h"
+
+#include <fmt/format.h>
+
+#include "base/hash.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr uint64_t kTombstoneBuckets = 65536;
+
+std::string epitaph_of(std::string_view name) { return fmt::format("expired {:x}", hash_of(name)); }
+
+}  // namespace
+
+std::string key_of(std::string_view name) { return std::string(kManifestKeyPrefix).append(name); }
+
+std::string tombstone_of(std::string_view name) {
+  return fmt::format("graves/{:04x}", hash_of(name) % kTombstoneBuckets);
+}
+
+KvWrite burial_of(std::string_view name, bool is_expiry) {
+  return write_of(tombstone_of(name), is_expiry ? epitaph_of(name) : "1");
+}
+
+bool says_expired(const Catalog::Item& tombstone, std::string_view name) {
+  return tombstone.value == epitaph_of(name);
+}
+
+std::string link_to(std::string_view name, uint64_t session_id) {
+  wire::Manifest link;
+  link.set_name(std::string(name));
+  link.set_heir(session_id);
+  return link.SerializeAsString();
+}
+
+// A damaged manifest must never pass for a link, since its nodes would then free the session.
+uint64_t linked_id(const Catalog::Item& item) {
+  wire::Manifest link;
+  const bool is_link = item.value && link.ParseFromString(*item.value) &&
+                       item.key == key_of(link.name()) &&
+                       item.value == link_to(link.name(), link.heir());
+  return is_link ? link.heir() : 0;
+}
+
+// The catalog reads nothing that is not in an envelope.
+KvWrite write_of(std::string key, std::string value) {
+  wire::Stored stored;
+  stored.set_value(std::move(value));
+  return {std::move(key), stored.SerializeAsString()};
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,32 @@
+// Where a session's name has its manifest or its link, and its tombstone, in the catalog.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "core/catalog/catalog.h"
+
+namespace shardkeep {
+
+inline constexpr std::string_view kManifestKeyPrefix = "sessions/";
+
+std::string key_of(std::string_view name);
+
+// A deletion writes the tombstone of its name, so that a delayed creation can tell that it is late.
+// Names share tombstones, which bounds the number of keys, but occasionally makes an unrelated
+// creation retry.
+std::string tombstone_of(std::string_view name);
+
+// The value names a session that has expired, until the next deletion that shares the tombstone.
+KvWrite burial_of(std::string_view name, bool is_expiry);
+bool says_expired(const Catalog::Item& tombstone, std::string_view name);
+
+// The value that leads from a name to the published draft that has it (R20).
+std::string link_to(std::string_view name, uint64_t session_id);
+// That draft's id, or 0 if the value is no link.
+uint64_t linked_id(const Catalog::Item& item);
+
+// For a write beside the key that a Catalog::Change is for.
+KvWrite write_of(std::string key, std::string value);
+
+}  // namespace shardkeep

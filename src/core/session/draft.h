@@ -1,0 +1,21 @@
+// What the owner of a draft does beyond writing it: keeping it alive, and publishing or discarding
+// it (R20). None of these has a deadline of its own.
+#pragma once
+
+#include "core/session/context/context.h"
+#include "core/session/records/log.h"
+
+namespace shardkeep {
+
+// Touches the session again and again, so that it is neither taken for abandoned nor expires.
+[[nodiscard]] Pending keep_draft_alive(Context& context, const Log& log);
+
+// `on_sent` runs once the publication may take effect. From then on, only kExists is definite.
+[[nodiscard]] Pending publish_draft(Context& context, const wire::SessionView& draft, bool replaces,
+                                    Duration timeout, std::function<void()> on_sent,
+                                    Callback<Ok> done);
+
+[[nodiscard]] Pending discard_draft(Context& context, const wire::Manifest& draft,
+                                    Callback<Ok> done);
+
+}  // namespace shardkeep

@@ -1,0 +1,24 @@
+// The names under which drafts are stored, before and after they are published (R20).
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "wire/log.pb.h"
+
+namespace shardkeep {
+
+// As "agent-7~id~00c0ffee00c0ffee".
+std::string draft_name(std::string_view name, uint64_t session_id);
+// The name by which users know the session. Other sessions are stored under that very name.
+std::string_view public_name(std::string_view stored);
+inline bool is_draft_name(std::string_view name) { return public_name(name).size() != name.size(); }
+
+inline bool is_unpublished(const wire::Manifest& manifest) {
+  return manifest.stage() == wire::Manifest::DRAFT || manifest.stage() == wire::Manifest::REFUSED;
+}
+
+// Whether a new session's name and stage agree.
+bool may_be_created(const wire::Manifest& manifest);
+
+}  // namespace shardkeep
