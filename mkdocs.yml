@@ -43,6 +43,7 @@ nav:
       - guides/cpp.md
       - guides/c.md
       - guides/moving.md
+      - guides/managing.md
   - Operating:
       - operating/index.md
       - operating/containers.md

@@ -105,6 +105,7 @@ class Client {
   void close();
 
  private:
+  friend class Importer;
   explicit Client(std::shared_ptr<Impl> impl);
   std::shared_ptr<Impl> impl_;
 };

@@ -11,7 +11,7 @@
 #include <cstring>
 
 #include "call.h"
-#include "shardkeep/client.h"
+#include "shardkeep/transfer.h"
 
 namespace shardkeep::python {
 namespace {
@@ -19,6 +19,8 @@ namespace {
 using std::chrono::milliseconds;
 using BoundClient = ProcessBound<Client>;
 using BoundSession = ProcessBound<Session>;
+using BoundExporter = ProcessBound<Exporter>;
+using BoundImporter = ProcessBound<Importer>;
 using TimeoutMs = std::optional<int64_t>;
 using WriteTuple = std::tuple<std::optional<bool>, std::string, TimeoutMs, Pipeline>;
 
@@ -177,6 +179,7 @@ nb::object to_exception(const Error& error) {
   const nb::object type = errors.attr("BY_CODE")[code.c_str()];
   nb::object exception = type.attr("__new__")(type, to_text(error.message));
   if (error.is_loss()) exception.attr("blocks") = error.lost_blocks;
+  if (error.expired) exception.attr("expired") = true;
   return exception;
 }
 
@@ -217,14 +220,15 @@ BoundClient connect(const std::string& seeds, int64_t timeout_ms, const std::str
 }
 
 Call create(BoundClient& client, const std::string& name, uint32_t critical_first,
-            uint32_t critical_last, int64_t ttl_ms, bool evictable, TimeoutMs timeout) {
+            uint32_t critical_last, int64_t ttl_ms, bool evictable, bool draft, TimeoutMs timeout) {
   Call call;
   return call.started(client->create_async(name,
                                            {.critical_first = critical_first,
                                             .critical_last = critical_last,
                                             .ttl = milliseconds(ttl_ms),
                                             .evictable = evictable,
-                                            .timeout = timeout_of(timeout)},
+                                            .timeout = timeout_of(timeout),
+                                            .draft = draft},
                                            call.ending<Session>(to_session)));
 }
 
@@ -309,6 +313,17 @@ Call set_ttl(BoundSession& session, int64_t ttl_ms, TimeoutMs timeout) {
   Call call;
   return call.started(
       session->set_ttl_async(milliseconds(ttl_ms), timeout_of(timeout), call.ending<Ok>(to_none)));
+}
+
+Call publish(BoundSession& session, bool replace, TimeoutMs timeout, Pipeline pipeline) {
+  Call call;
+  return call.started(
+      session->publish_async({replace, timeout_of(timeout), pipeline}, call.ending<Ok>(to_none)));
+}
+
+Call discard(BoundSession& session, TimeoutMs timeout) {
+  Call call;
+  return call.started(session->discard_async(timeout_of(timeout), call.ending<Ok>(to_none)));
 }
 
 nb::object options(BoundSession& session) {
@@ -412,6 +427,42 @@ nb::list list(BoundSession& session) {
   return infos;
 }
 
+nb::object to_views(const std::vector<Exporter::Piece>& pieces) {
+  nb::list views;
+  for (const auto& [data, owner] : pieces) views.append(to_view({.data = data, .owner = owner}));
+  return views;
+}
+
+void bind_transfers(nb::module_& module) {
+  module.def("exporter", [](BoundSession& session, TimeoutMs timeout) {
+    return BoundExporter(Exporter(*session, timeout_of(timeout)));
+  });
+  nb::class_<BoundExporter>(module, "Exporter").def("next", [](BoundExporter& exporter) {
+    Call call;
+    return call.started(exporter->next_async(call.ending<std::vector<Exporter::Piece>>(to_views)));
+  });
+  module.def("importer",
+             [](BoundClient& client, const std::string& name, bool replace, TimeoutMs timeout) {
+               return BoundImporter(Importer(*client, name, {replace, timeout_of(timeout)}));
+             });
+  nb::class_<BoundImporter>(module, "Importer")
+      .def("write",
+           [](BoundImporter& importer, nb::handle data) {
+             Call call;
+             return call.started(
+                 importer->write_async(call.borrow(data, false), call.ending<Ok>(to_none)));
+           })
+      .def("finish",
+           [](BoundImporter& importer) {
+             Call call;
+             return call.started(importer->finish_async(call.ending<Session>(to_session)));
+           })
+      .def("discard", [](BoundImporter& importer) {
+        Call call;
+        return call.started(importer->discard_async(call.ending<Ok>(to_none)));
+      });
+}
+
 void bind_client(nb::module_& module) {
   module.def("connect", connect);
   nb::class_<BoundClient>(module, "Client")
@@ -444,6 +495,8 @@ void bind_session(nb::module_& module) {
       .def("await_protection", await_protection)
       .def("demote", demote)
       .def("set_ttl", set_ttl)
+      .def("publish", publish)
+      .def("discard", discard)
       .def("options", options)
       .def("read", read)
       .def("view", view)
@@ -497,6 +550,7 @@ NB_MODULE(_native, module) {
   module.def("are_plain_buffers", are_plain_buffers);
   bind_client(module);
   bind_session(module);
+  bind_transfers(module);
 }
 
 }  // namespace shardkeep::python

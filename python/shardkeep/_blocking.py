@@ -26,6 +26,10 @@ async def _block(
     return wait(start, kept=kept, on_block=on_block)
 
 
+async def _in_this_thread(work: Callable[[], T]) -> T:
+    return work()
+
+
 def _blocking(
     method: Callable[Concatenate[Any, P], Coroutine[Any, Any, T]],
 ) -> Callable[Concatenate[Any, P], T]:
@@ -79,9 +83,11 @@ class Client(ClientBase):
     def __exit__(self, *exception: object) -> None:
         self.close()
 
+    _aside = staticmethod(_in_this_thread)
     create = _opening(aio.Client.create)
     resume = _opening(aio.Client.resume)
     open = _opening(aio.Client.open)
+    import_session = _opening(aio.Client.import_session)
     sessions = _blocking(aio.Client.sessions)
     delete = _blocking(aio.Client.delete)
 
@@ -121,6 +127,7 @@ class Session(SessionBase[Blocks]):
     """
 
     _iterator = Blocks
+    _aside = staticmethod(_in_this_thread)
 
     def __enter__(self) -> Self:
         return self
@@ -136,6 +143,9 @@ class Session(SessionBase[Blocks]):
     await_protection = _blocking(aio.Session.await_protection)
     demote = _blocking(aio.Session.demote)
     set_ttl = _blocking(aio.Session.set_ttl)
+    publish = _blocking(aio.Session.publish)
+    discard = _blocking(aio.Session.discard)
+    export = _blocking(aio.Session.export)
     read = _blocking(aio.Session.read)
     view = _blocking(aio.Session.view)
     read_into = _blocking(aio.Session.read_into)

@@ -38,6 +38,8 @@ class LostForNow(_Loss):
 class Fenced(Error):
     """Another handle owns the session now, or it was deleted. Final for this handle."""
 
+    expired = False  # As in NotFound.
+
 
 class Unavailable(Error):
     """The call timed out, or its handle or client was closed. A write that raises this did not happen."""
@@ -56,7 +58,9 @@ class InDoubt(Error):
 
 
 class NotFound(Error):
-    """There is no such session or block."""
+    """There is no such session or block. `expired` says that the session is known to have expired."""
+
+    expired = False
 
 
 class Exists(Error):

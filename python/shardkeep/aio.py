@@ -20,7 +20,7 @@ from os import PathLike
 from typing import Any, Self
 
 from . import _arguments as check
-from . import _native
+from . import _native, _transfer
 from ._arguments import Buffer, Seconds
 from ._contents import Contents, updating
 from ._errors import Error, Invalid, NoDescriptor, Unavailable, UnprotectedWindow
@@ -33,6 +33,7 @@ from ._handles import (
     checked,
     connect_native,
 )
+from ._transfer import File, OnProgress
 from ._waiting import OnBlock, Wait, Waiter
 
 __all__ = ["Blocks", "Client", "Opening", "Session", "connect"]
@@ -51,8 +52,14 @@ def connect(
     return Client(*connect_native(seeds, token, tls, timeout, dscp, cluster), Waiter(), timeout)
 
 
+async def _in_another_thread(work: Callable[[], Any]) -> Any:
+    return await asyncio.to_thread(work)
+
+
 class Client(ClientBase):
     """A client of one cluster, for any number of sessions and threads. `connect` makes one."""
+
+    _aside = staticmethod(_in_another_thread)
 
     def __await__(self) -> Generator[Any, None, Self]:
         """`connect` does not wait, but awaiting it does no harm."""
@@ -75,6 +82,7 @@ class Client(ClientBase):
         # include/shardkeep/types.h says what each switch of these calls gains, why it is off, and
         # when to turn it on.
         evictable: bool = False,
+        draft: bool = False,
         timeout: Seconds | None = None,
     ) -> Opening:
         """Makes an empty session and owns it. Raises Exists if the name is taken.
@@ -82,6 +90,8 @@ class Client(ClientBase):
         The first `critical_first` and the newest `critical_last` blocks are critical automatically.
         With `ttl`, it is deleted once nobody has written, resumed or touched it for that long.
         If it is `evictable`, it may be deleted whole when it is idle and memory runs short.
+        A `draft` is seen by nobody else until `publish` gives it the name, which may be taken. It is
+        deleted if its handle has been gone for a minute before that.
         """
 
         def start() -> _native.Call[_native.Session]:
@@ -91,6 +101,7 @@ class Client(ClientBase):
                 check.count(critical_last, "critical_last"),
                 check.ttl(ttl),
                 check.flag(evictable, "evictable"),
+                check.flag(draft, "draft"),
                 check.timeout(timeout),
             )
 
@@ -123,6 +134,34 @@ class Client(ClientBase):
             return self._native.open(check.text(name, "name"), *flags, check.timeout(timeout))
 
         return Opening(self._opened(start))
+
+    def import_session(
+        self,
+        name: str,
+        file: File,
+        *,
+        replace: bool = False,
+        on_progress: OnProgress | None = None,
+        timeout: Seconds | None = None,
+    ) -> Opening:
+        """Makes a session of what `Session.export` wrote to a path or a binary file, and owns it.
+
+        It appears whole or not at all, and a damaged or cut file raises Invalid. If the name is
+        taken, this raises Exists, or with `replace` deletes that session in the same step.
+        `on_progress` is given the number of bytes so far. `timeout` is for each step.
+        """
+
+        async def run() -> Any:
+            options = check.flag(replace, "replace"), check.timeout(timeout)
+            importer = _native.importer(self._native, check.text(name, "name"), *options)
+            try:
+                await _transfer.read_export(importer, file, on_progress, self._wait, self._aside)
+                return await self._opened(importer.finish)
+            except Exception:
+                await _transfer.discard(importer, self._wait)
+                raise
+
+        return Opening(run())
 
     async def sessions(self, prefix: str = "", *, timeout: Seconds | None = None) -> list[str]:
         """The names that start with `prefix`, sorted."""
@@ -211,6 +250,7 @@ class Session(SessionBase[Blocks]):
     """
 
     _iterator = Blocks
+    _aside = staticmethod(_in_another_thread)
 
     def __init__(self, native: _native.Session, wait: Wait, timeout: Seconds):
         super().__init__(native, wait, timeout)
@@ -344,6 +384,33 @@ class Session(SessionBase[Blocks]):
         return await self._wait(
             lambda: self._native.set_ttl(check.ttl(ttl), check.timeout(timeout))
         )
+
+    async def publish(self, *, replace: bool = False, timeout: Seconds | None = None) -> None:
+        """Gives a draft its name, once the writes before this call are acknowledged.
+
+        If the name is taken, this discards the draft and raises Exists, or with `replace` deletes
+        that session in the same step. After InDoubt, call it again or call `discard`.
+        """
+        return await self._write(
+            lambda pipeline: self._native.publish(
+                check.flag(replace, "replace"), check.timeout(timeout), pipeline
+            )
+        )
+
+    async def discard(self, *, timeout: Seconds | None = None) -> None:
+        """Deletes a draft. Raises Invalid if it has been published."""
+        return await self._wait(lambda: self._native.discard(check.timeout(timeout)))
+
+    async def export(
+        self, file: File, *, on_progress: OnProgress | None = None, timeout: Seconds | None = None
+    ) -> int:
+        """Writes one version of the session, with its names, classes and options, and returns its size.
+
+        `file` is a binary file, or a path, which is replaced only on success. `on_progress` is given
+        the number of bytes so far. `timeout` is for each block.
+        """
+        exporter = _native.exporter(self._native, check.timeout(timeout))
+        return await _transfer.write_export(exporter, file, on_progress, self._wait, self._aside)
 
     async def read(self, index: int, *, timeout: Seconds | None = None) -> bytes:
         """The latest acknowledged write of a block."""

@@ -1,5 +1,6 @@
 // Sessions that appear whole or not at all, in place of another or under a free name (R20).
 #include "core/session/sessions.h"
+#include "core/store/storage.h"
 #include "sim/world/random.h"
 #include "tests/scenarios/restores.h"
 #include "wire/draft.h"

@@ -59,7 +59,7 @@ struct StatusOptions {
 // Fails only if no seed answers.
 void run_status(const ClientOptions& cluster, const StatusOptions& options);
 
-// In sessions.cc, which uses nothing but the public API.
+// In files.cc and sessions.cc, which use nothing but the public API.
 // The switches here and in GetOptions are those of shardkeep/types.h, which explains them.
 struct PutOptions {
   std::string file;
@@ -68,6 +68,7 @@ struct PutOptions {
   size_t block_bytes = kUsualBlockBytes;
   std::optional<std::chrono::milliseconds> ttl;  // Zero is none. If empty, a session keeps its own.
   bool evictable = false;
+  bool replace = false;
 };
 
 struct GetOptions {
@@ -84,6 +85,9 @@ struct ListOptions {
 
 void run_put(const ClientOptions& cluster, const std::string& name, const PutOptions& options);
 void run_get(const ClientOptions& cluster, const std::string& name, const GetOptions& options);
+void run_export(const ClientOptions& cluster, const std::string& name, const GetOptions& options);
+void run_import(const ClientOptions& cluster, const std::string& name, const std::string& file,
+                bool replace);
 void run_ls(const ClientOptions& cluster, const std::string& name, const ListOptions& options);
 // Prints a session's options. With `ttl`, it first takes the session from its owner and sets that.
 void run_options(const ClientOptions& cluster, const std::string& name,

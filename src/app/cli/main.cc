@@ -276,7 +276,10 @@ void add_put_and_get(CLI::App& app, Invocation& in) {
   add_ttl(put, in, "Delete the session once it has been idle this long (default: as it was)");
   put.add_flag("--evictable", in.put.evictable,
                "Let it be deleted when it is idle and memory runs short; fixed at its creation");
-  put.callback([&in] { run_put(in.client, in.session, in.put); });
+  put.add_flag("--replace", in.put.replace,
+               "Replace the session's blocks in one step, once the whole file is stored");
+  put.callback(
+      [&in] { run_put(in.put.replace ? named(in.client) : in.client, in.session, in.put); });
 
   CLI::App& get =
       add_client_command(app, in, "get", "Write a session's blocks to a file; fences nobody");
@@ -286,6 +289,27 @@ void add_put_and_get(CLI::App& app, Invocation& in) {
   get.add_flag("--salvage", in.get.salvage,
                "Even if the end of the log is lost; acknowledged writes may be missing then");
   get.callback([&in] { run_get(in.client, in.session, in.get); });
+}
+
+void add_export_and_import(CLI::App& app, Invocation& in) {
+  CLI::App& out = add_client_command(
+      app, in, "export",
+      "Write a session with its names, classes and options to a file; fences nobody");
+  out.add_option("SESSION", in.session)->required();
+  out.add_option("FILE", in.get.file, "Replaced only on success (default: the standard output)");
+  out.add_flag("--salvage", in.get.salvage,
+               "Even if the end of the log is lost; acknowledged writes may be missing then");
+  out.callback([&in] { run_export(in.client, in.session, in.get); });
+
+  CLI::App& back =
+      add_client_command(app, in, "import", "Create a session from an export, whole or not at all");
+  back.add_option("SESSION", in.session)->required();
+  back.add_option("FILE", in.put.file, "- is the standard input")->required();
+  back.add_flag("--replace", in.put.replace, "Replace a session of that name, in one step");
+  back.callback([&in] {
+    run_import(in.put.replace ? named(in.client) : in.client, in.session, in.put.file,
+               in.put.replace);
+  });
 }
 
 void add_ls_and_rm(CLI::App& app, Invocation& in) {
@@ -445,6 +469,7 @@ int run(int argc, char** argv) {
   add_node(app, in);
   add_status(app, in);
   add_put_and_get(app, in);
+  add_export_and_import(app, in);
   add_ls_and_rm(app, in);
   add_options(app, in);
   add_recover(app, in);

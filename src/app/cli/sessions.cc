@@ -1,10 +1,10 @@
+#include "app/cli/sessions.h"
+
 #include <fmt/core.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
 #include <cstdio>
 #include <deque>
 #include <future>
@@ -12,145 +12,12 @@
 
 #include "app/cli/commands.h"
 #include "app/cli/progress.h"
-#include "app/cli/replace_file.h"
 #include "app/daemon/fatal_error.h"
-#include "app/daemon/file.h"
 
 namespace shardkeep::cli {
 namespace {
 
-// A file goes in chunks, and the blocks of a chunk are pipelined.
-constexpr size_t kChunkBytes = 32 * kMiB;
-constexpr size_t kMaxChunkBlocks = 1024;
 constexpr size_t kSessionsOpenedAhead = 16;
-
-using Stream = std::unique_ptr<FILE, int (*)(FILE*)>;
-
-Stream borrow(FILE* stream) {
-  return {stream, [](FILE*) { return 0; }};
-}
-
-// `file_bytes` is 0 if it is not known.
-Status check_room(uint32_t blocks, uint64_t file_bytes, const PutOptions& options) {
-  if (blocks + (file_bytes + options.block_bytes - 1) / options.block_bytes <= kMaxBlocks)
-    return Ok{};
-  return Error{
-      ErrorCode::kInvalid,
-      fmt::format("a session has at most {} blocks: give a larger --block-size", kMaxBlocks)};
-}
-
-// It only looks, so that a put which cannot be done as asked fences nobody and creates nothing.
-Status check_put(Client& client, const std::string& name, uint64_t file_bytes,
-                 const PutOptions& options) {
-  if (const Status fits = check_room(0, file_bytes, options); !fits) return fits;
-  const auto found = client.open(name);
-  if (!found) return found.is(ErrorCode::kNotFound) ? Status(Ok{}) : found.error();
-  if (options.evictable && !found->options().evictable) {
-    return Error{ErrorCode::kInvalid,
-                 "--evictable: the session exists and is not evictable, which cannot be changed"};
-  }
-  if (!options.name.empty() && found->find(options.name)) {
-    return Error{ErrorCode::kExists, fmt::format("another block is named '{}'", options.name)};
-  }
-  return check_room(found->size(), file_bytes, options);
-}
-
-// The resume comes first, because it works while etcd has no majority. A create that is in doubt
-// made at most an empty session, which the next resume finds. The second round is for one that did
-// not take effect, or a session that was deleted between the two calls.
-Result<Session> resume_or_create(Client& client, const std::string& name,
-                                 const PutOptions& options) {
-  if (auto found = client.resume(name); !found.is(ErrorCode::kNotFound)) return found;
-  for (int round = 0; round < 2; ++round) {
-    auto created =
-        client.create(name, {.ttl = options.ttl.value_or(0ms), .evictable = options.evictable});
-    if (!created.is(ErrorCode::kExists) && !created.is(ErrorCode::kInDoubt)) return created;
-    auto resumed = client.resume(name);
-    if (!resumed.is(ErrorCode::kNotFound)) return resumed;
-  }
-  return Error{ErrorCode::kUnavailable,
-               "the session could not be created, and nothing was stored: see `shardkeep status`"};
-}
-
-Session noting_a_recovery(Session session) {
-  const auto last = session.recovered();
-  if (last && last->writes_may_be_missing) {
-    fmt::print(stderr, "note: the session was recovered, so acknowledged writes may be missing\n");
-  }
-  return session;
-}
-
-// Gives the number of bytes.
-Result<uint64_t> upload(FILE* input, uint64_t total_bytes, Session& session,
-                        const PutOptions& options) {
-  const size_t blocks = std::min(kChunkBytes / options.block_bytes, kMaxChunkBlocks);
-  const Bytes chunk = BufferPool().take(blocks * options.block_bytes);
-  WriteOptions write{.critical = options.critical, .name = options.name};
-  Progress progress(total_bytes);
-  while (const size_t bytes = fread(chunk.span.data(), 1, chunk.size(), input)) {
-    const auto stored = session.extend(chunk.span.first(bytes), write, options.block_bytes);
-    if (!stored) return stored.error();
-    write.name.clear();
-    progress.add(bytes);
-  }
-  if (ferror(input) != 0) return file_error("read", options.file);
-  if (!write.name.empty()) {  // The file is empty, and its name needs a block.
-    if (const auto stored = session.append({}, write); !stored) return stored.error();
-  }
-  return progress.done_bytes();
-}
-
-// Any code but kInDoubt tells the user that nothing was stored, and that the put may be repeated.
-Error failed_put(const Error& cause, const std::string& name, uint32_t first, uint32_t added) {
-  if (added == 0 && cause.code != ErrorCode::kInDoubt) {
-    return {cause.code, cause.message + "; nothing of the file was stored"};
-  }
-  return {ErrorCode::kInDoubt,
-          fmt::format("{} ({}); {} of the file's blocks were stored before that, from index {}. "
-                      "Another put would append the whole file after them, so look at "
-                      "`shardkeep ls {}` first",
-                      cause.message, name_of(cause.code), added, first, name)};
-}
-
-// A block that is lost together with its header has no description.
-std::vector<std::optional<BlockInfo>> describe_blocks(const Session& session) {
-  const auto listed = session.list();
-  if (!listed.is_loss()) {
-    const std::vector<BlockInfo> blocks = or_throw(listed);
-    return {blocks.begin(), blocks.end()};
-  }
-  std::vector<std::optional<BlockInfo>> blocks(session.size());
-  for (uint32_t index = 0; index < blocks.size(); ++index) {
-    const auto info = session.info(index);
-    if (!info.is_loss()) blocks[index] = or_throw(info);
-  }
-  return blocks;
-}
-
-void download(Session& session, FILE* output, const GetOptions& options) {
-  uint64_t total_bytes = 0;
-  for (const std::optional<BlockInfo>& block : describe_blocks(session)) {
-    if (block && (block->critical || !options.critical)) total_bytes += block->size;
-  }
-  Progress progress(total_bytes);
-  BlockStream blocks = options.critical ? session.critical_blocks() : session.blocks();
-  while (true) {
-    const auto next = or_throw(blocks.next());
-    if (!next.has_value()) break;
-    const ByteView data = next->data;
-    if (!data.empty() && fwrite(data.data(), data.size(), 1, output) != 1) {
-      throw FatalError(file_error("write", options.file));
-    }
-    progress.add(data.size());
-  }
-  if (fflush(output) != 0) throw FatalError(file_error("write", options.file));
-}
-
-void download_to(const std::string& path, Session& session, const GetOptions& options) {
-  const Stream output = path == "-" ? borrow(stdout) : Stream(fopen(path.c_str(), "we"), fclose);
-  if (output == nullptr) throw FatalError(file_error("write", options.file));
-  download(session, output.get(), options);
-}
 
 std::string format_age(std::optional<std::chrono::sys_seconds> created_at) {
   if (!created_at) return "-";
@@ -244,57 +111,26 @@ std::string format_ranges(const std::vector<uint32_t>& indexes) {
 
 }  // namespace
 
-void run_put(const ClientOptions& cluster, const std::string& name, const PutOptions& options) {
-  if (options.block_bytes == 0 || options.block_bytes > kMaxBlockBytes) {
-    throw FatalError(ErrorCode::kInvalid, "--block-size: give between 1 byte and 16MiB");
+Session noting_a_recovery(Session session) {
+  const auto last = session.recovered();
+  if (last && last->writes_may_be_missing) {
+    fmt::print(stderr, "note: the session was recovered, so acknowledged writes may be missing\n");
   }
-  if (options.name.size() > kMaxNameBytes) {
-    throw FatalError(ErrorCode::kInvalid,
-                     fmt::format("--name: give at most {} bytes", kMaxNameBytes));
-  }
-  const Stream input =
-      options.file == "-" ? borrow(stdin) : Stream(fopen(options.file.c_str(), "re"), fclose);
-  struct stat about {};
-  if (input == nullptr || fstat(fileno(input.get()), &about) != 0) {
-    throw FatalError(file_error("read", options.file));
-  }
-  if (S_ISDIR(about.st_mode)) throw FatalError(ErrorCode::kInvalid, options.file + " is a folder");
-
-  auto client = or_throw(Client::connect(cluster));
-  ungetc(getc(input.get()), input.get());
-  if (ferror(input.get()) != 0) throw FatalError(file_error("read", options.file));
-  or_throw(check_put(client, name, about.st_size, options));
-  auto session = noting_a_recovery(or_throw(resume_or_create(client, name, options)));
-
-  if (options.ttl && session.options().ttl != *options.ttl) {
-    if (const Status set = session.set_ttl(*options.ttl); !set) {
-      const ErrorCode code =
-          set.is(ErrorCode::kInDoubt) ? ErrorCode::kUnavailable : set.error().code;
-      throw FatalError(failed_put({code, set.error().message}, name, 0, 0));
-    }
-  }
-
-  const uint32_t first = session.size();
-  const auto bytes = upload(input.get(), about.st_size, session, options);
-  const uint32_t added = session.size() - first;
-  if (!bytes) throw FatalError(failed_put(bytes.error(), name, first, added));
-  const std::string summary =
-      fmt::format("{}: appended {} in {} {} block{}, from index {}\n", name, format_bytes(*bytes),
-                  added, options.critical ? "critical" : "bulk", added == 1 ? "" : "s", first);
-  // The file is stored even if this line is lost, and a failure would have it stored again.
-  std::signal(SIGPIPE, SIG_IGN);
-  std::fputs(summary.c_str(), stdout);
-  std::fflush(stdout);
-  std::clearerr(stdout);
+  return session;
 }
 
-void run_get(const ClientOptions& cluster, const std::string& name, const GetOptions& options) {
-  auto client = or_throw(Client::connect(cluster));
-  auto session = noting_a_recovery(or_throw(client.open(name, {.salvage = options.salvage})));
-
-  const auto target = options.file == "-" ? std::nullopt : replaceable_file(options.file);
-  if (!target) return download_to(options.file, session, options);
-  replace_file(*target, [&](FILE* draft) { download(session, draft, options); });
+std::vector<std::optional<BlockInfo>> describe_blocks(const Session& session) {
+  const auto listed = session.list();
+  if (!listed.is_loss()) {
+    const std::vector<BlockInfo> blocks = or_throw(listed);
+    return {blocks.begin(), blocks.end()};
+  }
+  std::vector<std::optional<BlockInfo>> blocks(session.size());
+  for (uint32_t index = 0; index < blocks.size(); ++index) {
+    const auto info = session.info(index);
+    if (!info.is_loss()) blocks[index] = or_throw(info);
+  }
+  return blocks;
 }
 
 void run_ls(const ClientOptions& cluster, const std::string& name, const ListOptions& options) {

@@ -1,0 +1,102 @@
+"""Moves the bytes of an export between the binding and a file."""
+
+from __future__ import annotations
+
+import contextlib
+import io
+import os
+import shutil
+import tempfile
+from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
+from typing import IO, Any, TypeAlias
+
+from ._errors import Error
+from ._native import Exporter, Importer
+from ._waiting import Wait
+
+File: TypeAlias = str | os.PathLike[str] | IO[bytes] | io.BufferedIOBase
+OnProgress: TypeAlias = Callable[[int], object]
+# Runs a function that may block. With asyncio, that takes another thread.
+Aside: TypeAlias = Callable[[Callable[[], Any]], Awaitable[Any]]
+
+_CHUNK_BYTES = 32 << 20
+
+
+def _binary(file: Any, method: str) -> Any:
+    if isinstance(file, io.TextIOBase) or not hasattr(file, method):
+        raise TypeError(f"file must be a path or a binary file, not {type(file).__name__}")
+    return file
+
+
+@contextlib.contextmanager
+def _output(file: File) -> Iterator[tuple[Any, Callable[[], object]]]:
+    """Gives the open file, and what to call after the last byte. A regular one is replaced by that."""
+    if not isinstance(file, str | os.PathLike):
+        yield _binary(file, "write"), getattr(file, "flush", lambda: None)
+        return
+    if os.path.exists(file) and not os.path.isfile(file):
+        with open(file, "wb") as output:
+            yield output, output.flush
+        return
+    target = os.path.realpath(file)
+    descriptor, draft = tempfile.mkstemp(prefix=".shardkeep-", dir=os.path.dirname(target))
+
+    def replace() -> None:
+        output.flush()
+        os.fsync(descriptor)
+        with contextlib.suppress(FileNotFoundError):
+            shutil.copymode(target, draft)
+        os.replace(draft, target)
+
+    try:
+        # Closing a buffered file waits for a write that a cancelled task has left in its thread.
+        with open(descriptor, "wb") as output:
+            yield output, replace
+    finally:
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(draft)
+
+
+def _write_all(output: Any, pieces: list[memoryview]) -> None:
+    for piece in pieces:
+        while piece:  # An unbuffered file may take only a part.
+            taken = output.write(piece)
+            if not isinstance(output, io.RawIOBase):
+                break
+            if taken is None:
+                raise BlockingIOError("the file must be a blocking one")
+            piece = piece[taken:]
+
+
+async def write_export(
+    exporter: Exporter, file: File, on_progress: OnProgress | None, wait: Wait, aside: Aside
+) -> int:
+    written = 0
+    with _output(file) as (output, complete):
+        while pieces := await wait(exporter.next):
+            await aside(partial(_write_all, output, pieces))
+            written += sum(map(len, pieces))
+            if on_progress:
+                on_progress(written)
+        await aside(complete)
+    return written
+
+
+async def read_export(
+    importer: Importer, file: File, on_progress: OnProgress | None, wait: Wait, aside: Aside
+) -> None:
+    taken = 0
+    with contextlib.ExitStack() as stack:
+        if isinstance(file, str | os.PathLike):
+            file = stack.enter_context(await aside(partial(open, file, "rb")))
+        while chunk := await aside(partial(_binary(file, "read").read, _CHUNK_BYTES)):
+            await wait(partial(importer.write, memoryview(chunk)))
+            taken += len(chunk)
+            if on_progress:
+                on_progress(taken)
+
+
+async def discard(importer: Importer, wait: Wait) -> None:
+    with contextlib.suppress(Error):  # The draft's steward then does it.
+        await wait(importer.discard)

@@ -1,0 +1,276 @@
+// The commands that move a session's data from and to files and pipes.
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdio>
+
+#include "app/cli/commands.h"
+#include "app/cli/progress.h"
+#include "app/cli/replace_file.h"
+#include "app/cli/sessions.h"
+#include "app/daemon/fatal_error.h"
+#include "app/daemon/file.h"
+#include "shardkeep/transfer.h"
+
+namespace shardkeep::cli {
+namespace {
+
+// A file goes in chunks, and the blocks of a chunk are pipelined.
+constexpr size_t kChunkBytes = 32 * kMiB;
+constexpr size_t kMaxChunkBlocks = 1024;
+
+using Stream = std::unique_ptr<FILE, int (*)(FILE*)>;
+
+Stream borrow(FILE* stream) {
+  return {stream, [](FILE*) { return 0; }};
+}
+
+struct Input {
+  Stream stream;
+  uint64_t bytes = 0;  // 0 if that is not known.
+};
+
+// It waits for the first byte, so that an input that cannot be read changes nothing.
+Input open_input(const std::string& path) {
+  Stream stream = path == "-" ? borrow(stdin) : Stream(fopen(path.c_str(), "re"), fclose);
+  struct stat about {};
+  if (stream == nullptr || fstat(fileno(stream.get()), &about) != 0)
+    throw FatalError(file_error("read", path));
+  if (S_ISDIR(about.st_mode)) throw FatalError(ErrorCode::kInvalid, path + " is a folder");
+  ungetc(getc(stream.get()), stream.get());
+  if (ferror(stream.get()) != 0) throw FatalError(file_error("read", path));
+  return {std::move(stream), static_cast<uint64_t>(about.st_size)};
+}
+
+using Write = std::function<Status(ByteView)>;
+
+// A regular file is replaced only if `fill` succeeds.
+void write_output(const std::string& path, const std::function<void(const Write&)>& fill) {
+  const auto fill_stream = [&](FILE* output) {
+    if (output == nullptr) throw FatalError(file_error("write", path));
+    fill([&](ByteView data) {
+      const bool is_written = data.empty() || fwrite(data.data(), data.size(), 1, output) == 1;
+      return is_written ? Status(Ok{}) : file_error("write", path);
+    });
+    if (fflush(output) != 0) throw FatalError(file_error("write", path));
+  };
+  if (path == "-") return fill_stream(stdout);
+  if (const auto target = replaceable_file(path)) return replace_file(*target, fill_stream);
+  fill_stream(Stream(fopen(path.c_str(), "we"), fclose).get());
+}
+
+// The data is stored even if this line is lost, and a failure would have it stored again.
+void report_success(FILE* stream, const std::string& line) {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::fputs(line.c_str(), stream);
+  std::fflush(stream);
+  std::clearerr(stream);
+}
+
+std::string count_blocks(uint32_t blocks, std::string_view kind = "") {
+  return fmt::format("{} {}block{}", blocks, kind, blocks == 1 ? "" : "s");
+}
+
+// `file_bytes` is 0 if it is not known.
+Status check_room(uint32_t blocks, uint64_t file_bytes, const PutOptions& options) {
+  if (blocks + (file_bytes + options.block_bytes - 1) / options.block_bytes <= kMaxBlocks)
+    return Ok{};
+  return Error{
+      ErrorCode::kInvalid,
+      fmt::format("a session has at most {} blocks: give a larger --block-size", kMaxBlocks)};
+}
+
+// It only looks, so that a put which cannot be done as asked fences nobody and creates nothing.
+Status check_put(Client& client, const std::string& name, uint64_t file_bytes,
+                 const PutOptions& options) {
+  if (const Status fits = check_room(0, file_bytes, options); !fits) return fits;
+  const auto found = client.open(name);
+  if (!found) return found.is(ErrorCode::kNotFound) ? Status(Ok{}) : found.error();
+  if (options.evictable && !found->options().evictable) {
+    return Error{ErrorCode::kInvalid,
+                 "--evictable: the session exists and is not evictable, which cannot be changed"};
+  }
+  if (!options.name.empty() && found->find(options.name)) {
+    return Error{ErrorCode::kExists, fmt::format("another block is named '{}'", options.name)};
+  }
+  return check_room(found->size(), file_bytes, options);
+}
+
+// The resume comes first, because it works while etcd has no majority. A create that is in doubt
+// made at most an empty session, which the next resume finds. The second round is for one that did
+// not take effect, or a session that was deleted between the two calls.
+Result<Session> resume_or_create(Client& client, const std::string& name,
+                                 const PutOptions& options) {
+  if (auto found = client.resume(name); !found.is(ErrorCode::kNotFound)) return found;
+  for (int round = 0; round < 2; ++round) {
+    auto created =
+        client.create(name, {.ttl = options.ttl.value_or(0ms), .evictable = options.evictable});
+    if (!created.is(ErrorCode::kExists) && !created.is(ErrorCode::kInDoubt)) return created;
+    auto resumed = client.resume(name);
+    if (!resumed.is(ErrorCode::kNotFound)) return resumed;
+  }
+  return Error{ErrorCode::kUnavailable,
+               "the session could not be created, and nothing was stored: see `shardkeep status`"};
+}
+
+// Gives the number of bytes.
+Result<uint64_t> upload(FILE* input, uint64_t total_bytes, Session& session,
+                        const PutOptions& options) {
+  const size_t blocks = std::min(kChunkBytes / options.block_bytes, kMaxChunkBlocks);
+  const Bytes chunk = BufferPool().take(blocks * options.block_bytes);
+  WriteOptions write{.critical = options.critical, .name = options.name};
+  Progress progress(total_bytes);
+  while (const size_t bytes = fread(chunk.span.data(), 1, chunk.size(), input)) {
+    const auto stored = session.extend(chunk.span.first(bytes), write, options.block_bytes);
+    if (!stored) return stored.error();
+    write.name.clear();
+    progress.add(bytes);
+  }
+  if (ferror(input) != 0) return file_error("read", options.file);
+  if (!write.name.empty()) {  // The file is empty, and its name needs a block.
+    if (const auto stored = session.append({}, write); !stored) return stored.error();
+  }
+  return progress.done_bytes();
+}
+
+// Any code but kInDoubt tells the user that nothing was stored, and that the put may be repeated.
+Error failed_put(const Error& cause, const std::string& name, uint32_t first, uint32_t added) {
+  if (added == 0 && cause.code != ErrorCode::kInDoubt) {
+    return {cause.code, cause.message + "; nothing of the file was stored"};
+  }
+  return {ErrorCode::kInDoubt,
+          fmt::format("{} ({}); {} of the file's blocks were stored before that, from index {}. "
+                      "Another put would append the whole file after them, so look at "
+                      "`shardkeep ls {}` first",
+                      cause.message, name_of(cause.code), added, first, name)};
+}
+
+void append_file(Client& client, const std::string& name, const Input& input,
+                 const PutOptions& options) {
+  or_throw(check_put(client, name, input.bytes, options));
+  auto session = noting_a_recovery(or_throw(resume_or_create(client, name, options)));
+
+  if (options.ttl && session.options().ttl != *options.ttl) {
+    if (const Status set = session.set_ttl(*options.ttl); !set) {
+      const ErrorCode code =
+          set.is(ErrorCode::kInDoubt) ? ErrorCode::kUnavailable : set.error().code;
+      throw FatalError(failed_put({code, set.error().message}, name, 0, 0));
+    }
+  }
+
+  const uint32_t first = session.size();
+  const auto bytes = upload(input.stream.get(), input.bytes, session, options);
+  const uint32_t added = session.size() - first;
+  if (!bytes) throw FatalError(failed_put(bytes.error(), name, first, added));
+  report_success(stdout,
+                 fmt::format("{}: appended {} in {}, from index {}\n", name, format_bytes(*bytes),
+                             count_blocks(added, options.critical ? "critical " : "bulk "), first));
+  if (first == 0) return;
+  report_success(stderr, fmt::format("note: the session had {} already, and keeps them in front of "
+                                     "the file; `put --replace` would not\n",
+                                     count_blocks(first)));
+}
+
+// The new session has the options of the old one, except those that are given.
+CreateOptions options_of_a_replacement(Client& client, const std::string& name,
+                                       const PutOptions& options) {
+  auto old = client.open(name);
+  if (old.is(ErrorCode::kLost)) old = client.open(name, {.salvage = true});
+  const SessionOptions had =
+      old.is(ErrorCode::kNotFound) ? SessionOptions() : or_throw(old).options();
+  return {.critical_first = had.critical_first,
+          .critical_last = had.critical_last,
+          .ttl = options.ttl.value_or(had.ttl),
+          .evictable = options.evictable || had.evictable,
+          .draft = true};
+}
+
+void replace_with_file(Client& client, const std::string& name, const Input& input,
+                       const PutOptions& options) {
+  auto draft = client.create(name, options_of_a_replacement(client, name, options));
+  const auto bytes =
+      draft ? upload(input.stream.get(), input.bytes, *draft, options) : draft.error();
+  const Status published = bytes ? draft->publish({.replace = true}) : bytes.error();
+  if (!published) {
+    if (draft) std::ignore = draft->discard();  // Otherwise its steward does.
+    const bool is_in_doubt = published.is(ErrorCode::kInDoubt);
+    if (bytes && is_in_doubt) throw FatalError(published.error());
+    throw FatalError(is_in_doubt ? ErrorCode::kUnavailable : published.error().code,
+                     published.error().message + "; the session was not changed");
+  }
+  report_success(
+      stdout, fmt::format("{}: is now {} in {}\n", name, format_bytes(*bytes),
+                          count_blocks(draft->size(), options.critical ? "critical " : "bulk ")));
+}
+
+void download(Session& session, const Write& write, const GetOptions& options) {
+  uint64_t total_bytes = 0;
+  for (const std::optional<BlockInfo>& block : describe_blocks(session)) {
+    if (block && (block->critical || !options.critical)) total_bytes += block->size;
+  }
+  Progress progress(total_bytes);
+  BlockStream blocks = options.critical ? session.critical_blocks() : session.blocks();
+  while (const auto next = or_throw(blocks.next())) {
+    or_throw(write(next->data));
+    progress.add(next->data.size());
+  }
+}
+
+}  // namespace
+
+void run_put(const ClientOptions& cluster, const std::string& name, const PutOptions& options) {
+  if (options.block_bytes == 0 || options.block_bytes > kMaxBlockBytes) {
+    throw FatalError(ErrorCode::kInvalid, "--block-size: give between 1 byte and 16MiB");
+  }
+  if (options.name.size() > kMaxNameBytes) {
+    throw FatalError(ErrorCode::kInvalid,
+                     fmt::format("--name: give at most {} bytes", kMaxNameBytes));
+  }
+  auto client = or_throw(Client::connect(cluster));
+  const Input input = open_input(options.file);
+  (options.replace ? replace_with_file : append_file)(client, name, input, options);
+}
+
+void run_get(const ClientOptions& cluster, const std::string& name, const GetOptions& options) {
+  auto client = or_throw(Client::connect(cluster));
+  auto session = noting_a_recovery(or_throw(client.open(name, {.salvage = options.salvage})));
+  write_output(options.file, [&](const Write& write) { download(session, write, options); });
+}
+
+void run_export(const ClientOptions& cluster, const std::string& name, const GetOptions& options) {
+  if (options.file == "-" && isatty(STDOUT_FILENO) == 1) {
+    throw FatalError(ErrorCode::kInvalid,
+                     "an export is not for a terminal: give a file, or a pipe");
+  }
+  auto client = or_throw(Client::connect(cluster));
+  const auto session = noting_a_recovery(or_throw(client.open(name, {.salvage = options.salvage})));
+  write_output(options.file, [&](const Write& write) {
+    std::optional<Progress> progress;
+    or_throw(export_session(session, [&](ByteView data, uint64_t total_bytes) {
+      if (!progress) progress.emplace(total_bytes);
+      progress->add(data.size());
+      return write(data);
+    }));
+  });
+}
+
+void run_import(const ClientOptions& cluster, const std::string& name, const std::string& file,
+                bool replace) {
+  const auto client = or_throw(Client::connect(cluster));
+  const Input input = open_input(file);
+  std::optional<Progress> progress(input.bytes);
+  const auto read = [&](ByteSpan into) -> Result<size_t> {
+    const size_t bytes = fread(into.data(), 1, into.size(), input.stream.get());
+    if (ferror(input.stream.get()) != 0) return file_error("read", file);
+    progress->add(bytes);
+    return bytes;
+  };
+  const Session session = or_throw(import_session(client, name, read, {.replace = replace}));
+  progress.reset();
+  report_success(stdout, fmt::format("{}: imported {}\n", name, count_blocks(session.size())));
+}
+
+}  // namespace shardkeep::cli
