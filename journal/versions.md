@@ -35,7 +35,7 @@ program that unpacks or compares a description.
 
 ## Figures
 
-`bench/python/life_cycle.py --gbit 25`: 4 GiB in blocks of 2 MiB, of which 21 are overwritten, on 20 nodes with TLS. Nodes and client shared
+`bench/python/life_cycle.py move --gbit 25`: 4 GiB in blocks of 2 MiB, of which 21 are overwritten, on 20 nodes with TLS. Nodes and client shared
 eight otherwise idle cores, and all traffic one token bucket. Five rounds were measured.
 
 | | ms |

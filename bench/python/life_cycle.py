@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times a planned move of one session, on 20 nodes with TLS, and checks every byte.
+"""Times a planned move of one session, or the commands that manage it, on 20 nodes with TLS.
 
 Run it with the Python of build/venv. It needs five times the session's size in memory.
 """
@@ -19,7 +19,6 @@ from pathlib import Path
 import numpy
 import shardkeep
 
-ROUNDS = 5
 NODES = 20
 
 
@@ -27,6 +26,7 @@ class Bench:
     def __init__(self, stack: contextlib.ExitStack, options: argparse.Namespace) -> None:
         self.program, self.blocks, self.block_bytes = options.program, options.blocks, options.bytes
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+        self.rounds = options.rounds
         self.times_ms: dict[str, list[float]] = {}
         size = self.blocks * self.block_bytes
         tls, where = self.folder / "tls", f"--dir={self.folder}/cluster"
@@ -62,7 +62,7 @@ class Bench:
         client = shardkeep.connect()
         owner = client.create("moved")
         owner.extend(self.state, block_bytes=self.block_bytes)
-        for _ in range(ROUNDS):
+        for _ in range(self.rounds):
             heir, have = shardkeep.connect(), shardkeep.Contents()
             with self.timing("copy ahead"):
                 ahead = heir.open("moved")
@@ -80,9 +80,40 @@ class Bench:
         client.delete("moved")
         client.close()
 
+    def time(self, what: str, *words: object) -> None:
+        with self.timing(what):
+            self.run(*what.split(), *words)
+
+    def await_freeing(self, most_bytes: float) -> None:
+        while json.loads(self.run("du", "--json"))["bytes"] > most_bytes:
+            time.sleep(0.2)
+
+    def manage(self) -> None:
+        """`put` and `import` take turns, and so do `get` and `export`. Both read the same file."""
+        file, size = self.folder / "file", f"--block-size={self.block_bytes}"
+        with shardkeep.connect() as client:
+            client.create("s").extend(self.state, block_bytes=self.block_bytes)
+        self.run("export", "s", file)
+        for _ in range(self.rounds):
+            for command, flags in (("put", [size]), ("import", [])):
+                self.time("rm", "s")
+                self.await_freeing(0)
+                self.time(command, "s", file, *flags)
+            self.time("get", "s", "/dev/null")
+            self.time("export", "s", "/dev/null")
+            self.time("du --sessions")
+            self.time("options", "s")
+            self.time("rm --lost")
+        self.run("get", "s", file)
+        if not numpy.array_equal(numpy.memmap(file, "u8"), self.state.view("u8")):
+            sys.exit("the import is wrong")
+        self.time("put --replace", "s", "/dev/null")
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("what", choices=["move", "manage"])
+    parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--blocks", type=int, default=2048)
     parser.add_argument("--bytes", type=int, default=2 << 20, help="of a block: a multiple of 8")
     parser.add_argument("--gbit", help="as root: limit all traffic together to this rate")
@@ -94,7 +125,7 @@ def main() -> None:
         os.execvp("unshare", ["unshare", "-n", "sh", "-c", script, "-", sys.executable, *sys.argv])
     with contextlib.ExitStack() as stack:
         bench = Bench(stack, options)
-        bench.move()
+        getattr(bench, options.what)()
     for what, times_ms in bench.times_ms.items():
         print(f"{what:22}", *(f"{ms:8.1f}" for ms in times_ms), "ms")
 

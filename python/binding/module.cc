@@ -258,6 +258,31 @@ Call remove(BoundClient& client, const std::string& name, TimeoutMs timeout) {
       client->remove_async(name, {.timeout = timeout_of(timeout)}, call.ending<Ok>(to_none)));
 }
 
+nb::object to_lost(const LostSessions& lost) {
+  nb::dict undecided;
+  for (const auto& [name, why] : lost.undecided) undecided[to_text(name)] = to_exception(why);
+  return nb::make_tuple(to_names(lost.removed), undecided);
+}
+
+Call remove_lost(BoundClient& client, const std::string& prefix, TimeoutMs timeout) {
+  Call call;
+  return call.started(
+      client->remove_lost_async(prefix, timeout_of(timeout), call.ending<LostSessions>(to_lost)));
+}
+
+nb::object to_usage(const Usage& usage) {
+  nb::list parts;
+  for (const auto& [name, bytes, quota] : usage.parts)
+    parts.append(nb::make_tuple(to_text(name), bytes, quota));
+  return nb::make_tuple(usage.bytes, usage.quota_bytes, parts, usage.silent_nodes);
+}
+
+Call usage(BoundClient& client, const std::string& prefix, uint8_t by, TimeoutMs timeout) {
+  Call call;
+  return call.started(client->usage_async({prefix, UsageBy{by}, timeout_of(timeout)},
+                                          call.ending<Usage>(to_usage)));
+}
+
 Call append(BoundSession& session, nb::handle data, const WriteTuple& options) {
   Call call;
   return call.started(session->append_async(call.borrow(data, false), options_of(options),
@@ -471,6 +496,8 @@ void bind_client(nb::module_& module) {
       .def("open", open)
       .def("sessions", sessions)
       .def("remove", remove)
+      .def("remove_lost", remove_lost)
+      .def("usage", usage)
       .def("is_inherited", &BoundClient::is_inherited)
       .def("counters", [](BoundClient& client) { return client->counters(); })
       .def("close", [](BoundClient& client) {

@@ -22,7 +22,7 @@ from ._errors import (
     Unavailable,
     UnprotectedWindow,
 )
-from ._handles import BlockInfo, Recovered, SessionOptions
+from ._handles import BlockInfo, LostSessions, Recovered, SessionOptions, Usage, UsagePart
 from ._local_cluster import LocalCluster
 from ._native import MAX_BLOCK_BYTES, USUAL_BLOCK_BYTES
 
@@ -43,6 +43,7 @@ __all__ = [
     "LocalCluster",
     "Lost",
     "LostForNow",
+    "LostSessions",
     "NotFound",
     "Overloaded",
     "Recovered",
@@ -50,6 +51,8 @@ __all__ = [
     "SessionOptions",
     "Unavailable",
     "UnprotectedWindow",
+    "Usage",
+    "UsagePart",
     "aio",
     "connect",
 ]

@@ -90,6 +90,8 @@ class Client(ClientBase):
     import_session = _opening(aio.Client.import_session)
     sessions = _blocking(aio.Client.sessions)
     delete = _blocking(aio.Client.delete)
+    delete_lost = _blocking(aio.Client.delete_lost)
+    usage = _blocking(aio.Client.usage)
 
     def _session_of(self, native: _native.Session) -> Session:
         return Session(native, self._wait, self._timeout)

@@ -62,6 +62,30 @@ class Recovered(NamedTuple):
     writes_may_be_missing: bool  # False only if every recovery has proved that none is.
 
 
+class UsagePart(NamedTuple):
+    """Of one tenant or session. A tenant's quota is that of the token that it has used last."""
+
+    name: str
+    bytes: int
+    quota_bytes: int | None
+
+
+class Usage(NamedTuple):
+    """The space that sessions take on the nodes, as a quota counts it: with parity and headers."""
+
+    bytes: int
+    quota_bytes: int | None  # That of this client's token.
+    parts: list[UsagePart]  # Sorted by name.
+    silent_nodes: int  # What these hold is missing from the figures.
+
+
+class LostSessions(NamedTuple):
+    """What `delete_lost` has done."""
+
+    removed: list[str]
+    undecided: dict[str, Error]  # It could not tell whether these are lost, or not delete them.
+
+
 def checked(results: list[T], return_errors: bool) -> list[T]:
     """Raises a batch's first error, unless the caller will look for errors itself."""
     for result in () if return_errors else results:

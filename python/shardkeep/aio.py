@@ -17,7 +17,7 @@ import warnings
 from collections.abc import Callable, Coroutine, Generator, Iterable, Sequence
 from contextlib import suppress
 from os import PathLike
-from typing import Any, Self
+from typing import Any, Literal, Self
 
 from . import _arguments as check
 from . import _native, _transfer
@@ -28,8 +28,11 @@ from ._handles import (
     BlockInfo,
     BlocksBase,
     ClientBase,
+    LostSessions,
     SessionBase,
     T,
+    Usage,
+    UsagePart,
     checked,
     connect_native,
 )
@@ -177,6 +180,42 @@ class Client(ClientBase):
         return await self._wait(
             lambda: self._native.remove(check.text(name, "name"), check.timeout(timeout))
         )
+
+    async def delete_lost(
+        self, prefix: str = "", *, timeout: Seconds | None = None
+    ) -> LostSessions:
+        """Deletes the sessions that start with `prefix` and whose resume would raise Lost.
+
+        `timeout` is for each session.
+        """
+        return LostSessions(
+            *await self._wait(
+                lambda: self._native.remove_lost(
+                    check.text(prefix, "prefix"), check.timeout(timeout)
+                )
+            )
+        )
+
+    async def usage(
+        self,
+        prefix: str = "",
+        *,
+        by: Literal["tenant", "session"] | None = None,
+        timeout: Seconds | None = None,
+    ) -> Usage:
+        """The space that the sessions with this prefix take, and this client's quota.
+
+        With `by`, it has a part for each tenant or session. Every node is asked, so do not poll it.
+        """
+        groupings = [None, "tenant", "session"]
+        if by not in groupings:
+            raise Invalid(f'by must be "tenant", "session" or None, not {by!r}')
+        total, quota, parts, silent_nodes = await self._wait(
+            lambda: self._native.usage(
+                check.text(prefix, "prefix"), groupings.index(by), check.timeout(timeout)
+            )
+        )
+        return Usage(total, quota, list(map(UsagePart._make, parts)), silent_nodes)
 
     def _session_of(self, native: _native.Session) -> Session:
         return Session(native, self._wait, self._timeout)

@@ -220,3 +220,20 @@ def test_a_handle_shows_its_options_and_the_owner_changes_the_time_to_live(clien
     while client.sessions(name):
         assert time.monotonic() < deadline
         time.sleep(0.1)
+
+
+def test_usage_is_told_by_session_and_lost_sessions_are_deleted_by_prefix(own_cluster, wipe):
+    with own_cluster.connect() as client:
+        for name in ("job/1", "job/2", "other"):
+            client.create(name).append(bytes(100_000))
+        usage = client.usage("job/", by="session")
+        assert [part.name for part in usage.parts] == ["job/1", "job/2"]
+        assert 250_000 < usage.bytes == sum(part.bytes for part in usage.parts)
+        assert usage.quota_bytes is None and client.usage().parts == []
+        with pytest.raises(shardkeep.Invalid):
+            client.usage(by="rack")
+    wipe()
+    with own_cluster.connect() as client:
+        client.create("job/3")
+        assert client.delete_lost("job/") == (["job/1", "job/2"], {})
+        assert client.sessions("job/") + client.sessions("other") == ["job/3", "other"]

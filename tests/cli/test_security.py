@@ -251,3 +251,31 @@ def test_a_renewal_keeps_etcds_hosts_unless_it_is_given_others(shell):
     (shell.home / "tls/etcd.pem").write_text("damaged")
     assert "--etcd-hosts" in shell.run("certs", "tls", code=2)
     assert hosts("--etcd-hosts=other") == "etcd.pem is valid for other."
+
+
+def test_a_tenant_sees_its_own_usage_and_only_an_administrator_sees_all(secure):
+    admin = secure.env["SHARDKEEP_TOKEN"]
+    become(secure, "--tenant", "bob")
+    secure.run("put", "job", "-", stdin=b"small")
+    become(secure, "--tenant", "alice", "--quota", "16MiB")
+    secure.run("put", "job", "-", stdin=DATA)
+    own = json.loads(secure.run("du", "--sessions", "--json"))
+    assert own["sessions"] == [{"name": "job", "bytes": own["bytes"]}]
+    assert len(DATA) < own["bytes"] < own["quota_bytes"] == 16 << 20
+    assert b"bob" not in secure.run("du")
+    complaint = secure.run("put", "large", "-", "--replace", stdin=DATA * 8, code=FULL)
+    assert "its 16.0 MiB allow 4.0 MiB on each of 4 nodes, and it has " in complaint
+
+    secure.env["SHARDKEEP_TOKEN"] = admin
+    tenants = json.loads(secure.run("du", "--json"))["tenants"]
+    assert [(t["name"], t["quota_bytes"]) for t in tenants] == [("alice", 16 << 20), ("bob", None)]
+    assert b"16.0 MiB  alice" in secure.run("du")
+    node, bearer = secure.record()["nodes"][0]["http"], {"Authorization": f"Bearer {admin}"}
+    metrics = secure.fetch(node, "/tenants/metrics", headers=bearer)[1]
+    assert 'shardkeep_tenant_quota_bytes{tenant="alice"} 16777216' in metrics
+    assert 'shardkeep_tenant_used_bytes{tenant="bob"}' in metrics
+    assert len(json.loads(secure.fetch(node, "/tenants.json", headers=bearer)[1])) == 2
+    assert [secure.fetch(node, path)[0] for path in ("/tenants.json", "/tenants/metrics")] == [
+        403
+    ] * 2
+    assert "alice" not in secure.fetch(node, "/metrics")[1]

@@ -153,3 +153,15 @@ def test_a_name_cannot_add_lines_to_a_listing_or_steer_a_terminal(shell):
     assert shell.run("ls").decode() == listed
     assert shell.run("ls", "--long").decode().endswith(listed)
     assert shell.run("ls", name).decode().endswith(listed)
+
+
+def test_rm_takes_each_name_as_it_is_and_goes_on_after_one_that_fails(shell):
+    shell.up_small()
+    for name in ("a", "b", "[a,b]", "c", "d"):
+        shell.run("put", name, "-")
+    shell.run("rm", "[a,b]")
+    assert "unknown" in shell.run("rm", "c", "unknown", "d", code=3)
+    for words in ([], ["--prefix", "a"], ["a", "--lost"], ["a", "--misspelt"]):
+        shell.run("rm", *words, code=2)
+    assert shell.run("rm", "--lost") == b""
+    assert shell.run("ls") == b"a\nb\n"

@@ -92,7 +92,10 @@ void run_ls(const ClientOptions& cluster, const std::string& name, const ListOpt
 // Prints a session's options. With `ttl`, it first takes the session from its owner and sets that.
 void run_options(const ClientOptions& cluster, const std::string& name,
                  std::optional<std::chrono::milliseconds> ttl, bool json);
-void run_rm(const ClientOptions& cluster, const std::string& name);
+// These two go on after a failure, and then fail as the first has.
+void run_rm(const ClientOptions& cluster, const std::vector<std::string>& names);
+void run_rm_lost(const ClientOptions& cluster, const std::string& prefix);
+void run_du(const ClientOptions& cluster, const UsageOptions& options, bool json);
 // Makes a session writable again, and says what may be missing from it.
 void run_recover(const ClientOptions& cluster, const std::string& name);
 

@@ -58,6 +58,8 @@ struct Invocation {
   NodeConfig node;
   StatusOptions status;
   std::string session;
+  bool only_lost = false;
+  UsageOptions usage{.by = UsageBy::kTenant};
   PutOptions put;
   GetOptions get;
   ListOptions list;
@@ -321,9 +323,34 @@ void add_ls_and_rm(CLI::App& app, Invocation& in) {
   ls.add_flag("--versions", in.list.versions, "With each block's version")->needs(session);
   ls.callback([&in] { run_ls(in.client, in.session, in.list); });
 
-  CLI::App& rm = add_client_command(app, in, "rm", "Fence a session's owner, and delete it");
-  rm.add_option("SESSION", in.session)->required();
-  rm.callback([&in] { run_rm(named(in.client), in.session); });
+  CLI::App& rm = add_client_command(app, in, "rm", "Fence the owners of sessions, and delete them");
+  auto* first = rm.add_option("SESSION", in.session, "One or more");
+  auto* lost = rm.add_flag("--lost", in.only_lost,
+                           "Instead, all whose end is lost for good; prints their names")
+                   ->excludes(first);
+  rm.add_option("--prefix", in.list.prefix, "Only sessions that start with it")->needs(lost);
+  rm.allow_extras();  // An option with many values would take the name "[a,b]" for a and b.
+  rm.callback([&in, &rm, first] {
+    if (!in.only_lost && first->empty()) throw CLI::RequiredError("SESSION or --lost");
+    std::vector<std::string> names{in.session};
+    bool have_flags_ended = false;
+    for (const std::string& word : rm.remaining()) {
+      if (word == "--" && !std::exchange(have_flags_ended, true)) continue;
+      if (word.starts_with('-') && !have_flags_ended) throw CLI::ExtrasError({word});
+      names.push_back(word);
+    }
+    in.only_lost ? run_rm_lost(named(in.client), in.list.prefix) : run_rm(named(in.client), names);
+  });
+}
+
+void add_du(CLI::App& app, Invocation& in) {
+  CLI::App& du = add_client_command(
+      app, in, "du", "Show the space that each tenant takes, with parity, beside its quota");
+  du.add_flag_callback(
+      "--sessions", [&in] { in.usage.by = UsageBy::kSession; }, "By session");
+  du.add_option("--prefix", in.usage.prefix, "Only sessions that start with it");
+  du.add_flag("--json", in.status.json, "As one line of JSON");
+  du.callback([&in] { run_du(in.client, in.usage, in.status.json); });
 }
 
 void add_options(CLI::App& app, Invocation& in) {
@@ -471,6 +498,7 @@ int run(int argc, char** argv) {
   add_put_and_get(app, in);
   add_export_and_import(app, in);
   add_ls_and_rm(app, in);
+  add_du(app, in);
   add_options(app, in);
   add_recover(app, in);
   add_bench(app, in);

@@ -13,16 +13,6 @@ constexpr size_t kBarWidth = 30;
 
 }  // namespace
 
-std::string format_bytes(uint64_t bytes) {
-  if (bytes < kKiB) return fmt::format("{} B", bytes);
-  auto amount = static_cast<double>(bytes);
-  for (const char* unit : {"KiB", "MiB", "GiB"}) {
-    amount /= 1024;
-    if (amount < 1024) return fmt::format("{:.1f} {}", amount, unit);
-  }
-  return fmt::format("{:.1f} TiB", amount / 1024);
-}
-
 Progress::Progress(uint64_t total_bytes)
     : total_bytes_(total_bytes),
       started_at_(Time::clock::now()),

@@ -4,11 +4,10 @@
 #include <cstdint>
 #include <string>
 
+#include "base/format_bytes.h"
 #include "base/runtime.h"
 
 namespace shardkeep::cli {
-
-std::string format_bytes(uint64_t bytes);  // "1.5 GiB"
 
 // A bar on the standard error, if that is a terminal and the transfer takes a while.
 class Progress {

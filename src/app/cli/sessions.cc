@@ -5,6 +5,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/json/serialize.hpp>
+#include <boost/json/value.hpp>
+#include <boost/locale/encoding_utf.hpp>
 #include <cstdio>
 #include <deque>
 #include <future>
@@ -18,6 +21,7 @@ namespace shardkeep::cli {
 namespace {
 
 constexpr size_t kSessionsOpenedAhead = 16;
+constexpr size_t kSessionsRemovedAtOnce = 16;
 
 std::string format_age(std::optional<std::chrono::sys_seconds> created_at) {
   if (!created_at) return "-";
@@ -109,6 +113,36 @@ std::string format_ranges(const std::vector<uint32_t>& indexes) {
   return text;
 }
 
+// The last error is left for `main` to print.
+void fail_for(const std::vector<std::pair<std::string, Error>>& failures) {
+  if (failures.empty()) return;
+  for (const auto& [name, error] : failures) {
+    const std::string message = fmt::format("{}: {}", escaped(name), error.message);
+    if (failures.size() == 1) throw FatalError(error.code, message);
+    fmt::print(stderr, "shardkeep: {} [{}]\n", message, name_of(error.code));
+  }
+  throw FatalError(failures.front().second.code,
+                   fmt::format("it has failed for {} sessions", failures.size()));
+}
+
+boost::json::object json_of(uint64_t bytes, std::optional<uint64_t> quota_bytes) {
+  return {{"bytes", bytes}, {"quota_bytes", quota_bytes ? *quota_bytes : boost::json::value()}};
+}
+
+void print_usage_as_json(const Usage& usage, UsageBy by) {
+  boost::json::array parts;
+  for (const auto& [name, bytes, quota_bytes] : usage.parts) {
+    boost::json::object part = json_of(bytes, quota_bytes);
+    part["name"] = boost::locale::conv::utf_to_utf<char>(name);  // Without what is not UTF-8.
+    if (by == UsageBy::kSession) part.erase("quota_bytes");
+    parts.emplace_back(std::move(part));
+  }
+  boost::json::object all = json_of(usage.bytes, usage.quota_bytes);
+  all["silent_nodes"] = usage.silent_nodes;
+  all[by == UsageBy::kSession ? "sessions" : "tenants"] = std::move(parts);
+  fmt::print("{}\n", boost::json::serialize(all));
+}
+
 }  // namespace
 
 Session noting_a_recovery(Session session) {
@@ -175,8 +209,45 @@ void run_options(const ClientOptions& cluster, const std::string& name,
              options.ttl > 0ms ? seconds + " s" : "none", options.evictable ? "yes" : "no");
 }
 
-void run_rm(const ClientOptions& cluster, const std::string& name) {
-  or_throw(or_throw(Client::connect(cluster)).remove(name));
+void run_rm(const ClientOptions& cluster, const std::vector<std::string>& names) {
+  auto client = or_throw(Client::connect(cluster));
+  std::vector<std::pair<std::string, Error>> failures;
+  std::deque<std::future<Status>> removing;
+  for (size_t ended = 0; ended < names.size(); ++ended, removing.pop_front()) {
+    while (removing.size() < std::min(kSessionsRemovedAtOnce, names.size() - ended)) {
+      const auto removed = std::make_shared<std::promise<Status>>();
+      client.remove_async(names[ended + removing.size()], {},
+                          [removed](const Status& outcome) { removed->set_value(outcome); });
+      removing.push_back(removed->get_future());
+    }
+    const Status outcome = removing.front().get();
+    if (!outcome) failures.emplace_back(names[ended], outcome.error());
+  }
+  fail_for(failures);
+}
+
+void run_rm_lost(const ClientOptions& cluster, const std::string& prefix) {
+  const LostSessions lost = or_throw(or_throw(Client::connect(cluster)).remove_lost(prefix));
+  for (const std::string& name : lost.removed) fmt::print("{}\n", escaped(name));
+  fail_for(lost.undecided);
+}
+
+void run_du(const ClientOptions& cluster, const UsageOptions& options, bool json) {
+  Usage usage = or_throw(or_throw(Client::connect(cluster)).usage(options));
+  if (json) return print_usage_as_json(usage, options.by);
+  std::ranges::stable_sort(usage.parts, std::greater(), &Usage::Part::bytes);
+  const auto print = [](uint64_t bytes, std::optional<uint64_t> quota, const std::string& name) {
+    fmt::print("{:>11} {:>11}  {}\n", format_bytes(bytes), quota ? format_bytes(*quota) : "-",
+               name);
+  };
+  fmt::print("{:>11} {:>11}  {}\n", "USED", "QUOTA",
+             options.by == UsageBy::kSession ? "SESSION" : "TENANT");
+  for (const auto& [name, bytes, quota] : usage.parts)
+    print(bytes, quota, name.empty() ? "(none)" : escaped(name));
+  print(usage.bytes, usage.quota_bytes, "(total)");
+  if (usage.silent_nodes == 0) return;
+  fmt::print(stderr, "note: {} of the nodes did not answer, and what they hold is left out\n",
+             usage.silent_nodes);
 }
 
 void run_recover(const ClientOptions& cluster, const std::string& name) {

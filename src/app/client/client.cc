@@ -5,6 +5,7 @@
 #include "app/client/engine.h"
 #include "app/client/settings.h"
 #include "core/session/sessions.h"
+#include "core/session/usage.h"
 
 namespace shardkeep {
 namespace {
@@ -130,6 +131,45 @@ Call Client::remove_async(const std::string& name, RemoveOptions options, Callba
       [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
         return delete_session(context, name, timeout, std::move(end));
       });
+}
+
+Call Client::remove_lost_async(const std::string& prefix, Timeout timeout,
+                               Callback<LostSessions> done) {
+  Callback<LostSessions> shorten = [client = impl_, done = or_nothing(std::move(done))](auto lost) {
+    if (lost) {
+      for (std::string& name : lost->removed) name = client->short_name(name);
+      for (auto& [name, why] : lost->undecided) name = client->short_name(name);
+    }
+    done(std::move(lost));
+  };
+  return launch(impl_, "remove_lost", in_doubt(), timeout, std::move(shorten),
+                [prefix = impl_->prefix() + prefix](Context& context, Duration limit, auto end) {
+                  return delete_lost_sessions(context, prefix, limit, std::move(end));
+                });
+}
+
+Call Client::usage_async(UsageOptions options, Callback<Usage> done) {
+  const UsageBy by = options.by;
+  Callback<Usage> shorten = [client = impl_, by, done = or_nothing(std::move(done))](auto usage) {
+    if (usage && client->quota_bytes() > 0) usage->quota_bytes = client->quota_bytes();
+    if (usage && by == UsageBy::kSession) {
+      for (Usage::Part& part : usage->parts) part.name = client->short_name(part.name);
+    }
+    done(std::move(usage));
+  };
+  return launch(
+      impl_, "usage", unanswered(), options.timeout, std::move(shorten),
+      [prefix = impl_->prefix() + options.prefix, by](Context& context, Duration limit, auto end) {
+        return ask_for_usage(context, prefix, by, limit, std::move(end));
+      });
+}
+
+Result<LostSessions> Client::remove_lost(const std::string& prefix, Timeout timeout) {
+  return impl_->wait<LostSessions>([&](auto done) { remove_lost_async(prefix, timeout, done); });
+}
+
+Result<Usage> Client::usage(UsageOptions options) {
+  return impl_->wait<Usage>([&](auto done) { usage_async(options, done); });
 }
 
 Result<Session> Client::create(const std::string& name, CreateOptions options) {

@@ -87,6 +87,7 @@ Client::Impl::Impl(std::vector<Address> seeds, std::chrono::milliseconds timeout
                    const Credentials& credentials, LoopOptions options)
     : timeout_(timeout),
       prefix_(claims_in(credentials.token).value_or(Claims{}).prefix()),
+      quota_bytes_(claims_in(credentials.token).value_or(Claims{}).quota_bytes),
       core_(std::make_shared<Core>(std::move(seeds), credentials, options)),
       thread_([core = core_] {
         pthread_setname_np(pthread_self(), "shardkeep");

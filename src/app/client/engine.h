@@ -66,6 +66,7 @@ struct Client::Impl {
   std::string short_name(const std::string& name) const {
     return name.starts_with(prefix_) ? name.substr(prefix_.size()) : name;
   }
+  uint64_t quota_bytes() const { return quota_bytes_; }  // The token's. 0 is none.
   // Set as soon as `Client::close` is called, whereas the client's thread gets to it in its turn.
   std::atomic<bool> is_closing = false;
   void release(std::shared_ptr<Handle> handle);  // Closes an adopted handle, and forgets it.
@@ -136,6 +137,7 @@ struct Client::Impl {
   const pid_t process_ = getpid();
   const std::chrono::milliseconds timeout_;
   const std::string prefix_;
+  const uint64_t quota_bytes_;
   std::atomic<uint64_t> next_call_ = 0;
   // Shared with the thread, because the last reference to the client may be dropped there.
   std::shared_ptr<Core> core_;

@@ -146,6 +146,7 @@ class Node {
           loop_.runtime(), *server_, server_->store(), [this] { return server_->fleet_size(); },
           std::bind_front(&Server::cached_extents, server_.get()),
           std::filesystem::path(config_.tls) / kTokenKeysFile));
+      server_->count_by_tenant([this](auto& entry) { guard_->add_quota(entry); });
     }
     // A cache reuses its pages at once, while a socket may still refer to them.
     const auto mapped = config_.disk_bytes > 0

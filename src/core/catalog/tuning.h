@@ -210,4 +210,16 @@ inline constexpr Duration kSilenceBeforeNarrowerCode = 500ms;
 inline constexpr Duration kFirstAgreementTimeout = 100ms;
 inline constexpr int kMaxPlacementRounds = 5;
 
+// Adding up usage asks every member, and any tenant may start that. These bound what it costs a
+// node.
+inline constexpr size_t kUsageSumsAtOnce = 4;
+inline constexpr size_t kUsageCountsAtOnce = 256;
+inline constexpr size_t kNodesCountingAtOnce = 256;
+inline constexpr size_t kHoldingsCountedPerStep = 1000;  // Well under a millisecond.
+inline constexpr size_t kSessionsPerUsagePage = 1000;
+inline constexpr size_t kUsagePageBytes = size_t{256} << 10;
+// Enough for a node with a million holdings. One that has only just stopped delays the answer so
+// long.
+inline constexpr Duration kUsageCountTimeout = 5s;
+
 }  // namespace shardkeep

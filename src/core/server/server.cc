@@ -24,6 +24,7 @@
 #include "core/repair/steward/safety.h"
 #include "core/server/admission.h"
 #include "core/server/stamper.h"
+#include "core/server/usage_service.h"
 #include "core/store/store.h"
 #include "wire/reply.h"
 
@@ -146,6 +147,7 @@ struct Server::Roles {
   repair::Readiness readiness;
   std::list<Pending> listings;
   std::optional<Stamper> stamper;
+  std::optional<UsageService> usage;
 };
 
 Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transport,
@@ -223,6 +225,7 @@ void Server::serve() {
   keep_saving_anchor();
   roles_ = std::make_unique<Roles>(runtime_, transport_, catalog_, *store_, self_,
                                    repair_batch_records_);
+  roles_->usage.emplace(runtime_, transport_, roles_->membership, *store_, add_quota_);
   // A forget is final: sessions may have been recovered or deleted on the strength of it (R8).
   roles_->membership.on_exclusion([this](bool by_an_operator) {
     if (by_an_operator) roles_->holder.erase_all();  // Blocks may have been called lost (R11).
@@ -409,7 +412,8 @@ void Server::handle(const wire::Request& request, Bytes payload, Responder respo
   if (disk_store_ && disk_store_->stalled_for() >= disk::kHungAfter) {
     return respond(reply_of(wire::Reply::UNREACHABLE, kDiskIsStalled), {});
   }
-  if (request.to_cluster() == 0 && (request.has_ping() || Gateway::serves(request))) {
+  if (request.to_cluster() == 0 &&
+      (request.has_ping() || request.has_sum_usage() || Gateway::serves(request))) {
     respond = adding_label(std::move(respond));
   }
   route(request, payload, std::move(respond));
@@ -466,6 +470,7 @@ void Server::dispatch(const wire::Request& request, const Bytes& payload, Respon
   if (request.has_hail()) return roles_->signs_of_life.handle(request.hail(), std::move(respond));
   if (request.has_ok_to_stop())
     return roles_->readiness.handle(request.ok_to_stop(), std::move(respond));
+  if (UsageService::serves(request)) return roles_->usage->handle(request, std::move(respond));
   if (Gateway::serves(request)) return roles_->gateway.handle(request, std::move(respond));
 
   wire::Reply reply;

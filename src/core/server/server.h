@@ -86,6 +86,11 @@ class Server : public Service {
   // The member must outlive the server.
   void add_etcd_member(Kv& member) { catalog_.add_etcd_member(member); }
 
+  // For a secure cluster: see UsageService.
+  void count_by_tenant(std::function<void(wire::UsagePage::Entry&)> add_quota) {
+    add_quota_ = std::move(add_quota);
+  }
+
   wire::NodeReport report() const;
   const Storage& store() const { return *store_; }
 
@@ -122,6 +127,7 @@ class Server : public Service {
   Witness& witness_;
   std::string disk_alarm_;
   std::string host_alarm_;
+  std::function<void(wire::UsagePage::Entry&)> add_quota_;
   wire::Member self_;
   std::unique_ptr<Storage> store_;
   disk::DiskStore* disk_store_ = nullptr;  // The same store. These two are null without a disk.

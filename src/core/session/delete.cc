@@ -6,6 +6,7 @@
 #include "core/session/multi_step_call.h"
 #include "core/session/sessions.h"
 #include "core/session/tuning.h"
+#include "wire/draft.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
@@ -35,16 +36,38 @@ class Delete : public MultiStepCall<Ok> {
     close(view);
   }
 
+  struct IfLost {
+    const std::string& name;
+  };
+  // Ends with kExists if the session's end can be found, and then has not disturbed its owner.
+  Delete(Context& context, IfLost only, Duration timeout, Callback<Ok> done)
+      : MultiStepCall(context, timeout, std::move(done)), is_only_for_a_loss_(true) {
+    step_ = context.catalog_client.lookup(only.name, Freshness::kMaybeStale, [this](auto view) {
+      view ? close(*std::move(view)) : end(view.error());
+    });
+  }
+
  private:
   const wire::Manifest& manifest() const { return view_.manifest(); }
 
   void close(wire::SessionView view) {
     view_ = std::move(view);
+    if (is_only_for_a_loss_) return prove_loss();
     step_ = find_log_end(context_, view_, log_end::Delete{}, [this](const Result<LogEnd>& left) {
       if (left) return end(Error{ErrorCode::kUnavailable, "the node gave an unexpected answer"});
       may_take_effect_ |= left.is(ErrorCode::kInDoubt);
       if (!left.is_loss() && !left.is(ErrorCode::kInDoubt)) return conclude(left.error());
       read_again([this, is_stuck = left.is(ErrorCode::kLost)] { look_for_proof(is_stuck); });
+    });
+  }
+
+  // A recovery opens another extent, which leads here again, or makes the removal fail.
+  void prove_loss() {
+    step_ = find_log_end(context_, view_, log_end::Observe{}, [this](const Result<LogEnd>& found) {
+      if (found) return end(Error{ErrorCode::kExists, "the session is not lost"});
+      if (!found.is(ErrorCode::kLost)) return end(found.error());
+      on_timeout_ = {ErrorCode::kInDoubt, "no answer in time; it may yet be deleted"};
+      read_again([this] { look_for_proof(/*is_stuck=*/true); });
     });
   }
 
@@ -127,10 +150,63 @@ class Delete : public MultiStepCall<Ok> {
   }
 
   wire::SessionView view_;
+  const bool is_only_for_a_loss_ = false;
   bool may_take_effect_ = false;  // Some slot may hold its mark, or have ended its vote.
 };
 
+class DeleteLost : public Operation {
+ public:
+  DeleteLost(Context& context, const std::string& prefix, Duration timeout,
+             Callback<LostSessions> done)
+      : context_(context), timeout_(timeout), done_(std::move(done)) {
+    listing_ =
+        list_sessions(context, prefix, timeout, [this](Result<std::vector<std::string>> names) {
+          if (!names) return finish(done_, names.error());
+          left_ = *std::move(names);
+          std::erase_if(left_, is_draft_name);
+          go_on();
+        });
+  }
+
+ private:
+  void go_on() {
+    for (; !left_.empty() && working_.size() < kSessionsCheckedAtOnce; left_.pop_back()) {
+      const std::string& name = left_.back();
+      working_[name] =
+          std::make_unique<Delete>(context_, Delete::IfLost{name}, timeout_,
+                                   [this, name](const Status& outcome) { take(name, outcome); });
+    }
+    if (!working_.empty()) return;
+    std::ranges::sort(result_.removed);
+    std::ranges::sort(result_.undecided, {}, &std::pair<std::string, Error>::first);
+    finish(done_, std::move(result_));
+  }
+
+  void take(const std::string& name, const Status& outcome) {
+    if (outcome) {
+      result_.removed.push_back(name);
+    } else if (!outcome.is(ErrorCode::kExists) && !outcome.is(ErrorCode::kNotFound)) {
+      result_.undecided.emplace_back(name, outcome.error());
+    }
+    working_.erase(name);
+    go_on();
+  }
+
+  Context& context_;
+  const Duration timeout_;
+  Callback<LostSessions> done_;
+  std::vector<std::string> left_;
+  LostSessions result_;
+  Pending listing_;
+  std::map<std::string, Pending> working_;
+};
+
 }  // namespace
+
+Pending delete_lost_sessions(Context& context, const std::string& prefix, Duration timeout,
+                             Callback<LostSessions> done) {
+  return std::make_unique<DeleteLost>(context, prefix, timeout, std::move(done));
+}
 
 Pending delete_session(Context& context, const wire::SessionView& view, Duration timeout,
                        Callback<Ok> done) {

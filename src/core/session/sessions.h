@@ -24,6 +24,9 @@ using HandleCallback = Callback<std::unique_ptr<Handle>>;
 // the names of the nodes to start or to forget (R8). So does recover_session.
 [[nodiscard]] Pending delete_session(Context& context, const std::string& name, Duration timeout,
                                      Callback<Ok> done);
+// Deletes those whose end is lost for good. The timeout is for each session.
+[[nodiscard]] Pending delete_lost_sessions(Context& context, const std::string& prefix,
+                                           Duration timeout, Callback<LostSessions> done);
 // Deletes this very session, whatever has its name by then.
 [[nodiscard]] Pending delete_session(Context& context, const wire::SessionView& view,
                                      Duration timeout, Callback<Ok> done);

@@ -157,6 +157,9 @@ inline constexpr Duration kProtectionAskedAgainAfter = 2s;
 // a steward gives the draft up.
 inline constexpr Duration kDraftTouchPeriod = 10s;
 
+// While looking for lost sessions. One whose nodes are silent takes seconds to give its verdict.
+inline constexpr size_t kSessionsCheckedAtOnce = 64;
+
 // A restore moves this much within its caller's buffer before it lets other calls go on, which
 // takes under a millisecond.
 inline constexpr size_t kBytesShiftedPerStep = size_t{4} << 20;

@@ -12,13 +12,6 @@ namespace {
 using wire::Reply;
 using wire::Request;
 
-constexpr const char* kOutOfSlots =
-    "the tenant's quota allows no more sessions or extents: delete sessions, or get a token with a "
-    "larger `--quota`";
-constexpr const char* kOutOfEtcd =
-    "the tenant's sessions have used up its quota in etcd: delete sessions, or get a token with a "
-    "larger `--etcd-quota`";
-
 bool has_expired(const Claims& claims) {
   return claims.expiry_unix_s != 0 && claims.expiry_unix_s <= static_cast<uint64_t>(time(nullptr));
 }
@@ -90,6 +83,11 @@ class Guard::GuardedService final : public ConnectionService {
     if (std::exchange(greeted_, true)) return reply_of(Reply::INVALID, "say hello once");
     token_ = hello.token();
     keys_version_ = 0;
+    if (role() == Role::kTenant) {
+      wire::UsagePage::Entry& seen = guard_.quotas_seen_[claims_->tenant];
+      seen.set_quota_bytes(claims_->quota_bytes);
+      seen.set_quota_seen_unix_ms(guard_.runtime_.clock.wall_time() / 1ms);
+    }
     return reply_of(is_anonymous() ? Reply::DENIED : Reply::OK);
   }
 
@@ -109,12 +107,10 @@ class Guard::GuardedService final : public ConnectionService {
 
   Responder blaming_the_quota(Responder respond) {
     guard_.runtime_.counters.add("access.over_quota");
-    return [respond = std::move(respond)](Reply reply, Bytes payload) {
-      if (reply.status() == Reply::FULL) {
-        reply.set_detail(
-            "the tenant's quota is used up: delete sessions, or get a token with a larger "
-            "`--quota`");
-      }
+    if (!claims_) return respond;  // Its key was retired while the fragment arrived.
+    return [why = guard_.quotas_.why_no_bytes(*claims_), respond = std::move(respond)](
+               Reply reply, Bytes payload) {
+      if (reply.status() == Reply::FULL) reply.set_detail(why);
       respond(reply, std::move(payload));
     };
   }
@@ -160,10 +156,11 @@ class Guard::GuardedService final : public ConnectionService {
   void place(const Request& request, Responder respond) {
     Quotas& quotas = guard_.quotas_;
     if (!quotas.has_slot_left(request.slot_limit())) {
-      return refuse(reply_of(Reply::FULL, kOutOfSlots), respond);
+      return refuse(reply_of(Reply::FULL, quotas.why_no_slot(request.slot_limit())), respond);
     }
     if (!quotas.has_room_in_etcd(request.slot_limit())) {
-      return refuse(reply_of(Reply::FULL, kOutOfEtcd), respond);
+      return refuse(reply_of(Reply::FULL, quotas.why_no_room_in_etcd(request.slot_limit())),
+                    respond);
     }
     if (request.has_agree()) quotas.charge_slot(request.slot_limit());
     guard_.node_.handle(request, {}, std::move(respond));
@@ -231,6 +228,11 @@ bool Guard::is_administrator(std::string_view token) {
   refresh_keys();
   const auto claims = keys_.verify(token);
   return claims && claims->tenant.empty() && !has_expired(*claims);
+}
+
+void Guard::add_quota(wire::UsagePage::Entry& tenant) const {
+  const auto seen = quotas_seen_.find(tenant.name());
+  if (seen != quotas_seen_.end()) tenant.MergeFrom(seen->second);
 }
 
 void Guard::refresh_keys() {

@@ -22,6 +22,9 @@ class Guard final : public Authenticator {
 
   std::unique_ptr<ConnectionService> admit(std::function<bool()> is_node) override;
   bool is_administrator(std::string_view token);
+  // Only tokens state quotas, so this adds that of the last one with which the tenant has
+  // connected.
+  void add_quota(wire::UsagePage::Entry& tenant) const;
 
  private:
   class GuardedService;
@@ -38,6 +41,7 @@ class Guard final : public Authenticator {
   TokenKeys keys_;
   uint64_t keys_version_ = 1;
   Quotas quotas_;
+  std::map<std::string, wire::UsagePage::Entry> quotas_seen_;  // By tenant.
 };
 
 }  // namespace shardkeep

@@ -1,17 +1,14 @@
 #include "io/access/quotas.h"
 
 #include "base/bytes.h"
+#include "base/format_bytes.h"
 #include "base/ids.h"
+#include "core/store/charge.h"
 #include "wire/extent.h"
 #include "wire/log.pb.h"
 
 namespace shardkeep {
 namespace {
-
-// Roughly what a record and a holding take beyond their headers, in the arena's table and in the
-// index.
-constexpr uint64_t kRecordBytes = 256;
-constexpr uint64_t kHoldingBytes = 1024;
 
 // A tenant may have one slot for each this many bytes of its share. That is far more than a slot
 // takes in the arena, because it also brings a manifest, on the node and in etcd.
@@ -23,13 +20,8 @@ constexpr Duration kShortestCountPeriod = 100ms;
 // A sum is never older, because repair adds bytes unseen.
 constexpr Duration kLongestCountPeriod = 10s;
 
-uint64_t bytes_of(const HoldingView& holding) {
-  const HoldingView::Usage usage = holding.usage();
-  return kHoldingBytes + kRecordBytes * usage.records + usage.bytes;
-}
-
 uint64_t bytes_of_records(const wire::Batch& batch) {
-  return kRecordBytes * batch.put_bytes_size() + batch.headers().size();
+  return kRecordChargeBytes * batch.put_bytes_size() + batch.headers().size();
 }
 
 // For a slot that is in none of the extents of a known manifest. An extent has at least three,
@@ -56,7 +48,7 @@ Pending Quotas::reserve(const Claims& claims, const wire::Request& request,
                         uint64_t payload_bytes) {
   const uint64_t bytes = std::max<uint64_t>(payload_bytes, request.put().fragment_bytes()) +
                          bytes_of_records(request.batch());
-  if (!fits(claims, bytes + kRecordBytes, 0)) return nullptr;
+  if (!fits(claims, bytes + kRecordChargeBytes, 0)) return nullptr;
   Account& account = accounts_[claims.tenant];
   account.arriving_bytes += bytes;
   return on_destruction([&account, bytes] { account.arriving_bytes -= bytes; });
@@ -67,7 +59,7 @@ bool Quotas::charge(const Claims& claims, const wire::Request& request, uint64_t
     accounts_[claims.tenant].held_bytes += bytes_of_records(request.batch()) + fragment_bytes;
   }
   if (!request.has_put()) return true;
-  const uint64_t bytes = kRecordBytes + request.put().header().ByteSizeLong();
+  const uint64_t bytes = kRecordChargeBytes + request.put().header().ByteSizeLong();
   Account& account = accounts_[claims.tenant];
   const bool truncates = is_truncation(request.put().header());
   if (fragment_bytes == 0 && !fits(claims, bytes, truncates ? 0 : kSlackBytes)) {
@@ -107,6 +99,32 @@ void Quotas::charge_slot(const wire::SlotLimit& limit) {
   account.etcd_bytes += kUnpublishedSlotBytes;
 }
 
+std::string Quotas::why_no_bytes(const Claims& claims) {
+  const Account& account = accounts_[claims.tenant];
+  return fmt::format(
+      "the tenant's quota is used up: its {} allow {} on each of {} nodes, and it has {} on one "
+      "that it "
+      "needs; see `shardkeep du`, and delete sessions or get a token with a larger `--quota`",
+      format_bytes(claims.quota_bytes), format_bytes(share_of(claims.quota_bytes)), fleet_size_(),
+      format_bytes(account.held_bytes + account.arriving_bytes));
+}
+
+std::string Quotas::why_no_slot(const wire::SlotLimit& limit) {
+  return fmt::format(
+      "the tenant's quota allows no more sessions or extents: a node has {} of its slots, and may "
+      "have {}; "
+      "delete sessions, or get a token with a larger `--quota`",
+      accounts_[limit.tenant()].slots, limit.slots());
+}
+
+std::string Quotas::why_no_room_in_etcd(const wire::SlotLimit& limit) {
+  return fmt::format(
+      "the tenant's sessions have used up its quota in etcd: a node counts {}, and allows {}; "
+      "delete "
+      "sessions, or get a token with a larger `--etcd-quota`",
+      format_bytes(accounts_[limit.tenant()].etcd_bytes), format_bytes(limit.etcd_bytes()));
+}
+
 bool Quotas::fits(const Claims& claims, uint64_t bytes, uint64_t slack_bytes) {
   Account& account = accounts_[claims.tenant];
   if (!std::exchange(account.counts_bytes, true)) account.counted_at = Time::min();
@@ -143,7 +161,7 @@ void Quotas::recount_if_due(const std::string& tenant, bool is_in_the_way) {
     const auto extents = find_extents_(at->first);
     for (const HoldingKey key : at->second) {
       account.etcd_bytes += etcd_charge(extents, key.extent);
-      if (account.counts_bytes) account.held_bytes += bytes_of(*store_.find(key));
+      if (account.counts_bytes) account.held_bytes += charge_for(*store_.find(key));
     }
   }
   const uint64_t freed = held_before - std::min(held_before, account.held_bytes);

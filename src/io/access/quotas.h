@@ -46,6 +46,11 @@ class Quotas {
   bool has_room_in_etcd(const wire::SlotLimit& limit);
   void charge_slot(const wire::SlotLimit& limit);
 
+  // What a tenant is told at each of the three limits, with the figures.
+  std::string why_no_bytes(const Claims& claims);
+  std::string why_no_slot(const wire::SlotLimit& limit);
+  std::string why_no_room_in_etcd(const wire::SlotLimit& limit);
+
  private:
   struct Account {
     uint64_t held_bytes = 0;

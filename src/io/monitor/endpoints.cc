@@ -4,6 +4,7 @@
 #include <boost/json/value.hpp>
 #include <vector>
 
+#include "base/printable.h"
 #include "core/repair/steward/safety.h"
 #include "io/monitor/http_server.h"
 #include "io/monitor/limits.h"
@@ -47,6 +48,25 @@ WebAnswer permission(const wire::Reply& reply, bool with_names) {
   return refusal(503, repair::why_not_safe(reply.safety(), with_names));
 }
 
+WebAnswer tenants_json(const wire::UsagePage& usage) {
+  boost::json::array tenants;
+  for (const wire::UsagePage::Entry& tenant : usage.entries()) {
+    tenants.push_back(
+        {{"name", printable(tenant.name())},
+         {"bytes", tenant.bytes()},
+         {"quota_bytes", tenant.quota_bytes() == 0 ? boost::json::value() : tenant.quota_bytes()}});
+  }
+  return json_answer(boost::json::serialize(tenants));
+}
+
+WebAnswer metrics_answer(std::string body) {
+  return {.type = "text/plain; version=0.0.4", .body = std::move(body)};
+}
+
+WebAnswer tenants_metrics(const wire::UsagePage& usage) {
+  return metrics_answer(tenant_metrics_text(usage));
+}
+
 class Endpoints : public Operation {
  public:
   Endpoints(EventLoop& loop, Service& node, AdminCheck is_admin)
@@ -67,15 +87,17 @@ class Endpoints : public Operation {
     if (path == "/readyz") return respond(readiness(report(), is_admin_(request.token)));
     if (path.starts_with(kOkToStop)) return ask_to_stop(request, respond);
     if (path == "/metrics") {
-      return respond({.type = "text/plain; version=0.0.4",
-                      .body = metrics_text(report(), members(), loop_.longest_turn())});
+      return respond(metrics_answer(metrics_text(report(), members(), loop_.longest_turn())));
     }
     if (path == "/status.json") return from_a_report(overview_, respond);
-    if (path != "/troubles.json" && path != "/session.json")
+    const bool is_of_tenants = path == "/tenants.json" || path == "/tenants/metrics";
+    if (path != "/troubles.json" && path != "/session.json" && !is_of_tenants)
       return respond(refusal(404, "no such page"));
 
     if (!is_admin_(request.token))
       return respond(refusal(403, "this takes an administrator's token"));
+    if (is_of_tenants)
+      return add_up({}, path == "/tenants.json" ? tenants_json : tenants_metrics, respond);
     path == "/session.json" ? look_up(request.query, respond) : from_a_report(troubles_, respond);
   }
 
@@ -98,6 +120,19 @@ class Endpoints : public Operation {
                 kReportLifetimePerNode * std::ssize(seen.nodes);
     for (const auto& answer : std::exchange(waiting_, {})) answer();
     collecting_ = nullptr;
+  }
+
+  void add_up(const wire::UsagePage& so_far, WebAnswer (*present)(const wire::UsagePage&),
+              const WebResponder& respond) {
+    wire::Request request;
+    wire::CountUsage& asked = *request.mutable_sum_usage();
+    if (!so_far.entries().empty()) asked.set_after(so_far.entries().rbegin()->name());
+    node_.handle(request, {}, [=, this](const wire::Reply& reply, const Bytes&) {
+      if (!reply.has_usage()) return respond(refusal(503, reply.detail()));
+      wire::UsagePage all = so_far;
+      all.MergeFrom(reply.usage());
+      reply.usage().more() ? add_up(all, present, respond) : respond(present(all));
+    });
   }
 
   void ask_to_stop(const WebRequest& asked, const WebResponder& respond) {

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/printable.h"
 #include "core/placement/code.h"
 #include "core/placement/room.h"
 
@@ -128,6 +129,21 @@ void add_members(MetricsBuilder& metrics, const wire::Members& members) {
 }
 
 }  // namespace
+
+std::string tenant_metrics_text(const wire::UsagePage& tenants) {
+  MetricsBuilder metrics;
+  metrics.gauge("tenant_uncounted_nodes", "Members whose data is missing from these figures.",
+                tenants.silent_nodes());
+  for (const wire::UsagePage::Entry& tenant : tenants.entries()) {
+    const prometheus::Labels labels{{"tenant", printable(tenant.name())}};
+    metrics.gauge("tenant_used_bytes", "What the tenant's sessions take on all nodes.",
+                  tenant.bytes(), labels);
+    if (tenant.quota_bytes() == 0) continue;
+    metrics.gauge("tenant_quota_bytes", "The quota in the token that it has last connected with.",
+                  tenant.quota_bytes(), labels);
+  }
+  return metrics.text();
+}
 
 std::string metrics_text(const wire::NodeReport& report, const wire::Members& members,
                          Duration longest_turn) {

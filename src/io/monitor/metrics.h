@@ -12,4 +12,7 @@ namespace shardkeep {
 std::string metrics_text(const wire::NodeReport& report, const wire::Members& members,
                          Duration longest_turn);
 
+// Of the whole cluster.
+std::string tenant_metrics_text(const wire::UsagePage& tenants);
+
 }  // namespace shardkeep

@@ -223,14 +223,12 @@ void RepairPass::on_scanned() {
 
 void RepairPass::expire() {
   const Duration ttl = *time_to_live(scan_->view().manifest(), scan_->mark());
-  change_manifest(delete_if_idle(ctx_, scan_->view(), scan_->mark(), ttl, /*is_expiry=*/true,
-                                 [this](const Status& spared) {
-                                   if (spared)
-                                     ctx_.runtime.counters.add("repair.expiries_called_off");
-                                   if (spared.is(ErrorCode::kNotFound))
-                                     ctx_.runtime.counters.add("repair.expiries");
-                                   on_changed(spared);
-                                 }));
+  const auto then = [this](const Status& spared) {
+    if (spared) ctx_.runtime.counters.add("repair.expiries_called_off");
+    if (spared.is(ErrorCode::kNotFound)) ctx_.runtime.counters.add("repair.expiries");
+    on_changed(spared);
+  };
+  change_manifest(delete_if_idle(ctx_, scan_->view(), scan_->mark(), ttl, true, then));
 }
 
 void RepairPass::note_mark() {
