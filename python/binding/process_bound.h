@@ -1,11 +1,10 @@
 // Protects the client's objects against use after a fork.
 #pragma once
 
-#include <unistd.h>
-
 #include <memory>
 #include <tuple>
 
+#include "app/client/process_id.h"
 #include "shardkeep/result.h"
 
 namespace shardkeep::python {
@@ -21,7 +20,7 @@ class ProcessBound {
     if (is_inherited()) std::ignore = value_.release();
   }
 
-  bool is_inherited() const { return getpid() != process_; }
+  bool is_inherited() const { return process_id() != process_; }
 
   T& operator*() const {
     if (is_inherited()) {
@@ -33,7 +32,7 @@ class ProcessBound {
   T* operator->() const { return &**this; }
 
  private:
-  pid_t process_ = getpid();
+  pid_t process_ = process_id();
   std::unique_ptr<T> value_;
 };
 

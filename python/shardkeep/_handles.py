@@ -301,7 +301,7 @@ class BlocksBase:
         So an interruption skips no block, provided that nothing is called between raising `_taken`
         and returning the item: Python runs signal handlers only at calls and at the ends of loops.
         """
-        return self._open_stream().next_if_ready(self._taken)
+        return (self._stream or self._open_stream()).next_if_ready(self._taken)
 
     def _ask(self) -> Call[Any]:
         return self._open_stream().next()

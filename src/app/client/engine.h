@@ -1,8 +1,6 @@
 // The thread on which a client's core runs, and how other threads pass work to it and wait for it.
 #pragma once
 
-#include <unistd.h>
-
 #include <atomic>
 #include <future>
 #include <map>
@@ -12,6 +10,7 @@
 #include <thread>
 
 #include "app/client/call_times.h"
+#include "app/client/process_id.h"
 #include "core/session/handle.h"
 #include "io/net/event_loop.h"
 #include "shardkeep/client.h"
@@ -75,7 +74,7 @@ struct Client::Impl {
   bool is_own_thread() const { return std::this_thread::get_id() == thread_.get_id(); }
   // Whether this process is a child of the one that has the client's thread. Nothing runs there,
   // and any lock may be held for good. So calls fail at once, and the core is never destroyed.
-  bool is_inherited() const { return getpid() != process_; }
+  bool is_inherited() const { return process_id() != process_; }
   void post(std::function<void()> work) {
     if (!is_inherited()) core_->loop.post(std::move(work));
   }
@@ -134,7 +133,7 @@ struct Client::Impl {
 
   void watch_seeds();
 
-  const pid_t process_ = getpid();
+  const pid_t process_ = process_id();
   const std::chrono::milliseconds timeout_;
   const std::string prefix_;
   const uint64_t quota_bytes_;

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <array>
 #include <fstream>
 #include <system_error>
 
@@ -24,7 +25,9 @@ Result<std::string> read_small_file(const std::filesystem::path& path) {
   std::ifstream file(path, std::ios::binary);
   if (!file) return cannot("read", path);
   std::string text;
-  for (char letter = 0; text.size() < kMaxFileBytes && file.get(letter);) text += letter;
+  for (std::array<char, 4 * kKiB> part{}; text.size() < kMaxFileBytes && file;) {
+    text.append(part.data(), file.read(part.data(), part.size()).gcount());
+  }
   if (file.bad()) return cannot("read", path);
   if (text.find('\0') != std::string::npos) {
     return Error{ErrorCode::kInvalid,
