@@ -85,10 +85,11 @@ nb::object to_info(const BlockInfo& info) {
   static const nb::handle type =
       nb::getattr(PyImport_AddModule("shardkeep._handles"), "BlockInfo").release();
   static const nb::handle version = PyUnicode_InternFromString("version");
+  static const auto new_tuple = reinterpret_cast<newfunc>(PyType_GetSlot(&PyTuple_Type, Py_tp_new));
   const nb::tuple arguments =
       nb::make_tuple(nb::make_tuple(info.index, info.size, info.critical, to_text(info.name)));
-  auto made = nb::steal(
-      PyTuple_Type.tp_new(reinterpret_cast<PyTypeObject*>(type.ptr()), arguments.ptr(), nullptr));
+  auto made =
+      nb::steal(new_tuple(reinterpret_cast<PyTypeObject*>(type.ptr()), arguments.ptr(), nullptr));
   if (!made.is_valid()) throw nb::python_error();
   nb::setattr(made, version, nb::int_(info.version));
   return made;
