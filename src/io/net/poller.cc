@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 
 namespace shardkeep::net {
@@ -32,12 +33,14 @@ bool Poller::expect(int socket, uint64_t key) const {
 
 void Poller::forget(int socket) const { epoll_ctl(epoll_, EPOLL_CTL_DEL, socket, nullptr); }
 
-void Poller::wake_one() const { eventfd_write(bell_, 1); }
+void Poller::wake() const { eventfd_write(bell_, 1); }
 
-std::optional<uint64_t> Poller::next(bool may_sleep) const {
-  epoll_event event{};
-  if (epoll_wait(epoll_, &event, 1, may_sleep ? -1 : 0) != 1) return std::nullopt;
-  return uint64_t{event.data.u64};
+Poller::Keys Poller::next(bool may_sleep) const {
+  std::array<epoll_event, Keys::static_capacity> events{};
+  const int count = epoll_wait(epoll_, events.data(), events.size(), may_sleep ? -1 : 0);
+  Keys keys;
+  for (int i = 0; i < count; ++i) keys.push_back(uint64_t{events[i].data.u64});
+  return keys;
 }
 
 }  // namespace shardkeep::net

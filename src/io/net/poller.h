@@ -1,18 +1,18 @@
-// Where worker threads sleep until a socket has bytes for one of them, or until one is woken.
+// Tells the workers which of their sockets have bytes.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <memory>
-#include <optional>
 
 namespace shardkeep::net {
 
-// Any number of threads may use it at once. Each event goes to one of them: the one that has slept
-// for the shortest time, so threads that are not needed stay asleep.
+// Any number of threads may use it at once.
 class Poller {
  public:
-  // What `next` gives after `wake_one`. No socket may have this key.
+  // What `next` gives after `wake`. No socket may have this key.
   static constexpr uint64_t kWoken = 0;
+  using Keys = boost::container::static_vector<uint64_t, 64>;
 
   // Null if the process is out of descriptors.
   static std::unique_ptr<Poller> open();
@@ -23,8 +23,8 @@ class Poller {
   [[nodiscard]] bool expect(int socket, uint64_t key) const;
   void forget(int socket) const;
   // Calls that come before `next` has given kWoken count as one.
-  void wake_one() const;
-  std::optional<uint64_t> next(bool may_sleep) const;
+  void wake() const;
+  Keys next(bool may_sleep) const;
 
  private:
   Poller();

@@ -220,7 +220,7 @@ void WorkerPool::measure_load() {
 
 Duration WorkerPool::processor_time() {
   Duration sum = processor_time_of(pthread_self());
-  for (std::thread& worker : workers_) sum += processor_time_of(worker.native_handle());
+  for (Worker& worker : workers_) sum += processor_time_of(worker.thread.native_handle());
   return sum;
 }
 
@@ -230,10 +230,12 @@ void WorkerPool::start_workers() {
   if (!poller_) wanted_workers_ = 0;
   try {
     while (workers_.size() < wanted_workers_) {
-      workers_.emplace_back([this] { serve(); });
+      Worker& worker = workers_.emplace_back();
+      worker.thread = std::thread([this, &worker] { serve(worker); });
       counters_.add("threads.started");
     }
   } catch (const std::system_error&) {
+    workers_.pop_back();
     wanted_workers_ = workers_.size();
   }
   if (!idle_check_) stop_workers_when_unused();
@@ -254,10 +256,10 @@ void WorkerPool::stop_workers() {
   if (poller_) {
     Lock lock(mutex_);
     is_stopping_ = true;
-    poller_->wake_one();
+    wake_one(lock);
   }
-  for (std::thread& worker : workers_) {
-    worker.join();
+  for (Worker& worker : workers_) {
+    worker.thread.join();
     counters_.add("threads.stopped");
   }
   workers_.clear();
@@ -269,29 +271,51 @@ void WorkerPool::stop_workers() {
   is_stopping_ = is_waking_ = false;
 }
 
-void WorkerPool::serve() {
+void WorkerPool::serve(Worker& self) {
   pthread_setname_np(pthread_self(), "shardkeep-work");
   Lock lock(mutex_);
   while (!is_stopping_ || !queued_.empty()) {
-    poll(lock, /*may_sleep=*/queued_.empty());
+    queued_.empty() && is_polling_ ? sleep(self, lock) : poll(lock, /*may_sleep=*/queued_.empty());
     if (!queued_.empty()) work_on_first(lock);
     if (!reportable_.empty()) post_turn(lock);
   }
-  poller_->wake_one();
+  wake_one(lock);
 }
 
-// Queues the next watch whose socket has become readable. A sleeping worker would notice it, so
-// while there is one, a thread with other work need not look.
+void WorkerPool::sleep(Worker& self, Lock& lock) {
+  self.is_asleep = true;
+  sleepers_.push_back(&self);
+  self.woken.wait(lock, [&] { return !self.is_asleep; });
+  is_waking_ = false;
+}
+
+void WorkerPool::wake_one(Lock& lock) {
+  if (sleepers_.empty()) return without(lock, [this] { poller_->wake(); });
+  Worker& worker = *sleepers_.back();
+  sleepers_.pop_back();
+  worker.is_asleep = false;
+  without(lock, [&] { worker.woken.notify_one(); });
+}
+
+// One worker polls at a time. Several would queue for a lock in the kernel, and wake each other.
 void WorkerPool::poll(Lock& lock, bool may_sleep) {
-  if (!may_sleep && (watches_.empty() || sleeping_workers_ > 0)) return;
-  std::optional<uint64_t> key;
-  if (may_sleep) ++sleeping_workers_;
-  without(lock, [&] { key = poller_->next(may_sleep); });
-  if (may_sleep) --sleeping_workers_;
-  if (key == Poller::kWoken) is_waking_ = false;
-  if (const auto found = watches_.find(key.value_or(Poller::kWoken)); found != watches_.end()) {
-    found->second->is_readable = true;
-    found->second->queue_if_ready();
+  if (is_polling_ || (!may_sleep && watches_.empty())) return;
+  is_polling_ = true;
+  is_poller_asleep_ = may_sleep;
+  queue_readable_watches(lock, may_sleep);
+  is_polling_ = false;
+  if (std::exchange(is_poller_asleep_, false)) is_waking_ = false;
+}
+
+void WorkerPool::queue_readable_watches(Lock& lock, bool may_sleep) {
+  Poller::Keys keys;
+  without(lock, [&] { keys = poller_->next(may_sleep); });
+  for (const uint64_t key : keys) {
+    if (key == Poller::kWoken) is_waking_ = false;
+    if (const auto found = watches_.find(key); found != watches_.end()) {
+      found->second->is_readable = true;
+      found->second->queue_if_ready();
+    }
   }
 }
 
@@ -322,8 +346,8 @@ void WorkerPool::find_a_thread(Lock& lock) {
 
 // Each worker that wakes decides about the next.
 void WorkerPool::wake_if_needed(Lock& lock) {
-  if (queued_.empty() || is_left_to_the_loop() || sleeping_workers_ == 0) return;
-  if (!std::exchange(is_waking_, true)) without(lock, [this] { poller_->wake_one(); });
+  if (queued_.empty() || is_left_to_the_loop() || !has_idle_worker()) return;
+  if (!std::exchange(is_waking_, true)) wake_one(lock);
 }
 
 void WorkerPool::report_later(Task& task) {
@@ -352,8 +376,8 @@ void WorkerPool::take_turn() {
 
 bool WorkerPool::help() {
   Lock lock(mutex_);
-  poll(lock, /*may_sleep=*/false);
-  may_need_help_ = !queued_.empty() && (sleeping_workers_ == 0 || watches_.empty());
+  if (!is_polling_ && !watches_.empty()) queue_readable_watches(lock, /*may_sleep=*/false);
+  may_need_help_ = !queued_.empty() && (!has_idle_worker() || watches_.empty());
   may_need_help_ ? work_on_the_loop(lock) : wake_if_needed(lock);
   if (!reportable_.empty()) post_turn(lock);
   return may_need_help_;

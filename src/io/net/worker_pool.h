@@ -4,11 +4,15 @@
 // loop's thread has time to spare, it does all work itself and at once, and there are no workers.
 // Beyond that, large jobs go to a queue, and so do watched sockets whenever they are readable.
 // Workers take them from there. The loop's thread helps if they are all busy and it has no events.
+//
+// Waking a thread costs as much as a tenth of a job, so as few as possible are awake. One idle
+// worker waits for the sockets. The others sleep, and one is woken only when a task is left over.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
 #include <boost/intrusive/list.hpp>
 #include <condition_variable>
+#include <deque>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -74,6 +78,11 @@ class WorkerPool final : public Executor {
   using Tasks = boost::intrusive::list<Task, boost::intrusive::member_hook<Task, Hook, Member>>;
   struct Job;
   struct Watch;
+  struct Worker {
+    std::thread thread;
+    std::condition_variable woken;
+    bool is_asleep = false;
+  };
 
   void end_watches();
   bool would_share(size_t bytes);
@@ -83,8 +92,12 @@ class WorkerPool final : public Executor {
   void stop_workers_when_unused();
   void stop_workers();
 
-  void serve();
+  void serve(Worker& self);
+  void sleep(Worker& self, Lock& lock);
+  bool has_idle_worker() const { return !sleepers_.empty() || is_poller_asleep_; }
+  void wake_one(Lock& lock);
   void poll(Lock& lock, bool may_sleep);
+  void queue_readable_watches(Lock& lock, bool may_sleep);
   void work_on_first(Lock& lock);
   void work_on_the_loop(Lock& lock);
   bool is_left_to_the_loop() const;
@@ -102,7 +115,7 @@ class WorkerPool final : public Executor {
 
   // Only the loop's thread changes these.
   std::unique_ptr<Poller> poller_;  // While there are workers.
-  std::vector<std::thread> workers_;
+  std::deque<Worker> workers_;
   size_t wanted_workers_ = 0;
   Time measured_at_{};
   Duration processor_time_{};
@@ -117,7 +130,9 @@ class WorkerPool final : public Executor {
   Tasks<&Task::queued> queued_;
   Tasks<&Task::reportable> reportable_;
   std::map<uint64_t, Watch*> watches_;
-  size_t sleeping_workers_ = 0;
+  std::vector<Worker*> sleepers_;  // The last has the warmest cache.
+  bool is_polling_ = false;
+  bool is_poller_asleep_ = false;
   bool is_waking_ = false;  // A worker has been woken, and has yet to notice it.
   bool is_loop_working_ = false;
   bool is_turn_posted_ = false;
