@@ -90,6 +90,16 @@ class Rig:
             sent = self._bytes_sent()
             os.kill(self._nodes.pop(sent.index(max(sent)))["pid"], signal.SIGKILL)
 
+    def isolate_busiest(self, elsewhere: Cores) -> None:
+        """Moves the other nodes off its cores, and counts their processor time no more."""
+        sent = self._bytes_sent()
+        busiest = self._nodes.pop(sent.index(max(sent)))
+        for node in self._nodes:
+            for thread in Path(f"/proc/{node['pid']}/task").iterdir():
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread.name), elsewhere)
+        self._nodes = [busiest]
+
     def delete(self, session: str) -> None:
         _run(self._shardkeep, "rm", session, "--seeds", self._seeds)
 

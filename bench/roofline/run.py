@@ -20,7 +20,7 @@ Samples = tuple[list[Sample], list[Sample]]  # The product's, and the bare progr
 UNITS: dict[str, Callable[[Sample], float]] = {
     "Gbit/s": lambda sample: sample.gbit / sample.s,
     "Gbit/s of one node": lambda sample: sample.busiest_share * sample.gbit / sample.s,
-    "Gbit/s a busy core": lambda sample: sample.gbit / sample.server_cpu_s,
+    "Gbit/s a busy core": lambda sample: sample.busiest_share * sample.gbit / sample.server_cpu_s,
     "client CPU s/GiB": lambda sample: sample.client_cpu_s / sample.gib,
     "nodes' CPU s/GiB": lambda sample: sample.server_cpu_s / sample.gib,
     "ms": lambda sample: sample.s * 1e3,
@@ -69,6 +69,8 @@ class Roofline:
             rig.measure("write", [self._others], session="s", mib=mib, bulk=True)
             rig.measure("restore", [self._others], session="s", mib=READER_MIB)
             rig.kill_busiest(1)
+            rig.measure("restore", [self._others], session="s", mib=mib, read_only=True)
+            rig.isolate_busiest(self._others)
             samples = self._read(
                 rig, readers, mib=READER_MIB, times=8 * count, read_only=True, connections=1
             )
