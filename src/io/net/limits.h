@@ -87,14 +87,6 @@ inline constexpr size_t kMaxKeptRequestBytes = 1 * kMiB;
 inline constexpr size_t kLongRunBytes = 512 * kKiB;
 inline constexpr Duration kLongRunTime = 50ms;
 inline constexpr Duration kPauseThatEndsARun = 100ms;
-// One thread at each end moves a connection's bytes, which on an old processor is about 5 Gbit/s.
-// So streams that ask a peer for this much in this time get several connections to it, called
-// lanes.
-inline constexpr size_t kFastRunBytes = 4 * kMiB;
-inline constexpr Duration kFastRunTime = 9ms;
-// A stream reads from eight holders at once, so each lane needs as many threads to be of use.
-inline constexpr size_t kThreadsPerLane = 8;
-inline constexpr size_t kMostLanes = 3;
 
 // The most connections, however many files a process may open (connection_limits.h). A client keeps
 // those to the holders of some dozens of sessions, since a read should not wait for a handshake. A

@@ -29,8 +29,8 @@ class RpcClient::ClientConnection final : public Connection {
       : Connection(caller.io_, caller.runtime_, caller.workers_, FrameKind::kReply),
         client_(caller),
         route_(std::move(route)) {
-    set_background(route_.traffic == TrafficClass::kBackground);
-    if (const auto refusing = caller.refusing_since_.find(route_.peer);
+    set_background(route_.second == TrafficClass::kBackground);
+    if (const auto refusing = caller.refusing_since_.find(route_.first);
         refusing == caller.refusing_since_.end()) {
       connect();
     } else {
@@ -66,7 +66,7 @@ class RpcClient::ClientConnection final : public Connection {
                 ReplyHandler on_reply) {
     used_ = true;
     if (calls_.size() >= kMaxOpenCalls) {
-      return refuse(reply_of(wire::Reply::UNREACHABLE, route_.peer + ": too many open calls"),
+      return refuse(reply_of(wire::Reply::UNREACHABLE, route_.first + ": too many open calls"),
                     std::move(on_reply));
     }
     const uint64_t id = ++last_id_;
@@ -96,7 +96,6 @@ class RpcClient::ClientConnection final : public Connection {
   }
 
   Run& run_of(TrafficClass traffic) { return runs_[static_cast<size_t>(traffic)]; }
-  size_t open_calls() const { return calls_.size(); }
   bool idle_since_last_asked() { return !std::exchange(used_, false); }
 
  private:
@@ -114,20 +113,20 @@ class RpcClient::ClientConnection final : public Connection {
   };
 
   void connect() {
-    const auto role = route_.traffic == TrafficClass::kBackground ? SocketRole::kBackground
-                                                                  : SocketRole::kForeground;
-    const SocketOptions options{role, mark_of(outbound_class(route_.traffic), client_.dscp_)};
+    const auto role = route_.second == TrafficClass::kBackground ? SocketRole::kBackground
+                                                                 : SocketRole::kForeground;
+    const SocketOptions options{role, mark_of(outbound_class(route_.second), client_.dscp_)};
     const auto on_dialled = [this, began = runtime().clock.now()](auto stream) {
       dial_.reset();
       if (!stream) {
-        client_.refusing_since_.emplace(route_.peer, runtime().clock.now());
+        client_.refusing_since_.emplace(route_.first, runtime().clock.now());
         return fail(stream.error().message);
       }
-      client_.refusing_since_.erase(route_.peer);
+      client_.refusing_since_.erase(route_.first);
       secure(std::move(*stream), runtime().clock.now() - began);
     };
-    const auto turn = client_.reconnects_.find(route_.peer);
-    dial_ = dial(client_.io_, runtime(), route_.peer, options, on_dialled,
+    const auto turn = client_.reconnects_.find(route_.first);
+    dial_ = dial(client_.io_, runtime(), route_.first, options, on_dialled,
                  turn == client_.reconnects_.end() ? 0 : turn->second);
   }
 
@@ -203,11 +202,11 @@ class RpcClient::ClientConnection final : public Connection {
     Call& call = *found->second;
     if (reply.status() == wire::Reply::OK && prefix.payload_bytes != call.expected_bytes) {
       reply =
-          reply_of(wire::Reply::INVALID, fmt::format("{} sent {} bytes instead of {}", route_.peer,
+          reply_of(wire::Reply::INVALID, fmt::format("{} sent {} bytes instead of {}", route_.first,
                                                      prefix.payload_bytes, call.expected_bytes));
     }
     if (reply.status() == wire::Reply::OK && call.expected_bytes > 0 && !has_landed) {
-      reply = reply_of(wire::Reply::INVALID, route_.peer + " replied before it was asked");
+      reply = reply_of(wire::Reply::INVALID, route_.first + " replied before it was asked");
     }
     complete(call, reply);
   }
@@ -216,7 +215,7 @@ class RpcClient::ClientConnection final : public Connection {
     // This comes first, so that a handler that calls again opens a new connection.
     remove();
     while (!calls_.empty()) {
-      auto reply = reply_of(wire::Reply::UNREACHABLE, fmt::format("{}: {}", route_.peer, why));
+      auto reply = reply_of(wire::Reply::UNREACHABLE, fmt::format("{}: {}", route_.first, why));
       complete(*calls_.begin()->second, reply);
     }
   }
@@ -284,44 +283,19 @@ Pending RpcClient::call_node(const Address& to, NodeId node, ClusterId cluster,
   // Protobuf parses two concatenated messages as one.
   const std::string more = addressed({}, node, cluster).SerializeAsString();
   const Route own{to, class_of(request.priority())};
-  if (!begins_on_shared_connection(own.traffic)) {
+  if (!begins_on_shared_connection(own.second)) {
     return connection_for(own).start(request, more, std::move(buffers), std::move(on_reply));
   }
-  ClientConnection* lane = choose_lane(own, !buffers.receive_buffer.empty());
-  ClientConnection& connection = lane ? *lane : connection_for({to, TrafficClass::kInteractive});
-  Pending call = connection.start(request, more, std::move(buffers), std::move(on_reply));
-  Run& run = connection.run_of(own.traffic);
-  if (!lane && run.has_become_long()) open_lanes(own, 1);
-  if (run.has_become_fast()) open_lanes(own, lanes_of_fast_run(own.traffic));
+  if (const auto found = routes_.find(own);
+      found != routes_.end() && found->second->is_established()) {
+    return found->second->start(request, more, std::move(buffers), std::move(on_reply));
+  }
+  ClientConnection& shared = connection_for({to, TrafficClass::kInteractive});
+  Pending call = shared.start(request, more, std::move(buffers), std::move(on_reply));
+  if (shared.run_of(own.second).has_become_long() && !routes_.contains(own) && make_room()) {
+    open(own);
+  }
   return call;
-}
-
-// A piece takes the lane with the fewest calls. A ping takes the one that has owed a reply for
-// longest: it has to prod that lane, and must not overtake its calls (core/flow/peers.h).
-RpcClient::ClientConnection* RpcClient::choose_lane(const Route& first, bool moves_bytes) {
-  const auto is_better = [moves_bytes](const ClientConnection& one, const ClientConnection& other) {
-    if (moves_bytes) return one.open_calls() < other.open_calls();
-    return one.open_calls() > 0 && (other.open_calls() == 0 || one.last_read() < other.last_read());
-  };
-  ClientConnection* best = nullptr;
-  for (auto next = routes_.lower_bound(first); next != routes_.end(); ++next) {
-    const auto& [route, lane] = *next;
-    if (route.traffic != first.traffic || route.peer != first.peer) break;
-    if (lane->is_established() && (!best || is_better(*lane, *best))) best = lane;
-  }
-  return best;
-}
-
-void RpcClient::open_lanes(Route route, size_t lanes) {
-  for (; route.lane < lanes; ++route.lane) {
-    if (!routes_.contains(route) && make_room()) open(route);
-  }
-}
-
-size_t RpcClient::lanes_of_fast_run(TrafficClass traffic) const {
-  if (workers_ == nullptr || traffic == TrafficClass::kWrite) return 0;
-  const size_t lanes = std::min(workers_->most_threads() / kThreadsPerLane, kMostLanes);
-  return lanes > 1 ? lanes : 0;
 }
 
 void RpcClient::reconnect(const Address& to) {
@@ -332,7 +306,7 @@ void RpcClient::reconnect(const Address& to) {
 Time RpcClient::last_arrival(const Address& from) const {
   Time last = Time::min();
   for (auto route = routes_.lower_bound({from, TrafficClass{}});
-       route != routes_.end() && route->first.peer == from; ++route) {
+       route != routes_.end() && route->first.first == from; ++route) {
     last = std::max(last, route->second->last_read());
   }
   return last;
@@ -370,8 +344,8 @@ bool RpcClient::make_room() {
 
 // Returns the connection of another class to the same peer, if there is one.
 RpcClient::ClientConnection* RpcClient::connection_to_share(const Route& route) {
-  const auto found = routes_.lower_bound({route.peer, TrafficClass{}});
-  return found != routes_.end() && found->first.peer == route.peer ? found->second : nullptr;
+  const auto found = routes_.lower_bound({route.first, TrafficClass{}});
+  return found != routes_.end() && found->first.first == route.first ? found->second : nullptr;
 }
 
 void RpcClient::close_idle_connections() {

@@ -17,7 +17,6 @@ class WorkerPool;
 // Calls to a peer share the connection of the interactive class. A class whose traffic is long gets
 // its own, and moves there once that is established, so no call waits for a second handshake. The
 // background class always has its own, because a server puts off all work on such a connection.
-// A fast stream gets several, so that more threads can share its work at both ends.
 //
 // At `max_connections` it first closes those that have been idle longest. It never closes one that
 // has an open call, and never makes a call wait for room, which would look like a silent peer.
@@ -36,19 +35,11 @@ class RpcClient final : public Transport {
 
  private:
   class ClientConnection;
-  struct Route {
-    Address peer;
-    TrafficClass traffic;
-    size_t lane = 0;
-    auto operator<=>(const Route&) const = default;
-  };
+  using Route = std::pair<Address, TrafficClass>;
   using Connections = std::list<std::shared_ptr<ClientConnection>>;
 
   ClientConnection& open(const Route& route);
   ClientConnection& connection_for(const Route& route);
-  ClientConnection* choose_lane(const Route& first, bool moves_bytes);
-  void open_lanes(Route route, size_t lanes);
-  size_t lanes_of_fast_run(TrafficClass traffic) const;
   bool make_room();
   ClientConnection* connection_to_share(const Route& route);
   void close_idle_connections();

@@ -1,5 +1,4 @@
-// Decides when a class of traffic leaves the connection that all classes share, and when it needs
-// several of its own.
+// Decides when a class of traffic leaves the connection that all classes share.
 #pragma once
 
 #include "io/net/limits.h"
@@ -22,21 +21,15 @@ class Run {
     }
     bytes_ += bytes;
     lasted_ = now - began_;
-    if (now - lap_began_ > kFastRunTime) {
-      lap_bytes_ = 0;
-      lap_began_ = now;
-    }
-    lap_bytes_ += bytes;
   }
   void end_call(Time now) {
     --open_calls_;
     last_end_ = now;
   }
-  // These then count afresh, so a connection that fails to open is not tried again for every call.
+  // It then counts afresh, so a connection that fails to open is not tried again for every call.
   bool has_become_long() {
     return bytes_ > kLongRunBytes && lasted_ > kLongRunTime && std::exchange(bytes_, 0) > 0;
   }
-  bool has_become_fast() { return lap_bytes_ > kFastRunBytes && std::exchange(lap_bytes_, 0) > 0; }
 
  private:
   size_t bytes_ = 0;
@@ -44,8 +37,6 @@ class Run {
   Time began_{};
   Duration lasted_{};  // Until its latest call began.
   Time last_end_{};
-  size_t lap_bytes_ = 0;
-  Time lap_began_{};
 };
 
 }  // namespace shardkeep::net

@@ -48,8 +48,6 @@ class WorkerPool final : public Executor {
 
   Pending run(size_t bytes, std::function<void()> work, std::function<void()> done) override;
 
-  size_t most_threads() const { return limits_.most_threads; }
-
   // Whether a socket on which so many bytes are due should be watched.
   bool would_watch(size_t bytes);
   // Takes steps whenever the socket is readable, until the result is destroyed. That waits for a
