@@ -96,7 +96,23 @@ Answer piece_of(const Bytes& fragment, const wire::Get& request) {
     return plain(Reply::INVALID, "the range lies beyond the fragment");
   }
   Answer answer{{}, fragment.slice(request.offset(), request.length())};
-  if (request.verify() && request.length() == 0) answer.reply.set_checksum(checksum(fragment.span));
+  if (request.verify() && request.length() == 0)
+    answer.reply.add_checksums(checksum(fragment.span));
+  return answer;
+}
+
+Answer joined(const std::vector<ByteView>& fragments, const wire::Get& request,
+              BufferPool& buffers) {
+  Answer answer;
+  if (request.verify() && request.length() == 0) {
+    for (const ByteView fragment : fragments) answer.reply.add_checksums(checksum(fragment));
+    return answer;
+  }
+  size_t bytes = 0;
+  for (const ByteView fragment : fragments) bytes += fragment.size();
+  if (bytes != request.length() || bytes > kMaxBatchBytes)
+    return plain(Reply::INVALID, "the fragments have another length");
+  answer.payload = join(fragments, buffers.take(bytes));
   return answer;
 }
 
@@ -414,7 +430,7 @@ std::optional<Bytes> Holder::fragment_for(const wire::Get& request, uint32_t num
 
 Answer Holder::join_fragments(const wire::Get& request, wire::Priority priority) {
   if (request.further_size() >= kMaxBatchParts || request.length() > kMaxBatchBytes ||
-      request.offset() != 0 || request.verify() || request.for_verdict()) {
+      request.offset() != 0 || request.for_verdict()) {
     return plain(Reply::INVALID, "a Get of several records is for a few small, whole fragments");
   }
   const HoldingKey key = key_of(request.slot());
@@ -425,17 +441,18 @@ Answer Holder::join_fragments(const wire::Get& request, wire::Priority priority)
   // It goes on after a miss, so that a store which has to load fragments learns of them all.
   for (int i = 0; i <= request.further_size(); ++i) {
     const uint32_t number = i == 0 ? request.number() : request.further(i - 1);
-    fragments[i] = store_.glance_at_fragment(key, {number, Ballot{request.ballot()}});
+    if (!request.verify())
+      fragments[i] = store_.glance_at_fragment(key, {number, Ballot{request.ballot()}});
     if (fragments[i].empty()) {
       const auto fragment = fragment_for(request, number, priority);
       has_all &= fragment.has_value();
       if (fragment) fragments[i] = owners.emplace_back(*fragment).span;
     }
     bytes += fragments[i].size();
+    if (bytes > kMaxBatchBytes) return plain(Reply::INVALID, "the fragments are too large");
   }
   if (!has_all) return plain(Reply::NO_FRAGMENT);
-  if (bytes != request.length()) return plain(Reply::INVALID, "the fragments have another length");
-  return {{}, join(fragments, runtime_.buffers.take(bytes))};
+  return joined(fragments, request, runtime_.buffers);
 }
 
 // The record is in the log, and so are all before it. A Put of them can only be a straggler.

@@ -21,6 +21,9 @@ struct Answer {
 bool is_storable(const wire::RecordHeader& header);
 // The answer to a Get, given the fragment that it names.
 Answer piece_of(const Bytes& fragment, const wire::Get& request);
+// The same for a Get of several records.
+Answer joined(const std::vector<ByteView>& fragments, const wire::Get& request,
+              BufferPool& buffers);
 
 class Holder {
  public:

@@ -152,6 +152,8 @@ inline constexpr size_t kReplacementChoices = 2;
 
 // The tasks of one pass in flight. The rest wait, so that each can go to the node least busy then.
 inline constexpr size_t kTasksAtOnce = 12;
+// Under an operator's cap, a run of small blocks is only what that allows in this time.
+inline constexpr Duration kLongestCappedRun = 100ms;
 // A pass starts no task after this long, so that the next one plans from a recent inventory.
 inline constexpr Duration kStartTasksFor = 5s;
 // In a session of up to this size, only nodes that lack a fragment read blocks. Each helper would

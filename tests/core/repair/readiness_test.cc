@@ -95,6 +95,7 @@ TEST_F(Readiness, NorWhileARepairThatHadNoRacksIsCatchingUp) {
   const std::vector<Node*> first = holders("s");
   for (int slot = 0; slot < 3; ++slot) first[slot]->power_off();
   run_for(10min);
+  steer([](wire::Steer& s) { s.set_cap_bytes_per_s(10 * kBlockBytes); });  // A task is one block.
   GatePtr slow = cluster().network().hold(requests(wire::Request::kRestore));
   for (int slot = 0; slot < 3; ++slot) cluster().add_node(first[slot]->rack());
   ASSERT_TRUE(cluster().world().run_until([&] { return !slow->held().empty(); }, 5min));

@@ -279,8 +279,10 @@ TEST_F(Rebuild, ADrainedHolderIsNotRetiredWhileOneOfItsCopiesFails) {
   leave("s", 3, 0);
   Node& drained = *holders("s")[0];
   GatePtr gate = cluster().network().hold(
-      requests(Request::kGet) & to(drained.host()) &
-      [](const Packet& packet) { return packet.request->get().number() == 1; });
+      requests(Request::kGet) & to(drained.host()) & [](const Packet& packet) {
+        const wire::Get& get = packet.request->get();
+        return get.number() == 1 || std::ranges::count(get.further(), 1) > 0;
+      });
   steer([&](wire::Steer& s) { s.set_drain(drained.rack()); });
   run_for(20s);
   ASSERT_FALSE(gate->held().empty());

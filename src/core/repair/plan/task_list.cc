@@ -2,7 +2,9 @@
 
 #include <utility>
 
+#include "coding/reed_solomon.h"
 #include "core/repair/tuning.h"
+#include "core/stripe/gather.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -65,6 +67,38 @@ RepairTask task_for(const RestoreTask& planned, wire::Priority priority, bool wa
   return task;
 }
 
+// Adds the small records that follow and need just the same. Returns the places of their tasks.
+std::vector<size_t> lengthen(wire::Restore& restore, const std::vector<RestoreTask>& tasks,
+                             size_t first, uint64_t cap_bytes_per_s) {
+  const uint64_t most_bytes =
+      cap_bytes_per_s == 0 ? UINT64_MAX : cap_bytes_per_s / (1s / kLongestCappedRun);
+  const RestoreTask& model = tasks[first];
+  const ExtentState& state = model.assignment->state;
+  const ListedRecord leader = state.contents.at(model.record);
+  std::vector<size_t> joined;
+  size_t bytes = 0;
+  for (size_t at = first, last = first; at < tasks.size() && at <= last + state.width(); ++at) {
+    const RestoreTask& task = tasks[at];
+    if (task.assignment != model.assignment) break;
+    const ListedRecord record = state.contents.at(task.record);
+    const size_t size = fragment_size(record.header->block().size(), state.k());
+    const bool is_alike = task.slot == model.slot && task.others == model.others &&
+                          record.id.ballot == leader.id.ballot &&
+                          record.holders.fragment == leader.holders.fragment &&
+                          record.incoming.fragment == leader.incoming.fragment && size > 0 &&
+                          size < kLargestSmallFragmentBytes;
+    if (at == first && !is_alike) break;
+    if (!is_alike || (at > first && task.record <= tasks[last].record)) continue;
+    if (!fits_into_a_get(size, joined.size() + 1, bytes)) break;
+    bytes += size;
+    if (bytes * state.k() > most_bytes) break;
+    if (at == first) continue;
+    record.copy_header_to(*restore.add_further());
+    joined.push_back(last = at);
+  }
+  return joined;
+}
+
 }  // namespace
 
 TaskSource adoptions_of(const TaskList& task_list, const wire::Manifest& manifest) {
@@ -78,14 +112,20 @@ TaskSource adoptions_of(const TaskList& task_list, const wire::Manifest& manifes
       };
 }
 
-TaskSource restores_of(const TaskList& task_list) {
-  return [&task_list, queue = task_list.restores.begin(),
-          next = size_t{0}](const std::set<NodeId>& failing) mutable -> std::optional<RepairTask> {
+TaskSource restores_of(const TaskList& task_list, std::function<uint64_t()> cap_bytes_per_s) {
+  return [&task_list, cap_bytes_per_s, queue = task_list.restores.begin(), next = size_t{0},
+          joined = std::set<size_t>()](
+             const std::set<NodeId>& failing) mutable -> std::optional<RepairTask> {
     for (; queue != task_list.restores.end(); ++queue, next = 0) {
       while (next < queue->second.size()) {
         const RestoreTask& planned = queue->second[next++];
-        if (failing.contains(node_of(planned))) continue;
-        return task_for(planned, queue->first, task_list.live_bytes > kMostBytesWithoutHelp);
+        if (joined.erase(next - 1) > 0 || failing.contains(node_of(planned))) continue;
+        RepairTask task =
+            task_for(planned, queue->first, task_list.live_bytes > kMostBytesWithoutHelp);
+        for (const size_t at :
+             lengthen(*task.request.mutable_restore(), queue->second, next - 1, cap_bytes_per_s()))
+          joined.insert(at);
+        return task;
       }
     }
     return std::nullopt;

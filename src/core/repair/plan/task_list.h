@@ -76,6 +76,6 @@ struct TaskList {
 
 // The arguments must outlive the result. Restores come with the most urgent first.
 TaskSource adoptions_of(const TaskList& task_list, const wire::Manifest& manifest);
-TaskSource restores_of(const TaskList& task_list);
+TaskSource restores_of(const TaskList& task_list, std::function<uint64_t()> cap_bytes_per_s);
 
 }  // namespace shardkeep::repair

@@ -6,6 +6,7 @@
 #include "coding/reed_solomon.h"
 #include "core/repair/context/questions.h"
 #include "core/repair/tuning.h"
+#include "wire/batch.h"
 #include "wire/reply.h"
 
 namespace shardkeep::repair {
@@ -18,6 +19,28 @@ bool is_copy(const wire::Restore& restore) {
          restore.others().empty();
 }
 
+size_t fragment_bytes(const wire::Restore& restore, const wire::RecordHeader& header) {
+  return fragment_size(header.block().size(), static_cast<int>(restore.k()));
+}
+
+bool is_sound_run(const wire::Restore& restore) {
+  if (restore.slot() == kNoSlotOfItsOwn || restore.header().block().size() == 0) return false;
+  size_t bytes = fragment_bytes(restore, restore.header());
+  size_t records = 1;
+  RecordId last = id_of(restore.header());
+  for (const wire::RecordHeader& header : restore.further()) {
+    const size_t size = fragment_bytes(restore, header);
+    const RecordId id = id_of(header);
+    if (!is_storable(header) || size == 0 || !fits_into_a_get(size, records++, bytes) ||
+        id.ballot != last.ballot || id.number <= last.number) {
+      return false;
+    }
+    bytes += size;
+    last = id;
+  }
+  return true;
+}
+
 bool is_sound(const wire::Restore& restore) {
   SlotMask slots;
   const auto is_new = [&](uint32_t slot) {
@@ -27,21 +50,14 @@ bool is_sound(const wire::Restore& restore) {
   const bool concerns_a_ticket =
       restore.announces() || restore.withdraws() || restore.ticket() != 0;
   if (concerns_a_ticket && !is_copy(restore)) return false;
+  if (!restore.further().empty() && (concerns_a_ticket || !is_sound_run(restore))) return false;
   if (!std::ranges::all_of(restore.sources(), is_new, &wire::Restore::Site::slot)) return false;
   slots.reset();
   return (restore.slot() == kNoSlotOfItsOwn ? !restore.others().empty() : is_new(restore.slot())) &&
          std::ranges::all_of(restore.others(), is_new, &wire::Restore::Site::slot);
 }
 
-size_t fragment_bytes(const wire::Restore& restore) {
-  return fragment_size(restore.header().block().size(), static_cast<int>(restore.k()));
-}
-
 }  // namespace
-
-Rebuilder::FragmentName Rebuilder::Job::name() const {
-  return {id_of(restore.header()), {ExtentId{restore.extent()}, restore.slot()}};
-}
 
 Rebuilder::Rebuilder(RepairContext& ctx, DamageReporter& reporter)
     : ctx_(ctx),
@@ -67,23 +83,39 @@ void Rebuilder::handle(const wire::Request& request, Responder respond) {
   const auto priority = std::clamp(request.priority(), wire::REPAIR_NO_MARGIN, wire::MAINTENANCE);
   Job job{{priority, !is_copy(restore), ++jobs_taken_}, restore, std::move(respond)};
   job.stamp = stamp_of(job);
-
-  // A steward that has started over, or its successor, may ask again for a job that is under way.
-  // But a copy takes the place of a read, which may be waiting for a source that it cannot reach.
-  if (const auto twin = by_name_.find(job.name()); twin != by_name_.end()) {
-    const bool spares_a_read =
-        !job.decodes() && twin->second->decodes() && twin->second->stage == Stage::kFetching;
-    if (twin->second->stage != Stage::kQueued && !spares_a_read) {
-      twin->second->stamp = job.stamp;
-      return std::exchange(twin->second->respond, job.respond)(reply_of(Reply::UNAVAILABLE), {});
-    }
-    end(*twin->second, Reply::UNAVAILABLE);
-  }
+  job.records.push_back({restore.header()});
+  for (const auto& header : restore.further()) job.records.push_back({header});
+  if (!settle_with_twins(job)) return;
   const QueueKey queue_key = job.queue_key;
   Job& queued = jobs_[queue_key] = std::move(job);
-  by_name_[queued.name()] = &queued;
+  for (const Record& record : queued.records)
+    by_name_[{id_of(record.header), queued.key()}] = &queued;
   enter(queued, Stage::kQueued);
   pump_after({});
+}
+
+// A steward that has started over, or its successor, may ask again for a job that is under way.
+// But a copy takes the place of a read, which may be waiting for a source that it cannot reach.
+// Returns whether the new job is to be done.
+bool Rebuilder::settle_with_twins(Job& job) {
+  const auto id = [](const Record& record) { return id_of(record.header); };
+  for (const Record& record : job.records) {
+    const auto found = by_name_.find({id(record), job.key()});
+    if (found == by_name_.end()) continue;
+    Job& twin = *found->second;
+    const bool spares_a_read = !job.decodes() && twin.decodes() && twin.stage == Stage::kFetching;
+    if (twin.stage == Stage::kQueued || spares_a_read) {
+      end(twin, Reply::UNAVAILABLE);
+      continue;
+    }
+    if (std::ranges::equal(job.records, twin.records, {}, id, id)) {
+      twin.stamp = job.stamp;
+      std::swap(twin.respond, job.respond);
+    }
+    job.respond(reply_of(Reply::UNAVAILABLE), {});
+    return false;
+  }
+  return true;
 }
 
 void Rebuilder::enter(Job& job, Stage stage) {
@@ -119,24 +151,29 @@ void Rebuilder::pump() {
 }
 
 void Rebuilder::start(Job& job) {
-  const auto [id, key] = job.name();
+  const HoldingKey key = job.key();
   const bool only_reads = key.slot == kNoSlotOfItsOwn;
   if (!only_reads && !ctx_.store.find(key)) return end(job, Reply::NO_SLOT);
-  job.lacks_own = !only_reads && !ctx_.store.verify(key, id);
-  if (!job.lacks_own && job.restore.others().empty()) return end(job, Reply::OK);
+  for (Record& record : job.records) {
+    record.lacks_own = !only_reads && !ctx_.store.verify(key, id_of(record.header));
+  }
+  if (std::ranges::none_of(job.records, &Record::lacks_own) && job.restore.others().empty())
+    return end(job, Reply::OK);
   if (job.restore.ticket() != 0 && !announced_.admits(job.restore)) {
     return end(job, Reply::UNAVAILABLE);
   }
-  const size_t size = fragment_bytes(job.restore);
-  if (job.lacks_own && size > 0) {
-    job.fragment = ctx_.store.receive_buffer(size, Purpose::kRepair);
-    if (job.fragment.size() < size) return end(job, Reply::FULL);
+  size_t bytes = 0;
+  for (Record& record : job.records) {
+    const size_t size = fragment_bytes(job.restore, record.header);
+    bytes += job.decodes() ? size * job.restore.k() : size;
+    if (!record.lacks_own || size == 0) continue;
+    record.fragment = ctx_.store.receive_buffer(size, Purpose::kRepair);
+    if (record.fragment.size() < size) return end(job, Reply::FULL);
     // A block of which no header is left would be called lost without a question about rebuilds.
-    const bool has_header = ctx_.store.put_header(key, job.restore.header(), Purpose::kRepair);
+    const bool has_header = ctx_.store.put_header(key, record.header, Purpose::kRepair);
     if (!has_header) return end(job, Reply::FULL);
   }
 
-  const size_t bytes = job.decodes() ? size * job.restore.k() : size;
   if (const uint64_t cap = ctx_.settings().cap_bytes_per_s(); cap > 0) {
     next_start_ = ctx_.now() + Duration(1s) * static_cast<int64_t>(bytes) / cap;
   }
@@ -155,12 +192,17 @@ void Rebuilder::copy(Job& job) {
   get.mutable_slot()->set_slot(job.restore.slot());
   get.set_number(job.restore.header().number());
   get.set_ballot(job.restore.header().ballot());
+  for (const auto& header : job.restore.further()) get.add_further(header.number());
   get.set_verify(true);
   const NodeId source{job.restore.sources(0).node()};
   const auto on_reply = [this, &job, source](const Reply& reply) {
-    if (reply.status() != Reply::OK) return end(job, Reply::NO_FRAGMENT);
+    if (reply.status() != Reply::OK || reply.checksums_size() != std::ssize(job.records)) {
+      return end(job, Reply::NO_FRAGMENT);
+    }
     GatherPlan plan{.route = {.k = 1, .first_slot = static_cast<int>(job.restore.slot())}};
-    plan.blocks.push_back({.checksum = reply.checksum(), .into = job.fragment.span});
+    for (int i = 0; const Record& record : job.records) {
+      plan.blocks.push_back({record.header.number(), reply.checksums(i++), record.fragment.span});
+    }
     fetch(job, std::move(plan), {{0, ctx_.address_of(source), source}},
           [this, &job] { end(job, keep(job)); });
   };
@@ -194,10 +236,16 @@ void Rebuilder::announce(Job& job) {
 }
 
 void Rebuilder::rebuild(Job& job) {
-  job.block = ctx_.runtime.buffers.take(job.restore.header().block().size());
+  size_t bytes = 0;
+  for (const Record& record : job.records) bytes += record.header.block().size();
+  job.blocks = ctx_.runtime.buffers.take(bytes);
   GatherPlan plan{.route = {.k = static_cast<int>(job.restore.k())}};
-  plan.blocks.push_back(
-      {.checksum = job.restore.header().block().checksum(), .into = job.block.span});
+  ByteSpan rest = job.blocks.span;
+  for (Record& record : job.records) {
+    record.block = rest.first(record.header.block().size());
+    rest = rest.subspan(record.block.size());
+    plan.blocks.push_back({record.header.number(), record.header.block().checksum(), record.block});
+  }
   std::vector<Source> sources;
   for (const auto& site : job.restore.sources()) {
     const NodeId node{site.node()};
@@ -205,10 +253,10 @@ void Rebuilder::rebuild(Job& job) {
     if (node == ctx_.self()) plan.route.own_slot = static_cast<int>(site.slot());
   }
   fetch(job, std::move(plan), std::move(sources), [this, &job] {
-    ctx_.runtime.counters.add("repair.bytes_decoded", job.block.size());
+    ctx_.runtime.counters.add("repair.bytes_decoded", job.blocks.size());
     encode(job);
-    const Reply::Status status = job.lacks_own ? keep(job) : Reply::OK;
-    if (status != Reply::OK || job.offers.empty()) return end(job, status);
+    const Reply::Status status = keep(job);
+    if (status != Reply::OK || job.restore.others().empty()) return end(job, status);
     enter(job, Stage::kForwarding);
     job.steps.clear();
     for (const auto& site : job.restore.others()) forward_fragment(job, site);
@@ -219,7 +267,6 @@ void Rebuilder::rebuild(Job& job) {
 
 void Rebuilder::fetch(Job& job, GatherPlan plan, std::vector<Source> sources,
                       std::function<void()> then) {
-  plan.blocks.front().number = job.restore.header().number();
   plan.route.extent = ExtentId{job.restore.extent()};
   plan.route.ballot = Ballot{job.restore.header().ballot()};
   plan.route.sources = std::make_shared<std::vector<Source>>(std::move(sources));
@@ -231,36 +278,46 @@ void Rebuilder::fetch(Job& job, GatherPlan plan, std::vector<Source> sources,
     job.has_fetched = status.ok();
     status ? then() : end(job, Reply::NO_FRAGMENT);
   };
+  if (job.records.size() > 1) {
+    plan.on_block = [this, &job, on_fetched](size_t /*block*/, bool is_verified) {
+      if (!is_verified) return end(job, Reply::NO_FRAGMENT);
+      if (++job.records_fetched == job.records.size()) on_fetched(Ok{});
+    };
+  }
   job.steps[job.restore.slot()] = std::make_unique<Gather>(flow, std::move(plan), on_fetched);
 }
 
-// The block has passed its checksum, so the fragments encoded here equal the writer's.
+// The blocks have passed their checksums, so the fragments encoded here equal the writer's.
 void Rebuilder::encode(Job& job) {
-  const Bytes block = std::move(job.block);
-  Fragments fragments(block.span, static_cast<int>(job.restore.k()), ctx_.runtime.buffers);
-  const int own = static_cast<int>(job.restore.slot());
-  std::vector<int> slots;
-  if (job.lacks_own) slots.push_back(own);
-  for (const auto& site : job.restore.others()) slots.push_back(static_cast<int>(site.slot()));
-  fragments.prepare(slots);
-  for (const int slot : slots) {
-    if (slot == own) {
-      copy_bytes(fragments.of(slot), job.fragment.span);
-    } else {
-      job.offers[slot] = ctx_.runtime.buffers.copy(fragments.of(slot));
+  const Bytes blocks = std::move(job.blocks);
+  std::vector<WantedPiece> wanted;
+  std::vector<uint64_t> unused(1 + job.restore.others_size());
+  for (Record& record : job.records) {
+    wanted.clear();
+    if (record.lacks_own)
+      wanted.push_back({static_cast<int>(job.restore.slot()), record.fragment.span});
+    for (const auto& site : job.restore.others()) {
+      const Bytes offer = ctx_.runtime.buffers.take(fragment_bytes(job.restore, record.header));
+      record.offers[site.slot()] = offer;
+      wanted.push_back({static_cast<int>(site.slot()), offer.span});
     }
+    if (!record.block.empty())
+      write_fragments(record.block, static_cast<int>(job.restore.k()), wanted, unused);
   }
 }
 
 Reply::Status Rebuilder::keep(Job& job) {
-  const auto [id, key] = job.name();
-  const Bytes fragment = std::move(job.fragment);
-  if (!ctx_.store.find(key)) return Reply::NO_SLOT;
-  const uint64_t sum = fragment_checksum(key.extent, static_cast<int>(key.slot), id, fragment.span);
-  if (!ctx_.store.put(key, job.restore.header(), fragment, sum, Purpose::kRepair))
-    return Reply::FULL;
-  ctx_.runtime.counters.add("repair.bytes_rebuilt", fragment.size());
-  recent_.add(ctx_.now(), fragment.size());
+  const HoldingKey key = job.key();
+  for (Record& record : job.records) {
+    if (!record.lacks_own) continue;
+    const Bytes fragment = std::move(record.fragment);
+    if (!ctx_.store.find(key)) return Reply::NO_SLOT;
+    const uint64_t sum = fragment_checksum(key.extent, static_cast<int>(key.slot),
+                                           id_of(record.header), fragment.span);
+    if (!ctx_.store.put(key, record.header, fragment, sum, Purpose::kRepair)) return Reply::FULL;
+    ctx_.runtime.counters.add("repair.bytes_rebuilt", fragment.size());
+    recent_.add(ctx_.now(), fragment.size());
+  }
   return Reply::OK;
 }
 
@@ -283,8 +340,9 @@ void Rebuilder::forward_fragment(Job& job, const wire::Restore::Site& site) {
       ctx_.peer(NodeId{site.node()}).call(request, [this, &job, &site](const Reply& reply) {
         if (reply.status() == Reply::FULL) job.result.add_full(site.node());
         job.has_served_all &= reply.status() == Reply::OK;
-        job.offers.erase(site.slot());
-        if (job.offers.empty()) end(job, job.has_served_all ? Reply::OK : Reply::NO_FRAGMENT);
+        for (Record& record : job.records) record.offers.erase(site.slot());
+        if (job.records.front().offers.empty())
+          end(job, job.has_served_all ? Reply::OK : Reply::NO_FRAGMENT);
       });
 }
 
@@ -293,21 +351,36 @@ void Rebuilder::limit_wait_for_others(Job& job) {
   const Duration wait = std::max(kLeastWaitForFetch, kSlowFetchFactor * (ctx_.now() - job.began));
   job.deadline = ctx_.runtime.clock.after(std::min(wait, kRebuildWaitTimeout), [this, &job] {
     for (const auto& site : job.restore.others()) {
-      if (job.offers.contains(site.slot())) job.result.add_slow(site.node());
+      if (job.offers(site.slot())) job.result.add_slow(site.node());
     }
     end(job, Reply::NO_FRAGMENT);
   });
 }
 
-std::optional<Answer> Rebuilder::answer(const wire::Get& get) const {
+const Bytes* Rebuilder::offer_of(const wire::Get& get, uint32_t number) const {
   const ExtentId extent{get.slot().extent()};
-  const RecordId id{get.number(), Ballot{get.ballot()}};
+  const RecordId id{number, Ballot{get.ballot()}};
   for (auto at = by_name_.lower_bound({id, {extent, 0}});
        at != by_name_.end() && at->first.first == id && at->first.second.extent == extent; ++at) {
-    const auto offer = at->second->offers.find(get.slot().slot());
-    if (offer != at->second->offers.end()) return piece_of(offer->second, get);
+    if (!at->second->offers(get.slot().slot())) continue;
+    const auto number_of = [](const Record& record) { return record.header.number(); };
+    return &std::ranges::lower_bound(at->second->records, number, {}, number_of)
+                ->offers.at(get.slot().slot());
   }
-  return std::nullopt;
+  return nullptr;
+}
+
+std::optional<Answer> Rebuilder::answer(const wire::Get& get) const {
+  const Bytes* first = offer_of(get, get.number());
+  if (!first || get.further_size() >= kMaxBatchParts) return std::nullopt;
+  if (get.further().empty()) return piece_of(*first, get);
+  std::vector<ByteView> fragments{first->span};
+  for (const uint32_t number : get.further()) {
+    const Bytes* offer = offer_of(get, number);
+    if (!offer) return std::nullopt;
+    fragments.emplace_back(offer->span);
+  }
+  return joined(fragments, get, ctx_.runtime.buffers);
 }
 
 bool Rebuilder::is_rebuilding(const wire::Get& get) const {
@@ -325,7 +398,7 @@ uint64_t Rebuilder::rebuilds_of(const wire::Get& get) const {
 }
 
 uint64_t Rebuilder::stamp_of(const Job& job) const {
-  const HoldingView* holding = ctx_.store.find(job.name().second);
+  const HoldingView* holding = ctx_.store.find(job.key());
   return holding ? holding->stamp : job.stamp;
 }
 
@@ -334,11 +407,12 @@ void Rebuilder::end(Job& job, Reply::Status status) {
   // block for lost, for want of the very fragments that have now arrived.
   if (job.has_fetched && stamp_of(job) != job.stamp) {
     ctx_.runtime.counters.add("repair.late_tasks");
-    reporter_.on_late_task(ctx_.store.find(job.name().second)->state.session());
+    reporter_.on_late_task(ctx_.store.find(job.key())->state.session());
   }
-  if (job.has_fetched) {
-    const uint64_t record = job.restore.extent() + job.restore.header().number();
-    ++jobs_that_fetched_[record % jobs_that_fetched_.size()];
+  for (const Record& record : job.records) {
+    const uint64_t key = job.restore.extent() + record.header.number();
+    if (job.has_fetched) ++jobs_that_fetched_[key % jobs_that_fetched_.size()];
+    by_name_.erase({id_of(record.header), job.key()});
   }
   for (const auto& site : job.restore.others()) {
     if (!job.tickets.contains(site.slot())) continue;
@@ -346,7 +420,6 @@ void Rebuilder::end(Job& job, Reply::Status status) {
     request.mutable_restore()->set_withdraws(true);
     ctx_.peer(NodeId{site.node()}).tell(request);
   }
-  by_name_.erase(job.name());
   const auto ended = jobs_.extract(job.queue_key);
   Reply reply = reply_of(status);
   *reply.mutable_restored() = job.result;

@@ -40,6 +40,14 @@ class Rebuilder {
   using QueueKey = std::tuple<wire::Priority, bool, uint64_t>;
   enum class Stage : uint8_t { kQueued, kFetching, kForwarding };
 
+  struct Record {
+    wire::RecordHeader header;
+    bool lacks_own = false;
+    Bytes fragment;
+    ByteSpan block;
+    std::map<uint32_t, Bytes> offers;  // By slot.
+  };
+
   struct Job {
     QueueKey queue_key;
     wire::Restore restore;
@@ -48,11 +56,10 @@ class Rebuilder {
     Time began{};        // When it left the queue.
     uint64_t stamp = 0;  // That its slot had when it was last asked for.
     bool has_fetched = false;
-    bool lacks_own = false;
-    bool has_served_all = true;  // No other node has failed to get its fragment.
-    Bytes fragment;
-    Bytes block;
-    std::map<uint32_t, Bytes> offers;      // By slot.
+    bool has_served_all = true;   // No other node has failed to get its fragment.
+    std::vector<Record> records;  // By rising number.
+    size_t records_fetched = 0;
+    Bytes blocks;
     std::map<uint32_t, uint64_t> tickets;  // By slot, if this node has none.
     wire::Restored result;
     std::unique_ptr<Flows> own_flows;
@@ -61,10 +68,13 @@ class Rebuilder {
 
     wire::Priority priority() const { return std::get<0>(queue_key); }
     bool decodes() const { return std::get<1>(queue_key); }
-    FragmentName name() const;
+    HoldingKey key() const { return {ExtentId{restore.extent()}, restore.slot()}; }
+    bool offers(uint32_t slot) const { return records.front().offers.contains(slot); }
   };
 
   void on_settings();
+  bool settle_with_twins(Job& job);
+  const Bytes* offer_of(const wire::Get& get, uint32_t number) const;
   void enter(Job& job, Stage stage);
   void pump_after(Duration delay);
   void pump();

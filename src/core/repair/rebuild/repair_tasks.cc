@@ -12,15 +12,25 @@ namespace {
 
 using Site = wire::Restore::Site;
 
-size_t bytes_to_read(const RepairTask& task) {
-  return task.request.restore().header().block().size();
+// Of one fragment of each block, if they are cut into k.
+size_t bytes_of(const wire::Restore& restore, int k) {
+  size_t bytes = fragment_size(restore.header().block().size(), k);
+  for (const auto& header : restore.further()) bytes += fragment_size(header.block().size(), k);
+  return bytes;
 }
+
+size_t bytes_to_read(const RepairTask& task) { return bytes_of(task.request.restore(), 1); }
 
 uint64_t bytes_to_write(const RepairTask& task) {
   if (!task.request.has_restore()) return 0;
   const wire::Restore& restore = task.request.restore();
-  return fragment_size(bytes_to_read(task), static_cast<int>(restore.k())) *
-         (1 + restore.others_size());
+  return bytes_of(restore, static_cast<int>(restore.k())) * (1 + restore.others_size());
+}
+
+// Whether some of a run's records might succeed by themselves.
+bool blames_a_record(const wire::Reply& reply) {
+  return (reply.status() == wire::Reply::NO_FRAGMENT || reply.status() == wire::Reply::FULL) &&
+         reply.restored().slow().empty();
 }
 
 // The node that had the task still lacks its fragment, and will fetch it from `reader`.
@@ -66,14 +76,22 @@ class RunTasks : public Operation {
       }
       const size_t number = next_++;
       RepairTask& task = *next;
+      std::shared_ptr<RepairTask> run;
+      if (!task.request.restore().further().empty()) run = std::make_shared<RepairTask>(task);
       if (task.request.has_restore()) spare_slow_holders(task);
       const uint64_t bytes = bytes_to_write(task);  // A helper that takes it over writes nothing.
       choose_reader(task);
+      if (run && task.request.restore().slot() == kNoSlotOfItsOwn) {
+        split(*run);
+        continue;
+      }
       unread_bytes_[task.node] += bytes_to_read(task);
       const auto on_answer = [=, this, read = bytes_to_read(task)](const wire::Reply& reply) {
         const Call call = std::move(calls_.extract(number).mapped());
         unread_bytes_[call.node] -= read;
-        on_reply(call, bytes, reply);
+        if (!run || !blames_a_record(reply)) return on_reply(call, bytes, reply);
+        split(*run);
+        start_more();
       };
       const Duration timeout = task.request.has_restore() ? kRestoreTimeout : kAdoptTimeout;
       calls_[number] = {task.node, ctx_.now(), task.request.restore().skips_slow(),
@@ -82,9 +100,29 @@ class RunTasks : public Operation {
     calls_.empty() ? end() : watch_oldest_task();
   }
 
+  void split(RepairTask& run) {
+    ctx_.runtime.counters.add("repair.runs_split");
+    wire::Restore& restore = *run.request.mutable_restore();
+    const auto further = std::exchange(*restore.mutable_further(), {});
+    split_.push_back(run);
+    for (const wire::RecordHeader& header : further) {
+      *restore.mutable_header() = header;
+      split_.push_back(run);
+    }
+  }
+
+  std::optional<RepairTask> next_planned_task() {
+    while (!split_.empty()) {
+      RepairTask task = std::move(split_.front());
+      split_.pop_front();
+      if (!failing_.contains(task.node)) return task;
+    }
+    return tasks_(failing_);
+  }
+
   // Tasks for slow nodes wait for all others, because they would fill the places in flight.
   std::optional<RepairTask> next_task() {
-    while (std::optional<RepairTask> task = tasks_(failing_)) {
+    while (std::optional<RepairTask> task = next_planned_task()) {
       if (task->reader && failing_.contains(*task->reader)) continue;
       if (!task->request.has_restore() || !ctx_.health.is_slow(task->node)) return task;
       if (put_off_.size() < kMaxTasksPutOff) {
@@ -234,6 +272,7 @@ class RunTasks : public Operation {
   size_t next_ = 0;
   std::map<size_t, Call> calls_;  // The oldest comes first.
   std::deque<RepairTask> put_off_;
+  std::deque<RepairTask> split_;  // Of runs. No other task starts before these, which bounds them.
   std::optional<Duration> longest_task_;   // Of those that have succeeded.
   std::map<NodeId, size_t> unread_bytes_;  // Of the calls in flight.
   std::set<NodeId> failing_;
