@@ -60,6 +60,15 @@ bool has_ended(const wire::Vote& vote, const wire::CatalogAnchor& anchor) {
 
 Answer plain(Reply::Status status, const char* detail = "") { return {reply_of(status, detail)}; }
 
+uint32_t number_in(const wire::Get& request, int place) {
+  return place == 0 ? request.number() : request.further(place - 1);
+}
+
+bool are_adjacent(const std::vector<ByteView>& fragments) {
+  const auto are_apart = [](ByteView a, ByteView b) { return a.data() + a.size() != b.data(); };
+  return std::ranges::adjacent_find(fragments, are_apart) == fragments.end();
+}
+
 // The processor cannot foresee where the next fragment begins.
 Bytes join(const std::vector<ByteView>& fragments, Bytes into) {
   constexpr size_t kAhead = 2;
@@ -439,8 +448,8 @@ Answer Holder::join_fragments(const wire::Get& request, wire::Priority priority)
   size_t bytes = 0;
   bool has_all = true;
   // It goes on after a miss, so that a store which has to load fragments learns of them all.
-  for (int i = 0; i <= request.further_size(); ++i) {
-    const uint32_t number = i == 0 ? request.number() : request.further(i - 1);
+  for (int i = request.further_size(); i >= 0; --i) {
+    const uint32_t number = number_in(request, i);
     if (!request.verify())
       fragments[i] = store_.glance_at_fragment(key, {number, Ballot{request.ballot()}});
     if (fragments[i].empty()) {
@@ -452,7 +461,16 @@ Answer Holder::join_fragments(const wire::Get& request, wire::Priority priority)
     if (bytes > kMaxBatchBytes) return plain(Reply::INVALID, "the fragments are too large");
   }
   if (!has_all) return plain(Reply::NO_FRAGMENT);
-  return joined(fragments, request, runtime_.buffers);
+  const bool is_worth_lending =
+      bytes == request.length() && bytes >= kLeastLentBytes * fragments.size();
+  if (!is_worth_lending || !owners.empty() || !are_adjacent(fragments))
+    return joined(fragments, request, runtime_.buffers);
+  runtime_.counters.add("holder.runs_lent");
+  for (int i = request.further_size(); i >= 0; --i) {
+    owners.push_back(*store_.fragment(key, {number_in(request, i), Ballot{request.ballot()}}));
+  }
+  const ByteSpan all(owners.back().span.data(), bytes);
+  return {{}, {all, std::make_shared<std::vector<Bytes>>(std::move(owners))}};
 }
 
 // The record is in the log, and so are all before it. A Put of them can only be a straggler.

@@ -108,4 +108,7 @@ inline constexpr size_t kMaxPartialRanges = 64;
 // A fragment that gets no piece for this long is dropped. By then its writer has started it again.
 inline constexpr Duration kPartialLifetime = 5s;
 
+// Fragments below this size are copied in less time than it takes to lend each from the arena.
+inline constexpr size_t kLeastLentBytes = 2 * kKiB;
+
 }  // namespace shardkeep

@@ -17,6 +17,7 @@ Row::Row(Runtime& runtime, int k, size_t first_seat, size_t offset, std::vector<
       offset_(offset),
       parts_(std::move(parts)),
       memory_(std::move(memory)) {
+  std::ranges::reverse(parts_);
   for (const Part& part : parts_) size_ += part.size;
 }
 
@@ -136,14 +137,14 @@ void Row::rebuild_missing_slots() {
 uint64_t Row::checksum_share(size_t seat) const {
   uint64_t share = 0;
   for (const Piece& piece : pieces_) {
-    if (piece.landing.slot < k_) share ^= piece.landing.checksum_shares[seat - first_seat_];
+    if (piece.landing.slot < k_) share ^= piece.landing.checksum_shares[part_of(seat)];
   }
-  for (const Landing& landing : rebuilt_) share ^= landing.checksum_shares[seat - first_seat_];
+  for (const Landing& landing : rebuilt_) share ^= landing.checksum_shares[part_of(seat)];
   return share;
 }
 
 void Row::copy_out(size_t seat, ByteSpan other_block) const {
-  const Part& part = parts_[seat - first_seat_];
+  const Part& part = parts_[part_of(seat)];
   for (int slot = 0; slot < k_; ++slot) {
     const ByteView place = place_in(part, slot);
     copy_bytes(place, other_block.subspan(place.data() - part.block.data()));

@@ -69,6 +69,7 @@ class Row {
   void copy_out(size_t seat, ByteSpan other_block) const;
 
  private:
+  size_t part_of(size_t seat) const { return first_seat_ + parts_.size() - 1 - seat; }
   ByteSpan place_in(const Part& part, int slot) const;
   void prepare(Landing& landing, int slot) const;
   void sum_up(Landing& landing, size_t landed_bytes) const;
@@ -79,7 +80,7 @@ class Row {
   const int k_;
   const size_t first_seat_;
   const size_t offset_;
-  const std::vector<Part> parts_;
+  std::vector<Part> parts_;  // In the order in which they arrive: the last seat's first.
   const Bytes memory_;
   size_t size_ = 0;
   std::list<Piece> pieces_;

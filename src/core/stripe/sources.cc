@@ -71,8 +71,8 @@ Pending Sources::get(Holder& holder, std::span<const uint32_t> numbers, size_t o
                      CallBuffers buffers, ReplyHandler on_reply) {
   wire::Get& get = *get_.mutable_get();
   get.mutable_slot()->set_slot(first_slot_ + holder.slot);
-  get.set_number(numbers.front());
-  get.mutable_further()->Assign(numbers.begin() + 1, numbers.end());
+  get.set_number(numbers.back());
+  get.mutable_further()->Assign(numbers.rbegin() + 1, numbers.rend());
   get.set_offset(offset);
   get.set_length(buffers.receive_bytes());
   return holder.peer->call(get_, std::move(on_reply), std::move(buffers));

@@ -67,6 +67,8 @@ class Sources {
 
   std::vector<Holder>& holders() { return holders_; }
 
+  // The last record's fragment comes first. Arenas fill downwards, so the holder can then often
+  // send them all without a copy.
   Pending get(Holder& holder, std::span<const uint32_t> numbers, size_t offset, CallBuffers buffers,
               ReplyHandler on_reply);
   void note(Holder& holder, const wire::Reply& reply);
