@@ -3,13 +3,15 @@
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/wire_format_lite.h>
 
+#include <map>
+#include <vector>
+
 #include "wire/message.pb.h"
 
 namespace shardkeep {
 namespace {
 
 using google::protobuf::Descriptor;
-using google::protobuf::FieldDescriptor;
 using google::protobuf::io::CodedInputStream;
 using Format = google::protobuf::internal::WireFormatLite;
 
@@ -19,12 +21,43 @@ constexpr size_t kMaxRequestFields = 540'000;
 constexpr size_t kHeapPerFieldBytes = 128;
 constexpr size_t kHeapPerByte = 8;
 
+// The fields of a message that are messages. Descriptors spread this over many cache lines, and a
+// node that wakes for one small request finds them all cold.
+struct Type {
+  const Type* of_field(int number) const {
+    const auto found = std::ranges::find(messages, number, &std::pair<int, const Type*>::first);
+    return found == messages.end() ? nullptr : found->second;
+  }
+
+  std::vector<std::pair<int, const Type*>> messages;
+};
+
+class Schema {
+ public:
+  explicit Schema(const Descriptor* root) : root_(describe(root)) {}
+  const Type* root() const { return root_; }
+
+ private:
+  const Type* describe(const Descriptor* message) {
+    const auto [entry, is_new] = types_.try_emplace(message);
+    for (int i = 0; is_new && i < message->field_count(); ++i) {
+      if (const Descriptor* inner = message->field(i)->message_type()) {
+        entry->second.messages.emplace_back(message->field(i)->number(), describe(inner));
+      }
+    }
+    return &entry->second;
+  }
+
+  std::map<const Descriptor*, Type> types_;
+  const Type* root_;
+};
+
 // A message's type, and those of the messages around it.
 struct Nesting {
-  const Descriptor* type;
+  const Type* type;
   const Nesting* outer;
 
-  bool has(const Descriptor* other) const { return type == other || (outer && outer->has(other)); }
+  bool has(const Type* other) const { return type == other || (outer && outer->has(other)); }
 };
 
 class Inspector {
@@ -38,17 +71,15 @@ class Inspector {
       if (++fields > kMaxRequestFields) return refuse("the request has too many fields");
       const auto form = Format::GetTagWireType(tag);
       if (form == Format::WIRETYPE_START_GROUP) return refuse("the request has a group");
-      const FieldDescriptor* field =
-          form == Format::WIRETYPE_LENGTH_DELIMITED
-              ? nesting.type->FindFieldByNumber(Format::GetTagFieldNumber(tag))
-              : nullptr;
-      const Descriptor* inner = field ? field->message_type() : nullptr;
+      const Type* inner = form == Format::WIRETYPE_LENGTH_DELIMITED
+                              ? nesting.type->of_field(Format::GetTagFieldNumber(tag))
+                              : nullptr;
       if (!(inner ? enter({inner, &nesting}) : Format::SkipField(&input_, tag))) return false;
     }
     return input_.ConsumedEntireMessage();
   }
 
-  bool walk_joined(const Descriptor* type) {
+  bool walk_joined(const Type* type) {
     while (!input_.ExpectAtEnd()) {
       if (!enter({type, nullptr})) return false;
     }
@@ -82,15 +113,16 @@ class Inspector {
 }  // namespace
 
 Inspection inspect_request(ByteView header) {
+  static const Schema schema(wire::Request::descriptor());
   Inspector inspector(header);
-  if (!inspector.walk({wire::Request::descriptor(), nullptr})) return {inspector.broken_rule};
+  if (!inspector.walk({schema.root(), nullptr})) return {inspector.broken_rule};
   return {.may_be_parsed = true,
           .heap_bytes = inspector.fields * kHeapPerFieldBytes + header.size() * kHeapPerByte};
 }
 
 bool are_fit_to_parse(std::string_view joined_headers) {
-  return Inspector(std::as_bytes(std::span(joined_headers)))
-      .walk_joined(wire::RecordHeader::descriptor());
+  static const Schema schema(wire::RecordHeader::descriptor());
+  return Inspector(std::as_bytes(std::span(joined_headers))).walk_joined(schema.root());
 }
 
 }  // namespace shardkeep

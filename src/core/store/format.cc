@@ -154,6 +154,7 @@ Status check_label(ByteView arena) {
 }
 
 void set_table_bytes(ByteSpan arena, uint64_t bytes) {
+  if (table_bytes_of(load<Label>(arena, 0)) == bytes) return;
   publish(arena, offsetof(Label, table), table_word(bytes));
 }
 
