@@ -41,17 +41,19 @@ TEST_F(Order, NoMarginThenResumedThenCriticalThenBulkAcrossSessionsAndStewards) 
   EXPECT_EQ(count("repair.bytes_moved"), 0);
 
   std::vector<std::string> order;
+  int records = 0;
   cluster().network().tap([&](const Packet& packet) {
     if (!(replies(Request::kRestore) & from(newcomer.host()))(packet)) return;
     if (packet.reply->status() != wire::Reply::OK) return;
     const wire::Restore& done = packet.request->restore();
     const std::string& kind = kind_of_extent.at(done.extent());
     // A block that has got one of its two missing fragments from another node has a margin again.
+    records += 1 + done.further_size();
     order.push_back(kind == "no margin" && done.sources_size() == 9 ? "bulk" : kind);
   });
   steer([](wire::Steer& s) { s.set_paused(false); });
   ASSERT_TRUE(within(2min, [&] { return status().degraded_blocks() == 0; }));
-  ASSERT_EQ(order.size(), 4 * 2 * 15);
+  ASSERT_EQ(records, 4 * 2 * 15);
   // The very first starts before the others have been asked for.
   order.erase(order.begin());
   order.erase(std::unique(order.begin(), order.end()), order.end());

@@ -112,8 +112,8 @@ TaskSource adoptions_of(const TaskList& task_list, const wire::Manifest& manifes
       };
 }
 
-TaskSource restores_of(const TaskList& task_list, std::function<uint64_t()> cap_bytes_per_s) {
-  return [&task_list, cap_bytes_per_s, queue = task_list.restores.begin(), next = size_t{0},
+TaskSource restores_of(const TaskList& task_list, const RepairContext& ctx) {
+  return [&task_list, &ctx, queue = task_list.restores.begin(), next = size_t{0},
           joined = std::set<size_t>()](
              const std::set<NodeId>& failing) mutable -> std::optional<RepairTask> {
     for (; queue != task_list.restores.end(); ++queue, next = 0) {
@@ -122,8 +122,8 @@ TaskSource restores_of(const TaskList& task_list, std::function<uint64_t()> cap_
         if (joined.erase(next - 1) > 0 || failing.contains(node_of(planned))) continue;
         RepairTask task =
             task_for(planned, queue->first, task_list.live_bytes > kMostBytesWithoutHelp);
-        for (const size_t at :
-             lengthen(*task.request.mutable_restore(), queue->second, next - 1, cap_bytes_per_s()))
+        for (const size_t at : lengthen(*task.request.mutable_restore(), queue->second, next - 1,
+                                        ctx.settings().cap_bytes_per_s()))
           joined.insert(at);
         return task;
       }

@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "core/repair/context/repair_context.h"
 #include "core/repair/scan/extent_state.h"
 
 namespace shardkeep::repair {
@@ -76,6 +77,6 @@ struct TaskList {
 
 // The arguments must outlive the result. Restores come with the most urgent first.
 TaskSource adoptions_of(const TaskList& task_list, const wire::Manifest& manifest);
-TaskSource restores_of(const TaskList& task_list, std::function<uint64_t()> cap_bytes_per_s);
+TaskSource restores_of(const TaskList& task_list, const RepairContext& ctx);
 
 }  // namespace shardkeep::repair

@@ -188,8 +188,7 @@ void RepairPass::run_batch(std::function<void()> then) {
       *left -= std::min(*left, bytes);
   };
   const auto restore = [this, on_written, after_restores] {
-    const auto cap = [this] { return ctx_.settings().cap_bytes_per_s(); };
-    step_ = run_tasks(ctx_, restores_of(task_list_, cap), results_, on_written, after_restores);
+    step_ = run_tasks(ctx_, restores_of(task_list_, ctx_), results_, on_written, after_restores);
   };
   step_ = run_tasks(ctx_, adoptions_of(task_list_, scan_->view().manifest()), results_, on_written,
                     restore);
