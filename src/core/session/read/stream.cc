@@ -171,7 +171,8 @@ void Stream::read_out_of_turn() {
 
 // A certain version from before the snapshot is the stream's, whatever happens to the log later.
 // Until the snapshot is taken, only a listing owner reads, and that takes no writes.
-void Stream::start_read(std::list<Read>& reads, const BlockInfo& info, const Version* certain) {
+void Stream::start_read(std::pmr::list<Read>& reads, const BlockInfo& info,
+                        const Version* certain) {
   read_bytes_ += info.size;
   Read& read = reads.emplace_back();
   read.index = info.index;
@@ -183,13 +184,13 @@ void Stream::start_read(std::list<Read>& reads, const BlockInfo& info, const Ver
   const Version version = *certain;
   Result<Block> placed = place_block(context_, request, info);
   if (!placed) return keep(read, std::move(placed));
-  read.unverified = *std::move(placed);
-  runs_.add(read, version, info.critical, read.unverified.data);
+  read.block = *std::move(placed);
+  runs_.add(read, version, info.critical, read.block.data);
 }
 
 void Stream::on_outcome(Read& read, bool is_verified) {
-  Block block = std::move(read.unverified);
-  if (is_verified) return keep(read, std::move(block));
+  if (is_verified) return end(read);
+  const Block block = std::exchange(read.block, {});
   std::ranges::fill(std::exchange(read.memory, {}), std::byte{0});
   ReadRequest request = request_for(read, block.info.critical);
   request.earlier = read.attempt;
@@ -209,7 +210,13 @@ void Stream::read_alone(Read& read, ReadRequest request) {
 }
 
 void Stream::keep(Read& read, Result<Block> outcome) {
-  read.result = std::move(outcome);
+  if (!outcome) read.error = std::make_unique<Error>(outcome.error());
+  if (outcome) read.block = *std::move(outcome);
+  end(read);
+}
+
+void Stream::end(Read& read) {
+  read.has_ended = true;
   if (!reads_.empty() && &read == &reads_.front()) deliver_soon();
 }
 
@@ -238,9 +245,9 @@ ByteSpan Stream::place(Read& read, const BlockInfo& info) {
 // What an unfinished read has received is unverified, and must not be taken for the block.
 void Stream::stop_reads() {
   runs_.clear();
-  for (std::list<Read>* reads : {&reads_, &out_of_turn_}) {
+  for (std::pmr::list<Read>* reads : {&reads_, &out_of_turn_}) {
     for (Read& read : *reads) {
-      if (&read == placing_ || read.result) continue;
+      if (&read == placing_ || read.has_ended) continue;
       read.work = nullptr;
       std::ranges::fill(std::exchange(read.memory, {}), std::byte{0});
     }
@@ -256,8 +263,8 @@ void Stream::abandon(Error error) {
 std::vector<Block> Stream::ready_blocks() {
   std::vector<Block> blocks;
   for (const Read& read : reads_) {
-    if (error_ || !confirmed_ || !read.result || !*read.result) break;
-    blocks.push_back(**read.result);
+    if (error_ || !confirmed_ || !read.has_ended || read.error) break;
+    blocks.push_back(read.block);
     if (!chosen_.empty() && blocks.size() * kReadsPerReadyBlock >= reads_.size()) break;
   }
   offered_ = std::max(offered_, blocks.size());
@@ -301,17 +308,17 @@ void Stream::deliver() {
     snapshot_.end();
     return finish(waiter_, std::optional<Block>());
   }
-  std::optional<Result<Block>>& result = reads_.front().result;
-  if (!result) return;
+  Read& read = reads_.front();
+  if (!read.has_ended) return;
 
   // An error that names no block is about the end of the log, and this block may well be intact.
   const bool skipped =
-      options_.skip_lost && result->is_loss() && !result->error().lost_blocks.empty();
-  if (!*result && !skipped) return fail(result->error());
+      options_.skip_lost && read.error && read.error->is_loss() && !read.error->lost_blocks.empty();
+  if (read.error && !skipped) return fail(*read.error);
   Block block = skipped ? Block{.info = snapshot_.info(reads_.front().index),
                                 .lost = true,
-                                .lost_for_now = result->is(ErrorCode::kLostForNow)}
-                        : **std::move(result);
+                                .lost_for_now = read.error->code == ErrorCode::kLostForNow}
+                        : std::move(read.block);
   if (skipped) block.info.version = 0;
   drop_first();
   read_ahead();

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <list>
+#include <memory_resource>
 #include <vector>
 
 #include "core/session/read/run_reader.h"
@@ -57,10 +58,11 @@ class Stream {
  private:
   struct Read : RunReader::Member {
     uint32_t index = 0;
-    size_t bytes = 0;
-    std::unique_ptr<Fetch> work;  // Null while a run is reading it into `unverified`.
-    Block unverified;
-    std::optional<Result<Block>> result;
+    uint32_t bytes = 0;
+    bool has_ended = false;  // Until then, the block is unverified.
+    std::unique_ptr<Error> error;
+    std::unique_ptr<Fetch> work;  // Null while it is in a run.
+    Block block;
     ByteSpan memory;  // The caller's, once the block has been placed.
   };
 
@@ -69,10 +71,11 @@ class Stream {
   void choose();
   void read_ahead();
   void read_out_of_turn();
-  void start_read(std::list<Read>& reads, const BlockInfo& info, const Version* certain);
+  void start_read(std::pmr::list<Read>& reads, const BlockInfo& info, const Version* certain);
   void on_outcome(Read& read, bool is_verified);
   void read_alone(Read& read, ReadRequest request);
   void keep(Read& read, Result<Block> outcome);
+  void end(Read& read);
   ReadRequest request_for(Read& read, bool is_critical);
   ByteSpan place(Read& read, const BlockInfo& info);
   void stop_reads();
@@ -96,8 +99,10 @@ class Stream {
   bool confirmed_ = false;
   Time confirmed_at_{};
   std::optional<Error> error_;
-  std::list<Read> reads_;
-  std::list<Read> out_of_turn_;
+  // This keeps neighbouring reads together in memory, where thousands are in progress.
+  std::pmr::unsynchronized_pool_resource pool_{{.largest_required_pool_block = 256}};
+  std::pmr::list<Read> reads_{&pool_};
+  std::pmr::list<Read> out_of_turn_{&pool_};
   RunReader runs_{context_, reader_.log(), size_, [this](auto& read, bool is_verified) {
                     on_outcome(static_cast<Read&>(read), is_verified);
                   }};
