@@ -44,6 +44,9 @@ plant(ARefusalIsNotConfirmed ADeposedOwnerIsToldThatItIsFencedAndNothingFromItsO
 
 # R10
 plant(AStreamMixesVersions campaign core/session/read/reader.cc [[return end && *end &&]] [[return false && *end &&]])
+plant(ARunMixesVersions campaign core/session/read/stream.cc [[(!end || certain->place < *end)]] [[(!end || true)]])
+plant(ARunOfABatchIsNotConfirmed OfABatchAreNotServedToADeposedOwner core/session/read/batch_read.cc
+  [[confirmed_ |= status.ok();]] [[confirmed_ |= status.ok() || true;]])
 plant(ADroppedExtentIsNotHeld OutlastTheDropOfTheirExtents core/holder/held_fragments.cc
   [[return session && session->holds_any(]] [[return false && session->holds_any(]])
 plant(AStreamForgetsThatABlockWasHidden IsLostForNowToAStreamThatBeganBefore core/session/read/snapshot.cc
