@@ -49,7 +49,6 @@ void Cargo::encode_together(std::span<const int> slots) {
     encoded.bytes = encoded.buffer.span;
     encoded.checksums.resize(records_.size());
   }
-  if (!has_block_checksums_) header_starts_.resize(records_.size() + 1);
   std::vector<WantedPiece> wanted(slots.size());
   std::vector<uint64_t> sums(slots.size());
   for (size_t i = 0; i < records_.size(); ++i) {
@@ -59,11 +58,7 @@ void Cargo::encode_together(std::span<const int> slots) {
       wanted[j] = {slots[j], by_slot_[slots[j]].buffer.span.subspan(start_of(i), size)};
     }
     const uint64_t block_checksum = write_fragments(block, k_, wanted, sums);
-    if (!has_block_checksums_) {
-      header.mutable_block()->set_checksum(block_checksum);
-      join_header(joined_headers_, header);
-      header_starts_[i + 1] = joined_headers_.size();
-    }
+    if (!has_block_checksums_) header.mutable_block()->set_checksum(block_checksum);
     for (size_t j = 0; j < slots.size(); ++j) {
       by_slot_[slots[j]].checksums[i] =
           fragment_checksum(ExtentId{extent_.id()}, slots[j], id_of(header), sums[j], size);
@@ -86,13 +81,10 @@ const wire::Request& Cargo::request_for(int slot, size_t offset, size_t size) {
   const size_t count = is_alone ? 1 : record_at(offset + size) - first;
   if (std::exchange(in_request_, {first, count}) != std::pair(first, count)) {
     request_.clear_body();
-    if (count == 1) {
-      *request_.mutable_put()->mutable_header() = records_[first].header;
-    } else {
-      wire::Batch& batch = *request_.mutable_batch();
-      const size_t start = header_starts_[first];
-      batch.set_headers(&joined_headers_[start], header_starts_[first + count] - start);
-      for (size_t i = first; i < first + count; ++i) batch.add_put_bytes(ends_[i] - start_of(i));
+    if (count == 1) *request_.mutable_put()->mutable_header() = records_[first].header;
+    for (size_t i = first; count > 1 && i < first + count; ++i) {
+      join_header(*request_.mutable_batch()->mutable_headers(), records_[i].header);
+      request_.mutable_batch()->add_put_bytes(ends_[i] - start_of(i));
     }
   }
   const uint64_t* checksums = &by_slot_[slot].checksums[first];

@@ -54,8 +54,6 @@ class Cargo {
   std::optional<Fragments> fragments_;  // Of a record that is alone.
   std::vector<Encoded> by_slot_;
   bool has_block_checksums_ = false;
-  std::string joined_headers_;
-  std::vector<size_t> header_starts_;  // And where the last one ends.
   wire::Request request_;
   std::pair<size_t, size_t> in_request_;  // The first record, and how many.
 };
