@@ -45,8 +45,8 @@ class Demo {
       for (uint32_t index = 0; index < kBlocks; ++index) must(owner.append(block_of(i, index)));
     }
     fmt::print("   {} of data take {} of memory\n",
-               cli::format_bytes(kUsualBlockBytes * kBlocks * kSessions),
-               cli::format_bytes(used_bytes(cluster_.report().memory)));
+               format_bytes(kUsualBlockBytes * kBlocks * kSessions),
+               format_bytes(used_bytes(cluster_.report().memory)));
   }
 
   void power_off(const Names& racks) {
@@ -108,7 +108,7 @@ class Demo {
         if (counter.name() == "repair.bytes_rebuilt") rebuilt_bytes += counter.value();
       }
     }
-    fmt::print("   {} of fragments were rebuilt\n", cli::format_bytes(rebuilt_bytes));
+    fmt::print("   {} of fragments were rebuilt\n", format_bytes(rebuilt_bytes));
   }
 
  private:
