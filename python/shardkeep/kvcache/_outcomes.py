@@ -39,7 +39,7 @@ class Outcomes:
         now = time.monotonic()
         if now >= self._logged_at.get((call, outcome), -_LOG_PERIOD_S) + _LOG_PERIOD_S:
             self._logged_at[call, outcome] = now
-            message = "shardkeep: a %s failed (%s), so the engine will recompute: %s"
+            message = "shardkeep: %s failed (%s), so the engine will recompute: %s"
             _logger.warning(message, call, outcome, error, exc_info=None if expected else error)
 
     @contextmanager

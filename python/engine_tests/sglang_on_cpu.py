@@ -1,0 +1,38 @@
+"""Runs SGLang's engine on a CPU, with the settings of a JSON argument.
+
+Each line of the input is a call, and gets one line in answer. SGLang has no kernels for HiCache on a
+CPU, so this supplies the two copies between the engine's KV cache and the host's pool.
+"""
+
+import json
+import os
+import sys
+
+import sglang
+from sglang.srt.mem_cache.pool_host import common, mha
+
+
+def copy_to_engine(src_ptrs, dst_ptrs, src_indices, dst_indices, layer_id, page_size):
+    for pool, cache in zip(src_ptrs, dst_ptrs):
+        cache[dst_indices] = pool[src_indices // page_size, layer_id, src_indices % page_size]
+
+
+def copy_to_host(src_ptrs, dst_ptrs, src_indices, dst_indices, page_size):
+    for number, cache in enumerate(src_ptrs):
+        pool, layer = divmod(number, len(src_ptrs) // len(dst_ptrs))
+        dst_ptrs[pool][dst_indices // page_size, layer, dst_indices % page_size] = cache[src_indices]
+
+
+# The engine's other processes import this file too.
+mha.transfer_kv_per_layer_direct_pf_lf = copy_to_engine
+mha.transfer_kv_all_layer_direct_lf_pf = copy_to_host
+common._cuda_host_register = lambda *arguments: None
+
+if __name__ == "__main__":
+    answers = os.fdopen(os.dup(1), "w")
+    os.dup2(2, 1)
+    engine = sglang.Engine(**json.loads(sys.argv[1]))
+    for line in sys.stdin:
+        call, arguments = json.loads(line)
+        print(json.dumps(getattr(engine, call)(**arguments), default=repr), file=answers, flush=True)
+    engine.shutdown()

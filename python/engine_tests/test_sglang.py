@@ -1,0 +1,144 @@
+"""The backend with SGLang's own pools, in configurations that no engine runs on a CPU."""
+
+import os
+import uuid
+from types import SimpleNamespace
+
+import numpy
+import pytest
+import sglang
+import shardkeep
+import torch
+from sglang.srt.mem_cache.hicache_storage import PoolHitPolicy, PoolTransfer
+from sglang_parts import OURS, PAGE, after, attach, host_pool, memory_of, tokens_of
+
+KEYS = [os.urandom(32).hex() for _ in range(200)]
+
+
+@pytest.fixture
+def start(cluster):
+    ours, backends = OURS | {"seeds": cluster.seeds, "prefix": uuid.uuid4().hex}, []
+
+    def start(pools=None, settings=None, **options):
+        backends.append(attach(pools or {"kv": host_pool()}, ours | (settings or {}), **options))
+        return backends[-1]
+
+    yield start
+    for backend in backends:
+        backend.close()
+
+
+def filled(pool):
+    memory_of(pool)[:] = numpy.frombuffer(os.urandom(len(memory_of(pool))), numpy.uint8)
+    return pool
+
+
+def pages_of(pool, first, count):
+    """As SGLang itself copies them out, which does not use the addresses that the backend does."""
+    pages = [pool.get_data_page(page * PAGE) for page in range(first, first + count)]
+    return [page.view(torch.uint8).numpy().tobytes() for page in pages]
+
+
+@pytest.mark.parametrize("is_mla", [False, True])
+@pytest.mark.parametrize("layout", ["layer_first", "page_first", "page_first_direct"])
+def test_pages_reach_their_places_in_another_pool_and_touch_no_others(start, layout, is_mla):
+    source, target = (filled(host_pool(layout=layout, is_mla=is_mla)) for _ in range(2))
+    writer, reader = start({"kv": source}), start({"kv": target})
+    assert writer.batch_set_v1(KEYS[:3], tokens_of(0, 3), after([])) == [True] * 3
+    assert writer.batch_set_v1(KEYS[3:5], tokens_of(7, 2), after(KEYS[:3])) == [True] * 2
+    assert reader.batch_exists(KEYS[2:9], after(KEYS[:2])) == 3
+
+    expected = pages_of(target, 0, 32)
+    expected[20], expected[4], expected[5] = pages_of(source, 2, 1) + pages_of(source, 7, 2)
+    places = torch.cat([tokens_of(20, 1), tokens_of(4, 3)])
+    assert reader.batch_get_v1(KEYS[2:6], places, after(KEYS[:2])) == [True, True, True, False]
+    assert pages_of(target, 0, 32) == expected
+
+
+def test_no_two_models_layouts_or_ranks_share_a_page(start):
+    flags = {"model_path": "other", "quantization": "fp8", "context_length": 99}
+    flags |= {"json_model_override_args": '{"rope_theta": 1}', "weight_version": "2"}
+    kinds = [
+        {},
+        {"settings": {"revision": "v2"}},
+        {"model_name": "other"},
+        {"pools": {"kv": host_pool(dtype=torch.float16)}},
+        {"pools": {"kv": host_pool(layout="page_first_direct")}},
+        *({f"{of}_size": 2, f"{of}_rank": at} for of in ("tp", "pp", "attn_cp") for at in (0, 1)),
+        *({"with_flags": {name: value}} for name, value in flags.items()),
+    ]
+    for kind in kinds:
+        assert (backend := start(**kind)).batch_exists(KEYS[:1], after([])) == 0, kind
+        assert backend.batch_set_v1(KEYS[:1], tokens_of(0, 1), after([])) == [True]
+        backend.close()
+    replica = start(dp_rank=1, with_flags={"port": 1, "max_total_tokens": 5})
+    assert replica.batch_exists(KEYS[:1], after([])) == 1
+
+
+@pytest.mark.parametrize(("other", "is_shared"), [("indexer", True), ("mamba", False)])
+def test_the_ranks_of_mla_share_pages_unless_a_pool_differs_by_rank(start, other, is_shared):
+    pools = {"kv": host_pool(is_mla=True), other: host_pool()}
+    first, second = (start(pools, is_mla_model=True, tp_size=2, tp_rank=at) for at in (0, 1))
+    first.batch_set_v1(KEYS[:1], tokens_of(0, 1), after([]))
+    assert second.batch_exists(KEYS[:1], after([])) == is_shared
+    assert second.requires_rank_local_backup is not is_shared
+
+
+def test_a_prefix_is_a_hit_only_where_every_pool_has_its_part(start):
+    sources, targets = (
+        {name: filled(host_pool(200, 1)) for name in ("kv", "indexer", "swa")} for _ in range(2)
+    )
+
+    def transfer(name, first, end):
+        policy = PoolHitPolicy.TRAILING_PAGES if name == "swa" else PoolHitPolicy.ALL_PAGES
+        places = tokens_of(first, end - first)
+        return PoolTransfer(name, host_indices=places, keys=KEYS[first:end], hit_policy=policy)
+
+    writer = start(sources)
+    writer.batch_set_v1(KEYS[:190], tokens_of(0, 190), after([]))
+    for name, first, end in [("indexer", 0, 150), ("swa", 0, 2), ("swa", 60, 100), ("swa", 170, 190)]:
+        saved = writer.batch_set_v2([transfer(name, first, end)], after(KEYS[:first]))
+        assert saved == {name: [True] * (end - first)}
+
+    def hit(pages, *names):
+        asked = [transfer(name, 0, 20) for name in names]
+        return start(targets).batch_exists_v2(KEYS[:pages], asked, after([])).kv_hit_pages
+
+    assert [hit(200), hit(200, "indexer"), hit(200, "swa")] == [190, 150, 190]
+    assert [hit(189, "swa"), hit(90, "swa"), hit(79, "swa")] == [100, 90, 2]
+    assert hit(200, "indexer", "swa") == hit(200, "swa", "indexer") == 100
+    both = [transfer("indexer", 80, 100), transfer("swa", 80, 100)]
+    for name, loaded in start(targets).batch_get_v2(both, after(KEYS[:80])).items():
+        assert loaded == [True] * 20
+        assert pages_of(targets[name], 80, 20) == pages_of(sources[name], 80, 20)
+    alone = start(targets).batch_get_v2([transfer("swa", 175, 190)], after(KEYS[:175]))
+    assert alone == {"swa": [True] * 15}
+
+
+def test_clearing_deletes_what_any_server_has_saved(start):
+    start().batch_set_v1(KEYS[:2], tokens_of(0, 2), after([]))
+    start().clear()
+    assert start().batch_exists(KEYS[:2], after([])) == 0
+
+
+@pytest.mark.parametrize(
+    ("named", "options"),
+    [
+        ('"interface_v1"', {"settings": {"interface_v1": 0}}),
+        ('"revision"', {"settings": {"revision": None}}),
+        ('"sedes"', {"settings": {"sedes": "10.0.0.1"}}),
+        ("timeout", {"settings": {"timeout": 0}}),
+        ('"tp_lcm_size"', {"tp_lcm_size": 8}),
+        ("--enable-kv-cache-sharding", {"with_flags": {"enable_kv_cache_sharding": True}}),
+        ("--hicache-mem-layout", {"pools": {"kv": SimpleNamespace(get_page_buffer_meta=print)}}),
+    ],
+)
+def test_what_cannot_be_served_is_refused_by_its_name(start, named, options):
+    with pytest.raises(shardkeep.Invalid, match=named):
+        start(**options)
+
+
+def test_another_release_is_refused(start, monkeypatch):
+    monkeypatch.setattr(sglang, "__version__", "1.1.0")
+    with pytest.raises(shardkeep.Invalid, match=r"SGLang 1\.0, not 1\.1\.0"):
+        start()

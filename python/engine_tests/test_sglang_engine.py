@@ -1,0 +1,148 @@
+"""Real engines of SGLang on a CPU, with tiny models, as the guide configures them."""
+
+import json
+import os
+import random
+import re
+import signal
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import faults
+import pytest
+from tiny_server import make_model, tokens
+
+PAGE = 16
+GUIDE = (Path(__file__).parents[2] / "docs/guides/sglang.md").read_text()
+
+
+class Engine:
+    def __init__(self, model, log, port, **settings):
+        documented = json.loads(re.search(r"```json\n(.*?)```", GUIDE, re.DOTALL)[1])
+        flags = {
+            "model_path": str(model),
+            "skip_tokenizer_init": True,
+            "device": "cpu",
+            "dtype": "float32",
+            "attention_backend": "torch_native",
+            "grammar_backend": "none",
+            "disable_overlap_schedule": True,
+            "sleep_on_idle": True,
+            "max_total_tokens": 16384,
+            "context_length": 4096,
+            "nccl_port": port,
+            "watchdog_timeout": 3600,
+            "page_size": PAGE,
+            "enable_hierarchical_cache": True,
+            "hicache_io_backend": "direct",
+            "hicache_mem_layout": "page_first_direct",
+            "hicache_storage_backend": "dynamic",
+            "hicache_storage_prefetch_policy": "wait_complete",
+            "hicache_storage_backend_extra_config": json.dumps(documented | settings),
+        }
+        command = [sys.executable, Path(__file__).with_name("sglang_on_cpu.py"), json.dumps(flags)]
+        pipes, self._log = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}, log
+        with log.open("w") as errors:
+            self._process = subprocess.Popen(
+                command, stderr=errors, text=True, start_new_session=True, **pipes
+            )
+
+    def call(self, name, **arguments):
+        with suppress(BrokenPipeError):
+            print(json.dumps([name, arguments]), file=self._process.stdin, flush=True)
+        if not (answer := self._process.stdout.readline()):
+            raise RuntimeError(f"SGLang has ended:\n{self._log.read_text()}")
+        return json.loads(answer)
+
+    def generate(self, prompt, count=40, salt=None):
+        """The tokens, their log probabilities, and how many of the prompt were not computed."""
+        sampling = {"temperature": 0, "max_new_tokens": count, "ignore_eos": True}
+        options = {"sampling_params": sampling, "return_logprob": True, "cache_salt": salt}
+        answer = self.call("generate", input_ids=prompt, **options)
+        chances = [entry[0] for entry in answer["meta_info"]["output_token_logprobs"]]
+        return answer["output_ids"], chances, answer["meta_info"]["cached_tokens"]
+
+    def cached(self, prompt):
+        """Checks the answer against one whose salt keeps it apart from every cache."""
+        output, chances, cached = self.generate(prompt)
+        expected = output, pytest.approx(chances, abs=0.01), 0
+        assert self.generate(prompt, salt=os.urandom(8).hex()) == expected
+        return cached
+
+    def kill(self):
+        if self._process.returncode is None:
+            os.killpg(self._process.pid, signal.SIGKILL)
+            self._process.wait()
+
+
+@pytest.fixture
+def start(tmp_path, own_cluster):
+    # SGLang would choose a port long before it binds it. The kernel hands out none of these.
+    engines, ports = [], random.SystemRandom().sample(range(20_000, 30_000), 4)
+
+    def start(model, **settings):
+        settings |= {"seeds": own_cluster.seeds, "timeout": 300}
+        engines.append(Engine(model, tmp_path / f"log-{len(engines)}", ports.pop(), **settings))
+        return engines[-1]
+
+    yield start
+    for engine in engines:
+        engine.kill()
+
+
+def until_stored(client, pages):
+    """Each page has two blocks. Of a model with windows, the larger space is that of all pages."""
+    deadline = time.monotonic() + 300
+    while True:
+        blocks = {}
+        for name in client.sessions("sglang/"):
+            blocks.setdefault(name.split("/")[1], []).append(len(client.open(name)))
+        print(blocks)
+        if 2 * pages in map(sum, blocks.values()):
+            return
+        assert time.monotonic() < deadline, blocks
+        time.sleep(0.5)
+
+
+@pytest.mark.parametrize("attention", ["full", "sliding"])
+def test_another_engine_goes_on_after_one_dies_with_three_racks(
+    start, own_cluster, tmp_path, attention
+):
+    model, client = make_model(tmp_path / "model", attention), own_cluster.connect()
+    first, second = start(model), start(model)
+    prompt = tokens(1, 2500)
+    prompt += first.generate(prompt)[0] + tokens(2, 400)
+    prompt += first.generate(prompt)[0]
+    until_stored(client, pages := len(prompt) // PAGE)
+
+    first.kill()
+    own_cluster.kill_racks(own_cluster.racks[:3])
+    assert second.cached(prompt + tokens(3, 50)) == pages * PAGE
+
+
+def test_a_lost_page_is_recomputed_and_a_changed_one_would_be_noticed(start, own_cluster, tmp_path):
+    model, client = make_model(tmp_path / "model"), own_cluster.connect()
+    first, second = start(model), start(model)
+    first.generate(damaged := tokens(1, 40 * PAGE + 1), 1)
+    until_stored(client, 40)
+    (name,) = client.sessions()
+    first.generate(changed := tokens(2, 40 * PAGE + 1), 1)
+    until_stored(client, 80)
+    (other,) = set(client.sessions()) - {name}
+
+    faults.lose(own_cluster, client.open(name).read(2 * 30))
+    assert second.cached(damaged) == 30 * PAGE
+
+    with client.resume(other) as session:
+        session.write(2 * 39 + 1, session.read(1))
+    with pytest.raises(AssertionError):
+        second.cached(changed)
+
+
+def test_an_engine_that_would_hide_the_prefixes_does_not_start(start, tmp_path):
+    engine = start(make_model(tmp_path / "model"), hicache_storage_pass_prefix_keys=False)
+    with pytest.raises(RuntimeError, match='needs "hicache_storage_pass_prefix_keys": true'):
+        engine.generate([3])

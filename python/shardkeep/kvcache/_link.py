@@ -1,0 +1,76 @@
+"""What all the spaces of a store share: the client, threads to call it with, and its health."""
+
+from __future__ import annotations
+
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from concurrent import futures
+from contextlib import contextmanager
+
+from .._blocking import Client
+from .._errors import Error, InDoubt, Unavailable
+from ._outcomes import Outcomes
+
+_THREADS = 32  # They only wait for the cluster.
+_PROBE_PERIOD_S = 1
+
+
+class Link:
+    def __init__(self, client: Client, timeout_s: float, ttl: float | None, evictable: bool):
+        self.client, self.timeout_s, self.ttl, self.evictable = client, timeout_s, ttl, evictable
+        self.outcomes = Outcomes()
+        self._pool = futures.ThreadPoolExecutor(_THREADS, "shardkeep")
+        self._probing, self._closed = threading.Lock(), threading.Event()
+
+    def run_all(self, tasks: Sequence[Callable[[], object]]) -> None:
+        """Runs tasks side by side. None is still running when this returns or raises.
+
+        The caller runs those that have found no thread, so a task may itself call this.
+        """
+        others = [self._pool.submit(task) for task in tasks[1:]]
+        try:
+            if tasks:
+                tasks[0]()
+            for task, future in zip(tasks[1:], others):
+                if future.cancel():
+                    task()
+        finally:
+            errors = [future.exception() for future in others if not future.cancel()]
+        for error in filter(None, errors):
+            raise error
+
+    def admits(self, call: str, count: int) -> bool:
+        """After a timeout no call is made until the cluster answers, or each would wait as long."""
+        if is_silent := self._probing.locked():
+            self.outcomes.add(call, "skipped", count)
+        return not is_silent
+
+    @contextmanager
+    def counting_failure(self, call: str, count: int = 1) -> Iterator[None]:
+        """Counts an exception in place of raising it."""
+        try:
+            yield
+        except Exception as error:  # noqa: BLE001
+            self.add_failure(call, error, count)
+
+    def add_failure(self, call: str, error: Exception, count: int = 1) -> None:
+        self.outcomes.add_failure(call, error, count)
+        if isinstance(error, InDoubt | Unavailable) and self._probing.acquire(blocking=False):
+            threading.Thread(target=self._probe, name="shardkeep-probe", daemon=True).start()
+
+    def close(self) -> None:
+        self._closed.set()
+        self.client.close()
+        self._pool.shutdown()
+
+    def _probe(self) -> None:
+        while not self._answers() and not self._closed.wait(_PROBE_PERIOD_S):
+            pass
+        self._probing.release()
+
+    def _answers(self) -> bool:
+        try:
+            self.client.open("shardkeep.kvcache/probe", timeout=self.timeout_s)
+        except Error as error:
+            return not isinstance(error, Unavailable)
+        return True

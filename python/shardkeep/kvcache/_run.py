@@ -1,0 +1,146 @@
+"""How a `Space` lays its chunks out in a session, and how they are read and appended.
+
+A run is a session with chunks that were saved one after another. Each chunk takes the same number
+of consecutive blocks, which are named "key.0", "key.1" and so on.
+
+A small chunk arrives in some microseconds, so the usual paths run hardly any Python for each one.
+"""
+
+from __future__ import annotations
+
+import threading
+import time
+from collections.abc import Sequence
+from itertools import cycle
+from operator import attrgetter
+
+from .._blocking import Session
+from .._errors import Error, Fenced, Invalid, Lost, NotFound
+from .._handles import BlockInfo
+from .._native import USUAL_BLOCK_BYTES
+from ._branch import seconds_until
+
+# Opening a run lists all its blocks, and a chunk that is in use keeps its whole run from eviction.
+_MOST_BLOCKS = 4096
+_MOST_BYTES = 4 << 30
+
+_name_of, _size_of, _bytes_of = attrgetter("name"), attrgetter("size"), attrgetter("nbytes")
+
+
+class Layout:
+    """The pieces in which an engine holds a chunk, and their division into blocks."""
+
+    def __init__(self, piece_bytes: Sequence[int], run_chunks: int):
+        if not piece_bytes or min(piece_bytes) <= 0:
+            raise Invalid(f"piece_bytes must be one or more positive sizes, not {piece_bytes}")
+        self.piece_bytes, step = list(map(int, piece_bytes)), USUAL_BLOCK_BYTES
+        self._cuts = [[slice(at, at + step) for at in range(0, size, step)] for size in piece_bytes]
+        self._sizes = [min(step, size - at) for size in piece_bytes for at in range(0, size, step)]
+        self.parts = len(self._sizes)
+        self._endings = [f".{part}" for part in range(self.parts)]
+        limits = run_chunks, _MOST_BLOCKS // self.parts, _MOST_BYTES // sum(piece_bytes)
+        self.run_chunks = max(1, min(limits))
+
+    def blocks(self, pieces: Sequence[memoryview], chunks: int) -> Sequence[memoryview]:
+        if not set(map(type, pieces)) <= {memoryview}:
+            raise TypeError("each piece must be a memoryview")
+        if list(map(_bytes_of, pieces)) != self.piece_bytes * chunks:
+            raise Invalid(f"each of the {chunks} keys needs pieces of {self.piece_bytes} bytes")
+        if self.parts == len(self.piece_bytes):
+            return pieces
+        flat = (piece.cast("B") for piece in pieces)
+        return [piece[cut] for piece, cuts in zip(flat, cycle(self._cuts)) for cut in cuts]
+
+    def names(self, keys: Sequence[str]) -> list[str]:
+        return [key + ending for key in keys for ending in self._endings]
+
+    def keys_of(self, blocks: Sequence[BlockInfo]) -> list[str]:
+        """The keys of the chunks before the first that is not whole."""
+        keys = [name[:-2] for name in map(_name_of, blocks[:: self.parts])]
+        if self.make_up(blocks, keys):
+            return keys
+        whole = [self.make_up(blocks[self.span(at, 1)], [key]) for at, key in enumerate(keys)]
+        return keys[: whole.index(False)]
+
+    def make_up(self, blocks: Sequence[BlockInfo | Error], keys: Sequence[str]) -> bool:
+        return (
+            set(map(type, blocks)) <= {BlockInfo}
+            and list(map(_name_of, blocks)) == self.names(keys)
+            and list(map(_size_of, blocks)) == self._sizes * len(keys)
+        )
+
+    def span(self, first: int, chunks: int) -> slice:
+        return slice(first * self.parts, (first + chunks) * self.parts)
+
+
+class Run:
+    """The chunks of one session, as one handle knows them. The handle closes with the last user."""
+
+    def __init__(
+        self, head: str, session: Session, layout: Layout, is_owned: bool, deadline: float
+    ):
+        self.head, self.is_owned, self.options = head, is_owned, session.options
+        self._session, self._layout = session, layout
+        self.used_at = 0.0  # The start of its last call that counted as a use of the session.
+        self.writing = threading.Lock()
+        self.has_failed = False  # A write has, so `places` may lack the session's last chunks.
+        #: The place of each key, in order. Blocks behind these are unusable.
+        self.places: dict[str, int] = {}
+        self.length = 0
+        self.add(layout.keys_of(_describe_blocks(session, deadline) if len(session) else []))
+
+    def add(self, keys: Sequence[str]) -> None:
+        self.places.update(zip(keys, range(self.length, self.length + len(keys))))
+        self.length += len(keys)
+
+    def ends_with(self, key: str | None) -> bool:
+        return self.places.get(key or "") == self.length - 1
+
+    def has_changed(self, deadline: float) -> bool:
+        """Whether another handle may have added to the session."""
+        try:
+            self._session.refresh(timeout=seconds_until(deadline))
+        except (Fenced, Lost, NotFound):
+            return True
+        return not self.is_owned and len(self._session) != self.length * self._layout.parts
+
+    def read(
+        self, keys: Sequence[str], blocks: Sequence[memoryview], deadline: float
+    ) -> dict[str, Error | None]:
+        """Returns the keys that did not come. None means that an owner has replaced the chunk."""
+        layout, parts = self._layout, self._layout.parts
+        places, each = map(self.places.__getitem__, keys), range(parts)
+        indexes = [place * parts + part for place in places for part in each]
+        timeout = seconds_until(deadline)
+        results = self._session.read_batch(indexes, blocks, return_errors=True, timeout=timeout)
+        failures: dict[str, Error | None] = {}
+        for at, key in enumerate(() if layout.make_up(results, keys) else keys):
+            if not layout.make_up(its := results[layout.span(at, 1)], [key]):
+                failures[key] = next((one for one in its if isinstance(one, Error)), None)
+        return failures
+
+    def append(self, keys: Sequence[str], blocks: Sequence[memoryview], deadline: float) -> None:
+        """The caller holds `writing`, and then adds the keys."""
+        began = time.monotonic()
+        self.cut(self.length, deadline)
+        self._session.append_batch(
+            blocks,
+            names=self._layout.names(keys),
+            critical=True,  # An engine cannot use the chunks that follow a missing one.
+            timeout=seconds_until(deadline),
+        )
+        self.used_at = began
+
+    def cut(self, place: int, deadline: float) -> None:
+        if len(self._session) > (blocks := place * self._layout.parts):
+            self._session.truncate(blocks, timeout=seconds_until(deadline))
+
+
+def _describe_blocks(session: Session, deadline: float) -> Sequence[BlockInfo]:
+    """Those before the first whose name is lost."""
+    try:
+        return session.list(timeout=seconds_until(deadline))
+    except Lost as lost:
+        if not lost.blocks:
+            raise
+        return [session.info(index) for index in range(min(lost.blocks))]

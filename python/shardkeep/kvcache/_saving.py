@@ -1,0 +1,116 @@
+"""Adds chunks to runs, such that a search finds them. `_finder` has the rule.
+
+Writers do not coordinate. One that meets a rival looks again at what is there, and takes the
+rival's run over only once that has stopped growing. At worst a chunk is stored or computed twice.
+"""
+
+from __future__ import annotations
+
+import random
+import time
+from collections.abc import Sequence
+from functools import partial
+from itertools import takewhile
+
+from .._errors import Exists, Fenced, InDoubt, Lost, NotFound
+from ._branch import seconds_until
+from ._finder import Finder
+from ._run import Run
+
+_LEAST_PAUSE_S = 0.05  # In which a rival that is alive usually adds a block.
+
+
+class Saving:
+    """Chunks that may lie one after another. The first follows `previous`, unless that is empty."""
+
+    def __init__(
+        self,
+        finder: Finder,
+        previous: str | None,
+        keys: Sequence[str],
+        blocks: Sequence[memoryview],
+        to_post: set[str],
+        deadline: float,
+    ):
+        self._finder, self._link, self._index = finder, finder.link, finder.index
+        self._previous, self._keys, self._blocks = previous or "", keys, blocks
+        self._to_post, self._deadline = to_post, deadline
+        self._began = time.monotonic()
+        self._done = 0
+        self._head = ""  # Of the run that was tried last.
+
+    def results(self) -> list[bool]:
+        return [True] * self._done + [False] * (len(self._keys) - self._done)
+
+    def run(self) -> None:
+        try:
+            self._finder.renew(self._keys, self._deadline)
+            while self._done < len(self._keys):
+                try:
+                    self._step()
+                except (Exists, Fenced, InDoubt, Lost, NotFound):
+                    if not seconds_until(self._deadline):
+                        raise
+                    self._link.outcomes.add("store", "raced")
+                    self._let_rival_finish()
+        except Exception as error:  # noqa: BLE001
+            self._link.add_failure("store", error, len(self._keys) - self._done)
+
+    def _step(self) -> None:
+        homes, rest = self._index.homes, self._keys[self._done :]
+        if home := homes.get(rest[0]):
+            held = list(takewhile(home.places.__contains__, rest))
+            self._link.run_all(self._posts(held, home))
+            self._done += len(held)
+            return
+        previous = self._keys[self._done - 1] if self._done else self._previous
+        run = self._own_run(previous, rest[0])
+        with run.writing:  # Another thread may have been quicker, and the next step looks again.
+            if not run.has_failed and (run.ends_with(previous) if run.length else run.head == rest[0]):
+                self._append(run, rest[: self._finder.layout.run_chunks - run.length])
+
+    def _own_run(self, previous: str, key: str) -> Run:
+        finder, run = self._finder, self._index.homes.get(previous)
+        if run and self._may_extend(run, previous):
+            self._head = run.head
+            return run if run.is_owned else finder.resume(run.head, self._deadline)
+        is_abandoned, self._head = self._head == key, key
+        return (finder.resume if is_abandoned else finder.create)(key, self._deadline)
+
+    def _append(self, run: Run, keys: Sequence[str]) -> None:
+        keys = keys[: [*map(self._index.homes.__contains__, keys), True].index(True)]
+        if len(set(keys)) < len(keys):  # A session cannot have two blocks of one name.
+            keys = keys[:1]
+        blocks = self._blocks[self._finder.layout.span(self._done, len(keys))]
+        try:
+            append = partial(run.append, keys, blocks, self._deadline)
+            self._link.run_all([append, *self._posts(keys, run)])
+        except BaseException:
+            run.has_failed = True
+            self._index.remove(run)
+            raise
+        self._index.add(run, keys)
+        self._link.outcomes.add("store", "ok", len(keys))
+        self._done += len(keys)
+
+    def _may_extend(self, run: Run, previous: str) -> bool:
+        return (
+            run.ends_with(previous)
+            and run.length < self._finder.layout.run_chunks
+            and (run.options.ttl, run.options.evictable) == (self._link.ttl, self._link.evictable)
+        )
+
+    def _let_rival_finish(self) -> None:
+        length = -1
+        while run := self._finder.open(self._head, self._deadline):
+            if run.length == length or self._keys[-1] in run.places:
+                return
+            length = run.length
+            # The pause grows with the time spent, so that rivals soon let each other finish.
+            pause = _LEAST_PAUSE_S + random.random() * (time.monotonic() - self._began) / 2
+            time.sleep(min(pause, seconds_until(self._deadline)))
+        self._head = ""
+
+    def _posts(self, keys: Sequence[str], run: Run) -> list[partial[None]]:
+        posted = self._to_post.intersection(keys) - {run.head}
+        return [partial(self._finder.post, key, run.head, self._deadline) for key in posted]

@@ -1,0 +1,248 @@
+# mypy: disable-error-code="import-not-found, misc"
+"""An L2 adapter for LMCache's server. docs/guides/lmcache.md shows how to set it up."""
+
+from __future__ import annotations
+
+import hashlib
+import itertools
+import logging
+import threading
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from concurrent import futures
+from functools import partial
+from typing import Any, NamedTuple
+
+import lmcache
+from lmcache.lmcache_native import Bitmap
+from lmcache.v1.distributed.api import MemoryResidency, MemorySegment, MemoryTags
+from lmcache.v1.distributed.internal_api import L2StoreResult
+from lmcache.v1.distributed.l2_adapters.base import L2AdapterInterface
+from lmcache.v1.platform import create_event_notifier
+
+from ._errors import Invalid
+from .kvcache import Space
+from .kvcache._settings import open_store, values_of_callers
+
+__all__ = ["ShardkeepAdapter"]
+
+_logger = logging.getLogger(__name__)
+_RELEASE = "0.5"
+_THREADS = 16  # For each of the three kinds of task, so that no lookup waits behind stores.
+
+
+class _Row(NamedTuple):
+    """The keys of a task that belong to one model, rank, group of layers and layout."""
+
+    space: Space
+    places: list[int]  # In the task.
+    keys: list[str]
+
+
+class _Tasks:
+    """The tasks of one kind, with the descriptor that tells LMCache of their ends."""
+
+    def __init__(self, name: str):
+        self.notifier = create_event_notifier()
+        self.results: dict[int, Any] = {}
+        self.pool = futures.ThreadPoolExecutor(_THREADS, f"shardkeep-{name}")
+        self._ids = itertools.count()
+
+    def submit(
+        self,
+        rows: Sequence[_Row],
+        work: Callable[[_Row], list[bool]],
+        conclude: Callable[[list[int]], Any],
+    ) -> int:
+        """Works on the rows side by side. `conclude` is given the places that succeeded."""
+        task, ended, succeeded = next(self._ids), itertools.count(1), list[int]()
+
+        def end() -> None:
+            self.results[task] = conclude(sorted(succeeded))
+            self.notifier.notify()
+
+        def run(row: _Row) -> None:
+            try:
+                succeeded.extend(itertools.compress(row.places, work(row)))
+            except Exception:  # LMCache waits for ever for a task that does not end.
+                _logger.exception("shardkeep: a task failed, so the engine will recompute")
+            if next(ended) == len(rows):
+                end()
+
+        for row in rows:
+            self.pool.submit(run, row)
+        if not rows:
+            end()
+        return task
+
+
+class ShardkeepAdapter(L2AdapterInterface):
+    def __init__(self, settings: Mapping[str, Any], **of_lmcache: Any):
+        super().__init__()
+        _refuse_what_cannot_be_served(settings)
+        self._revision = settings["revision"]
+        defaults = {"prefix": "lmcache/", "any_key": settings.get("any_key", False)}
+        self._store = open_store(settings, ["revision", "any_key"], **defaults)
+        self._stores, self._lookups, self._loads = map(_Tasks, ("store", "lookup", "load"))
+        self._spaces: dict[tuple[Any, ...], Space] = {}
+        self._touches: set[futures.Future[Any]] = set()
+        self._touched_early: list[Sequence[Any]] = []
+        self._outcomes: Counter[tuple[str, str]] = Counter()
+        self._lock = threading.Lock()
+
+    def submit_store_task(self, keys: Sequence[Any], objects: Sequence[Any]) -> int:
+        def conclude(stored: list[int]) -> Any:
+            # The cluster evicts without telling us, so we cannot say how many bytes it holds.
+            self._notify_keys_stored([keys[at] for at in stored], [0] * len(stored))
+            moved = sum(objects[at].get_size() for at in stored)
+            return L2StoreResult(len(stored) == len(keys), moved)
+
+        rows = self._rows(keys, map(_layout_of, objects))
+        return self._stores.submit(rows, partial(_move, Space.save, objects), conclude)
+
+    def submit_load_task(self, keys: Sequence[Any], objects: Sequence[Any]) -> int:
+        def conclude(loaded: list[int]) -> Any:
+            self._notify_keys_accessed([keys[at] for at in loaded])
+            return _bitmap(len(keys), loaded)
+
+        rows = self._rows(keys, map(_layout_of, objects))
+        return self._loads.submit(rows, partial(_move, Space.load, objects), conclude)
+
+    def submit_lookup_and_lock_task(
+        self, keys: Sequence[Any], group_layout_descs: Mapping[int, Any]
+    ) -> int:
+        layouts = {group: (*of.shapes, *of.dtypes) for group, of in group_layout_descs.items()}
+        rows = self._rows(keys, (layouts[key.object_group_id] for key in keys))
+        with self._lock:
+            early, self._touched_early = self._touched_early, []
+        for touched in early:
+            self.submit_touch(touched)
+        touches = self._touches.copy()
+
+        def find(row: _Row) -> list[bool]:
+            found = row.space.find(row.keys)
+            if found[0] or not touches:
+                return found
+            futures.wait(touches)
+            return row.space.find(row.keys)
+
+        return self._lookups.submit(rows, find, partial(_bitmap, len(keys)))
+
+    def submit_touch(self, keys: Sequence[Any]) -> None:
+        """LMCache touches the prefix that an engine has, and then looks up only the rest.
+
+        Opening the prefix's runs keeps them from eviction, and shows the lookup where to go on.
+        """
+        super().submit_touch(keys)
+        by_kind = defaultdict(list)
+        for key in keys:
+            by_kind[_kind_of(key)].append(_name_of(key))
+        spaces = [(kind, space) for (kind, _), space in self._spaces.copy().items()]
+        for kind, space in spaces:
+            if kind in by_kind:
+                self._touches.add(touch := self._lookups.pool.submit(space.find, by_kind[kind]))
+                touch.add_done_callback(self._touches.discard)
+        if by_kind.keys() - {kind for kind, _ in spaces}:  # Only the lookup brings the layout.
+            with self._lock:
+                self._touched_early = [*self._touched_early[-_THREADS:], keys]
+
+    def submit_unlock(self, keys: Sequence[Any]) -> None:
+        """A lookup locks nothing. It counts as a use, after which the cluster evicts for a minute."""
+
+    def delete(self, keys: Sequence[Any]) -> None:
+        raise NotImplementedError('shardkeep cannot delete single chunks: set "ttl" instead')
+
+    def pop_completed_store_tasks(self) -> dict[int, Any]:
+        results = self._stores.results
+        return {task: results.pop(task) for task in results.copy()}
+
+    def query_lookup_and_lock_result(self, task_id: int) -> Any:
+        return self._lookups.results.pop(task_id, None)
+
+    def query_load_result(self, task_id: int) -> Any:
+        return self._loads.results.pop(task_id, None)
+
+    def get_store_event_fd(self) -> Any:
+        return self._stores.notifier.fileno()
+
+    def get_lookup_and_lock_event_fd(self) -> Any:
+        return self._lookups.notifier.fileno()
+
+    def get_load_event_fd(self) -> Any:
+        return self._loads.notifier.fileno()
+
+    def get_memory_tags(self) -> Any:
+        return MemoryTags(MemorySegment.STORAGE, MemoryResidency.REMOTE)
+
+    def report_status(self) -> dict[str, Any]:
+        """It is always healthy, since restarting the server would mend no failure of the cluster."""
+        with self._lock:
+            self._outcomes += self._store.outcomes()
+            outcomes = {".".join(labels): count for labels, count in self._outcomes.items()}
+        return {"is_healthy": True, "type": "shardkeep", "outcomes": outcomes}
+
+    def close(self) -> None:
+        for tasks in (self._stores, self._lookups, self._loads):
+            tasks.pool.shutdown()
+            tasks.notifier.close()
+        self._store.close()
+
+    def _rows(self, keys: Sequence[Any], layouts: Iterable[tuple[Any, ...]]) -> list[_Row]:
+        rows: dict[tuple[Any, ...], _Row] = {}
+        for place, (key, layout) in enumerate(zip(keys, layouts, strict=True)):
+            if (row := rows.get(facts := (_kind_of(key), layout))) is None:
+                row = rows[facts] = _Row(self._space(*facts), [], [])
+            row.places.append(place)
+            row.keys.append(_name_of(key))
+        return list(rows.values())
+
+    def _space(self, kind: tuple[Any, ...], layout: tuple[Any, ...]) -> Space:
+        if (kind, layout) not in self._spaces:
+            tensors = list(zip(layout, layout[len(layout) // 2 :]))
+            size = sum(shape.numel() * dtype.itemsize for shape, dtype in tensors)
+            described = [(list(shape), str(dtype)) for shape, dtype in tensors]
+            model = repr((lmcache.__version__, self._revision, kind, described))
+            self._spaces[kind, layout] = self._store.space(model, [size])
+        return self._spaces[kind, layout]
+
+
+def _refuse_what_cannot_be_served(settings: Mapping[str, Any]) -> None:
+    if not lmcache.__version__.startswith(f"{_RELEASE}."):
+        raise Invalid(f"shardkeep supports LMCache {_RELEASE}, not {lmcache.__version__}")
+    if not (isinstance(settings.get("revision"), str) and settings["revision"]):
+        raise Invalid(
+            'LMCache\'s keys name a model but not its weights: set "revision" in "adapter_params" '
+            "to a string that changes whenever they do, such as their commit"
+        )
+    for config in values_of_callers("config"):
+        if getattr(config, "adapter_params", None) is not settings:
+            continue
+        if config.serde_config:
+            raise Invalid('shardkeep needs chunks in the layout of their lookups: remove "serde"')
+        if config.eviction_config:
+            raise Invalid('the cluster evicts by itself: remove "eviction" from this adapter')
+
+
+def _kind_of(key: Any) -> tuple[str, int, int]:
+    identity = key.identity
+    return identity.model_name, identity.kv_rank, identity.object_group_id
+
+
+def _name_of(key: Any) -> str:
+    """LMCache's hash leaves the salt out. A salt has no zero byte."""
+    identity = key.identity
+    return hashlib.sha256(identity.cache_salt.encode() + b"\0" + identity.chunk_hash).hexdigest()
+
+
+def _layout_of(memory: Any) -> tuple[Any, ...]:
+    return *memory.get_shapes(), *memory.get_dtypes()
+
+
+def _move(how: Callable[..., list[bool]], objects: Sequence[Any], row: _Row) -> list[bool]:
+    return how(row.space, row.keys, [memoryview(objects[at].byte_array) for at in row.places])
+
+
+def _bitmap(size: int, places: list[int]) -> Any:
+    bitmap = Bitmap(size)
+    bitmap.batched_set(places)
+    return bitmap

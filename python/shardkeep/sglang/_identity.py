@@ -1,0 +1,64 @@
+# mypy: disable-error-code="import-not-found"
+"""Which servers and ranks may share pages, and which configurations cannot be served."""
+
+from __future__ import annotations
+
+import json
+import re
+from collections.abc import Mapping
+from typing import Any
+
+import sglang
+from sglang.srt.runtime_context import get_context
+
+from .._errors import Invalid
+from ..kvcache import fingerprint
+from ..kvcache._settings import values_of_callers
+
+_RELEASE = "1.0"
+# The server's flags that change the bytes of a page, or which part of them a rank holds.
+_DECISIVE = re.compile(
+    r"[a-z].*(_dtype|_quantization|_revision)|dtype|revision|weight_version|load_format"
+    r"|quantization(_param_path)?|modelopt_(quant|checkpoint_restore_path)|model_impl"
+    r"|context_length|json_model_override_args|mm_process_config|cp_strategy|cp_kv_layout"
+    r"|speculative_(algorithm|draft_model_path)"
+)
+_SHAPE = "layout dtype page_size layer_num start_layer end_layer head_num head_dim".split()
+# If every rank has the same KV, it has the same in these pools. Any other may differ by rank.
+_REPLICATED_POOLS = {"kv", "indexer", "indexer_scale"}
+
+
+def refuse_what_cannot_be_served(config: Any) -> None:
+    if not sglang.__version__.startswith(f"{_RELEASE}."):
+        raise Invalid(f"shardkeep supports SGLang {_RELEASE}, not {sglang.__version__}")
+    where = "in --hicache-storage-backend-extra-config"
+    if not config.extra_config.get("interface_v1"):
+        raise Invalid(f'shardkeep moves pages in place, so it needs "interface_v1": 1 {where}')
+    if False in values_of_callers("hicache_storage_pass_prefix_keys"):
+        raise Invalid(
+            "shardkeep finds a page by those before it, so it needs "
+            f'"hicache_storage_pass_prefix_keys": true {where}'
+        )
+    if config.tp_lcm_size:
+        raise Invalid(f'shardkeep does not split pages by heads: remove "tp_lcm_size" {where}')
+    if get_context().resolved_server_args_dict()["enable_kv_cache_sharding"]:
+        raise Invalid("shardkeep needs every page on every rank: remove --enable-kv-cache-sharding")
+
+
+def is_shared_by_ranks(config: Any, pools: Mapping[str, Any]) -> bool:
+    return bool(config.is_rank_replicated) and pools.keys() <= _REPLICATED_POOLS
+
+
+def identify(config: Any, pools: Mapping[str, Any]) -> str:
+    flags = get_context().resolved_server_args_dict()
+    layout = {
+        "sglang": sglang.__version__,
+        "served": config.model_name,  # SGLang has added the format and the type of the KV cache.
+        "flags": {name: value for name, value in flags.items() if _DECISIVE.fullmatch(name)},
+        "pools": {name: [getattr(pool, f, None) for f in _SHAPE] for name, pool in pools.items()},
+        "tp": None if is_shared_by_ranks(config, pools) else [config.tp_rank, config.tp_size],
+        "pp": [config.pp_rank, config.pp_size],
+        "cp": [config.attn_cp_rank, config.attn_cp_size, config.dcp_rank, config.dcp_size],
+    }
+    plain = json.loads(json.dumps(layout, default=str))
+    return fingerprint(flags["model_path"], config.extra_config.get("revision"), plain)
