@@ -39,6 +39,9 @@ nav:
   - Guides:
       - guides/python.md
       - guides/vllm.md
+      - guides/sglang.md
+      - guides/lmcache.md
+      - guides/kvcache.md
       - guides/langgraph.md
       - guides/cpp.md
       - guides/c.md

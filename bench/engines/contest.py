@@ -50,7 +50,9 @@ def library(cluster: shardkeep.LocalCluster, pieces: Sequence[Any], batch_bytes:
     return Way(store, load, emptier(cluster))
 
 
-def compare(title: str, ways: Mapping[str, Way], memory: Sequence[Any], pages: int, rounds: int) -> None:
+def compare(
+    title: str, ways: Mapping[str, Way], memory: Sequence[Any], pages: int, rounds: int
+) -> None:
     """Prints two rows of a table. The first round warms up."""
     rates = {call: {name: list[float]() for name in ways} for call in ("store", "load")}
     words = [piece.view(numpy.uint64) for piece in memory]

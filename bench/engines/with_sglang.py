@@ -50,7 +50,9 @@ def main() -> None:
             ways = {
                 "adapter": through(ours[0], ours[1], emptier(cluster)),
                 "library": library(cluster, pieces, _BATCH_PAGES * kib * 1024),
-                "Mooncake": through(theirs[0], theirs[1], partial(theirs[0].store.remove_all, True)),
+                "Mooncake": through(
+                    theirs[0], theirs[1], partial(theirs[0].store.remove_all, True)
+                ),
             }
             compare(f"{kib} KiB", ways, [keys.ravel(), values.ravel()], pages, args.rounds)
             for backend in ours + theirs:

@@ -27,7 +27,7 @@ _ENVIRONMENT = {
     "GLOO_SOCKET_IFNAME": "lo",
     "HF_HUB_OFFLINE": "1",
     "OMP_NUM_THREADS": "1",
-    "PYTHONPATH": str(Path(__file__).parent),
+    "PYTHONPATH": f"{Path(__file__).parent}:{os.environ.get('PYTHONPATH', '')}".rstrip(":"),
     "VLLM_CPU_OMP_THREADS_BIND": "nobind",
     "VLLM_HOST_IP": "127.0.0.1",
     "VLLM_NO_USAGE_STATS": "1",
@@ -77,13 +77,14 @@ class Answer(NamedTuple):
 class Server:
     """Starts in the background, so that several can start at once. `wait` until it is ready."""
 
-    def __init__(self, model, seeds, max_tokens=4096, **tier_settings):
+    def __init__(self, model, seeds, max_tokens=4096, connector=None, **tier_settings):
+        """A `connector` takes the place of the one that has our tier."""
         self._folder = tempfile.TemporaryDirectory(prefix="vllm-")
         self._socket = f"{self._folder.name}/http"
         self._log = Path(self._folder.name, "log")
         engine_id = uuid.uuid4().hex
         tier = {"type": "ShardkeepTier", "module_path": "shardkeep.vllm", "seeds": seeds}
-        connector = {
+        connector = connector or {
             "kv_connector": "OffloadingConnector",
             "kv_role": "kv_both",
             "engine_id": engine_id,

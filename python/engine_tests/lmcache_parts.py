@@ -11,8 +11,14 @@ from lmcache.v1.platform import consume_fd
 
 
 def ours(seeds, **settings):
-    plugin = {"type": "plugin", "module_path": "shardkeep.lmcache", "class_name": "ShardkeepAdapter"}
-    return plugin | {"adapter_params": {"seeds": seeds, "revision": "v1", "timeout": 300} | settings}
+    plugin = {
+        "type": "plugin",
+        "module_path": "shardkeep.lmcache",
+        "class_name": "ShardkeepAdapter",
+    }
+    return plugin | {
+        "adapter_params": {"seeds": seeds, "revision": "v1", "timeout": 300} | settings
+    }
 
 
 def configure(adapter, l1_gb=0.05):

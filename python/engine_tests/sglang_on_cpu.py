@@ -20,7 +20,9 @@ def copy_to_engine(src_ptrs, dst_ptrs, src_indices, dst_indices, layer_id, page_
 def copy_to_host(src_ptrs, dst_ptrs, src_indices, dst_indices, page_size):
     for number, cache in enumerate(src_ptrs):
         pool, layer = divmod(number, len(src_ptrs) // len(dst_ptrs))
-        dst_ptrs[pool][dst_indices // page_size, layer, dst_indices % page_size] = cache[src_indices]
+        dst_ptrs[pool][dst_indices // page_size, layer, dst_indices % page_size] = cache[
+            src_indices
+        ]
 
 
 # The engine's other processes import this file too.
@@ -34,5 +36,7 @@ if __name__ == "__main__":
     engine = sglang.Engine(**json.loads(sys.argv[1]))
     for line in sys.stdin:
         call, arguments = json.loads(line)
-        print(json.dumps(getattr(engine, call)(**arguments), default=repr), file=answers, flush=True)
+        print(
+            json.dumps(getattr(engine, call)(**arguments), default=repr), file=answers, flush=True
+        )
     engine.shutdown()

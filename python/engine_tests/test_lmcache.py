@@ -139,7 +139,12 @@ def test_ranks_and_groups_of_layers_each_get_their_own_chunks(start):
 def test_no_two_models_layouts_ranks_or_salts_share_a_chunk(start):
     start().turn("a")
     other = start()
-    for fields in ({"model_name": "n"}, {"kv_rank": 1}, {"cache_salt": "s"}, {"object_group_id": 1}):
+    for fields in (
+        {"model_name": "n"},
+        {"kv_rank": 1},
+        {"cache_salt": "s"},
+        {"object_group_id": 1},
+    ):
         assert other.fetch(chunks("a", **fields), layouts=[LAYOUT] * 2) == 0
     turned = MemoryLayoutDesc([torch.Size(LAYOUT.shapes[0][::-1])], LAYOUT.dtypes)
     for layout in (turned, layout_of(64 << 10, torch.float16)):

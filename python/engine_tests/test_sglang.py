@@ -68,7 +68,8 @@ def test_no_two_models_layouts_or_ranks_share_a_page(start):
         *({"with_flags": {name: value}} for name, value in flags.items()),
     ]
     for kind in kinds:
-        assert (backend := start(**kind)).batch_exists(KEYS[:1], after([])) == 0, kind
+        backend = start(**kind)
+        assert backend.batch_exists(KEYS[:1], after([])) == 0, kind
         assert backend.batch_set_v1(KEYS[:1], tokens_of(0, 1), after([])) == [True]
         backend.close()
     replica = start(dp_rank=1, with_flags={"port": 1, "max_total_tokens": 5})
@@ -96,7 +97,12 @@ def test_a_prefix_is_a_hit_only_where_every_pool_has_its_part(start):
 
     writer = start(sources)
     writer.batch_set_v1(KEYS[:190], tokens_of(0, 190), after([]))
-    for name, first, end in [("indexer", 0, 150), ("swa", 0, 2), ("swa", 60, 100), ("swa", 170, 190)]:
+    for name, first, end in [
+        ("indexer", 0, 150),
+        ("swa", 0, 2),
+        ("swa", 60, 100),
+        ("swa", 170, 190),
+    ]:
         saved = writer.batch_set_v2([transfer(name, first, end)], after(KEYS[:first]))
         assert saved == {name: [True] * (end - first)}
 

@@ -93,18 +93,19 @@ def start(tmp_path, own_cluster):
         engine.kill()
 
 
-def until_stored(client, pages):
-    """Each page has two blocks. Of a model with windows, the larger space is that of all pages."""
+def until_stored(client, pages, pools=1):
+    """Waits until one pool has so many pages, and each has the last."""
     deadline = time.monotonic() + 300
     while True:
-        blocks = {}
+        keys = {}
         for name in client.sessions("sglang/"):
-            blocks.setdefault(name.split("/")[1], []).append(len(client.open(name)))
-        print(blocks)
-        if 2 * pages in map(sum, blocks.values()):
+            blocks = client.open(name).list()[1::2]
+            keys.setdefault(name.split("/")[1], []).extend(block.name for block in blocks)
+        most = max(keys.values(), key=len, default=[])
+        if len(most) == pages and sum(most[-1] in its for its in keys.values()) == pools:
             return
-        assert time.monotonic() < deadline, blocks
-        time.sleep(0.5)
+        assert time.monotonic() < deadline, len(most)
+        time.sleep(0.2)
 
 
 @pytest.mark.parametrize("attention", ["full", "sliding"])
@@ -116,7 +117,7 @@ def test_another_engine_goes_on_after_one_dies_with_three_racks(
     prompt = tokens(1, 2500)
     prompt += first.generate(prompt)[0] + tokens(2, 400)
     prompt += first.generate(prompt)[0]
-    until_stored(client, pages := len(prompt) // PAGE)
+    until_stored(client, pages := len(prompt) // PAGE, pools=1 + (attention == "sliding"))
 
     first.kill()
     own_cluster.kill_racks(own_cluster.racks[:3])

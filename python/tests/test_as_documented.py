@@ -34,7 +34,9 @@ def test_every_step_of_the_tutorial_prints_what_it_says(tmp_path):
         subprocess.run("shardkeep down", check=False, **options)
 
 
-@pytest.mark.parametrize("guide", ["python.md", "langgraph.md", "moving.md", "managing.md"])
+@pytest.mark.parametrize(
+    "guide", ["python.md", "langgraph.md", "kvcache.md", "moving.md", "managing.md"]
+)
 def test_the_examples_of_a_guide_run(guide, script, own_cluster, monkeypatch):
     page = (ROOT / "docs/guides" / guide).read_text()
     blocks = re.findall(r"```python\n(.*?)```", page, re.DOTALL)

@@ -128,10 +128,13 @@ def test_chunks_behind_a_hole_are_found_once_it_is_filled(engine):
     assert engine().turn("abcde") == 5
 
 
-def test_keys_that_no_search_has_named_are_each_found_alone(make):
-    keys = [f"k{number}" for number in range(20)]
-    assert make(False).save(keys)
-    assert [make(False).load([key]) for key in ("k1", "k8", "k19")] == [["k1"], ["k8"], ["k19"]]
+@pytest.mark.parametrize("count", [14, 40])
+def test_keys_that_no_search_has_named_are_each_found_alone(make, count):
+    writer = make(False)
+    assert writer.save([f"k{number}" for number in range(count)])
+    if count == 40:
+        writer.store.close()  # So many signposts follow in the background.
+    assert [make(False).load([key]) for key in ("k1", "k8", "k13")] == [["k1"], ["k8"], ["k13"]]
     assert make(False).find(["k", "k12", "none", "k3"]) == ["k12", "k3"]
 
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import threading
+import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent import futures
 from contextlib import contextmanager
@@ -13,6 +14,8 @@ from ._outcomes import Outcomes
 
 _THREADS = 32  # They only wait for the cluster.
 _PROBE_PERIOD_S = 1
+_LATER_THREADS = 4
+_MOST_FOR_LATER = 4096
 
 
 class Link:
@@ -20,6 +23,8 @@ class Link:
         self.client, self.timeout_s, self.ttl, self.evictable = client, timeout_s, ttl, evictable
         self.outcomes = Outcomes()
         self._pool = futures.ThreadPoolExecutor(_THREADS, "shardkeep")
+        self._later_pool = futures.ThreadPoolExecutor(_LATER_THREADS, "shardkeep-later")
+        self._later: set[futures.Future[None]] = set()
         self._probing, self._closed = threading.Lock(), threading.Event()
 
     def run_all(self, tasks: Sequence[Callable[[], object]]) -> None:
@@ -38,6 +43,23 @@ class Link:
             errors = [future.exception() for future in others if not future.cancel()]
         for error in filter(None, errors):
             raise error
+
+    def run_later(self, call: str, tasks: Sequence[Callable[[float], object]]) -> None:
+        """Each task is given a deadline of its own. Those beyond a limit are left out."""
+
+        def run(task: Callable[[float], object]) -> None:
+            with self.counting_failure(call):
+                if self.admits(call, 1):
+                    task(self.deadline())
+
+        taken = tasks[: max(0, _MOST_FOR_LATER - len(self._later))]
+        self.outcomes.add(call, "skipped", len(tasks) - len(taken))
+        for task in taken:
+            self._later.add(future := self._later_pool.submit(run, task))
+            future.add_done_callback(self._later.discard)
+
+    def deadline(self) -> float:
+        return time.monotonic() + self.timeout_s
 
     def admits(self, call: str, count: int) -> bool:
         """After a timeout no call is made until the cluster answers, or each would wait as long."""
@@ -59,6 +81,8 @@ class Link:
             threading.Thread(target=self._probe, name="shardkeep-probe", daemon=True).start()
 
     def close(self) -> None:
+        futures.wait(self._later.copy(), self.timeout_s)
+        self._later_pool.shutdown(wait=False, cancel_futures=True)
         self._closed.set()
         self.client.close()
         self._pool.shutdown()

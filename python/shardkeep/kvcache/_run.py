@@ -55,12 +55,9 @@ class Layout:
         return [key + ending for key in keys for ending in self._endings]
 
     def keys_of(self, blocks: Sequence[BlockInfo]) -> list[str]:
-        """The keys of the chunks before the first that is not whole."""
-        keys = [name[:-2] for name in map(_name_of, blocks[:: self.parts])]
-        if self.make_up(blocks, keys):
-            return keys
-        whole = [self.make_up(blocks[self.span(at, 1)], [key]) for at, key in enumerate(keys)]
-        return keys[: whole.index(False)]
+        """The keys of the chunks whose last blocks are there. Each read checks the others."""
+        ending = self._endings[-1]
+        return [block.name.removesuffix(ending) for block in blocks[self.parts - 1 :: self.parts]]
 
     def make_up(self, blocks: Sequence[BlockInfo | Error], keys: Sequence[str]) -> bool:
         return (

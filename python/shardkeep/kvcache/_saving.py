@@ -9,7 +9,6 @@ from __future__ import annotations
 import random
 import time
 from collections.abc import Sequence
-from functools import partial
 from itertools import takewhile
 
 from .._errors import Exists, Fenced, InDoubt, Lost, NotFound
@@ -29,18 +28,15 @@ class Saving:
         previous: str | None,
         keys: Sequence[str],
         blocks: Sequence[memoryview],
-        to_post: set[str],
         deadline: float,
     ):
         self._finder, self._link, self._index = finder, finder.link, finder.index
         self._previous, self._keys, self._blocks = previous or "", keys, blocks
-        self._to_post, self._deadline = to_post, deadline
-        self._began = time.monotonic()
+        self._began, self._deadline = time.monotonic(), deadline
         self._done = 0
+        #: The head of the run of each key that is stored.
+        self.heads: dict[str, str] = {}
         self._head = ""  # Of the run that was tried last.
-
-    def results(self) -> list[bool]:
-        return [True] * self._done + [False] * (len(self._keys) - self._done)
 
     def run(self) -> None:
         try:
@@ -60,13 +56,14 @@ class Saving:
         homes, rest = self._index.homes, self._keys[self._done :]
         if home := homes.get(rest[0]):
             held = list(takewhile(home.places.__contains__, rest))
-            self._link.run_all(self._posts(held, home))
-            self._done += len(held)
+            self._finish(held, home)
             return
         previous = self._keys[self._done - 1] if self._done else self._previous
         run = self._own_run(previous, rest[0])
         with run.writing:  # Another thread may have been quicker, and the next step looks again.
-            if not run.has_failed and (run.ends_with(previous) if run.length else run.head == rest[0]):
+            if not run.has_failed and (
+                run.ends_with(previous) if run.length else run.head == rest[0]
+            ):
                 self._append(run, rest[: self._finder.layout.run_chunks - run.length])
 
     def _own_run(self, previous: str, key: str) -> Run:
@@ -83,15 +80,14 @@ class Saving:
             keys = keys[:1]
         blocks = self._blocks[self._finder.layout.span(self._done, len(keys))]
         try:
-            append = partial(run.append, keys, blocks, self._deadline)
-            self._link.run_all([append, *self._posts(keys, run)])
+            run.append(keys, blocks, self._deadline)
         except BaseException:
             run.has_failed = True
             self._index.remove(run)
             raise
         self._index.add(run, keys)
         self._link.outcomes.add("store", "ok", len(keys))
-        self._done += len(keys)
+        self._finish(keys, run)
 
     def _may_extend(self, run: Run, previous: str) -> bool:
         return (
@@ -111,6 +107,6 @@ class Saving:
             time.sleep(min(pause, seconds_until(self._deadline)))
         self._head = ""
 
-    def _posts(self, keys: Sequence[str], run: Run) -> list[partial[None]]:
-        posted = self._to_post.intersection(keys) - {run.head}
-        return [partial(self._finder.post, key, run.head, self._deadline) for key in posted]
+    def _finish(self, keys: Sequence[str], run: Run) -> None:
+        self.heads.update(dict.fromkeys(keys, run.head))
+        self._done += len(keys)

@@ -3,19 +3,17 @@
 from __future__ import annotations
 
 import hashlib
-import time
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
-from functools import partial
+from functools import partial, reduce
 from itertools import groupby, pairwise
-from operator import attrgetter
+from operator import attrgetter, ior
 
 from .. import _arguments as check
 from .._arguments import Seconds
 from .._blocking import Client
 from .._errors import Fenced, Invalid, Lost, NotFound
-from ._branch import seconds_until
 from ._finder import Finder
 from ._link import Link
 from ._run import Layout, Run
@@ -23,6 +21,8 @@ from ._saving import Saving
 
 # `find` gives up after so many missing keys in a row. Each costs a read of etcd.
 _PATIENCE = 16
+# A signpost takes as long as some MiB of chunks, so a save with more than these does not wait for them.
+_MOST_AWAITED_POSTS = 16
 _LONGEST_PREFIX = 100  # A signpost's name also has a model and two keys, in at most 255 bytes.
 
 
@@ -41,7 +41,7 @@ class ChunkStore:
         evictable: bool = True,
         ttl: Seconds | None = None,
         # Lets `find` ask for any keys, and not only for a sequence from its start. It is off because
-        # each chunk then costs a session in etcd, and saves of 1 MiB take twice as long. Turn it on
+        # each chunk then costs a session in etcd, as much work as storing some MiB. Turn it on
         # for an engine that reuses chunks from the middle of prompts (journal/flat-keys.md).
         any_key: bool = False,
     ):
@@ -69,7 +69,7 @@ class ChunkStore:
         return self._link.outcomes.take()
 
     def close(self) -> None:
-        """Calls that are in progress fail."""
+        """Waits up to `timeout` for the last signposts. Calls that are in progress fail."""
         self._link.close()
 
 
@@ -89,7 +89,7 @@ class Space:
         """Says which keys are stored, and keeps them and those `before` from eviction."""
         found = [False] * len(keys)
         if self._link.admits("open", 1):
-            self._search(keys, before, self._deadline())
+            self._search(keys, before, self._link.deadline())
             found = list(map(self._index.homes.__contains__, keys))
         if before is None:
             noted = zip(keys, ["", *keys], found)
@@ -100,7 +100,7 @@ class Space:
         self, keys: Sequence[str], pieces: Sequence[memoryview], before: Sequence[str] | None = None
     ) -> list[bool]:
         """Reads chunks into their pieces, and says which came. The others' pieces are undefined."""
-        blocks, deadline = self._layout.blocks(pieces, len(keys)), self._deadline()
+        blocks, deadline = self._layout.blocks(pieces, len(keys)), self._link.deadline()
         if any(map(attrgetter("readonly"), pieces)):
             raise Invalid("a piece is read-only: give views of a bytearray or a writable array")
         loaded, homes = [False] * len(keys), self._index.homes
@@ -129,7 +129,7 @@ class Space:
         self, keys: Sequence[str], pieces: Sequence[memoryview], before: Sequence[str] | None = None
     ) -> list[bool]:
         """Writes the chunks that the cluster lacks, and says which it then has."""
-        blocks, deadline = self._layout.blocks(pieces, len(keys)), self._deadline()
+        blocks, deadline = self._layout.blocks(pieces, len(keys)), self._link.deadline()
         if keys and not (all(keys) and max(map(len, keys)) <= 64 and _is_plain("".join(keys))):
             raise Invalid("a key must have from 1 to 64 letters or digits, as a hash in hex does")
         if not keys or not self._link.admits("store", len(keys)):
@@ -138,10 +138,13 @@ class Space:
         savings = []
         for first, end in pairwise([*sorted(starts), len(keys)]):
             its = keys[first:end], blocks[self._layout.span(first, end - first)]
-            savings.append(Saving(self._finder, starts[first], *its, to_post, deadline))
+            savings.append(Saving(self._finder, starts[first], *its, deadline))
         with self._link.counting_failure("store"):
             self._link.run_all([saving.run for saving in savings])
-        return [is_stored for saving in savings for is_stored in saving.results()]
+        heads = reduce(ior, (saving.heads for saving in savings))
+        with self._link.counting_failure("signpost"):
+            self._post({key: heads[key] for key in to_post if heads.get(key, key) != key}, deadline)
+        return list(map(heads.__contains__, keys))
 
     def clear(self) -> None:
         """Deletes all of the space's chunks, whoever saved them. This call does raise."""
@@ -155,8 +158,12 @@ class Space:
         self._link.run_all([partial(delete, name) for name in names])
         self._index.clear()
 
-    def _deadline(self) -> float:
-        return time.monotonic() + self._link.timeout_s
+    def _post(self, heads: dict[str, str], deadline: float) -> None:
+        posts = [partial(self._finder.post, key, head) for key, head in heads.items()]
+        if len(posts) <= _MOST_AWAITED_POSTS:
+            self._link.run_all([partial(post, deadline) for post in posts])
+        else:
+            self._link.run_later("signpost", posts)
 
     def _search(self, keys: Sequence[str], before: Sequence[str] | None, deadline: float) -> None:
         def search(some: Sequence[str], patience: int) -> None:
@@ -173,15 +180,15 @@ class Space:
 
     def _divide(
         self, keys: Sequence[str], before: Sequence[str] | None
-    ) -> tuple[dict[int, str | None], set[str]]:
+    ) -> tuple[dict[int, str | None], list[str]]:
         """Where each sequence starts, with the key that it follows, and the keys to post."""
         if before is not None:
             step = self._layout.run_chunks
             heads = dict.fromkeys(range(-len(before) % step, len(keys), step))
-            return {0: before[-1] if before else None, **heads}, set()
+            return {0: before[-1] if before else None, **heads}, []
         known = list(map(self._index.predecessor, keys))
         starts = {at: k for at, k in enumerate(known) if not at or k not in (None, keys[at - 1])}
-        return starts, {key for key, k in zip(keys, known) if k is None or self._any_key}
+        return starts, [key for key, k in zip(keys, known) if k is None or self._any_key]
 
     def _read(
         self, run: Run, keys: Sequence[str], blocks: Sequence[memoryview], deadline: float

@@ -46,11 +46,15 @@ class ShardkeepStorage(HiCacheStorage):
     def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
         return self._leading("kv", keys, extra_info)
 
-    def batch_get_v1(self, keys: list[str], host_indices: Any, extra_info: Any = None) -> list[bool]:
+    def batch_get_v1(
+        self, keys: list[str], host_indices: Any, extra_info: Any = None
+    ) -> list[bool]:
         pool = self._pools["kv"]
         return pool.space.load(keys, pool.pieces(host_indices), _before(extra_info))
 
-    def batch_set_v1(self, keys: list[str], host_indices: Any, extra_info: Any = None) -> list[bool]:
+    def batch_set_v1(
+        self, keys: list[str], host_indices: Any, extra_info: Any = None
+    ) -> list[bool]:
         pool = self._pools["kv"]
         return pool.space.save(keys, pool.pieces(host_indices), _before(extra_info))
 
@@ -75,6 +79,10 @@ class ShardkeepStorage(HiCacheStorage):
         return PoolTransferResult(max(lengths, default=0), hits, sorted(lengths))
 
     def batch_get_v2(self, transfers: Sequence[Any], extra_info: Any = None) -> Any:
+        for transfer in transfers:  # SGLang may have left the lookup out.
+            if transfer.keys and transfer.hit_policy == PoolHitPolicy.TRAILING_PAGES:
+                chain = [*_before(extra_info), *transfer.keys]
+                _ends_of_windows(self._pools[transfer.name].windows, chain, len(transfer.keys))
         return self._move(Space.load, transfers, extra_info)
 
     def batch_set_v2(self, transfers: Sequence[Any], extra_info: Any = None) -> Any:
