@@ -17,15 +17,17 @@ GUIDE = (Path(__file__).parents[2] / "docs/guides/lmcache.md").read_text()
 def start_machine(stack, model, seeds, port):
     adapter, connector = map(json.loads, re.findall(r"```json\n(.*?)```", GUIDE, re.DOTALL))
     adapter["adapter_params"] |= {"seeds": seeds, "timeout": 300}
-    connector["kv_connector_extra_config"] = {
+    connector["kv_connector_extra_config"] |= {
         "lmcache.mp.host": "tcp://127.0.0.1",
         "lmcache.mp.port": port,
+        "lmcache.mp.heartbeat_interval": 600,  # It is also how long a busy server may take to answer.
     }
     command = [
         *(sys.executable, "-m", "lmcache.cli.main", "server", "--supported-transfer-mode=auto"),
         *("--host=127.0.0.1", "--http-host=127.0.0.1", f"--http-port={port + 1}"),
         *(f"--port={port}", f"--chunk-size={CHUNK_TOKENS}", "--l1-size-gb=0.2", "--no-l1-use-lazy"),
-        *("--eviction-policy=LRU", f"--l2-adapter={json.dumps(adapter)}"),
+        *("--worker-reap-timeout-seconds=3600", "--eviction-policy=LRU"),
+        f"--l2-adapter={json.dumps(adapter)}",
     ]
     cache = stack.enter_context(subprocess.Popen(command))
     stack.callback(cache.kill)
