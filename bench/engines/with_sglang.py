@@ -6,7 +6,7 @@ includes its lookup. A store does not, since the engine makes that before it com
 
 import argparse
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 import peers
@@ -18,10 +18,12 @@ _BATCH_PAGES = 128
 
 
 def through(writer: Any, reader: Any, empty: Callable[[], object]) -> Way:
+    places = cache(tokens_of)
+
     def move(call: Callable[..., list[bool]], keys: list[str]) -> None:
         for at in range(0, len(keys), _BATCH_PAGES):
             batch = keys[at : at + _BATCH_PAGES]
-            assert all(call(batch, tokens_of(at, len(batch)), after(keys[:at])))
+            assert all(call(batch, places(at, len(batch)), after(keys[:at])))
 
     def load(hashes: list[bytes]) -> None:
         keys = list(map(bytes.hex, hashes))

@@ -38,7 +38,9 @@ def test_another_machine_goes_on_after_one_dies_with_three_racks(own_cluster, tm
     model, client = make_model(tmp_path / "model"), own_cluster.connect()
     ports = random.SystemRandom().sample(range(10_000, 20_000, 2), 2)
     with ExitStack() as stack:
-        (cache, first), (_, second) = [start_machine(stack, model, own_cluster.seeds, p) for p in ports]
+        (cache, first), (_, second) = [
+            start_machine(stack, model, own_cluster.seeds, p) for p in ports
+        ]
         first.wait()
         prompt = tokens(1, 1500)
         prompt += first.generate(prompt, 40).tokens + tokens(2, 600)

@@ -57,7 +57,11 @@ def several_buffers(values: Iterable[Buffer]) -> Iterable[Buffer]:
 
 
 def block_names(values: Iterable[str | None]) -> list[str]:
-    return [block_name(value) for value in several(values, "names")]
+    given: list[Any] = list(several(values, "names"))
+    with suppress(TypeError, UnicodeEncodeError):  # This checks them all with no Python for each.
+        "".join(given).encode()
+        return given
+    return [block_name(value) for value in given]
 
 
 def flag(value: bool, what: str) -> bool:

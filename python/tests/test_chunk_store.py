@@ -79,7 +79,7 @@ def engine(make, request):
 def stored(client, name):
     """The last letter of each chunk of each session."""
     return lambda: {
-        session.rpartition("/")[2]: "".join(b.name[-3] for b in client.open(session).list()[::2])
+        session.rpartition("/")[2]: "".join(b.name[-1:] for b in client.open(session).list())
         for session in client.sessions(name)
     }
 
@@ -169,6 +169,21 @@ def test_many_servers_and_threads_store_overlapping_prompts_at_once(engine):
         hits = list(pool.map(converse, engines, texts))
     assert [its[1:] for its in hits] == [[6, 7, 8, 9, 10]] * 8
     assert list(map(engine(run_chunks=64).turn, texts)) == [11] * 8
+
+
+@pytest.mark.parametrize("earlier", ["", "a"])
+def test_a_late_answer_does_not_hide_what_another_thread_has_saved(engine, monkeypatch, earlier):
+    def open_slowly(client, *arguments, **options):
+        monkeypatch.undo()
+        try:
+            return client.open(*arguments, **options)
+        finally:
+            a.turn("abc")
+
+    a = engine()
+    engine().turn(earlier)
+    monkeypatch.setattr(shardkeep.Client, "open", open_slowly)
+    assert a.find(["a"]) == ["a"] and a.load(["abc"]) == ["abc"]
 
 
 def test_a_fenced_writer_still_loads(engine):

@@ -52,11 +52,12 @@ class Finder:
     def renew(self, keys: Iterable[str], deadline: float) -> None:
         """Counts a use of the known runs of these keys, and forgets those that are gone."""
         runs, limit = set(map(self.index.homes.get, keys)), time.monotonic() - self._renewal_s
-        heads = [run.head for run in runs if run and run.used_at < limit]
+        heads = [run.head for run in runs if run and (run.has_failed or run.used_at < limit)]
         self.link.run_all([partial(self.open, head, deadline) for head in heads])
 
     def open(self, head: str, deadline: float) -> Run | None:
         client, name, outcomes = self.link.client, self.namespace + head, self.link.outcomes
+        began = time.monotonic()
         try:
             return self._attach("open", head, deadline, touch=True)
         except NotFound:
@@ -65,7 +66,7 @@ class Finder:
             outcomes.add_failure("open", lost)
             with suppress(NotFound):  # The name would otherwise stay unusable for good.
                 client.delete(name, timeout=seconds_until(deadline))
-        self.index.remove_named(head)
+        self.index.remove(head, as_of=began)
         return None
 
     def resume(self, head: str, deadline: float) -> Run:
@@ -82,7 +83,7 @@ class Finder:
             run = Run(head, session, self.layout, True, deadline)
             place = min(run.places.get(key, run.length) for key in keys)
             run.cut(place, deadline)
-        self.index.remove_named(head)
+        self.open(head, deadline)
         self.link.outcomes.add("free", "ok", run.length - place)
 
     def post(self, key: str, head: str, deadline: float) -> None:

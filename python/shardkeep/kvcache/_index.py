@@ -22,31 +22,28 @@ class Index:
         self._most_keys = _MOST_BLOCKS // blocks_of_a_chunk
         self._runs: dict[str, Run] = {}  # By head, in the order in which they were opened.
         self._predecessors: tuple[dict[str, str], dict[str, str]] = {}, {}  # The newer first.
-        self._lock = threading.RLock()
+        self._lock = threading.Lock()
 
     def add(self, run: Run, appended: Sequence[str] = ()) -> None:
-        """The run takes the place of any other handle on its session."""
+        """The run takes the place of another handle on its session, unless that has overtaken it."""
         with self._lock:
             run.add(appended)
-            old = self._runs.pop(run.head, None)
+            old = self._runs.get(run.head)
+            if old and old.grown_at > run.used_at and old.length > run.length:
+                return
+            self._runs.pop(run.head, None)
             self._runs[run.head] = run
             self.homes.update(dict.fromkeys(appended if old is run else run.places, run))
             if old and old is not run:
-                self.remove(old)
+                self._drop(old)
             while len(self._runs) > (1 if len(self.homes) > self._most_keys else _MOST_RUNS):
-                self.remove(next(iter(self._runs.values())))
+                self._drop(next(iter(self._runs.values())))
 
-    def remove(self, run: Run) -> None:
+    def remove(self, head: str, as_of: float) -> None:
+        """Forgets a run, unless another thread has had news of it since that time."""
         with self._lock:
-            if self._runs.get(run.head) is run:
-                del self._runs[run.head]
-            for key in run.places:
-                if self.homes.get(key) is run:
-                    del self.homes[key]
-
-    def remove_named(self, head: str) -> None:
-        if run := self._runs.get(head):
-            self.remove(run)
+            if (run := self._runs.get(head)) and run.grown_at < as_of:
+                self._drop(run)
 
     def clear(self) -> None:
         with self._lock:
@@ -64,3 +61,10 @@ class Index:
         """It is empty for the first key of a search, and None for a key that was in none."""
         newer, older = self._predecessors
         return newer.get(key, older.get(key))
+
+    def _drop(self, run: Run) -> None:
+        if self._runs.get(run.head) is run:
+            del self._runs[run.head]
+        for key in run.places:
+            if self.homes.get(key) is run:
+                del self.homes[key]

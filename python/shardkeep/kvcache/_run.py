@@ -1,7 +1,7 @@
 """How a `Space` lays its chunks out in a session, and how they are read and appended.
 
 A run is a session with chunks that were saved one after another. Each chunk takes the same number
-of consecutive blocks, which are named "key.0", "key.1" and so on.
+of consecutive blocks, and the last of them has its key for a name.
 
 A small chunk arrives in some microseconds, so the usual paths run hardly any Python for each one.
 """
@@ -24,7 +24,7 @@ from ._branch import seconds_until
 _MOST_BLOCKS = 4096
 _MOST_BYTES = 4 << 30
 
-_name_of, _size_of, _bytes_of = attrgetter("name"), attrgetter("size"), attrgetter("nbytes")
+_name_of, _version_of, _bytes_of = map(attrgetter, ("name", "version", "nbytes"))
 
 
 class Layout:
@@ -35,9 +35,7 @@ class Layout:
             raise Invalid(f"piece_bytes must be one or more positive sizes, not {piece_bytes}")
         self.piece_bytes, step = list(map(int, piece_bytes)), USUAL_BLOCK_BYTES
         self._cuts = [[slice(at, at + step) for at in range(0, size, step)] for size in piece_bytes]
-        self._sizes = [min(step, size - at) for size in piece_bytes for at in range(0, size, step)]
-        self.parts = len(self._sizes)
-        self._endings = [f".{part}" for part in range(self.parts)]
+        self.parts = sum(map(len, self._cuts))
         limits = run_chunks, _MOST_BLOCKS // self.parts, _MOST_BYTES // sum(piece_bytes)
         self.run_chunks = max(1, min(limits))
 
@@ -50,21 +48,6 @@ class Layout:
             return pieces
         flat = (piece.cast("B") for piece in pieces)
         return [piece[cut] for piece, cuts in zip(flat, cycle(self._cuts)) for cut in cuts]
-
-    def names(self, keys: Sequence[str]) -> list[str]:
-        return [key + ending for key in keys for ending in self._endings]
-
-    def keys_of(self, blocks: Sequence[BlockInfo]) -> list[str]:
-        """The keys of the chunks whose last blocks are there. Each read checks the others."""
-        ending = self._endings[-1]
-        return [block.name.removesuffix(ending) for block in blocks[self.parts - 1 :: self.parts]]
-
-    def make_up(self, blocks: Sequence[BlockInfo | Error], keys: Sequence[str]) -> bool:
-        return (
-            set(map(type, blocks)) <= {BlockInfo}
-            and list(map(_name_of, blocks)) == self.names(keys)
-            and list(map(_size_of, blocks)) == self._sizes * len(keys)
-        )
 
     def span(self, first: int, chunks: int) -> slice:
         return slice(first * self.parts, (first + chunks) * self.parts)
@@ -80,15 +63,18 @@ class Run:
         self._session, self._layout = session, layout
         self.used_at = 0.0  # The start of its last call that counted as a use of the session.
         self.writing = threading.Lock()
-        self.has_failed = False  # A write has, so `places` may lack the session's last chunks.
+        self.has_failed = False  # Nothing more is written, and the next user opens another handle.
         #: The place of each key, in order. Blocks behind these are unusable.
         self.places: dict[str, int] = {}
         self.length = 0
-        self.add(layout.keys_of(_describe_blocks(session, deadline) if len(session) else []))
+        blocks = _describe_blocks(session, deadline) if len(session) else []
+        self.add(list(map(_name_of, blocks[layout.parts - 1 :: layout.parts])))
+        self._versions = [] if is_owned else list(map(_version_of, blocks))
 
     def add(self, keys: Sequence[str]) -> None:
         self.places.update(zip(keys, range(self.length, self.length + len(keys))))
         self.length += len(keys)
+        self.grown_at = time.monotonic()
 
     def ends_with(self, key: str | None) -> bool:
         return self.places.get(key or "") == self.length - 1
@@ -110,19 +96,23 @@ class Run:
         indexes = [place * parts + part for place in places for part in each]
         timeout = seconds_until(deadline)
         results = self._session.read_batch(indexes, blocks, return_errors=True, timeout=timeout)
-        failures: dict[str, Error | None] = {}
-        for at, key in enumerate(() if layout.make_up(results, keys) else keys):
-            if not layout.make_up(its := results[layout.span(at, 1)], [key]):
-                failures[key] = next((one for one in its if isinstance(one, Error)), None)
-        return failures
+        if self._are_as_listed(indexes, results):
+            return {}
+        spans = ((key, layout.span(at, 1)) for at, key in enumerate(keys))
+        return {
+            key: next((result for result in results[span] if isinstance(result, Error)), None)
+            for key, span in spans
+            if not self._are_as_listed(indexes[span], results[span])
+        }
 
     def append(self, keys: Sequence[str], blocks: Sequence[memoryview], deadline: float) -> None:
         """The caller holds `writing`, and then adds the keys."""
-        began = time.monotonic()
+        began, names, parts = time.monotonic(), [""] * len(blocks), self._layout.parts
+        names[parts - 1 :: parts] = keys
         self.cut(self.length, deadline)
         self._session.append_batch(
             blocks,
-            names=self._layout.names(keys),
+            names=names,
             critical=True,  # An engine cannot use the chunks that follow a missing one.
             timeout=seconds_until(deadline),
         )
@@ -131,6 +121,13 @@ class Run:
     def cut(self, place: int, deadline: float) -> None:
         if len(self._session) > (blocks := place * self._layout.parts):
             self._session.truncate(blocks, timeout=seconds_until(deadline))
+
+    def _are_as_listed(self, indexes: Sequence[int], results: Sequence[BlockInfo | Error]) -> bool:
+        """An owner is fenced before anybody else can change a block. A reader has to compare."""
+        return set(map(type, results)) == {BlockInfo} and (
+            self.is_owned
+            or list(map(_version_of, results)) == list(map(self._versions.__getitem__, indexes))
+        )
 
 
 def _describe_blocks(session: Session, deadline: float) -> Sequence[BlockInfo]:

@@ -70,7 +70,8 @@ class Saving:
         finder, run = self._finder, self._index.homes.get(previous)
         if run and self._may_extend(run, previous):
             self._head = run.head
-            return run if run.is_owned else finder.resume(run.head, self._deadline)
+            is_ours = run.is_owned and not run.has_failed
+            return run if is_ours else finder.resume(run.head, self._deadline)
         is_abandoned, self._head = self._head == key, key
         return (finder.resume if is_abandoned else finder.create)(key, self._deadline)
 
@@ -83,7 +84,6 @@ class Saving:
             run.append(keys, blocks, self._deadline)
         except BaseException:
             run.has_failed = True
-            self._index.remove(run)
             raise
         self._index.add(run, keys)
         self._link.outcomes.add("store", "ok", len(keys))

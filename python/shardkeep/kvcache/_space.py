@@ -200,7 +200,7 @@ class Space:
                 return self._read(reader, keys, blocks, deadline)
         if not failures:
             return [True] * len(keys)
-        self._index.remove(run)
+        run.has_failed = True
         for error in failures.values():
             if error:
                 self._link.add_failure("load", error)

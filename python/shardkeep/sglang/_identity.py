@@ -23,7 +23,16 @@ _DECISIVE = re.compile(
     r"|context_length|json_model_override_args|mm_process_config|cp_strategy|cp_kv_layout"
     r"|speculative_(algorithm|draft_model_path)"
 )
-_SHAPE = ["layout", "dtype", "page_size", "layer_num", "start_layer", "end_layer", "head_num", "head_dim"]
+_SHAPE = [
+    "layout",
+    "dtype",
+    "page_size",
+    "layer_num",
+    "start_layer",
+    "end_layer",
+    "head_num",
+    "head_dim",
+]
 # If every rank has the same KV, it has the same in these pools. Any other may differ by rank.
 _REPLICATED_POOLS = {"kv", "indexer", "indexer_scale"}
 
