@@ -74,6 +74,8 @@ finished experiments that have been removed since.
 
 - [python-binding](python-binding.md): waiting on a file descriptor, for Ctrl-C, asyncio and fork.
 - [vllm](vllm.md): a tier that finds a prompt's KV cache by its hashes, with no index, and turns every failure into a miss.
+- [flat-keys](flat-keys.md): packs and signposts for SGLang and LMCache, which name no requests.
+- [c-interface](c-interface.md): blocking calls, and errors that the caller owns.
 - [checkpointer](checkpointer.md): LangGraph's index lives in block names.
 - [one-rule-for-threads](one-rule-for-threads.md): a LangGraph run writes only if its thread is as it read it, and one record commits an erasure.
 - [monitoring](monitoring.md): metrics and the status page on the node's own thread, with figures that do not jump.

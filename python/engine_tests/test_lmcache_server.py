@@ -52,6 +52,6 @@ def test_another_machine_goes_on_after_one_dies_with_three_racks(own_cluster, tm
         cache.kill()
         own_cluster.kill_racks(own_cluster.racks[:3])
         second.wait()
-        # The engine then has the start of a run, and LMCache looks up only the rest of it.
+        # The engine then has the start of a pack, and LMCache looks up only the rest of it.
         assert second.generate(prompt[:400], 1).cached == 3 * CHUNK_TOKENS
         assert second.generate(prompt, 40)[:2] == (expected, chunks * CHUNK_TOKENS)

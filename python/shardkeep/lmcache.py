@@ -131,7 +131,7 @@ class ShardkeepAdapter(L2AdapterInterface):
     def submit_touch(self, keys: Sequence[Any]) -> None:
         """LMCache touches the prefix that an engine has, and then looks up only the rest.
 
-        Opening the prefix's runs keeps them from eviction, and shows the lookup where to go on.
+        Opening the prefix's packs keeps them from eviction, and shows the lookup where to go on.
         """
         super().submit_touch(keys)
         by_kind = defaultdict(list)

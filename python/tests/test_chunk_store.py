@@ -22,9 +22,9 @@ def keys_of(text):
 class Engine:
     """With `knows_before` it calls as SGLang does, and otherwise as LMCache does."""
 
-    def __init__(self, store, knows_before, sizes, model, run_chunks):
+    def __init__(self, store, knows_before, sizes, model, pack_chunks):
         self.store, self.knows_before, self.sizes = store, knows_before, sizes
-        self.space, self.counted = store.space(model, sizes, run_chunks), store.outcomes()
+        self.space, self.counted = store.space(model, sizes, pack_chunks), store.outcomes()
 
     def outcomes(self):
         self.counted += self.store.outcomes()
@@ -61,10 +61,10 @@ class Engine:
 
 @pytest.fixture
 def make(cluster, name):
-    def make(knows_before, on=cluster, sizes=(40_000, 1000), model="m", run_chunks=8, **options):
+    def make(knows_before, on=cluster, sizes=(40_000, 1000), model="m", pack_chunks=8, **options):
         store = ChunkStore(on.connect(), **{"prefix": name, "timeout": 100} | options)
         stack.callback(store.close)
-        return Engine(store, knows_before, sizes, model, run_chunks)
+        return Engine(store, knows_before, sizes, model, pack_chunks)
 
     with ExitStack() as stack:
         yield make
@@ -84,16 +84,16 @@ def stored(client, name):
     }
 
 
-def test_servers_extend_each_others_runs_and_store_a_shared_prefix_once(engine, stored):
+def test_servers_extend_each_others_packs_and_store_a_shared_prefix_once(engine, stored):
     a, b = engine(), engine()
     assert [a.turn("ab"), b.turn("abcd"), a.turn("abcde"), b.turn("abcdef")] == [0, 2, 4, 5]
     assert [a.turn("abXY"), b.turn("abXYZ"), engine().turn("abXYZ")] == [2, 4, 5]
     assert stored() == {"a": "abcdef", "abX": "XYZ"}
 
 
-def test_a_long_sequence_is_divided_into_runs(engine, stored):
-    a = engine(run_chunks=3)
-    assert [a.turn("ab"), a.turn("abcdefgh"), engine(run_chunks=3).turn("abcdefgh")] == [0, 2, 8]
+def test_a_long_sequence_is_divided_into_packs(engine, stored):
+    a = engine(pack_chunks=3)
+    assert [a.turn("ab"), a.turn("abcdefgh"), engine(pack_chunks=3).turn("abcdefgh")] == [0, 2, 8]
     assert stored() == {"a": "abc", "abcd": "def", "abcdefg": "gh"}
 
 
@@ -159,7 +159,7 @@ def test_only_with_any_key_is_the_middle_of_a_prompt_found_alone(make):
 
 
 def test_many_servers_and_threads_store_overlapping_prompts_at_once(engine):
-    engines = [engine(run_chunks=64) for _ in range(4)] * 2
+    engines = [engine(pack_chunks=64) for _ in range(4)] * 2
     texts = [f"shared{letter * 5}" for letter in "ABCDEFGH"]
 
     def converse(one, text):
@@ -168,7 +168,7 @@ def test_many_servers_and_threads_store_overlapping_prompts_at_once(engine):
     with ThreadPoolExecutor(len(engines)) as pool:
         hits = list(pool.map(converse, engines, texts))
     assert [its[1:] for its in hits] == [[6, 7, 8, 9, 10]] * 8
-    assert list(map(engine(run_chunks=64).turn, texts)) == [11] * 8
+    assert list(map(engine(pack_chunks=64).turn, texts)) == [11] * 8
 
 
 @pytest.mark.parametrize("earlier", ["", "a"])
@@ -194,7 +194,7 @@ def test_a_fenced_writer_still_loads(engine):
 
 
 @pytest.mark.parametrize("blocks", [0, 1, 3])
-def test_a_run_whose_writer_died_is_taken_over(engine, client, name, stored, blocks):
+def test_a_pack_whose_writer_died_is_taken_over(engine, client, name, stored, blocks):
     engine().turn("abc")
     client.resume(*client.sessions(name)).truncate(blocks)
     assert engine().turn("abc") == blocks // 2 and stored() == {"a": "abc"}
@@ -209,7 +209,7 @@ def test_a_chunk_that_was_replaced_is_never_served_for_another(engine, client, n
     assert a.load(keys_of("abc")) == ["a"] and a.outcomes()["load", "replaced"] == 2
 
 
-def test_a_run_that_was_evicted_is_a_miss_and_starts_again(engine, client, name, stored):
+def test_a_pack_that_was_evicted_is_a_miss_and_starts_again(engine, client, name, stored):
     a = engine()
     a.turn("ab")
     client.delete(*client.sessions(name))
@@ -242,7 +242,7 @@ def test_a_chunk_that_is_lost_for_now_is_not_cut_off(engine, monkeypatch, stored
     assert a.load(["a", "ab"]) == [] and stored() == {"a": "ab"}
 
 
-def test_a_run_whose_end_is_lost_is_replaced(make, own_cluster, wipe):
+def test_a_pack_whose_end_is_lost_is_replaced(make, own_cluster, wipe):
     a = make(True, own_cluster)
     a.turn("ab")
     wipe()
@@ -287,8 +287,8 @@ def test_new_chunks_get_their_own_stores_options(engine, client, name):
     assert [(each.evictable, each.ttl) for each in options] == [(True, None), (False, 3600)]
 
 
-def test_runs_that_a_process_has_forgotten_are_found_again(engine, monkeypatch):
-    monkeypatch.setattr(_index, "_MOST_RUNS", 2)
+def test_packs_that_a_process_has_forgotten_are_found_again(engine, monkeypatch):
+    monkeypatch.setattr(_index, "_MOST_PACKS", 2)
     a = engine()
     assert [a.turn(letter * 2) for letter in "abcdabcd"] == [0] * 4 + [2] * 4
     assert a.outcomes()["open", "ok"] == 4

@@ -1,8 +1,8 @@
-"""Opens the runs that hold given keys, with no index in the cluster.
+"""Opens the packs that hold given keys, with no index in the cluster.
 
-A run is named by its first key, its head. A key that was saved after a known predecessor lies just
-behind that one, or is a head. So a search follows a run for as long as that agrees, and then opens
-the run of the next key. Any other key gets a signpost: an empty session named "key>head".
+A pack is named by its first key, its head. A key that was saved after a known predecessor lies just
+behind that one, or is a head. So a search follows a pack for as long as that agrees, and then opens
+the pack of the next key. Any other key gets a signpost: an empty session named "key>head".
 """
 
 from __future__ import annotations
@@ -17,9 +17,9 @@ from .._errors import Exists, Lost, NotFound
 from ._branch import seconds_until
 from ._index import Index
 from ._link import Link
-from ._run import Layout, Run
+from ._pack import Layout, Pack
 
-# A run that is in use is opened again this often, which keeps it from eviction and expiry. By
+# A pack that is in use is opened again this often, which keeps it from eviction and expiry. By
 # default the cluster spares a session for three times as long.
 _RENEWAL_S = 20
 
@@ -50,12 +50,12 @@ class Finder:
             self._catch_up(keys[-1], began, deadline)
 
     def renew(self, keys: Iterable[str], deadline: float) -> None:
-        """Counts a use of the known runs of these keys, and forgets those that are gone."""
-        runs, limit = set(map(self.index.homes.get, keys)), time.monotonic() - self._renewal_s
-        heads = [run.head for run in runs if run and (run.has_failed or run.used_at < limit)]
+        """Counts a use of the known packs of these keys, and forgets those that are gone."""
+        packs, limit = set(map(self.index.homes.get, keys)), time.monotonic() - self._renewal_s
+        heads = [pack.head for pack in packs if pack and (pack.has_failed or pack.used_at < limit)]
         self.link.run_all([partial(self.open, head, deadline) for head in heads])
 
-    def open(self, head: str, deadline: float) -> Run | None:
+    def open(self, head: str, deadline: float) -> Pack | None:
         client, name, outcomes = self.link.client, self.namespace + head, self.link.outcomes
         began = time.monotonic()
         try:
@@ -69,22 +69,22 @@ class Finder:
         self.index.remove(head, as_of=began)
         return None
 
-    def resume(self, head: str, deadline: float) -> Run:
+    def resume(self, head: str, deadline: float) -> Pack:
         return self._attach("resume", head, deadline)
 
-    def create(self, head: str, deadline: float) -> Run:
+    def create(self, head: str, deadline: float) -> Pack:
         link = self.link
         return self._attach("create", head, deadline, ttl=link.ttl, evictable=link.evictable)
 
     def cut_off(self, head: str, keys: Sequence[str], deadline: float) -> None:
-        """Removes these chunks from a run, and with them all that follow."""
+        """Removes these chunks from a pack, and with them all that follow."""
         timeout = seconds_until(deadline)
         with self.link.client.resume(self.namespace + head, timeout=timeout) as session:
-            run = Run(head, session, self.layout, True, deadline)
-            place = min(run.places.get(key, run.length) for key in keys)
-            run.cut(place, deadline)
+            pack = Pack(head, session, self.layout, True, deadline)
+            place = min(pack.places.get(key, pack.length) for key in keys)
+            pack.cut(place, deadline)
         self.open(head, deadline)
-        self.link.outcomes.add("free", "ok", run.length - place)
+        self.link.outcomes.add("free", "ok", pack.length - place)
 
     def post(self, key: str, head: str, deadline: float) -> None:
         link, name, timeout = self.link, f"{self.namespace}{key}>{head}", seconds_until(deadline)
@@ -94,18 +94,18 @@ class Finder:
 
     def _catch_up(self, key: str, since: float, deadline: float) -> None:
         """Learns whether another process has added chunks behind this key."""
-        run = self.index.homes.get(key)
-        if run and run.used_at < since and run.ends_with(key) and run.has_changed(deadline):
-            self.open(run.head, deadline)
+        pack = self.index.homes.get(key)
+        if pack and pack.used_at < since and pack.ends_with(key) and pack.has_changed(deadline):
+            self.open(pack.head, deadline)
 
-    def _attach(self, call: str, head: str, deadline: float, **options: object) -> Run:
+    def _attach(self, call: str, head: str, deadline: float, **options: object) -> Pack:
         began, attach = time.monotonic(), getattr(self.link.client, call)
         session = attach(self.namespace + head, timeout=seconds_until(deadline), **options)
-        run = Run(head, session, self.layout, call != "open", deadline)
-        run.used_at = began
-        self.index.add(run)
+        pack = Pack(head, session, self.layout, call != "open", deadline)
+        pack.used_at = began
+        self.index.add(pack)
         self.link.outcomes.add(call, "ok")
-        return run
+        return pack
 
     def _follow_signposts(self, keys: Sequence[str], deadline: float) -> None:
         client, heads = self.link.client, set()

@@ -1,7 +1,7 @@
-"""Adds chunks to runs, such that a search finds them. `_finder` has the rule.
+"""Adds chunks to packs, such that a search finds them. `_finder` has the rule.
 
 Writers do not coordinate. One that meets a rival looks again at what is there, and takes the
-rival's run over only once that has stopped growing. At worst a chunk is stored or computed twice.
+rival's pack over only once that has stopped growing. At worst a chunk is stored or computed twice.
 """
 
 from __future__ import annotations
@@ -14,7 +14,7 @@ from itertools import takewhile
 from .._errors import Exists, Fenced, InDoubt, Lost, NotFound
 from ._branch import seconds_until
 from ._finder import Finder
-from ._run import Run
+from ._pack import Pack
 
 _LEAST_PAUSE_S = 0.05  # In which a rival that is alive usually adds a block.
 
@@ -34,9 +34,9 @@ class Saving:
         self._previous, self._keys, self._blocks = previous or "", keys, blocks
         self._began, self._deadline = time.monotonic(), deadline
         self._done = 0
-        #: The head of the run of each key that is stored.
+        #: The head of the pack of each key that is stored.
         self.heads: dict[str, str] = {}
-        self._head = ""  # Of the run that was tried last.
+        self._head = ""  # Of the pack that was tried last.
 
     def run(self) -> None:
         try:
@@ -59,54 +59,54 @@ class Saving:
             self._finish(held, home)
             return
         previous = self._keys[self._done - 1] if self._done else self._previous
-        run = self._own_run(previous, rest[0])
-        with run.writing:  # Another thread may have been quicker, and the next step looks again.
-            if not run.has_failed and (
-                run.ends_with(previous) if run.length else run.head == rest[0]
+        pack = self._own_pack(previous, rest[0])
+        with pack.writing:  # Another thread may have been quicker, and the next step looks again.
+            if not pack.has_failed and (
+                pack.ends_with(previous) if pack.length else pack.head == rest[0]
             ):
-                self._append(run, rest[: self._finder.layout.run_chunks - run.length])
+                self._append(pack, rest[: self._finder.layout.pack_chunks - pack.length])
 
-    def _own_run(self, previous: str, key: str) -> Run:
-        finder, run = self._finder, self._index.homes.get(previous)
-        if run and self._may_extend(run, previous):
-            self._head = run.head
-            is_ours = run.is_owned and not run.has_failed
-            return run if is_ours else finder.resume(run.head, self._deadline)
+    def _own_pack(self, previous: str, key: str) -> Pack:
+        finder, pack = self._finder, self._index.homes.get(previous)
+        if pack and self._may_extend(pack, previous):
+            self._head = pack.head
+            is_ours = pack.is_owned and not pack.has_failed
+            return pack if is_ours else finder.resume(pack.head, self._deadline)
         is_abandoned, self._head = self._head == key, key
         return (finder.resume if is_abandoned else finder.create)(key, self._deadline)
 
-    def _append(self, run: Run, keys: Sequence[str]) -> None:
+    def _append(self, pack: Pack, keys: Sequence[str]) -> None:
         keys = keys[: [*map(self._index.homes.__contains__, keys), True].index(True)]
         if len(set(keys)) < len(keys):  # A session cannot have two blocks of one name.
             keys = keys[:1]
         blocks = self._blocks[self._finder.layout.span(self._done, len(keys))]
         try:
-            run.append(keys, blocks, self._deadline)
+            pack.append(keys, blocks, self._deadline)
         except BaseException:
-            run.has_failed = True
+            pack.has_failed = True
             raise
-        self._index.add(run, keys)
+        self._index.add(pack, keys)
         self._link.outcomes.add("store", "ok", len(keys))
-        self._finish(keys, run)
+        self._finish(keys, pack)
 
-    def _may_extend(self, run: Run, previous: str) -> bool:
+    def _may_extend(self, pack: Pack, previous: str) -> bool:
         return (
-            run.ends_with(previous)
-            and run.length < self._finder.layout.run_chunks
-            and (run.options.ttl, run.options.evictable) == (self._link.ttl, self._link.evictable)
+            pack.ends_with(previous)
+            and pack.length < self._finder.layout.pack_chunks
+            and (pack.options.ttl, pack.options.evictable) == (self._link.ttl, self._link.evictable)
         )
 
     def _let_rival_finish(self) -> None:
         length = -1
-        while run := self._finder.open(self._head, self._deadline):
-            if run.length == length or self._keys[-1] in run.places:
+        while pack := self._finder.open(self._head, self._deadline):
+            if pack.length == length or self._keys[-1] in pack.places:
                 return
-            length = run.length
+            length = pack.length
             # The pause grows with the time spent, so that rivals soon let each other finish.
             pause = _LEAST_PAUSE_S + random.random() * (time.monotonic() - self._began) / 2
             time.sleep(min(pause, seconds_until(self._deadline)))
         self._head = ""
 
-    def _finish(self, keys: Sequence[str], run: Run) -> None:
-        self.heads.update(dict.fromkeys(keys, run.head))
+    def _finish(self, keys: Sequence[str], pack: Pack) -> None:
+        self.heads.update(dict.fromkeys(keys, pack.head))
         self._done += len(keys)

@@ -16,7 +16,7 @@ from .._blocking import Client
 from .._errors import Fenced, Invalid, Lost, NotFound
 from ._finder import Finder
 from ._link import Link
-from ._run import Layout, Run
+from ._pack import Layout, Pack
 from ._saving import Saving
 
 # `find` gives up after so many missing keys in a row. Each costs a read of etcd.
@@ -54,13 +54,13 @@ class ChunkStore:
         self._link = Link(client, timeout_s, *options)
         self._spaces: dict[str, Space] = {}
 
-    def space(self, model: str, piece_bytes: Sequence[int], run_chunks: int = 256) -> Space:
+    def space(self, model: str, piece_bytes: Sequence[int], pack_chunks: int = 256) -> Space:
         """The chunks of a model, which is a `fingerprint`. Each lies in pieces of these sizes.
 
-        A session holds at most `run_chunks`. Only spaces with equal arguments share anything.
+        A session holds at most `pack_chunks`. Only spaces with equal arguments share anything.
         """
-        layout = Layout(piece_bytes, run_chunks)
-        facts = repr((model, layout.piece_bytes, layout.run_chunks)).encode()
+        layout = Layout(piece_bytes, pack_chunks)
+        facts = repr((model, layout.piece_bytes, layout.pack_chunks)).encode()
         name = f"{self._prefix}{hashlib.sha256(facts).hexdigest()[:24]}/"
         return self._spaces.setdefault(name, Space(Finder(self._link, name, layout), self._any_key))
 
@@ -109,16 +109,16 @@ class Space:
         if not all(map(homes.__contains__, keys)):
             self._search(keys, before, deadline)
 
-        def read(run: Run, first: int, count: int) -> None:
+        def read(pack: Pack, first: int, count: int) -> None:
             with self._link.counting_failure("load", count):
                 its = keys[first : first + count], blocks[self._layout.span(first, count)]
-                loaded[first : first + count] = self._read(run, *its, deadline)
+                loaded[first : first + count] = self._read(pack, *its, deadline)
 
         reads, first = [], 0
-        for run, same in groupby(map(homes.get, keys)):
+        for pack, same in groupby(map(homes.get, keys)):
             count = len(list(same))
-            if run:
-                reads.append(partial(read, run, first, count))
+            if pack:
+                reads.append(partial(read, pack, first, count))
             first += count
         with self._link.counting_failure("load"):
             self._link.run_all(reads)
@@ -172,8 +172,8 @@ class Space:
 
         if before is None:
             return search(keys, len(keys) if self._any_key else _PATIENCE)
-        # A run begins at each multiple of `run_chunks`, so these stretches are searched at once.
-        chain, step = [*before, *keys], self._layout.run_chunks
+        # A pack begins at each multiple of `pack_chunks`, so these stretches are searched at once.
+        chain, step = [*before, *keys], self._layout.pack_chunks
         stretches = [chain[at : at + step] for at in range(0, len(chain), step)]
         with self._link.counting_failure("open"):
             self._link.run_all([partial(search, stretch, 0) for stretch in stretches])
@@ -183,7 +183,7 @@ class Space:
     ) -> tuple[dict[int, str | None], list[str]]:
         """Where each sequence starts, with the key that it follows, and the keys to post."""
         if before is not None:
-            step = self._layout.run_chunks
+            step = self._layout.pack_chunks
             heads = dict.fromkeys(range(-len(before) % step, len(keys), step))
             return {0: before[-1] if before else None, **heads}, []
         known = list(map(self._index.predecessor, keys))
@@ -191,16 +191,16 @@ class Space:
         return starts, [key for key, k in zip(keys, known) if k is None or self._any_key]
 
     def _read(
-        self, run: Run, keys: Sequence[str], blocks: Sequence[memoryview], deadline: float
+        self, pack: Pack, keys: Sequence[str], blocks: Sequence[memoryview], deadline: float
     ) -> list[bool]:
-        failures = run.read(keys, blocks, deadline)
-        if run.is_owned and any(isinstance(error, Fenced) for error in failures.values()):
-            reader = self._finder.open(run.head, deadline)
+        failures = pack.read(keys, blocks, deadline)
+        if pack.is_owned and any(isinstance(error, Fenced) for error in failures.values()):
+            reader = self._finder.open(pack.head, deadline)
             if reader and all(key in reader.places for key in keys):
                 return self._read(reader, keys, blocks, deadline)
         if not failures:
             return [True] * len(keys)
-        run.has_failed = True
+        pack.has_failed = True
         for error in failures.values():
             if error:
                 self._link.add_failure("load", error)
@@ -209,7 +209,7 @@ class Space:
         # The engine recomputes from a lost chunk on, and can then save all those again.
         if lost := [key for key, error in failures.items() if isinstance(error, Lost)]:
             with self._link.counting_failure("free"):
-                self._finder.cut_off(run.head, lost, deadline)
+                self._finder.cut_off(pack.head, lost, deadline)
         return [key not in failures for key in keys]
 
 

@@ -13,8 +13,8 @@ from sglang.srt.mem_cache.hicache_storage import l3_page_span
 from .._errors import Invalid
 from ..kvcache import ChunkStore
 
-_RUN_TOKENS = 32_768  # As for vLLM (journal/vllm.md).
-_WINDOW_RUN_PAGES = 64
+_PACK_TOKENS = 32_768  # As for vLLM (journal/vllm.md).
+_WINDOW_PACK_PAGES = 64
 # SGLang gives addresses. A slice of one view takes a tenth of the time of a view for each of them.
 _AllMemory = ctypes.c_char * (1 << 56)
 
@@ -23,10 +23,10 @@ class Pool:
     def __init__(self, name: str, host: Any, store: ChunkStore, model: str):
         self._host = host
         model, sizes = f"{model}/{name}", _piece_bytes(name, host)
-        self.space = store.space(model, sizes, _RUN_TOKENS // l3_page_span(host))
-        #: For a pool of which only some pages are saved. Its runs are short, so that a search
+        self.space = store.space(model, sizes, _PACK_TOKENS // l3_page_span(host))
+        #: For a pool of which only some pages are saved. Its packs are short, so that a search
         #: backwards soon meets the start of one.
-        self.windows = store.space(model, sizes, _WINDOW_RUN_PAGES)
+        self.windows = store.space(model, sizes, _WINDOW_PACK_PAGES)
 
     def pieces(self, indices: Any) -> list[memoryview]:
         """The memory of the pages whose tokens have these places in the pool."""

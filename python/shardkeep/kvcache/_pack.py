@@ -1,6 +1,6 @@
 """How a `Space` lays its chunks out in a session, and how they are read and appended.
 
-A run is a session with chunks that were saved one after another. Each chunk takes the same number
+A pack is a session with chunks that were saved one after another. Each chunk takes the same number
 of consecutive blocks, and the last of them has its key for a name.
 
 A small chunk arrives in some microseconds, so the usual paths run hardly any Python for each one.
@@ -20,7 +20,7 @@ from .._handles import BlockInfo
 from .._native import USUAL_BLOCK_BYTES
 from ._branch import seconds_until
 
-# Opening a run lists all its blocks, and a chunk that is in use keeps its whole run from eviction.
+# Opening a pack lists all its blocks, and a chunk that is in use keeps its whole pack from eviction.
 _MOST_BLOCKS = 4096
 _MOST_BYTES = 4 << 30
 
@@ -30,14 +30,14 @@ _name_of, _version_of, _bytes_of = map(attrgetter, ("name", "version", "nbytes")
 class Layout:
     """The pieces in which an engine holds a chunk, and their division into blocks."""
 
-    def __init__(self, piece_bytes: Sequence[int], run_chunks: int):
+    def __init__(self, piece_bytes: Sequence[int], pack_chunks: int):
         if not piece_bytes or min(piece_bytes) <= 0:
             raise Invalid(f"piece_bytes must be one or more positive sizes, not {piece_bytes}")
         self.piece_bytes, step = list(map(int, piece_bytes)), USUAL_BLOCK_BYTES
         self._cuts = [[slice(at, at + step) for at in range(0, size, step)] for size in piece_bytes]
         self.parts = sum(map(len, self._cuts))
-        limits = run_chunks, _MOST_BLOCKS // self.parts, _MOST_BYTES // sum(piece_bytes)
-        self.run_chunks = max(1, min(limits))
+        limits = pack_chunks, _MOST_BLOCKS // self.parts, _MOST_BYTES // sum(piece_bytes)
+        self.pack_chunks = max(1, min(limits))
 
     def blocks(self, pieces: Sequence[memoryview], chunks: int) -> Sequence[memoryview]:
         if not set(map(type, pieces)) <= {memoryview}:
@@ -53,7 +53,7 @@ class Layout:
         return slice(first * self.parts, (first + chunks) * self.parts)
 
 
-class Run:
+class Pack:
     """The chunks of one session, as one handle knows them. The handle closes with the last user."""
 
     def __init__(

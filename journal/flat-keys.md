@@ -1,0 +1,50 @@
+# SGLang and LMCache keep their chunks in packs, found without an index
+
+**The outcome.** One store, `ChunkStore`, serves both. A session holds consecutive chunks and is named by the first. A chunk whose
+predecessor nobody has told us gets a signpost. The hit rate equals an ideal store's. [The guides](../docs/guides/sglang.md#speed) have
+today's rates.
+
+## The problem
+
+Neither engine names a request. SGLang gives the keys before a batch. LMCache gives a flat list, which may mix several requests, and
+its lookups begin wherever the engine's own cache ends. A first trial with a session for each key took four to seven times as long as one
+session, for 256 values of 1 MiB. A create cost the nodes 10 ms of processor time (measured on two busy cores), as much as some MiB.
+
+## The options
+
+| | Why not |
+|---|---|
+| `KvStore`, with invented requests | Reasoned. It needs each chunk's position, which LMCache never gives. Each step passes over the whole stretch, where SGLang comes back every 128 pages. And its event loop adds two hand-overs of Python's lock to each call, beside a scheduler that spins |
+| Keys hashed into a fixed number of sessions | Reasoned. Every batch would take most of them over, and eviction would take a random share of every prompt |
+| Packs, and a shared log as their index | Reasoned. All servers would append to one session, and each would hold all keys |
+| Packs, and a signpost for every key | 21.6 creates a request in the replay below. It remains as `any_key`, for CacheBlend |
+| Packs alone, taking a batch for a sequence | Reasoned. If a batch has the answers of two requests, the second is never found |
+| **Packs, and signposts where the predecessor is unknown** | The store learns predecessors from the lookups that missed |
+
+A signpost is an empty session named `key>head`, so it needs no block, and one listing finds both it and a pack of that name.
+
+**A wrong guess:** that signposts would hide behind the data's transfer. With them awaited ("Keep the KV caches of SGLang and LMCache in
+runs of chunks"), 1,024 values of 256 KiB that no lookup had named were stored at 67 MB/s, beside 1,060 for the library. Now more than 16
+go to the background. The work is still done, but no store waits for it, and a real prompt needs none.
+
+**Another:** that LMCache looks a prompt up from its start. Under vLLM it only touches the start, from another thread and with no id. So a
+touch opens the prefix's packs, and a lookup whose first key misses waits for the touches before it. We cannot tell which touch was its
+own, so each turn begins a pack.
+
+## Against an ideal store
+
+The first 15 recorded conversations of [the replay for vLLM](vllm.md#against-an-ideal-store), 1,666 requests, on a real cluster with no
+eviction. Four stores each played a server that keeps all it has seen, and a fifth of the requests went to a random one. Measured once:
+
+| Calls as | Hits (ideal: 95.34%) | Memory over the ideal's | Creates a request | Packs in a prompt, and p99 |
+|---|--:|--:|--:|--:|
+| SGLang | 95.34% | 1.000 | 0.23 | 6.5, 17 |
+| LMCache | 95.34% | 1.000 | 0.89 | 20, 71 |
+| SGLang, with 1,024 tokens of each answer dropped from the next prompt | 95.34% | 1.000 | 1.20 | 26, 95 |
+
+For vLLM, a prompt replaces a dropped answer, which saves most of the last row's packs. SGLang does not say which pages are an answer, and
+a wrong guess there cuts off another conversation, so we pay the opens.
+
+## Speed
+
+SPEED
