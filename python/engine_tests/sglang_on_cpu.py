@@ -1,6 +1,6 @@
 """Runs SGLang's engine on a CPU, with the settings of a JSON argument.
 
-Each line of the input is a call, and gets one line in answer. SGLang has no kernels for HiCache on a
+Each line of the input is a call, and gets one line in answer. HiCache has no kernels for a
 CPU, so this supplies the two copies between the engine's KV cache and the host's pool.
 """
 
@@ -8,8 +8,9 @@ import json
 import os
 import sys
 
+import psutil
 import sglang
-from sglang.srt.mem_cache.pool_host import common, mha
+from sglang.srt.mem_cache.pool_host import base, common, mha
 
 
 def copy_to_engine(src_ptrs, dst_ptrs, src_indices, dst_indices, layer_id, page_size):
@@ -29,6 +30,10 @@ def copy_to_host(src_ptrs, dst_ptrs, src_indices, dst_indices, page_size):
 mha.transfer_kv_per_layer_direct_pf_lf = copy_to_engine
 mha.transfer_kv_all_layer_direct_lf_pf = copy_to_host
 common._cuda_host_register = lambda *arguments: None
+# SGLang wants 10 GiB to spare, and sizes its pools by what other programs happen to leave free.
+steady_memory = psutil.virtual_memory()._replace(total=256 << 30, available=128 << 30)
+psutil.virtual_memory = lambda: steady_memory
+base.HICACHE_HOST_MEMORY_RESERVE_BYTES = 0
 
 if __name__ == "__main__":
     answers = os.fdopen(os.dup(1), "w")

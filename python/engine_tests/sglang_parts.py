@@ -1,12 +1,12 @@
-"""SGLang's own pools and its factory of backends, without an engine. The benchmark uses them too."""
+"""SGLang's own pools and factory of backends, without an engine. The benchmark uses them too."""
 
 import functools
 
+import sglang_on_cpu  # noqa: F401
 import torch
 from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig, HiCacheStorageExtraInfo
 from sglang.srt.mem_cache.hybrid_cache.hybrid_pool_assembler import build_kv_host_pool
 from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool, MLATokenToKVPool
-from sglang.srt.mem_cache.pool_host import common
 from sglang.srt.mem_cache.storage import StorageBackendFactory
 from sglang.srt.runtime_context import get_context
 
@@ -14,7 +14,6 @@ PAGE = 16
 OURS = {"backend_name": "shardkeep", "module_path": "shardkeep.sglang", "interface_v1": 1}
 OURS |= {"class_name": "ShardkeepStorage", "revision": "v1", "timeout": 300}
 
-common._cuda_host_register = lambda *arguments: None
 flags = functools.partial(get_context().override_server_args, device="cpu", hicache_ratio=1.01)
 
 

@@ -1,4 +1,4 @@
-"""The plugin under LMCache's own manager of storage, which is called as LMCache's server calls it."""
+"""The plugin under LMCache's own manager of storage, which is called as its server calls it."""
 
 import json
 import random
@@ -72,7 +72,7 @@ class Server:
         return len(came) // len(rows)
 
     def turn(self, text, in_engine=0):
-        """A request of which the engine has the first chunks. Returns how many it did not compute."""
+        """The engine has the request's first chunks. Returns how many it did not compute."""
         keys = chunks(text)
         self.manager.touch_cached_keys(keys[:in_engine])
         if (hits := in_engine + self.fetch(keys[in_engine:])) < len(keys):

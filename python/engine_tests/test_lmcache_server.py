@@ -20,7 +20,7 @@ def start_machine(stack, model, seeds, port):
     connector["kv_connector_extra_config"] |= {
         "lmcache.mp.host": "tcp://127.0.0.1",
         "lmcache.mp.port": port,
-        "lmcache.mp.heartbeat_interval": 600,  # It is also how long a busy server may take to answer.
+        "lmcache.mp.heartbeat_interval": 600,  # It is also the time limit of a heartbeat.
     }
     command = [
         *(sys.executable, "-m", "lmcache.cli.main", "server", "--supported-transfer-mode=auto"),

@@ -147,7 +147,7 @@ class ShardkeepAdapter(L2AdapterInterface):
                 self._touched_early = [*self._touched_early[-_THREADS:], keys]
 
     def submit_unlock(self, keys: Sequence[Any]) -> None:
-        """A lookup locks nothing. It counts as a use, after which the cluster evicts for a minute."""
+        """A lookup locks nothing. As it is a use, the cluster spares its packs for a while."""
 
     def delete(self, keys: Sequence[Any]) -> None:
         raise NotImplementedError('shardkeep cannot delete single chunks: set "ttl" instead')
@@ -175,7 +175,7 @@ class ShardkeepAdapter(L2AdapterInterface):
         return MemoryTags(MemorySegment.STORAGE, MemoryResidency.REMOTE)
 
     def report_status(self) -> dict[str, Any]:
-        """It is always healthy, since restarting the server would mend no failure of the cluster."""
+        """It is always healthy, since a restart would mend no failure of the cluster."""
         with self._lock:
             self._outcomes += self._store.outcomes()
             outcomes = {".".join(labels): count for labels, count in self._outcomes.items()}

@@ -11,7 +11,7 @@ from contextlib import ExitStack
 import faults
 import pytest
 import shardkeep
-from shardkeep.kvcache import ChunkStore, _index
+from shardkeep.kvcache import ChunkStore, _index, _pack
 from test_kvcache import until
 
 
@@ -233,13 +233,13 @@ def test_a_lost_chunk_is_a_miss_and_is_written_again(engine, own_cluster):
 
 
 def test_a_chunk_that_is_lost_for_now_is_not_cut_off(engine, monkeypatch, stored):
-    def fail(session, indexes, *arguments, **options):
-        return [shardkeep.LostForNow("its holders are silent", [index]) for index in indexes]
-
+    silent = [shardkeep.LostForNow("its holders are silent", [index]) for index in range(4)]
     a = engine()
     a.turn("ab")
-    monkeypatch.setattr(shardkeep.Session, "read_batch", fail)
+    monkeypatch.setattr(_pack, "wait", lambda read: silent)
     assert a.load(["a", "ab"]) == [] and stored() == {"a": "ab"}
+    assert a.outcomes()["load", "lost_for_now"] == 2
+    assert "free" not in {call for call, _ in a.outcomes()}
 
 
 def test_a_pack_whose_end_is_lost_is_replaced(make, own_cluster, wipe):

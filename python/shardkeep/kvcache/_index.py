@@ -1,4 +1,4 @@
-"""What one process remembers of a space's packs. It only saves searching, and may be out of date."""
+"""What one process remembers of a space's packs. It saves searching, and may be out of date."""
 
 from __future__ import annotations
 
@@ -25,7 +25,7 @@ class Index:
         self._lock = threading.Lock()
 
     def add(self, pack: Pack, appended: Sequence[str] = ()) -> None:
-        """The pack takes the place of another handle on its session, unless that has overtaken it."""
+        """The pack replaces another handle on its session, unless that has overtaken it."""
         with self._lock:
             pack.add(appended)
             old = self._packs.get(pack.head)

@@ -21,7 +21,7 @@ from ._saving import Saving
 
 # `find` gives up after so many missing keys in a row. Each costs a read of etcd.
 _PATIENCE = 16
-# A signpost takes as long as some MiB of chunks, so a save with more than these does not wait for them.
+# A signpost takes as long as some MiB of chunks, so a save with more does not wait for them.
 _MOST_AWAITED_POSTS = 16
 _LONGEST_PREFIX = 100  # A signpost's name also has a model and two keys, in at most 255 bytes.
 
@@ -40,7 +40,7 @@ class ChunkStore:
         timeout: Seconds = 10,
         evictable: bool = True,
         ttl: Seconds | None = None,
-        # Lets `find` ask for any keys, and not only for a sequence from its start. It is off because
+        # Lets `find` ask for any keys, not only for a sequence from its start. It is off because
         # each chunk then costs a session in etcd, as much work as storing some MiB. Turn it on
         # for an engine that reuses chunks from the middle of prompts (journal/flat-keys.md).
         any_key: bool = False,
@@ -76,7 +76,7 @@ class ChunkStore:
 class Space:
     """Chunks of one layout. A key is at most 64 letters or digits, and stands for its contents.
 
-    Calls raise only for a wrong argument: a failure becomes a miss, and is counted. `pieces` has all
+    Calls raise only for a wrong argument: a failure is a miss, and is counted. `pieces` has all
     those of the first key, then those of the second, and so on. `before`, if the engine knows it,
     has the keys from the start of the sequence up to these. Give it either always or never.
     """

@@ -1,5 +1,5 @@
 # mypy: disable-error-code="import-not-found, misc"
-"""SGLang's calls. It makes them from three threads of each rank: to look up, to load and to save."""
+"""SGLang's calls. Each rank makes them from three threads: to look up, to load and to save."""
 
 from __future__ import annotations
 
