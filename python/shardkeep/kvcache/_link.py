@@ -69,7 +69,7 @@ class Link:
 
     @contextmanager
     def counting_failure(self, call: str, count: int = 1) -> Iterator[None]:
-        """Counts an exception in place of raising it."""
+        """As in `Outcomes`, but a timeout also starts the probe."""
         try:
             yield
         except Exception as error:  # noqa: BLE001
