@@ -72,7 +72,8 @@ Small pages are limited by what each block costs. These steps were measured on t
 | Only a chunk's last block named, and reads checked by versions | 26 to 34 ms | 193 to 240 ms |
 | Listing and reading through the binding itself | 19 to 27 ms | |
 
-Of what is left, the largest part is SGLang's own computing of addresses. Copying small pages into large blocks was not tried.
+The last step (the commit "Read a pack's blocks without describing each in Python") was taken back, when the binding came to describe blocks
+by itself. Of what is left, the largest part is SGLang's own computing of addresses. Copying small pages into large blocks was not tried.
 
 ## A bug that the tests found
 

@@ -11,7 +11,7 @@ from contextlib import ExitStack
 import faults
 import pytest
 import shardkeep
-from shardkeep.kvcache import ChunkStore, _index, _pack
+from shardkeep.kvcache import ChunkStore, _index
 from test_kvcache import until
 
 
@@ -236,7 +236,7 @@ def test_a_chunk_that_is_lost_for_now_is_not_cut_off(engine, monkeypatch, stored
     silent = [shardkeep.LostForNow("its holders are silent", [index]) for index in range(4)]
     a = engine()
     a.turn("ab")
-    monkeypatch.setattr(_pack, "wait", lambda read: silent)
+    monkeypatch.setattr(shardkeep.Session, "read_batch", lambda *_, **options: silent)
     assert a.load(["a", "ab"]) == [] and stored() == {"a": "ab"}
     assert a.outcomes()["load", "lost_for_now"] == 2
     assert "free" not in {call for call, _ in a.outcomes()}

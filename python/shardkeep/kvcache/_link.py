@@ -9,7 +9,7 @@ from concurrent import futures
 from contextlib import contextmanager
 
 from .._blocking import Client
-from .._errors import Error, InDoubt, Unavailable
+from .._errors import Error, InDoubt, Overloaded, Unavailable
 from ._outcomes import Outcomes
 
 _THREADS = 32  # They only wait for the cluster.
@@ -77,7 +77,10 @@ class Link:
 
     def add_failure(self, call: str, error: Exception, count: int = 1) -> None:
         self.outcomes.add_failure(call, error, count)
-        if isinstance(error, InDoubt | Unavailable) and self._probing.acquire(blocking=False):
+        has_timed_out = isinstance(error, InDoubt | Unavailable) and not isinstance(
+            error, Overloaded
+        )
+        if has_timed_out and self._probing.acquire(blocking=False):
             threading.Thread(target=self._probe, name="shardkeep-probe", daemon=True).start()
 
     def close(self) -> None:

@@ -4,8 +4,6 @@ A pack is a session with chunks that were saved one after another. Each chunk ta
 of consecutive blocks, and the last of them has its key for a name.
 
 A small chunk arrives in some microseconds, so the usual paths run hardly any Python for each one.
-They list and read through the binding itself, whose results are ((index, size, critical, name),
-version): a BlockInfo for each block would double their Python (journal/flat-keys.md).
 """
 
 from __future__ import annotations
@@ -14,22 +12,20 @@ import threading
 import time
 from collections.abc import Sequence
 from itertools import cycle
-from operator import attrgetter, itemgetter
-from typing import Any
+from operator import attrgetter
 
-from .. import _arguments as check
 from .._blocking import Session
 from .._errors import Error, Fenced, Invalid, Lost, NotFound
+from .._handles import BlockInfo
 from .._native import USUAL_BLOCK_BYTES
-from .._waiting import wait
 from ._branch import seconds_until
 
 # Opening a pack lists all its blocks, and a chunk that is in use keeps its pack from eviction.
 _MOST_BLOCKS = 4096
 _MOST_BYTES = 4 << 30
 
-_bytes_of, _is_contiguous = attrgetter("nbytes"), attrgetter("c_contiguous")
-_version_of = itemgetter(1)
+_name_of, _version_of, _bytes_of = map(attrgetter, ("name", "version", "nbytes"))
+_is_contiguous = attrgetter("c_contiguous")
 
 
 class Layout:
@@ -73,7 +69,7 @@ class Pack:
         self.places: dict[str, int] = {}
         self.length = 0
         blocks = _describe_blocks(session, deadline) if len(session) else []
-        self.add([fields[3] for fields, _ in blocks[layout.parts - 1 :: layout.parts]])
+        self.add(list(map(_name_of, blocks[layout.parts - 1 :: layout.parts])))
         self._versions = [] if is_owned else list(map(_version_of, blocks))
 
     def add(self, keys: Sequence[str]) -> None:
@@ -99,8 +95,8 @@ class Pack:
         layout, parts = self._layout, self._layout.parts
         places, each = map(self.places.__getitem__, keys), range(parts)
         indexes = [place * parts + part for place in places for part in each]
-        native, timeout_ms = self._session._native, check.timeout(seconds_until(deadline))
-        results = wait(lambda: native.read_batch(indexes, list(blocks), timeout_ms))
+        timeout = seconds_until(deadline)
+        results = self._session.read_batch(indexes, blocks, return_errors=True, timeout=timeout)
         if self._are_as_listed(indexes, results):
             return {}
         spans = ((key, layout.span(at, 1)) for at, key in enumerate(keys))
@@ -127,21 +123,19 @@ class Pack:
         if len(self._session) > (blocks := place * self._layout.parts):
             self._session.truncate(blocks, timeout=seconds_until(deadline))
 
-    def _are_as_listed(self, indexes: Sequence[int], results: Sequence[Any]) -> bool:
+    def _are_as_listed(self, indexes: Sequence[int], results: Sequence[BlockInfo | Error]) -> bool:
         """An owner is fenced before anybody else can change a block. A reader has to compare."""
-        return set(map(type, results)) == {tuple} and (
+        return set(map(type, results)) == {BlockInfo} and (
             self.is_owned
             or list(map(_version_of, results)) == list(map(self._versions.__getitem__, indexes))
         )
 
 
-def _describe_blocks(session: Session, deadline: float) -> Sequence[Any]:
+def _describe_blocks(session: Session, deadline: float) -> Sequence[BlockInfo]:
     """Those before the first whose name is lost."""
-    native = session._native
     try:
-        wait(lambda: native.await_listing(check.timeout(seconds_until(deadline))))
-        return native.list()
+        return session.list(timeout=seconds_until(deadline))
     except Lost as lost:
         if not lost.blocks:
             raise
-        return [native.info(index) for index in range(min(lost.blocks))]
+        return [session.info(index) for index in range(min(lost.blocks))]

@@ -182,12 +182,14 @@ class Space:
         self, keys: Sequence[str], before: Sequence[str] | None
     ) -> tuple[dict[int, str | None], list[str]]:
         """Where each sequence starts, with the key that it follows, and the keys to post."""
+        step = self._layout.pack_chunks
         if before is not None:
-            step = self._layout.pack_chunks
             heads = dict.fromkeys(range(-len(before) % step, len(keys), step))
             return {0: before[-1] if before else None, **heads}, []
         known = list(map(self._index.predecessor, keys))
         starts = {at: k for at, k in enumerate(known) if not at or k not in (None, keys[at - 1])}
+        for first, end in pairwise([*starts, len(keys)]):  # Packs are then written side by side.
+            starts |= dict.fromkeys(range(first + step, end, step))
         return starts, [key for key, k in zip(keys, known) if k is None or self._any_key]
 
     def _read(
