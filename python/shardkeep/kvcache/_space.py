@@ -188,8 +188,6 @@ class Space:
             return {0: before[-1] if before else None, **heads}, []
         known = list(map(self._index.predecessor, keys))
         starts = {at: k for at, k in enumerate(known) if not at or k not in (None, keys[at - 1])}
-        for first, end in pairwise([*starts, len(keys)]):  # Packs are then written side by side.
-            starts |= dict.fromkeys(range(first + step, end, step))
         return starts, [key for key, k in zip(keys, known) if k is None or self._any_key]
 
     def _read(
