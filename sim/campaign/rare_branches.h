@@ -97,6 +97,7 @@ inline constexpr std::array kRareBranches{
     "table.later_steps",
     "table.pages_hedged",
     "table.stale_manifests",
+    "table.taken_from_a_reader",
     "table.taken_from_cache",
     "write.behind_a_failure",
     "write.blocks_joined",

@@ -37,7 +37,7 @@ class Versions : public testing::Test {
 
   std::string buffer = std::string(100, '?');
   std::vector<HeldBlock> have;
-  Scenario s{{.limits = {.extent_records = 64, .sparse_extents = 0}}};
+  Scenario s{{.limits = {.extent_records = 64, .records_listed_at_once = 50, .sparse_extents = 0}}};
   std::shared_ptr<Restore> running;
 };
 
@@ -144,6 +144,21 @@ TEST_F(Versions, ADeposedOwnerIsFencedEvenIfItHasEveryBlock) {
   ASSERT_EQ(restore(owner), "one");
   ASSERT_TRUE(s.resume("b").ok());
   EXPECT_EQ(restore(owner), "fenced");
+}
+
+TEST_F(Versions, ATakeoverBesideAReaderListsOnlyWhatIsNewToThat) {
+  ScriptedSession owner = with_blocks(std::vector<std::string>(90, "."));
+  ScriptedSession ahead = *s.open("b");
+  ASSERT_EQ(restore(ahead), std::string(90, '.'));
+  ASSERT_TRUE(owner.truncate(88).ok() && owner.append("z").ok());
+  for (int i = 0; i < 40; ++i) ASSERT_TRUE(owner.write(0, "a").ok());
+  const uint64_t known = s.manifest(kName)->extents(0).id();
+  const GatePtr listings =
+      s.hold(requests(Request::kList) & from(ahead.host()) &
+             [known](const Packet& sent) { return sent.request->list().slot().extent() == known; });
+  EXPECT_EQ(restore(*s.resume("b")), "a" + std::string(87, '.') + "z");
+  EXPECT_TRUE(listings->held().empty());
+  EXPECT_EQ(*ahead.read(88), "z");
 }
 
 TEST_F(Versions, AFailedRestoreKeepsWhatWasCurrent) {

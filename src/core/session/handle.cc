@@ -58,6 +58,9 @@ Pending Handle::start(const wire::SessionView& view, log_end::Action action, Hea
     } else if (std::holds_alternative<log_end::Salvage>(action)) {
       log_.freeze();
     } else {
+      if (log_.table().size() > context_.limits.records_listed_at_once) {
+        lending_log_ = context_.closed_logs.lend(log_);
+      }
       observer_.emplace(context_.runtime.clock, [this](Callback<Ok> observed) {
         if (is_recovered_)
           return context_.runtime.clock.after({}, [observed] { observed(recovered_error()); });
@@ -365,6 +368,7 @@ void Handle::close() {
   while (!calls_.empty()) finish(calls_.begin()->second.fail, closed);
   std::exchange(streams_, {}).clear();
   keeping_draft_ = nullptr;
+  lending_log_ = nullptr;
   confirming_gaps_ = nullptr;
   observer_.reset();
   listing_.reset();

@@ -110,6 +110,7 @@ class Handle {
   std::optional<Coalescer<Ok>> listing_;
   Pending listing_watch_;
   Pending keeping_draft_;
+  Pending lending_log_;
   Pending confirming_gaps_;  // For the calls that answer from the log alone.
   std::map<StreamId, std::unique_ptr<Stream>> streams_;
   std::map<StreamId, uint64_t> awaiting_;  // The latest call on each stream.

@@ -178,13 +178,17 @@ class CatchUp : public Operation {
         headers_(headers),
         tolerated_(log.shown_last_gap()),
         done_(std::move(done)) {
-    find_end(view);
-    if (!log.manifest().extents().empty()) return;
-    if (std::holds_alternative<log_end::Claim>(action)) start_from_cache(view);
+    const bool is_new = log.manifest().extents().empty();
+    if (is_new && std::holds_alternative<log_end::Claim>(action)) start_from_cache(view);
+    find_end(source_ == LogSource::kReader && log.view().revision() > view.revision() ? log.view()
+                                                                                      : view);
+    if (!is_new) return;
     lister.ask_ahead(view, scope_in(view));
   }
 
  private:
+  enum class LogSource : uint8_t { kItsOwn, kClosedHandle, kReader };
+
   ListingScope scope_in(const wire::SessionView& view) const {
     if (headers_ == Headers::kAll) return std::nullopt;
     return first_listing_step(log_, lister_, view.manifest(), context_.limits);
@@ -192,18 +196,26 @@ class CatchUp : public Operation {
 
   void start_from_cache(const wire::SessionView& view) {
     const std::shared_ptr<const Log> cached = context_.closed_logs.take(view.manifest());
-    if (!cached) return;
-    context_.runtime.counters.add("table.taken_from_cache");
-    log_ = cached->reopened(view);
-    is_from_cache_ = true;
+    if (cached) {
+      context_.runtime.counters.add("table.taken_from_cache");
+      log_ = cached->reopened(view);
+      source_ = LogSource::kClosedHandle;
+    } else if (const Log* lent = context_.closed_logs.find_lent(view.manifest())) {
+      context_.runtime.counters.add("table.taken_from_a_reader");
+      log_ = *lent;
+      log_.show_latest();
+      source_ = LogSource::kReader;
+    }
   }
 
   void find_end(wire::SessionView view) {
     step_ = find_log_end(context_, std::move(view), action_, [this](Result<LogEnd> end) {
       if (!end) return finish(done_, end.error());
       // The first view was stale, and the session may have been recovered since.
-      if (std::exchange(is_from_cache_, false) &&
-          !has_same_extents(log_.manifest(), end->view.manifest())) {
+      const wire::Manifest& found = end->view.manifest();
+      const LogSource source = std::exchange(source_, LogSource::kItsOwn);
+      if ((source == LogSource::kClosedHandle && !has_same_extents(log_.manifest(), found)) ||
+          (source == LogSource::kReader && log_.manifest().recoveries() != found.recoveries())) {
         log_ = {};
       }
       // This handle may know of records that are no longer in the log.
@@ -234,7 +246,7 @@ class CatchUp : public Operation {
   const Headers headers_;
   const std::optional<LogPlace> tolerated_;
   Callback<Ok> done_;
-  bool is_from_cache_ = false;
+  LogSource source_ = LogSource::kItsOwn;  // Until the end has been found once.
   Pending step_;
 };
 

@@ -39,6 +39,19 @@ std::shared_ptr<const Log> LogCache::take(const wire::Manifest& manifest) {
   return has_same_extents(log->manifest(), manifest) ? log : nullptr;
 }
 
+Pending LogCache::lend(const Log& log) {
+  return on_destruction(
+      [this, entry = lent_.emplace(log.manifest().id(), &log)] { lent_.erase(entry); });
+}
+
+const Log* LogCache::find_lent(const wire::Manifest& manifest) const {
+  for (auto [at, end] = lent_.equal_range(manifest.id()); at != end; ++at) {
+    const Log& log = *at->second;
+    if (log.manifest().recoveries() == manifest.recoveries() && !log.last_gap()) return &log;
+  }
+  return nullptr;
+}
+
 bool has_same_extents(const wire::Manifest& a, const wire::Manifest& b) {
   return std::ranges::equal(a.extents(), b.extents(), {}, &wire::Extent::id, &wire::Extent::id);
 }

@@ -1,11 +1,13 @@
 // The logs of the sessions that this process has lately owned and closed. A process that resumes a
-// session for every turn starts from its last log, and lists only the records written since.
+// session for every turn starts from its last log, and lists only the records written since. One
+// that takes over a long session which it is reading starts from the log of its read-only handle.
 //
 // A chosen mark is a prefix of every later one (R5), so an old log is incomplete but never wrong.
 // It is caught up in the same way as the log of a read-only handle that has been idle.
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
 
 #include "core/session/records/log.h"
@@ -21,6 +23,12 @@ class LogCache {
   // Removes the session's log from the cache. Returns it only if the manifest has the same extents.
   std::shared_ptr<const Log> take(const wire::Manifest& manifest);
 
+  // While the result lives, the log may be copied. Its mark must always be one that was chosen.
+  [[nodiscard]] Pending lend(const Log& log);
+  // A lent log of that session that has no gap and no recovery between it and the manifest, or
+  // null.
+  const Log* find_lent(const wire::Manifest& manifest) const;
+
  private:
   struct Entry {
     std::shared_ptr<const Log> log;
@@ -29,7 +37,8 @@ class LogCache {
 
   const size_t max_records_;
   size_t records_ = 0;
-  std::list<Entry> entries_;  // The oldest first.
+  std::multimap<uint64_t, const Log*> lent_;  // By session id.
+  std::list<Entry> entries_;                  // The oldest first.
 };
 
 // Extents have random ids, so this also shows that no `recover` has cut the log between the two.
