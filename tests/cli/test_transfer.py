@@ -1,8 +1,9 @@
 import os
 import subprocess
+import time
 
 MIB = 1 << 20
-INVALID, NOT_FOUND, EXISTS, FULL = 2, 3, 4, 9
+INVALID, NOT_FOUND, EXISTS, UNAVAILABLE, FULL = 2, 3, 4, 6, 9
 
 
 def test_a_session_goes_through_a_pipe_with_its_names_classes_and_options(shell):
@@ -46,3 +47,16 @@ def test_a_replacement_shows_only_once_it_is_whole_and_a_failed_one_changes_noth
 
     put = shell.start("put", "job", "-", stdin=subprocess.PIPE)
     assert b"had 5000 blocks already" in put.communicate(b"more", timeout=200)[1]
+
+
+def test_a_reader_of_a_session_that_is_replaced_is_not_told_that_the_name_is_free(shell):
+    shell.up_small()
+    for command in ("get", "export"):
+        # That is more than the pipe and the reading ahead take.
+        shell.run("put", "job", "-", "--replace", "--block-size", 100, stdin=bytes(1_200_000))
+        reader = shell.start(command, "job")
+        reader.stdout.read(1)
+        shell.run("put", "job", "-", "--replace", stdin=b"new")
+        time.sleep(1)  # Only then does a stream look at its session again.
+        complaint = reader.communicate(timeout=200)[1]
+        assert reader.returncode == UNAVAILABLE and b"replaced" in complaint

@@ -21,6 +21,7 @@ namespace {
 // A file goes in chunks, and the blocks of a chunk are pipelined.
 constexpr size_t kChunkBytes = 32 * kMiB;
 constexpr size_t kMaxChunkBlocks = 1024;
+constexpr int kMaxAttemptsToRead = 8;
 
 using Stream = std::unique_ptr<FILE, int (*)(FILE*)>;
 
@@ -219,6 +220,33 @@ void download(Session& session, const Write& write, const GetOptions& options) {
   }
 }
 
+// A session that goes while it is read may have been replaced. Scripts take *not found* to mean
+// that the name is free, so only an opening may say that.
+void copy_out(const ClientOptions& cluster, const std::string& name, const GetOptions& options,
+              const std::function<void(Session&, const Write&)>& copy) {
+  auto client = or_throw(Client::connect(cluster));
+  const bool can_rewind = options.file != "-" && replaceable_file(options.file);
+  bool has_written = false;
+  for (int attempt = 0;; ++attempt) {
+    auto session = or_throw(client.open(name, {.salvage = options.salvage}));
+    if ((has_written && !can_rewind) || attempt == kMaxAttemptsToRead) {
+      throw FatalError(ErrorCode::kUnavailable,
+                       "the session was replaced while it was being read: try again");
+    }
+    session = noting_a_recovery(session);
+    try {
+      return write_output(options.file, [&](const Write& write) {
+        copy(session, [&](ByteView data) {
+          has_written = true;
+          return write(data);
+        });
+      });
+    } catch (const FatalError& error) {
+      if (error.code != ErrorCode::kNotFound) throw;
+    }
+  }
+}
+
 }  // namespace
 
 void run_put(const ClientOptions& cluster, const std::string& name, const PutOptions& options) {
@@ -235,9 +263,8 @@ void run_put(const ClientOptions& cluster, const std::string& name, const PutOpt
 }
 
 void run_get(const ClientOptions& cluster, const std::string& name, const GetOptions& options) {
-  auto client = or_throw(Client::connect(cluster));
-  auto session = noting_a_recovery(or_throw(client.open(name, {.salvage = options.salvage})));
-  write_output(options.file, [&](const Write& write) { download(session, write, options); });
+  copy_out(cluster, name, options,
+           [&](Session& session, const Write& write) { download(session, write, options); });
 }
 
 void run_export(const ClientOptions& cluster, const std::string& name, const GetOptions& options) {
@@ -245,9 +272,7 @@ void run_export(const ClientOptions& cluster, const std::string& name, const Get
     throw FatalError(ErrorCode::kInvalid,
                      "an export is not for a terminal: give a file, or a pipe");
   }
-  auto client = or_throw(Client::connect(cluster));
-  const auto session = noting_a_recovery(or_throw(client.open(name, {.salvage = options.salvage})));
-  write_output(options.file, [&](const Write& write) {
+  copy_out(cluster, name, options, [](Session& session, const Write& write) {
     std::optional<Progress> progress;
     or_throw(export_session(session, [&](ByteView data, uint64_t total_bytes) {
       if (!progress) progress.emplace(total_bytes);

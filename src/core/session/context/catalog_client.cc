@@ -38,6 +38,8 @@ const std::vector<Address>& shuffled(std::vector<Address>& seeds, Random& random
   return seeds;
 }
 
+Error gone_error() { return {ErrorCode::kNotFound, "the session was deleted or replaced"}; }
+
 }  // namespace
 
 // Asks one gateway, and another whenever all that were asked are silent, slow or have failed.
@@ -421,10 +423,11 @@ Pending CatalogClient::ask(wire::Request request, ReplyHandler done) {
 Pending CatalogClient::ask_for_view(wire::Request request, uint64_t session_id,
                                     Callback<wire::SessionView> done) {
   return ask(std::move(request), [session_id, done = std::move(done)](wire::Reply& reply) {
+    // Another session may have the name by which the caller knows this one.
+    const bool is_gone = reply.status() == wire::Reply::NOT_FOUND && !reply.expired();
+    if (session_id != 0 && is_gone) return done(gone_error());
     if (reply.status() != wire::Reply::OK || !reply.has_view()) return done(error_of(reply));
-    if (session_id != 0 && reply.view().manifest().id() != session_id) {
-      return done(Error{ErrorCode::kNotFound, "the session was deleted"});
-    }
+    if (session_id != 0 && reply.view().manifest().id() != session_id) return done(gone_error());
     done(std::move(*reply.mutable_view()));
   });
 }
@@ -491,7 +494,7 @@ Pending CatalogClient::erase(const wire::Manifest& manifest, ExtentId closed,
   return ask(std::move(request), [is_expiry, done = std::move(done)](wire::Reply& reply) {
     if (reply.has_view()) return done(std::move(*reply.mutable_view()));
     if (reply.status() != wire::Reply::OK) return done(error_of(reply));
-    done(is_expiry ? expired_error() : Error{ErrorCode::kNotFound, "the session was deleted"});
+    done(is_expiry ? expired_error() : gone_error());
   });
 }
 
