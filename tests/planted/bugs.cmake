@@ -199,9 +199,9 @@ plant(ARecoveryDoesNotWaitForSilentSlots DecidesARecovery core/paxos/testimony.c
 plant(AForgottenNodeKeepsItsVotes JoinAgainButNeverVoteInTheirOldSlots core/catalog/membership.cc
   [[if (renew_) own_]] [[if (false) own_]])
 plant(ANodeVotesBeforeItKnowsThatItWasNotForgotten AreNotVouchedForByMembersThatHaveOnlyHailedThem
-  core/server/admission.cc [[return !is_waiting() &&]] [[return]])
+  core/server/admission.cc [[return (!is_waiting() || is_admitted_through_a_member_) &&]] [[return]])
 plant(ASilentEtcdAdmitsANode DoNotAdmitEachOther core/server/admission.cc
-  [[is_admitted_ |= items &&]] [[is_admitted_ |= !items; is_admitted_ |= items &&]])
+  [[admits && *admits]] [[!admits || *admits]])
 plant(ANodeThatDoesNotVoteCountsAsSafe HoldUpARollingRestart core/server/server.cc
   [[has_stopping() && roles_->admission.is_waiting()]] [[has_stopping() && false]])
 plant(ANodeThatOnlyEtcdHearsIsForgotten DoNotIncludeOneThatOnlyEtcdHears core/catalog/forget.cc
