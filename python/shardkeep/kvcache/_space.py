@@ -188,6 +188,11 @@ class Space:
             return {0: before[-1] if before else None, **heads}, []
         known = list(map(self._index.predecessor, keys))
         starts = {at: k for at, k in enumerate(known) if not at or k not in (None, keys[at - 1])}
+        # A long sequence is cut where its packs will be full, so that all are written at once.
+        for first, end in pairwise([*starts, len(keys)]):
+            pack = self._index.homes.get(starts[first] or "")
+            taken = pack.length % step if pack and pack.ends_with(starts[first]) else 0
+            starts |= dict.fromkeys(range(first + step - taken, end, step))
         return starts, [key for key, k in zip(keys, known) if k is None or self._any_key]
 
     def _read(
