@@ -63,6 +63,10 @@ cores, each the median of five alternating rounds:
 that. The peers keep one copy, where we encode and send 1.5 bytes for each. 256 values of 1 MiB that no lookup had named took 1.12 to 1.21 times
 as long to store as in one session.
 
+**LMCache's chunks of 256 KiB miss 0.8 too.** That store filled four packs in turn, and now writes them at once. A first version of this gave
+1.01 for stores and 0.77 for loads, but in a single run on another machine, without the old one beside it. So the gain is not established,
+and the guide keeps the figures above.
+
 Small pages are limited by what each block costs. These steps were measured on two busy cores, for 2,048 pages of 64 KiB:
 
 | | Python's time for a load | The client's whole time for a store |
