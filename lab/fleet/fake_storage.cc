@@ -45,7 +45,7 @@ HoldingView::Usage FakeHolding::usage() const {
 void Memory::preload(HoldingKey key, const wire::StoredHolding& state,
                      const PreloadedExtent& extent) {
   FakeHolding& holding = holdings[key];
-  holding.state = state;
+  holding.state = HoldingState(state);
   const Records& records = holding.records = {extent, key.slot};
   sessions[state.session()].insert(key);
   for (auto at = records.begin(); at; at = records.upper_bound(at->first)) count(at->second, 1);
@@ -88,7 +88,7 @@ FakeHolding& FakeStorage::holding(HoldingKey key) const {
 bool FakeStorage::adopt(HoldingKey key, const wire::StoredHolding& state) {
   const auto [entry, is_new] = memory_.holdings.try_emplace(key);
   FakeHolding& adopted = entry->second;
-  if (is_new) adopted.state = state;
+  if (is_new) adopted.state = HoldingState(state);
   if (is_new) adopted.created_at = runtime_.clock.now();
   adopted.generation = ++generations_;
   adopted.adopted_at = runtime_.clock.now();
@@ -109,7 +109,7 @@ void FakeStorage::erase(HoldingKey key) {
 }
 
 bool FakeStorage::set_vote(HoldingKey key, const wire::Vote& vote) {
-  *holding(key).state.mutable_vote() = vote;
+  holding(key).state.set_vote(vote);
   return true;
 }
 

@@ -35,7 +35,7 @@ struct Memory {
 
   uint64_t capacity_bytes = 0;
   std::map<HoldingKey, FakeHolding> holdings;
-  std::map<std::string, std::set<HoldingKey>> sessions;
+  HoldingsBySession sessions;
   wire::CatalogAnchor anchor;
   uint64_t fragment_bytes = 0;
   uint64_t fragments = 0;
@@ -48,9 +48,7 @@ class FakeStorage final : public Storage {
 
   const FakeHolding* find(HoldingKey key) const override;
   std::optional<HoldingKey> holding_from(HoldingKey key) const override;
-  const std::map<std::string, std::set<HoldingKey>>& sessions() const override {
-    return memory_.sessions;
-  }
+  const HoldingsBySession& sessions() const override { return memory_.sessions; }
 
   [[nodiscard]] bool adopt(HoldingKey key, const wire::StoredHolding& state) override;
   void erase(HoldingKey key) override;

@@ -15,13 +15,7 @@ constexpr size_t kMaxRepeats = 150'000;
 template <typename Visit>
 void for_each_holder(wire::Manifest& manifest, Visit visit) {
   for (auto* extents : {manifest.mutable_extents(), manifest.mutable_successors()}) {
-    for (wire::Extent& extent : *extents) {
-      for (wire::Slot& slot : *extent.mutable_slots()) {
-        if (slot.has_holder()) visit(*slot.mutable_holder());
-        if (slot.has_incoming()) visit(*slot.mutable_incoming());
-        for (wire::Holder& parked : *slot.mutable_parked()) visit(parked);
-      }
-    }
+    for (wire::Extent& extent : *extents) shardkeep::for_each_holder(extent, visit);
   }
 }
 

@@ -11,6 +11,15 @@
 
 namespace shardkeep {
 
+template <typename Visit>
+void for_each_holder(wire::Extent& extent, const Visit& visit) {
+  for (wire::Slot& slot : *extent.mutable_slots()) {
+    if (slot.has_holder()) visit(*slot.mutable_holder());
+    if (slot.has_incoming()) visit(*slot.mutable_incoming());
+    for (wire::Holder& parked : *slot.mutable_parked()) visit(parked);
+  }
+}
+
 // The manifest must be well formed.
 void pack(wire::Manifest& manifest);
 // Leaves a `repeats` in place that it cannot follow. The manifest is then not well formed.

@@ -122,7 +122,7 @@ void DiskStore::write_entries() {
     if (found == holdings_.end()) continue;
     const Holding& holding = found->second;
     wire::DiskHolding stored;
-    *stored.mutable_state() = holding.state;
+    *stored.mutable_state() = holding.state.parse();
     stored.set_records(holding.sums.records);
     stored.set_fragments(holding.sums.fragments);
     stored.set_file_bytes(holding.sums.file_bytes);
@@ -212,15 +212,15 @@ wire::Reply::VoteOnDisk DiskStore::vote_on_disk(const wire::SlotRef& slot) const
       std::ranges::count(label_.incarnations(), slot.incarnation()) == 0) {
     return wire::Reply::NOT_ON_DISK;
   }
-  const wire::Vote& vote = holding->state.vote();
+  const wire::Vote vote = holding->state.parse_vote();
   const bool is_void = vote.mark().closed() && (vote.closed_before_restore() ||
                                                 vote.restores_when_closed() != anchor().restores());
   if (is_void || (vote.ended() && !vote.testifies())) return wire::Reply::NOT_ON_DISK;
   // Such an extent has been opened, so only an etcd that went back could revive this one again.
   const auto has_revived_it = [&](HoldingKey key) {
     const HoldingView& later = *find(key);
-    return later.state.lineage().by_recovery() &&
-           later.state.lineage().follows() == slot.extent() && later.last_record();
+    const wire::Lineage lineage = later.state.parse_lineage();
+    return lineage.by_recovery() && lineage.follows() == slot.extent() && later.last_record();
   };
   const bool votes = slot.incarnation() == raw(witness_->incarnation()) && !vote.ended();
   if (!votes && std::ranges::any_of(sessions_.at(holding->state.session()), has_revived_it)) {

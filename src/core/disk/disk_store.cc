@@ -47,7 +47,7 @@ HoldingView::Usage DiskStore::Holding::usage() const {
 }
 
 uint64_t DiskStore::Holding::state_bytes() const {
-  return kIndexEntryCharge + state.ByteSizeLong();
+  return kIndexEntryCharge + state.stored_bytes();
 }
 
 DiskStore::DiskStore(Runtime runtime, std::unique_ptr<Disk> disk, double repair_reserve)
@@ -86,7 +86,7 @@ DiskStore::Holding& DiskStore::add_holding(HoldingKey key, const wire::StoredHol
   Holding& holding = holdings_[key];
   holding.store = this;
   holding.key = key;
-  holding.state = state;
+  holding.state = HoldingState(state);
   holding.adopted_at = runtime_.clock.now();
   // The time only serves as a value that no earlier process or holding has had.
   holding.integrity = runtime_.clock.wall_time().count();
@@ -111,9 +111,9 @@ void DiskStore::erase(HoldingKey key) {
 bool DiskStore::set_vote(HoldingKey key, const wire::Vote& vote) {
   Holding& holding = holdings_.at(key);
   // An owner repeats its mark with every read, which must not wait for the disk.
-  if (holding.state.vote().SerializeAsString() == vote.SerializeAsString()) return true;
+  if (holding.state.is_its_vote(vote)) return true;
   sums_.index_bytes -= holding.state_bytes();
-  *holding.state.mutable_vote() = vote;
+  holding.state.set_vote(vote);
   sums_.index_bytes += holding.state_bytes();
   note_change_of_vote(key);
   return true;

@@ -34,7 +34,7 @@ class DiskStore final : public Storage {
 
   const HoldingView* find(HoldingKey key) const override;
   std::optional<HoldingKey> holding_from(HoldingKey key) const override;
-  const std::map<std::string, std::set<HoldingKey>>& sessions() const override { return sessions_; }
+  const HoldingsBySession& sessions() const override { return sessions_; }
 
   [[nodiscard]] bool adopt(HoldingKey key, const wire::StoredHolding& state) override;
   void erase(HoldingKey key) override;
@@ -177,7 +177,7 @@ class DiskStore final : public Storage {
   bool is_stamp_checked_ = false;
 
   std::map<HoldingKey, Holding> holdings_;
-  std::map<std::string, std::set<HoldingKey>> sessions_;
+  HoldingsBySession sessions_;
   std::list<Holding*> loaded_;  // Those that have their records, the latest used last.
   uint64_t loaded_bytes_ = 0;
   Pending unloading_;

@@ -142,7 +142,7 @@ Status DiskStore::import(Storage& arena, std::optional<Incarnation> voter) {
   }
   for (auto key = arena.holding_from({}); key; key = arena.holding_after(*key)) {
     const HoldingView& holding = *arena.find(*key);
-    wire::StoredHolding state = holding.state;
+    wire::StoredHolding state = holding.state.parse();
     const bool votes = voter == Incarnation{state.incarnation()};
     if (!votes && std::ranges::count(label_.incarnations(), state.incarnation()) > 0) {
       state.clear_incarnation();

@@ -10,8 +10,8 @@ wire::Holdings::Entry entry_of(HoldingKey key, const HoldingView& holding) {
   entry.set_extent(raw(key.extent));
   entry.set_slot(key.slot);
   entry.set_records(holding.usage().records);
-  *entry.mutable_state() = holding.state;
-  if (!holding.state.vote().mark().has_successor()) return entry;
+  *entry.mutable_state() = holding.state.parse();
+  if (!entry.state().vote().mark().has_successor()) return entry;
   wire::Mark& mark = *entry.mutable_state()->mutable_vote()->mutable_mark();
   mark.mutable_successor()->clear_contacts();
   if (holding.lacks_its_successor()) mark.clear_successor();

@@ -54,8 +54,8 @@ void DropNotes::note_opening(const std::string& session) {
   if (sealed_end == open.position()) return;
   const std::optional<HoldingKey> key = store_.holding_from({ExtentId{open.id()}});
   if (!key || raw(key->extent) != open.id()) return;
-  const wire::StoredHolding& state = store_.find(*key)->state;
-  wire::Vote vote = state.vote();
+  const HoldingState& state = store_.find(*key)->state;
+  wire::Vote vote = state.parse_vote();
   if (state.session_id() != manifest.id() || vote.has_opening() || vote.dropped_in() != 0) return;
   vote.mutable_opening()->set_blocks(open.mark().blocks());
   if (manifest.ttl_serial() > 0) *vote.mutable_opening()->mutable_ttl() = ttl_of(manifest, {});
@@ -106,7 +106,7 @@ void DropNotes::send_next() {
   RangeSet positions;
   size_t taken = 0;
   for (; taken < stubs.size() && positions.ranges().size() < kDropNoteRangesAtOnce; ++taken) {
-    const RangeSet noted = numbers_in(store_.find(stubs[taken])->state.vote().dropped());
+    const RangeSet noted = numbers_in(store_.find(stubs[taken])->state.parse_vote().dropped());
     positions.add(noted.without(noted.without(missing)));
   }
   stubs.resize(taken);
@@ -131,7 +131,7 @@ void DropNotes::send_next() {
 void DropNotes::on_noted(const std::vector<HoldingKey>& stubs) {
   for (const HoldingKey key : stubs) {
     const HoldingView* stub = store_.find(key);
-    if (!stub || stub->state.vote().dropped_in() == 0 || stub->last_record()) continue;
+    if (!stub || stub->state.parse_vote().dropped_in() == 0 || stub->last_record()) continue;
     store_.erase(key);
     peers_.runtime().counters.add("collector.holdings_freed");
   }
@@ -151,7 +151,7 @@ std::optional<wire::Vote> stub_for(const HoldingView& holding, const wire::Manif
   if (!dropped.contains(position)) return std::nullopt;
   wire::Vote vote;
   vote.set_ended(true);
-  vote.set_recoveries(holding.state.vote().recoveries());
+  vote.set_recoveries(holding.state.parse_vote().recoveries());
   vote.set_dropped_in(open_extent(manifest).id());
   *vote.mutable_dropped() = ranges_of(dropped);
   auto& bounds = *vote.mutable_dropped()->mutable_bounds();
@@ -161,11 +161,11 @@ std::optional<wire::Vote> stub_for(const HoldingView& holding, const wire::Manif
 
 bool is_stub_in(const HoldingView& holding, const wire::Manifest& manifest) {
   return holding.state.session_id() == manifest.id() && !holding.last_record() &&
-         holding.state.vote().dropped_in() != 0;
+         holding.state.parse_vote().dropped_in() != 0;
 }
 
 bool note_drops(Storage& store, HoldingKey key, const RangeSet& positions) {
-  const wire::Vote& vote = store.find(key)->state.vote();
+  const wire::Vote vote = store.find(key)->state.parse_vote();
   return positions.without(numbers_in(vote.dropped())).empty() ||
          store_with_drops(store, key, vote, positions);
 }

@@ -29,9 +29,8 @@ bool names(const wire::Extent& extent, uint32_t slot, NodeId node) {
 // Whether a restore of etcd has lost the extent, which the manifest does not have in its log. It
 // was reserved before its first use, so if it is not reserved now, it never will be. It is kept
 // until the session has been recovered since, because a salvage may read it.
-bool is_forgotten(ExtentId extent, const wire::StoredHolding& state,
-                  const wire::Manifest& manifest) {
-  return manifest.recoveries() > state.vote().recoveries() &&
+bool is_forgotten(ExtentId extent, const HoldingState& state, const wire::Manifest& manifest) {
+  return manifest.recoveries() > state.parse_vote().recoveries() &&
          std::ranges::count(manifest.successors(), raw(extent), &wire::Extent::id) == 0;
 }
 
@@ -147,8 +146,8 @@ std::vector<HoldingKey> GarbageCollector::votes_to_shrink(const std::string& ses
       held == store_.sessions().end())
     return keys;
   for (const HoldingKey key : held->second) {
-    const wire::StoredHolding& state = store_.find(key)->state;
-    if (state.vote().mark().has_successor() && state.session_id() == known->manifest->id() &&
+    const HoldingState& state = store_.find(key)->state;
+    if (state.parse_vote().mark().has_successor() && state.session_id() == known->manifest->id() &&
         state.position() < open_extent(*known->manifest).position()) {
       keys.push_back(key);
     }
@@ -158,7 +157,7 @@ std::vector<HoldingKey> GarbageCollector::votes_to_shrink(const std::string& ses
 
 void GarbageCollector::shrink_votes(const std::string& session) {
   for (const HoldingKey key : votes_to_shrink(session)) {
-    wire::Vote vote = store_.find(key)->state.vote();
+    wire::Vote vote = store_.find(key)->state.parse_vote();
     vote.mutable_mark()->clear_successor();
     if (store_.set_vote(key, vote)) runtime_.counters.add("collector.votes_shrunk");
   }
@@ -177,7 +176,7 @@ bool GarbageCollector::has_a_vote_to_complete(const std::string& session) const 
 void GarbageCollector::complete_vote(HoldingKey key, const wire::Manifest& proven) {
   const HoldingView* holding = store_.find(key);
   if (!holding || !holding->lacks_its_successor() || !membership_.ready()) return;
-  wire::Vote vote = holding->state.vote();
+  wire::Vote vote = holding->state.parse_vote();
   wire::Mark& mark = *vote.mutable_mark();
   const auto& reserved = proven.successors();
   const auto named = std::ranges::find(reserved, mark.successor().extent().id(), &wire::Extent::id);
@@ -278,7 +277,7 @@ void GarbageCollector::collect(const std::string& session,
 }
 
 // R13, stated apart from the reasons for which `is_garbage` has chosen the holding.
-void GarbageCollector::check_that_it_may_go(HoldingKey key, const wire::StoredHolding& state,
+void GarbageCollector::check_that_it_may_go(HoldingKey key, const HoldingState& state,
                                             const ManifestRead& proof) const {
   check(proof.as_of > 0 && proof.as_of >= cache_.latest_change(state.session()),
         "a proof is no older than any change that the node knows of");
@@ -359,7 +358,7 @@ bool GarbageCollector::is_given_up_for_a_drain(const HoldingSnapshot& snapshot,
 }
 
 bool GarbageCollector::is_garbage(const HoldingSnapshot& snapshot, const ManifestRead& read) const {
-  const wire::StoredHolding& state = store_.find(snapshot.key)->state;
+  const HoldingState& state = store_.find(snapshot.key)->state;
   // The session was deleted, unless this is a first extent whose session is yet to be created.
   if (!read.manifest) return state.position() > 0 || snapshot.used || snapshot.overdue;
   // The session was deleted, or lost the race for its name. A late Create is refused even after the

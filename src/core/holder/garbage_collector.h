@@ -53,7 +53,7 @@ class GarbageCollector {
   void prove(const std::vector<std::string>& sessions, const Snapshots& snapshots);
   void collect(const std::string& session, const std::vector<HoldingSnapshot>& snapshots,
                const ManifestRead& proof);
-  void check_that_it_may_go(HoldingKey key, const wire::StoredHolding& state,
+  void check_that_it_may_go(HoldingKey key, const HoldingState& state,
                             const ManifestRead& proof) const;
   void free_some();
   void end_round();

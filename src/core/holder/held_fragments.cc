@@ -56,7 +56,7 @@ const HeldFragments::Session* HeldFragments::session_of(const HoldingView& holdi
 }
 
 void HeldFragments::keep_if_held(HoldingKey key, RecordId id) {
-  const wire::StoredHolding& state = store_.find(key)->state;
+  const HoldingState& state = store_.find(key)->state;
   const Session* held = session_of(*store_.find(key));
   const Place place{state.position(), id.number};
   if (!held || !held->holds_any(place, {place.first, place.second + 1})) return;

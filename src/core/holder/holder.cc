@@ -224,7 +224,7 @@ Answer Holder::end(const wire::End& request) {
     return full();
   }
   const HoldingView* holding = store_.find(key_of(request.slot()));
-  if (holding && holding->state.vote().testifies() &&
+  if (holding && holding->state.parse_vote().testifies() &&
       holding->state.incarnation() == self_.incarnation()) {
     return with_vote(Reply::OK, request.slot());
   }
@@ -449,7 +449,7 @@ std::optional<Answer> Holder::reject_unless_voter(const wire::SlotRef& slot) {
     return plain(Reply::UNAVAILABLE, "this node has yet to read the session's manifest");
   if (holding->state.incarnation() != self_.incarnation() ||
       slot.incarnation() != self_.incarnation() ||
-      has_ended(holding->state.vote(), store_.anchor())) {
+      has_ended(holding->state.parse_vote(), store_.anchor())) {
     runtime_.counters.add("holder.wrong_incarnation");
     return with_vote(Reply::WRONG_INCARNATION, slot);
   }
@@ -457,12 +457,12 @@ std::optional<Answer> Holder::reject_unless_voter(const wire::SlotRef& slot) {
   return std::nullopt;
 }
 
-const wire::Vote& Holder::vote_of(const wire::SlotRef& slot) const {
-  return store_.find(key_of(slot))->state.vote();
+wire::Vote Holder::vote_of(const wire::SlotRef& slot) const {
+  return store_.find(key_of(slot))->state.parse_vote();
 }
 
 bool Holder::set_vote(const wire::SlotRef& slot, const wire::Vote& vote) {
-  const wire::Vote& last = vote_of(slot);
+  const wire::Vote last = vote_of(slot);
   check(vote.promised() >= last.promised(), "a slot takes no promise back");
   check(!precedes(vote.mark(), last.mark()), "a slot's mark never goes back");
   check(!last.ended() || (vote.ended() && !precedes(last.mark(), vote.mark())),

@@ -75,7 +75,7 @@ class Holder {
 
   // The refusal for a slot that is not here, or in which this incarnation has no vote (R3).
   std::optional<Answer> reject_unless_voter(const wire::SlotRef& slot);
-  const wire::Vote& vote_of(const wire::SlotRef& slot) const;
+  wire::Vote vote_of(const wire::SlotRef& slot) const;
   bool set_vote(const wire::SlotRef& slot, const wire::Vote& vote);
   bool note_recoveries(const wire::SlotRef& slot, uint32_t recoveries);
   Answer with_vote(wire::Reply::Status status, const wire::SlotRef& slot) const;

@@ -1,9 +1,7 @@
 #include "core/holder/manifest_cache.h"
 
 #include <algorithm>
-#include <boost/container/flat_set.hpp>
 
-#include "base/check.h"
 #include "core/catalog/share.h"
 #include "core/holder/tuning.h"
 #include "wire/extent.h"
@@ -12,31 +10,13 @@
 namespace shardkeep {
 namespace {
 
-int64_t parsed_bytes(const wire::Manifest& manifest) {
+int64_t parsed_bytes(const ManifestRead& read) {
   constexpr int64_t kParsedSlotBytes = 160;
+  if (!read.manifest) return 0;
   int64_t bytes = 0;
-  for (const auto& extent : manifest.extents())
+  for (const auto& extent : read.manifest->extents())
     bytes += kParsedSlotBytes * (extent.slots_size() + 2);
   return bytes;
-}
-
-std::vector<ExtentSize> sizes_in(const wire::Manifest& manifest) {
-  std::vector<ExtentSize> sizes;
-  for (const wire::Extent& extent : manifest.extents()) {
-    sizes.push_back({extent.id(), static_cast<uint32_t>(extent.ByteSizeLong()),
-                     static_cast<uint16_t>(extent.slots_size()), extent.mark().closed()});
-  }
-  return sizes;
-}
-
-std::vector<NodeId> nodes_in_log(const wire::Manifest& manifest) {
-  boost::container::flat_set<NodeId> nodes;
-  for (const wire::Extent& extent : manifest.extents()) {
-    for (const wire::Slot& slot : extent.slots()) {
-      for (const wire::Holder* holder : named_in(slot)) nodes.insert(NodeId{holder->node()});
-    }
-  }
-  return {nodes.begin(), nodes.end()};
 }
 
 }  // namespace
@@ -49,80 +29,78 @@ ManifestCache::ManifestCache(Runtime runtime, const Storage& store, Manifests& m
 }
 
 const ManifestRead* ManifestCache::find(const std::string& session) const {
+  if (const auto parsed = parsed_.find(session); parsed != parsed_.end()) {
+    parsed->second.used_at = runtime_.clock.now();
+    return &parsed->second.read;
+  }
   const auto found = known_.find(session);
   if (found == known_.end()) return nullptr;
-  Entry& entry = found->second;
-  if (!entry.shelved.empty()) {
+  const Entry& entry = found->second;
+  ManifestRead read{.changed_at = entry.changed_at, .as_of = entry.as_of};
+  if (!entry.manifest.bytes.empty()) {
     runtime_.counters.add("manifest_cache.unshelved");
     google::protobuf::Arena arena;
     auto& manifest = *google::protobuf::Arena::CreateMessage<wire::Manifest>(&arena);
-    check(manifest.ParseFromString(entry.shelved), "a shelved manifest can be parsed");
-    unpack(manifest);
-    entry.read.manifest = share(manifest, entry.read.changed_at);
-    index_bytes_ += parsed_bytes(manifest) - std::ssize(entry.shelved);
-    std::string().swap(entry.shelved);
+    shelf_.restore(entry.manifest, manifest);
+    read.manifest = share(manifest, entry.changed_at);
   }
-  note_use(session, entry);
-  return &entry.read;
+  return &keep_parsed(session, read).read;
 }
 
-void ManifestCache::note_use(const std::string& session, Entry& entry) const {
-  entry.used_at = runtime_.clock.now();
-  const wire::Manifest* manifest = entry.read.manifest.get();
-  if (entry.is_listed || !manifest || manifest->extents_size() > kMaxShelvedExtents) return;
-  entry.is_listed = true;
-  in_use_.emplace_back(entry.used_at + kShelveManifestAfter, session);
-  if (!shelving_) shelving_ = runtime_.clock.after(kShelveManifestAfter, [this] { shelve_some(); });
+ManifestCache::Parsed& ManifestCache::keep_parsed(const std::string& session,
+                                                  const ManifestRead& read) const {
+  Parsed& parsed = parsed_[session];
+  index_bytes_ += parsed_bytes(read) - parsed_bytes(parsed.read);
+  if (!dropping_)
+    dropping_ = runtime_.clock.after(kParsedManifestKeptFor, [this] { drop_some_parsed(); });
+  return parsed = {read, runtime_.clock.now()};
 }
 
-void ManifestCache::shelve_some() const {
-  const Time now = runtime_.clock.now();
-  for (size_t left = kManifestsShelvedPerStep;
-       left > 0 && !in_use_.empty() && in_use_.front().first <= now; --left) {
-    const auto found = known_.find(in_use_.front().second);
-    in_use_.pop_front();
-    if (found == known_.end()) continue;
-    Entry& entry = found->second;
-    entry.is_listed = false;
-    if (now - entry.used_at < kShelveManifestAfter / 2) {
-      note_use(found->first, entry);
-    } else if (entry.read.manifest.use_count() == 1) {  // Otherwise nothing would be freed.
-      wire::Manifest manifest = *std::exchange(entry.read.manifest, nullptr);
-      index_bytes_ -= parsed_bytes(manifest);
-      pack(manifest);
-      entry.shelved = manifest.SerializeAsString();
-      index_bytes_ += std::ssize(entry.shelved);
-    }
+void ManifestCache::drop_parsed(const std::string& session) const {
+  if (const auto dropped = parsed_.extract(session))
+    index_bytes_ -= parsed_bytes(dropped.mapped().read);
+}
+
+void ManifestCache::drop_some_parsed() const {
+  const Time unused_since = runtime_.clock.now() - kParsedManifestKeptFor / 2;
+  auto next = parsed_.upper_bound(dropped_up_to_);
+  for (size_t left = kManifestsDroppedPerStep; left > 0 && next != parsed_.end(); --left) {
+    const auto& [session, parsed] = *next++;
+    dropped_up_to_ = session;
+    const bool is_long = parsed.read.manifest && ManifestShelf::is_long(*parsed.read.manifest);
+    if (parsed.used_at < unused_since && !is_long) drop_parsed(dropped_up_to_);
   }
-  shelving_ = in_use_.empty() ? nullptr
-                              : runtime_.clock.after(
-                                    in_use_.front().first <= now ? 0s : kShelveManifestAfter / 8,
-                                    [this] { shelve_some(); });
+  if (next == parsed_.end()) dropped_up_to_.clear();
+  dropping_ = parsed_.empty()
+                  ? nullptr
+                  : runtime_.clock.after(next == parsed_.end() ? kParsedManifestKeptFor : 0s,
+                                         [this] { drop_some_parsed(); });
 }
 
-std::span<const ExtentSize> ManifestCache::extents_of(const std::string& session) const {
+std::vector<ExtentSize> ManifestCache::extents_of(const std::string& session) const {
   const auto found = known_.find(session);
   if (found == known_.end()) return {};
-  return found->second.extents;
+  return ManifestShelf::extents_of(found->second.manifest);
 }
 
 std::vector<std::string> ManifestCache::sessions_naming(const std::set<NodeId>& nodes) const {
-  std::vector<std::string> sessions;
-  for (const auto& [session, entry] : known_) {
-    if (std::ranges::any_of(entry.nodes, [&](NodeId node) { return nodes.contains(node); }))
-      sessions.push_back(session);
-  }
-  return sessions;
+  return sessions_whose_manifest(
+      shelf_.has_in_its_log([&](NodeId node, uint64_t) { return nodes.contains(node); }));
 }
 
-std::vector<std::string> ManifestCache::sessions_that_may_lack_voters() const {
-  const auto votes = [this](const std::pair<NodeId, uint64_t>& voter) {
-    const KnownMember* known = membership_.find(voter.first);
-    return known && known->up && known->member().incarnation() == voter.second;
+std::vector<std::string> ManifestCache::sessions_without_voters() const {
+  const auto votes = [this](NodeId node, uint64_t incarnation) {
+    const KnownMember* known = membership_.find(node);
+    return known && known->up && known->member().incarnation() == incarnation;
   };
+  return sessions_whose_manifest(std::not_fn(shelf_.has_in_its_open_extent(votes)));
+}
+
+std::vector<std::string> ManifestCache::sessions_whose_manifest(
+    const ManifestShelf::ItemTest& passes) const {
   std::vector<std::string> sessions;
   for (const auto& [session, entry] : known_) {
-    if (std::ranges::none_of(entry.first_voters, votes)) sessions.push_back(session);
+    if (!entry.manifest.bytes.empty() && passes(entry.manifest)) sessions.push_back(session);
   }
   return sessions;
 }
@@ -150,31 +128,32 @@ void ManifestCache::learn(const std::string& session, const ManifestRead& read) 
   const auto [place, first] = known_.try_emplace(session);
   Entry& entry = place->second;
   entry.latest_change = std::max(latest, read.changed_at);
-  const bool is_news =
-      first || (read.as_of >= entry.read.as_of && read.changed_at != entry.read.changed_at);
-  entry.read.as_of = std::max(entry.read.as_of, read.as_of);
+  const bool is_news = first || (read.as_of >= entry.as_of && read.changed_at != entry.changed_at);
+  entry.as_of = std::max(entry.as_of, read.as_of);
   if (is_news) {
     if (!first) count(session, -1);
-    entry.read = read;
-    entry.nodes = read.manifest ? nodes_in_log(*read.manifest) : std::vector<NodeId>();
-    entry.extents = read.manifest ? sizes_in(*read.manifest) : std::vector<ExtentSize>();
-    entry.first_voters = {};
-    if (read.manifest) {
-      const auto& slots = open_extent(*read.manifest).slots();
-      for (int i = 0; i < std::min<ptrdiff_t>(slots.size(), std::ssize(entry.first_voters)); ++i)
-        entry.first_voters[i] = {NodeId{slots[i].holder().node()}, slots[i].holder().incarnation()};
-    }
+    replace(session, entry, read);
     count(session, 1);
+  } else if (const auto parsed = parsed_.find(session); parsed != parsed_.end()) {
+    parsed->second.read.as_of = entry.as_of;
   }
   if (is_news || unsettled_.contains(session)) note_whether_settled(session);
   if (is_news) subscribers_.notify(session);
 }
 
+void ManifestCache::replace(const std::string& session, Entry& entry, const ManifestRead& read) {
+  ManifestShelf::Item item = read.manifest ? shelf_.add(*read.manifest) : ManifestShelf::Item();
+  shelf_.remove(std::exchange(entry.manifest, std::move(item)));
+  entry.changed_at = read.changed_at;
+  keep_parsed(session, read);
+}
+
 void ManifestCache::count(const std::string& session, int sign) {
   const wire::Manifest* manifest = find(session)->manifest.get();
-  index_bytes_ += sign * static_cast<int64_t>(sizeof(Entry) + 2 * session.size());
+  const auto& known = *known_.find(session);
+  index_bytes_ += sign * static_cast<int64_t>(sizeof known + session.size() +
+                                              known.second.manifest.bytes.size());
   if (!manifest) return;
-  index_bytes_ += sign * parsed_bytes(*manifest);
   const auto& slots = open_extent(*manifest).slots();
   open_slots_ += sign * std::ranges::count(slots, membership_.self().node(),
                                            [](const auto& slot) { return slot.holder().node(); });
@@ -184,7 +163,7 @@ void ManifestCache::count(const std::string& session, int sign) {
 void ManifestCache::note_whether_settled(const std::string& session) {
   const ManifestRead* read = find(session);
   const auto is_covered = [&](HoldingKey key) {
-    const wire::StoredHolding& state = store_.find(key)->state;
+    const HoldingState& state = store_.find(key)->state;
     return state.session_id() == read->manifest->id() &&
            state.position() <= open_extent(*read->manifest).position();
   };
@@ -208,8 +187,8 @@ void ManifestCache::take(const std::vector<std::string>& sessions, const Manifes
     unreadable_.erase(session);
     learn(session, *reads[i]);
     if (!current_at || !known_.contains(session)) continue;
-    std::optional<Time>& at = known_.at(session).current_at;
-    at = std::max(at, current_at);
+    Time& at = known_.at(session).current_at;
+    at = std::max(at, *current_at);
   }
 }
 
@@ -230,7 +209,8 @@ bool ManifestCache::does_any_await_recovery() const {
 
 bool ManifestCache::is_current_as_of(const std::string& session, Time time) const {
   const auto found = known_.find(session);
-  return found != known_.end() && found->second.current_at >= time;
+  return found != known_.end() && found->second.current_at != Time::min() &&
+         found->second.current_at >= time;
 }
 
 bool ManifestCache::hear(const wire::ManifestChanged& hint) {
@@ -274,6 +254,8 @@ void ManifestCache::forget_unless_held(const std::string& session) {
   const auto found = known_.find(session);
   if (found == known_.end()) return;
   count(session, -1);
+  shelf_.remove(found->second.manifest);
+  drop_parsed(session);
   known_.erase(found);
   subscribers_.notify(session);
 }

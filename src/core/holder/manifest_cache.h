@@ -3,20 +3,17 @@
 // for lost hints.
 #pragma once
 
-#include <array>
-#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
 #include <set>
-#include <span>
 #include <string>
 #include <vector>
 
 #include "core/catalog/manifests.h"
 #include "core/catalog/subscribers.h"
+#include "core/holder/manifest_shelf.h"
 #include "core/store/storage.h"
-#include "wire/packed.h"
 
 namespace shardkeep {
 
@@ -30,11 +27,11 @@ class ManifestCache {
   const ManifestRead* find(const std::string& session) const;
   size_t size() const { return known_.size(); }
   // Unlike `find`, these three are cheap enough to be asked of every session.
-  std::span<const ExtentSize> extents_of(const std::string& session) const;
+  std::vector<ExtentSize> extents_of(const std::string& session) const;
   // Those whose log has a slot on any of these nodes.
   std::vector<std::string> sessions_naming(const std::set<NodeId>& nodes) const;
-  // Has all those of whose open extent no holder is up with its vote, and few others.
-  std::vector<std::string> sessions_that_may_lack_voters() const;
+  // Those of whose open extent no holder is up with its vote.
+  std::vector<std::string> sessions_without_voters() const;
   // How many open extents have a slot on this node, and the most slots that any has had.
   int64_t open_slots() const { return open_slots_; }
   int widest_open_extent() const { return widest_open_extent_; }
@@ -77,16 +74,15 @@ class ManifestCache {
 
  private:
   struct Entry {
-    // While the manifest is *shelved*, `read` has none, and only its bytes are kept.
-    ManifestRead read;
-    std::string shelved;
-    std::vector<NodeId> nodes;  // That its log names, sorted.
-    std::vector<ExtentSize> extents;
-    std::array<std::pair<NodeId, uint64_t>, 3> first_voters{};  // With their incarnations.
-    bool is_listed = false;                                     // In `in_use_`.
-    Time used_at;
+    ManifestShelf::Item manifest;  // Empty if there was no such session.
+    Revision changed_at = 0;
+    Revision as_of = 0;
     Revision latest_change = 0;
-    std::optional<Time> current_at;  // When the latest linearizable read of it began.
+    Time current_at = Time::min();  // When the latest linearizable read of it began, if any has.
+  };
+  struct Parsed {
+    ManifestRead read;
+    Time used_at;
   };
   struct Unreadable {
     ErrorCode why = ErrorCode::kUnavailable;  // As in Manifests::get_many.
@@ -97,8 +93,11 @@ class ManifestCache {
   void take(const std::vector<std::string>& sessions, const ManifestReads& reads,
             std::optional<Time> current_at);
   void count(const std::string& session, int sign);
-  void note_use(const std::string& session, Entry& entry) const;
-  void shelve_some() const;
+  void replace(const std::string& session, Entry& entry, const ManifestRead& read);
+  Parsed& keep_parsed(const std::string& session, const ManifestRead& read) const;
+  void drop_parsed(const std::string& session) const;
+  void drop_some_parsed() const;
+  std::vector<std::string> sessions_whose_manifest(const ManifestShelf::ItemTest& passes) const;
   void note_whether_settled(const std::string& session);
   void sweep();
   void read(std::vector<std::string> sessions, Consistency consistency, bool catching_up);
@@ -113,10 +112,12 @@ class ManifestCache {
   const Storage& store_;
   Manifests& manifests_;
   const Membership& membership_;
-  // These four change when a manifest is shelved or taken off the shelf, which no caller can tell.
-  mutable std::map<std::string, Entry> known_;
-  mutable std::deque<std::pair<Time, std::string>> in_use_;  // With the time of the next check.
-  mutable Pending shelving_;
+  ManifestShelf shelf_;
+  std::map<std::string, Entry> known_;
+  // These four change when a manifest is parsed, or that copy is dropped, which no caller can tell.
+  mutable std::map<std::string, Parsed> parsed_;  // The long ones, and those in use.
+  mutable std::string dropped_up_to_;
+  mutable Pending dropping_;
   mutable int64_t index_bytes_ = 0;
   std::set<std::string> unsettled_;
   std::map<std::string, Unreadable> unreadable_;  // Only of sessions that are held here.

@@ -33,10 +33,10 @@ inline constexpr Duration kQuickCatchUpRead = 50ms;
 inline constexpr Duration kRefreshSweepPause = 3s;
 // A manifest that cannot be parsed is read again after this long, so that the sweep can go on.
 inline constexpr Duration kRetryUnreadableAfter = 30s;
-// A parsed manifest takes six times the memory of its bytes. So only those are kept of one that
-// nothing has looked at for this long, which is checked for so many in one event.
-inline constexpr Duration kShelveManifestAfter = 2s;
-inline constexpr size_t kManifestsShelvedPerStep = 64;
+// A parsed manifest takes thirty times the memory of a shelved one. So it is dropped once nothing
+// has looked at it for about this long, which is checked for so many in one event.
+inline constexpr Duration kParsedManifestKeptFor = 1s;
+inline constexpr size_t kManifestsDroppedPerStep = 256;
 // One with more extents stays parsed. Its session's data dwarfs it, and parsing would delay reads.
 inline constexpr int kMaxShelvedExtents = 16;
 // The first read comes soon after the start, because a steward can do nothing without manifests.

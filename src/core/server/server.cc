@@ -313,8 +313,8 @@ bool Server::ready() const { return serving() && roles_->membership.ready(); }
 
 size_t Server::fleet_size() const { return ready() ? roles_->membership.member_list().size() : 0; }
 
-std::span<const ExtentSize> Server::cached_extents(const std::string& session) const {
-  return serving() ? roles_->cache.extents_of(session) : std::span<const ExtentSize>();
+std::vector<ExtentSize> Server::cached_extents(const std::string& session) const {
+  return serving() ? roles_->cache.extents_of(session) : std::vector<ExtentSize>();
 }
 
 std::string Server::waiting_for() const {

@@ -72,7 +72,7 @@ class Server : public Service {
   // How many members there are, up or down. 0 until it is ready.
   size_t fleet_size() const;
   // The extents of a session of which this node holds a part. They may be stale, or missing.
-  std::span<const ExtentSize> cached_extents(const std::string& session) const;
+  std::vector<ExtentSize> cached_extents(const std::string& session) const;
 
   // Stops answering, then leaves a notice that makes repair wait longer for this node. Gives up on
   // the notice after a few seconds without the catalog.

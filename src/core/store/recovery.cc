@@ -39,7 +39,8 @@ class Store::Recovery {
     const HoldingKey key{ExtentId{entry.extent()}, entry.slot()};
     if (entry.has_holding()) {
       Holding& holding = store_.holdings_[key];
-      if (keep_newer(place, entry, holding.entry, holding.version)) holding.state = entry.holding();
+      if (keep_newer(place, entry, holding.entry, holding.version))
+        holding.state = HoldingState(entry.holding());
     } else if (entry.has_anchor()) {
       if (keep_newer(place, entry, store_.anchor_entry_, store_.anchor_version_)) {
         store_.anchor_ = entry.anchor();

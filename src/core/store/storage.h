@@ -2,6 +2,8 @@
 // the arena. The fleet simulator implements it with sizes in place of bytes.
 #pragma once
 
+#include <boost/container/flat_set.hpp>
+#include <boost/container/small_vector.hpp>
 #include <map>
 #include <optional>
 #include <set>
@@ -9,6 +11,7 @@
 
 #include "base/runtime.h"
 #include "core/store/arena.h"
+#include "core/store/holding_state.h"
 #include "core/store/unlisted_bytes.h"
 #include "wire/joined_headers.h"
 #include "wire/status.pb.h"
@@ -20,6 +23,8 @@ struct HoldingKey {
   uint32_t slot = 0;
   auto operator<=>(const HoldingKey&) const = default;
 };
+
+using HoldingsBySession = std::map<std::string, boost::container::small_flat_set<HoldingKey, 1>>;
 
 struct RecordInfo {
   RecordId id;
@@ -43,12 +48,9 @@ class HoldingView {
 
   // A full arena keeps only the id of the successor that a closed mark names, so a restart loses
   // the rest. The slot then reports nothing until the garbage collector has had the rest from etcd.
-  bool lacks_its_successor() const {
-    const wire::Mark& mark = state.vote().mark();
-    return mark.has_successor() && mark.successor().extent().slots().empty();
-  }
+  bool lacks_its_successor() const { return state.has_abridged_successor(); }
 
-  wire::StoredHolding state;
+  HoldingState state;
   // Changes whenever the holding is adopted, which voids every earlier proof that it is garbage.
   uint64_t generation = 0;
   // When it was first adopted. That is Time::min() if an earlier process did so.
@@ -72,7 +74,7 @@ class Storage {
     return holding_from({key.extent, key.slot + 1});
   }
   // By the session's name, under which there may be holdings of deleted sessions too.
-  virtual const std::map<std::string, std::set<HoldingKey>>& sessions() const = 0;
+  virtual const HoldingsBySession& sessions() const = 0;
 
   // Here and below, false means that memory is full, and that nothing changed. `adopt` begins a new
   // generation, either of a new holding with this state, or of an existing one as it is.

@@ -122,7 +122,7 @@ bool Store::adopt(HoldingKey key, const wire::StoredHolding& state) {
     const auto entry = add_entry(holding_entry(key, state, 0), Purpose::kRoll);
     if (!entry) return false;
     Holding& holding = holdings_[key];
-    holding.state = state;
+    holding.state = HoldingState(state);
     holding.entry = *entry;
     holding.created_at = runtime_.clock.now();
   }
@@ -150,8 +150,8 @@ void Store::erase(HoldingKey key) {
 bool Store::set_vote(HoldingKey key, const wire::Vote& vote) {
   Holding& holding = holding_at(key);
   // Skip the write if nothing changes, because an owner repeats its mark with every read.
-  if (holding.state.vote().SerializeAsString() == vote.SerializeAsString()) return true;
-  wire::StoredHolding state = holding.state;
+  if (holding.state.is_its_vote(vote)) return true;
+  wire::StoredHolding state = holding.state.parse();
   *state.mutable_vote() = vote;
   const auto store = [&](Purpose purpose) {
     return replace_entry(holding_entry(key, state, holding.version + 1), holding.entry,
@@ -163,7 +163,7 @@ bool Store::set_vote(HoldingKey key, const wire::Vote& vote) {
     if (vote.mark().has_successor()) abridge_successor(*state.mutable_vote()->mutable_mark());
     if (!store(Purpose::kVote)) return false;
   }
-  *holding.state.mutable_vote() = vote;
+  holding.state.set_vote(vote);
   return true;
 }
 
@@ -293,7 +293,7 @@ bool Store::set_anchor(const wire::CatalogAnchor& anchor) {
 }
 
 wire::MemoryUse Store::memory_use() const {
-  constexpr size_t kTreeNodesOfAHoldingBytes = 256;
+  constexpr size_t kTreeNodesOfAHoldingBytes = 176;
   wire::MemoryUse use;
   use.set_capacity_bytes(arena_.capacity_bytes());
   use.set_free_bytes(free_bytes());
@@ -304,7 +304,7 @@ wire::MemoryUse Store::memory_use() const {
   size_t index_bytes = arena_.index_bytes();
   for (const auto& [key, holding] : holdings_) {
     use.set_headers(use.headers() + holding.records.size());
-    index_bytes += kTreeNodesOfAHoldingBytes + sizeof holding + 2 * holding.entry.size() +
+    index_bytes += kTreeNodesOfAHoldingBytes + sizeof holding + holding.state.stored_bytes() +
                    holding.records.capacity() * sizeof *holding.records.begin();
   }
   use.set_index_bytes(index_bytes);

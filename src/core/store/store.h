@@ -54,7 +54,7 @@ class Store final : public Storage {
   const Holding* find(HoldingKey key) const override;
   std::optional<HoldingKey> holding_from(HoldingKey key) const override;
   const std::map<HoldingKey, Holding>& holdings() const { return holdings_; }
-  const std::map<std::string, std::set<HoldingKey>>& sessions() const override { return sessions_; }
+  const HoldingsBySession& sessions() const override { return sessions_; }
 
   [[nodiscard]] bool adopt(HoldingKey key, const wire::StoredHolding& state) override;
 
@@ -117,7 +117,7 @@ class Store final : public Storage {
   std::map<HoldingKey, Holding> holdings_;
   // A request for many records looks up one holding several times for each.
   mutable const std::pair<const HoldingKey, Holding>* last_found_ = nullptr;
-  std::map<std::string, std::set<HoldingKey>> sessions_;
+  HoldingsBySession sessions_;
   std::set<std::string> damaged_;
   uint64_t generations_ = 0;
   uint64_t fragment_count_ = 0;

@@ -15,7 +15,7 @@ namespace shardkeep {
 // How many nodes the cluster has, or 0 while that is not known.
 using FleetSize = std::function<size_t()>;
 // The extents of the manifest that this node has cached for a session, or none.
-using FindExtents = std::function<std::span<const ExtentSize>(const std::string& session)>;
+using FindExtents = std::function<std::vector<ExtentSize>(const std::string& session)>;
 
 // Limits each tenant to this node's even share of its quota, so that no node has to ask another.
 // The store knows nothing of tenants, so this adds up what it admits, and counts again when that

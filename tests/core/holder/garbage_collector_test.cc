@@ -177,7 +177,7 @@ TEST_F(GarbageCollectorTest, KeepsAStubOfADroppedExtentWhileNoSlotTakesItsNote) 
   EXPECT_EQ(rig_.used_bytes(), bytes_of_the_slot);
   EXPECT_EQ(world_.count("collector.proofs"), 1);
   const HoldingKey key = *store_.holding_from({ExtentId{kDropped}});
-  const wire::Vote& vote = store_.find(key)->state.vote();
+  const wire::Vote vote = store_.find(key)->state.parse_vote();
   const RangeSet noted = numbers_in(vote.dropped());
   EXPECT_TRUE(noted.contains(399) && noted.contains(397));
   EXPECT_FALSE(noted.contains(398) || noted.contains(396));

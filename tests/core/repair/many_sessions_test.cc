@@ -64,7 +64,7 @@ TEST_F(ManySessions, ThatAreIdleKeepOnlyTheBytesOfTheirManifests) {
   const Server& server = cluster().nodes()[0].server();
   const uint64_t cached =
       server.report().memory().index_bytes() - server.store().memory_use().index_bytes();
-  EXPECT_LT(cached, kSessions * 850);
+  EXPECT_LT(cached, kSessions * 300);
   EXPECT_EQ(server.cached_extents("parked/7")[0].id, manifest("parked/7").extents(0).id());
 }
 

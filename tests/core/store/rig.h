@@ -73,7 +73,7 @@ inline Contents contents_of(Store& store) {
   Contents lines;
   for (const auto& [key, holding] : store.holdings()) {
     const std::string name = fmt::format("{}/{}", raw(key.extent), key.slot);
-    lines.insert(fmt::format("holding {} {}", name, holding.state.ShortDebugString()));
+    lines.insert(fmt::format("holding {} {}", name, holding.state.parse().ShortDebugString()));
     for (const auto& [id, held] : decltype(holding.records)(holding.records)) {
       lines.insert(fmt::format("header {} {}", name, store.header(key, id)->ShortDebugString()));
       if (const auto bytes = store.fragment(key, id)) {

@@ -168,7 +168,7 @@ TEST(Store, KeepsFragmentsOfEverySizeHeadersAndVotesOverARestart) {
 
   rig.restart();
   EXPECT_EQ(rig.used_bytes(), used);
-  EXPECT_EQ(rig.store->find(kKey)->state.vote().promised(), 9);
+  EXPECT_EQ(rig.store->find(kKey)->state.parse_vote().promised(), 9);
   for (uint32_t i = 0; i < sizes.size(); ++i) {
     ASSERT_TRUE(rig.store->verify(kKey, record(i)));
     EXPECT_EQ(rig.store->fragment(kKey, record(i))->size(), sizes[i]);

@@ -6,7 +6,7 @@ namespace shardkeep::repair {
 
 // The oldest record is kept, because a truncation takes it last.
 void BulkNotes::on_put(const std::string& session, HoldingKey key, RecordId bulk_record) {
-  const uint32_t parity = ctx_.store.find(key)->state.lineage().code().bulk_parity();
+  const uint32_t parity = ctx_.store.find(key)->state.parse_lineage().code().bulk_parity();
   auto& notes = notes_[static_cast<int>(std::min<uint32_t>(parity, kMaxSlots))];
   const auto [entry, is_new] = notes.try_emplace(session);
   if (is_new || entry->second.key != key || !is_held(entry->second))

@@ -46,7 +46,7 @@ void DamageReporter::find_orphans() {
     if (ctx_.now() - entry.second < kMarkExpectedWithin) return false;
     const HoldingView* holding = ctx_.store.find(entry.first);
     const auto last = holding ? holding->last_record() : std::nullopt;
-    if (last && !includes(holding->state.vote().mark().last_run(), *last)) {
+    if (last && !includes(holding->state.parse_vote().mark().last_run(), *last)) {
       raise(holding->state.session(), /*damaged=*/false);
     }
     return true;

@@ -25,7 +25,7 @@ void StandIn::on_health() {
     step_ = nullptr;
     deadline_ = nullptr;
   }
-  for (const std::string& session : ctx_.cache.sessions_that_may_lack_voters()) {
+  for (const std::string& session : ctx_.cache.sessions_without_voters()) {
     if (ctx_.store.sessions().contains(session)) note(session);
   }
 }

@@ -48,8 +48,8 @@ void IdleSessions::note_mark(const wire::Manifest& manifest, IdleSession& idle) 
   const wire::Extent& extent = open_extent(manifest);
   const ExtentId open{extent.id()};
   const HoldingView* holding = holding_in(open);
-  const bool has_voted = holding && holding->state.vote().has_mark();
-  const wire::Mark& mark = has_voted ? holding->state.vote().mark() : extent.mark();
+  const wire::Vote vote = holding ? holding->state.parse_vote() : wire::Vote();
+  const wire::Mark& mark = vote.has_mark() ? vote.mark() : extent.mark();
   if (idle.open == open) {
     // If a deletion counted as a use, this node would pick another session in this one's place.
     const bool is_same =
