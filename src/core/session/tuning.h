@@ -130,6 +130,8 @@ inline constexpr Duration kRollDrainTimeout = 200ms;
 
 // How many times compaction is considered while one extent fills. Each time walks the block table.
 inline constexpr uint32_t kCompactionChecksPerExtent = 8;
+// A long session that is only appended to waits until it has grown by this part.
+inline constexpr uint32_t kCompactionCheckGrowthOneIn = 16;
 // An extent is sparse if its live bytes and records are both below this fraction of a full extent.
 inline constexpr size_t kSparseBelowOneIn = 4;
 // At this multiple of the limits on sparse extents and dead records, compaction runs before the

@@ -131,11 +131,28 @@ void Compactor::on_progress() {
   const bool due =
       truncated || stalled_ || end.position != last_round_.position ||
       (records > context_.limits.extent_records / kCompactionChecksPerExtent && !has_only_grown);
-  if (busy_ || !due) return;
+  if (busy_ || !due || (!truncated && !stalled_ && has_only_grown_a_little())) return;
   last_round_ = end;
   size_at_last_round_ = last_size_;
   stalled_ = false;
   rest(true);
+}
+
+// Appends leave no garbage. So a long session that only grows is walked ever more seldom, and an
+// append costs the same however long it is.
+bool Compactor::has_only_grown_a_little() const {
+  const uint32_t size = log_.table().size();
+  const uint32_t little = size / kCompactionCheckGrowthOneIn;
+  if (failed_after_writes_ || little <= context_.limits.extent_records || size < size_at_last_round_ ||
+      size - size_at_last_round_ >= little) {
+    return false;
+  }
+  uint64_t records = log_.end().number;
+  const auto& extents = log_.manifest().extents();
+  for (int i = extents.size() - 2; i >= 0 && extents[i].position() >= last_round_.position; --i) {
+    records += length_of(extents[i].mark());
+  }
+  return records - last_round_.number == size - size_at_last_round_;
 }
 
 void Compactor::rest(bool run_again) {
@@ -155,6 +172,7 @@ Compactor::UsageByPosition Compactor::usage_by_position() const {
   UsageByPosition usage;
   for (const wire::Extent& extent : log_.manifest().extents()) usage[extent.position()];
   const std::vector<Gap> gaps = log_.gaps();
+  context_.runtime.counters.add("compaction.blocks_walked", log_.table().size());
   auto last = usage.end();
   for (uint32_t index = 0; index < log_.table().size(); ++index) {
     const Version* version = log_.table().version(index);

@@ -56,6 +56,7 @@ class Compactor {
   void submit(Change change);
   void end_pass();
   void give_up();
+  bool has_only_grown_a_little() const;
   void rest(bool run_again);
 
   Context& context_;
