@@ -169,13 +169,13 @@ class Catalog::Accepting : public Operation {
 
 class Catalog::Update : public Operation {
  public:
-  Update(Catalog& catalog, std::string key, Edit edit, Urgency urgency, size_t company,
+  Update(Catalog& catalog, std::string key, Edit edit, Urgency urgency, Duration patience,
          Callback<Outcome> done)
       : catalog_(catalog),
         key_(std::move(key)),
         edit_(std::move(edit)),
         urgency_(urgency),
-        company_(company),
+        patience_(patience),
         done_(std::move(done)) {
     step_ = catalog_.runtime_.clock.after(0s, [this] { guess(); });
   }
@@ -189,18 +189,12 @@ class Catalog::Update : public Operation {
     const Time now = catalog_.runtime_.clock.now();
     const auto* recent = catalog_.recent_.find(key_, now - lifetime_of_guess(urgency_));
     if (!recent || !take(recent->page, recent->as_of)) return read();
-    if (company_ > 0) return in_company(&Update::guess);
     std::optional<Change> change = edit_(item_);
     change && change->value ? swap(*std::move(change)) : read();
   }
 
   void read() {
-    run({}, [this](bool /*succeeded*/) { company_ > 0 ? in_company(&Update::edit) : edit(); });
-  }
-
-  void in_company(void (Update::*then)()) {
-    step_ = catalog_.group_commit_.gather(std::exchange(company_, 0),
-                                          [this, then] { (this->*then)(); });
+    run({}, [this](bool /*succeeded*/) { edit(); });
   }
 
   Status take(const KvPage& page, Revision as_of) {
@@ -213,12 +207,13 @@ class Catalog::Update : public Operation {
 
   void run(KvTxn txn, std::function<void(bool succeeded)> then) {
     txn.reads = {{.key = key_}};
-    step_ = catalog_.run(std::move(txn), urgency_, [this, then](Result<KvReply> reply) {
+    const auto on_reply = [this, then](Result<KvReply> reply) {
       if (!reply) return finish(done_, reply.error());
       was_resent_ |= tries_ > 0 && reply->was_resent;
       const Status taken = take(reply->pages[0], reply->revision);
       taken ? then(reply->succeeded) : finish(done_, taken.error());
-    });
+    };
+    step_ = catalog_.run(std::move(txn), urgency_, on_reply, patience_);
   }
 
   void edit() {
@@ -278,7 +273,7 @@ class Catalog::Update : public Operation {
   std::string key_;
   Edit edit_;
   Urgency urgency_;
-  size_t company_;  // 0 once it has waited.
+  Duration patience_;
   Callback<Outcome> done_;
   Item item_;
   std::string head_;
@@ -351,9 +346,9 @@ Pending Catalog::scan(const Scan& scan, Consistency consistency, Callback<Page> 
 }
 
 Pending Catalog::update(std::string key, Edit edit, Urgency urgency, Callback<Outcome> done,
-                        size_t company) {
+                        Duration patience) {
   const auto begin = [=, this, key = std::move(key), edit = std::move(edit)]() -> Pending {
-    return std::make_unique<Update>(*this, key, edit, urgency, company, done);
+    return std::make_unique<Update>(*this, key, edit, urgency, patience, done);
   };
   return urgency == Urgency::kBackground ? in_turn(urgency, begin) : begin();
 }
@@ -381,13 +376,18 @@ Pending Catalog::erase_unread(const std::string& key, Revision changed_at, KvWri
   });
 }
 
+Pending Catalog::share_writes_by(SharedWrite write) {
+  shared_write_ = std::move(write);
+  return on_destruction([this] { shared_write_ = nullptr; });
+}
+
 Pending Catalog::in_turn(Urgency urgency, std::function<Pending()> begin) {
   return client_.pacer().in_turn(urgency, std::move(begin));
 }
 
 // No revision is below 0, so the put is never made. etcd still treats the request as a write.
 Pending Catalog::try_a_write(Callback<Ok> done) {
-  const std::string key = key_prefix(name_, stamp_.cluster) + "probe";
+  const std::string key = prefix() + "probe";
   const KvTxn txn{.conditions = {{key, KvCondition::Is::kBelow, 0}}, .writes = {{key, "1"}}};
   return in_turn(Urgency::kForeground, [this, txn, done = std::move(done)] {
     return client_.txn(txn, Urgency::kForeground, [this, done](const Result<KvReply>& reply) {
@@ -420,7 +420,7 @@ Pending Catalog::read(KvTxn txn, Callback<KvReply> done) {
 
 // Adds the cluster's prefix to the transaction's keys and removes it from the reply. The
 // transaction also reads the cluster's id, so that the reply can be checked.
-Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
+Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done, Duration patience) {
   if (stamp_.cluster == ClusterId{} || (!alarm_.empty() && !txn.serializable)) {
     const Error error = unavailable(alarm_.empty() ? "this node has not reached etcd yet" : alarm_);
     return runtime_.clock.after(0s, [done, error] { done(error); });
@@ -452,7 +452,9 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
     if (only_key) recent_.note({*only_key, reply->pages[0], reply->revision, runtime_.clock.now()});
     done(std::move(reply));
   };
-  return group_commit_.txn(std::move(txn), urgency, std::move(on_reply));
+  if (patience > 0s && shared_write_)
+    return shared_write_(std::move(txn), urgency, patience, std::move(on_reply));
+  return client_.txn(std::move(txn), urgency, std::move(on_reply));
 }
 
 // Compacts with a probability proportional to the bytes written, because every write leaves its

@@ -9,7 +9,6 @@
 
 #include "base/ids.h"
 #include "core/catalog/founding.h"
-#include "core/catalog/group_commit.h"
 #include "core/catalog/kv_client.h"
 #include "core/catalog/recent_values.h"
 #include "wire/cluster.pb.h"
@@ -86,6 +85,13 @@ class Catalog {
 
   void add_etcd_member(Kv& member) { client_.add_member(member); }
 
+  // For clerks.h. `write` is as KvClient::txn, and is used until the Pending is destroyed.
+  using SharedWrite = std::function<Pending(KvTxn, Urgency, Duration patience, Callback<KvReply>)>;
+  [[nodiscard]] Pending share_writes_by(SharedWrite write);
+  KvClient& etcd() { return client_; }
+  const std::string& name() const { return name_; }
+  std::string prefix() const { return key_prefix(name_, stamp_.cluster); }
+
   // The more nodes share etcd, the less background work each sends to it.
   void set_fleet_size(uint64_t nodes) { client_.set_fleet_size(nodes); }
   uint64_t fleet_size() const { return client_.fleet_size(); }
@@ -116,10 +122,10 @@ class Catalog {
 
   // Reads, edits and swaps, and repeats that while other writers get in between. The change is not
   // applied if the edit returns nothing or `also_if` fails. After an error it may still be applied
-  // later. The first edit may see a stale value, but the last one never does. With `company`, it
-  // waits a little for that many changes to go together (group_commit.h).
+  // later. The first edit may see a stale value, but the last one never does. With `patience`, it
+  // may wait that long to share a transaction (clerks.h).
   [[nodiscard]] Pending update(std::string key, Edit edit, Urgency urgency, Callback<Outcome> done,
-                               size_t company = 0);
+                               Duration patience = {});
 
   // For a value that may be damaged, which then reads as empty. The read passes through etcd's log.
   [[nodiscard]] Pending get_even_if_damaged(std::string key, Callback<Item> done);
@@ -143,7 +149,8 @@ class Catalog {
 
   KvTxn reading(Consistency consistency);
   [[nodiscard]] Pending read(KvTxn txn, Callback<KvReply> done);
-  [[nodiscard]] Pending run(KvTxn txn, Urgency urgency, Callback<KvReply> done);
+  [[nodiscard]] Pending run(KvTxn txn, Urgency urgency, Callback<KvReply> done,
+                            Duration patience = {});
   void compact_by_chance(const KvTxn& txn);
   void compact(std::string_view counter);
   Status check_reply(const KvReply& reply, bool wrote, Revision floor);
@@ -151,7 +158,7 @@ class Catalog {
 
   Runtime runtime_;
   KvClient client_;
-  GroupCommit group_commit_{runtime_, client_};
+  SharedWrite shared_write_;
   std::string name_;
   CatalogStamp stamp_;
   CatalogStamp later_;  // What the last reply of a later epoch has shown.

@@ -25,12 +25,10 @@ inline constexpr Duration kCatalogTimePerWrite = 340us;
 // begin the moves of its slots, and to end those moves.
 inline constexpr int kWritesPerRepair = 3;
 
-// Once each steward has this many damaged sessions, it repairs them together, and their changes
-// share transactions (group_commit.h). etcd then takes at least this many times as many changes.
+// Once each steward has this many damaged sessions, their changes share transactions (clerks.h).
+// etcd then takes at least this many times as many changes.
 inline constexpr int kSessionsForGroups = 32;
 inline constexpr int kSpeedupOfGroups = 5;
-// It goes on so until fewer than this many are left, or the last would take more than all the rest.
-inline constexpr int kLastOfABacklog = 4;
 
 // A session's place within a period. Owners and stewards compute the same one. Dividing first keeps
 // a false number of members from overflowing it.

@@ -8,9 +8,12 @@
 namespace shardkeep {
 namespace {
 
-size_t bytes_written(const KvTxn& txn) {
+size_t bytes_of(const KvTxn& txn) {
   size_t bytes = 0;
-  for (const KvWrite& write : txn.writes) bytes += write.value ? write.value->size() : 0;
+  for (const KvCondition& test : txn.conditions) bytes += test.key.size() + test.value.size();
+  for (const KvWrite& put : txn.writes)
+    bytes += put.key.size() + (put.value ? put.value->size() : 0);
+  for (const KvRange& read : txn.reads) bytes += read.key.size();
   return bytes;
 }
 
@@ -21,13 +24,6 @@ std::vector<std::string> keys_of(const KvTxn& txn) {
   for (const KvWrite& write : txn.writes) keys.push_back(write.key);
   for (const KvRange& read : txn.reads) keys.push_back(read.key);
   return keys;
-}
-
-// With a put, its success is sure to raise the revision.
-bool may_be_a_part(const KvTxn& txn) {
-  return std::ranges::any_of(txn.writes,
-                             [](const auto& write) { return write.value.has_value(); }) &&
-         std::ranges::all_of(txn.reads, [](const KvRange& read) { return read.end.empty(); });
 }
 
 }  // namespace
@@ -42,7 +38,7 @@ struct GroupCommit::Batch {
   bool has_room_for(const KvTxn& part) const {
     const size_t largest = std::max({largest_part, part.conditions.size(), part.writes.size()});
     return riders.size() + 1 + txn.reads.size() + part.reads.size() + largest <= kMaxKvSteps &&
-           bytes_written(txn) + bytes_written(part) <= kMaxGroupBytes &&
+           bytes + bytes_of(part) <= kMaxGroupBytes &&
            std::ranges::none_of(keys_of(part),
                                 [&](const auto& key) { return written.contains(key); }) &&
            std::ranges::none_of(part.writes,
@@ -52,6 +48,7 @@ struct GroupCommit::Batch {
   void add(KvTxn part, Callback<KvReply> done) {
     for (std::string& key : keys_of(part)) used.insert(std::move(key));
     for (const KvWrite& write : part.writes) written.insert(write.key);
+    bytes += bytes_of(part);
     largest_part = std::max({largest_part, part.conditions.size(), part.writes.size()});
     txn.parts.push_back({part.conditions.size(), part.writes.size()});
     std::ranges::move(part.conditions, std::back_inserter(txn.conditions));
@@ -65,7 +62,7 @@ struct GroupCommit::Batch {
   }
 
   KvTxn txn;
-  Urgency urgency = Urgency::kBackground;
+  size_t bytes = 0;
   std::vector<Rider> riders;
   std::set<std::string> used;
   std::set<std::string> written;
@@ -73,40 +70,40 @@ struct GroupCommit::Batch {
   Pending call;
 };
 
-Pending GroupCommit::gather(size_t company, std::function<void()> depart) {
-  if (waiting_.empty()) timer_ = runtime_.clock.after(kGroupCommitWait, [this] { this->depart(); });
-  waiting_.emplace(++tickets_, std::move(depart));
-  if (waiting_.size() >= std::min(company, kFullGroup))
-    timer_ = runtime_.clock.after({}, [this] { this->depart(); });
-  return on_destruction([this, ticket = tickets_] { waiting_.erase(ticket); });
+// With a put, its success is sure to raise the revision. etcd would refuse the whole group for a
+// part that writes a key twice.
+bool GroupCommit::may_be_a_part(const KvTxn& txn) {
+  std::set<std::string_view> written;
+  for (const KvWrite& write : txn.writes) written.insert(write.key);
+  return written.size() == txn.writes.size() && bytes_of(txn) <= kMaxGroupBytes / 4 &&
+         txn.conditions.size() + txn.writes.size() + txn.reads.size() < kMaxKvSteps &&
+         std::ranges::any_of(txn.writes, [](const auto& put) { return put.value.has_value(); }) &&
+         std::ranges::all_of(txn.reads, [](const KvRange& read) { return read.end.empty(); });
+}
+
+Pending GroupCommit::txn(KvTxn part, Duration patience, Callback<KvReply> done) {
+  if (boarding_ && !boarding_->has_room_for(part)) depart();
+  if (!boarding_) boarding_ = std::make_shared<Batch>();
+  boarding_->add(std::move(part), std::move(done));
+  if (const Time latest = runtime_.clock.now() + patience; latest < departs_at_) {
+    departs_at_ = latest;
+    timer_ = runtime_.clock.after(patience, [this] { depart(); });
+  }
+  return on_destruction([batch = boarding_, place = boarding_->riders.size() - 1] {
+    batch->riders[place].done = nullptr;
+  });
 }
 
 void GroupCommit::depart() {
-  is_departing_ = true;
-  for (const uint64_t last = tickets_; !waiting_.empty() && waiting_.begin()->first <= last;) {
-    waiting_.extract(waiting_.begin()).mapped()();
-  }
-  is_departing_ = false;
-  for (const auto& batch : std::exchange(departing_, {})) {
-    runtime_.counters.add("catalog.groups");
-    runtime_.counters.add("catalog.changes_in_groups", batch->riders.size());
-    batch->call = client_.txn(std::move(batch->txn), batch->urgency,
-                              [weak = std::weak_ptr(batch)](const Result<KvReply>& reply) {
-                                hand_out(weak.lock(), reply);
-                              });
-  }
-}
-
-Pending GroupCommit::txn(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
-  if (!is_departing_ || !may_be_a_part(txn))
-    return client_.txn(std::move(txn), urgency, std::move(done));
-  if (departing_.empty() || !departing_.back()->has_room_for(txn))
-    departing_.push_back(std::make_shared<Batch>());
-  const std::shared_ptr<Batch> batch = departing_.back();
-  batch->urgency = std::min(batch->urgency, urgency);
-  batch->add(std::move(txn), std::move(done));
-  return on_destruction(
-      [batch, place = batch->riders.size() - 1] { batch->riders[place].done = nullptr; });
+  const std::shared_ptr<Batch> batch = std::exchange(boarding_, nullptr);
+  departs_at_ = Time::max();
+  runtime_.counters.add("catalog.groups");
+  runtime_.counters.add("catalog.changes_in_groups", batch->riders.size());
+  batch->call = client_.txn(std::move(batch->txn), Urgency::kForeground,
+                            [weak = std::weak_ptr(batch)](const Result<KvReply>& reply) {
+                              hand_out(weak.lock(), reply);
+                            });
+  timer_ = nullptr;
 }
 
 // A part that has failed counts as having come just before the others, which wrote none of its

@@ -16,7 +16,7 @@ std::string epitaph_of(std::string_view name) { return fmt::format("expired {:x}
 std::string key_of(std::string_view name) { return std::string(kManifestKeyPrefix).append(name); }
 
 std::string tombstone_of(std::string_view name) {
-  return fmt::format("graves/{:04x}", hash_of(name) % kTombstoneBuckets);
+  return fmt::format("{}{:04x}", kTombstoneKeyPrefix, hash_of(name) % kTombstoneBuckets);
 }
 
 KvWrite burial_of(std::string_view name, bool is_expiry) {

@@ -9,6 +9,7 @@
 namespace shardkeep {
 
 inline constexpr std::string_view kManifestKeyPrefix = "sessions/";
+inline constexpr std::string_view kTombstoneKeyPrefix = "graves/";
 
 std::string key_of(std::string_view name);
 

@@ -258,6 +258,10 @@ Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgenc
   return on_destruction([step] {});
 }
 
+bool Manifests::owns_key(std::string_view key) {
+  return key.starts_with(kManifestKeyPrefix) || key.starts_with(kTombstoneKeyPrefix);
+}
+
 KvCondition Manifests::is_still_at(std::string_view name, Revision changed_at) {
   return {.key = key_of(name), .revision = changed_at};
 }
@@ -290,7 +294,7 @@ Pending Manifests::swap(std::string name, std::shared_ptr<Attempt> attempt, Cata
     done(ManifestOutcome{outcome->applied, *std::move(now), outcome->was_resent});
   };
   return catalog_.update(key_of(name), std::move(edit), urgency, std::move(on_outcome),
-                         company_of_ ? company_of_(name) : 0);
+                         patience_of_ ? patience_of_(name) : Duration{});
 }
 
 Pending Manifests::list(std::string_view prefix, std::string_view after,

@@ -100,10 +100,12 @@ class Manifests {
                                std::vector<KvCondition> only_if = {},
                                std::vector<KvWrite> also_write = {});
 
-  // Asked before each change of a session: for how many changes it should wait, as in Catalog.
-  void find_company_by(std::function<size_t(std::string_view)> ask) {
-    company_of_ = std::move(ask);
+  // Asked before each change of a session: its patience, as in Catalog.
+  void find_patience_by(std::function<Duration(std::string_view)> ask) {
+    patience_of_ = std::move(ask);
   }
+  // Whether that key of the catalog is a manifest or a tombstone.
+  static bool owns_key(std::string_view key);
 
   // For `only_if`: the manifest's last change is the one of this revision.
   static KvCondition is_still_at(std::string_view name, Revision changed_at);
@@ -146,7 +148,7 @@ class Manifests {
                              Urgency urgency, Callback<ManifestOutcome> done);
 
   Catalog& catalog_;
-  std::function<size_t(std::string_view)> company_of_;
+  std::function<Duration(std::string_view)> patience_of_;
   Announcer announcer_;
   Departures departures_;
   NameLister lister_{catalog_};

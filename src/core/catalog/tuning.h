@@ -50,12 +50,6 @@ inline constexpr size_t kMaxRecentValues = 256;
 inline constexpr size_t kMaxRecentValueBytes = 16 * kKiB;
 // How long a background swap may start from such a value. A stale one only costs a failed swap.
 inline constexpr Duration kBackgroundGuessLifetime = 20s;
-// In a large repair, a change waits this long for others that can share its transaction, or until
-// so many wait. That is about what etcd's limit of steps allows, and the bytes are well within its
-// limit for a request.
-inline constexpr Duration kGroupCommitWait = 500ms;
-inline constexpr size_t kFullGroup = 48;
-inline constexpr size_t kMaxGroupBytes = 512 * kKiB;
 // The session names in one page of a listing, which bounds the size of etcd's reply.
 inline constexpr uint32_t kNamesPerPage = 1000;
 // A node remembers how dense the names of so many pages were, to guess the ranges of the next.
@@ -89,6 +83,23 @@ inline constexpr Duration kPauseBetweenHintBursts = 1ms;
 // holders also read their manifests from etcd.
 inline constexpr Duration kHintTimeout = 5s;
 inline constexpr size_t kMaxHintsInFlight = 8192;
+
+// Transactions that many changes share (clerks.cc, group_commit.cc).
+
+// In a large repair, a change waits up to this long for others. That fills a group of some fifty
+// from 250 changes a second on. One that somebody is waiting for gets the shorter time.
+inline constexpr Duration kLongestWaitForAGroup = 200ms;
+inline constexpr Duration kShortWaitForAGroup = 10ms;
+// This is well within etcd's limit for a request.
+inline constexpr size_t kMaxGroupBytes = 512 * kKiB;
+// At etcd's full pace, a clerk among 4,000 nodes then spends a few hundredths of a core.
+inline constexpr size_t kMembersPerClerk = 128;
+inline constexpr size_t kMaxCommitsOfAClerk = 8192;
+// A caller whose answer is due pings its clerk this often, and does without it after this much
+// silence. It then goes to etcd itself for as long as gossip needs to report a death.
+inline constexpr Duration kClerkWatchPeriod = 250ms;
+inline constexpr Duration kClerkSilentAfter = 500ms;
+inline constexpr Duration kClerkAvoidedFor = 4s;
 
 // Membership (gossip_poller.cc, membership.cc, member_list.cc, registrar.cc).
 

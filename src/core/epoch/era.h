@@ -16,7 +16,7 @@ inline uint64_t era_of(const CatalogStamp& stamp) {
 // node may ask what any client may. But its revisions must not pass into a later era.
 inline bool is_from_another_era(const wire::Request& request, const CatalogStamp& own) {
   const bool counts = request.from_era() != 0 || request.has_gossip() || request.has_admit() ||
-                      request.has_manifest_changed();
+                      request.has_manifest_changed() || request.has_commit();
   return counts && request.from_era() != era_of(own);
 }
 

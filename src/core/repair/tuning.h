@@ -60,9 +60,6 @@ inline constexpr Duration kForgetSilenceAfter = 5min;
 
 // The passes that may scan at once, to bound memory. Those that wait for tasks do not count.
 inline constexpr size_t kPassesAtOnce = 16;
-// A steward with a backlog may have this many, if the further ones have scanned and are changing
-// their manifests. That fills its groups (catalog/group_commit.h).
-inline constexpr size_t kPassesAtOnceInGroups = 96;
 // Passes start in the order of their sessions' margins. After so many have gone ahead of the one
 // that has waited longest, that one starts.
 inline constexpr int kMaxPassesOvertaking = 7;

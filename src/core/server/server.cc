@@ -5,6 +5,7 @@
 
 #include <list>
 
+#include "core/catalog/clerks.h"
 #include "core/catalog/forget.h"
 #include "core/catalog/manifests.h"
 #include "core/catalog/membership.h"
@@ -109,6 +110,7 @@ struct Server::Roles {
         const wire::Member& self, uint32_t repair_batch_records)
       : client(runtime, transport, {self.address()}),
         membership(client.peers, catalog),
+        clerks(client.peers, catalog, membership),
         manifests(runtime, transport, catalog, membership),
         gateway(
             client.peers, manifests, membership,
@@ -134,6 +136,7 @@ struct Server::Roles {
 
   Context client;  // For the node's own calls. All roles share its verdicts on peers.
   Membership membership;
+  Clerks clerks;
   Manifests manifests;
   Gateway gateway;
   WriteProbe write_probe;
@@ -467,6 +470,7 @@ void Server::dispatch(const wire::Request& request, const Bytes& payload, Respon
     return roles_->epoch_service.handle(request, std::move(respond));
   if (request.has_gossip()) return roles_->membership.handle(request.gossip(), std::move(respond));
   if (request.has_admit()) return roles_->admission.handle(request.admit(), std::move(respond));
+  if (request.has_commit()) return roles_->clerks.handle(request.commit(), std::move(respond));
   if (request.has_hail()) return roles_->signs_of_life.handle(request.hail(), std::move(respond));
   if (request.has_ok_to_stop())
     return roles_->readiness.handle(request.ok_to_stop(), std::move(respond));

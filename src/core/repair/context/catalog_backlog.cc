@@ -18,23 +18,21 @@ void CatalogBacklog::on_health(const std::set<NodeId>& nodes) {
   std::erase_if(down_, [&](NodeId node) { return !membership_.find(node); });
   if (failed_or_returned == 0) return;
 
-  const int64_t sessions = cache_.open_slots();
   const int width = cache_.widest_open_extent();
-  const Duration for_one_node = sessions * kWritesPerRepair * kCatalogTimePerWrite;
+  constexpr Duration kTimePerSession = kWritesPerRepair * kCatalogTimePerWrite;
+  const Duration for_one_node = cache_.open_slots() * kTimePerSession;
   ends_ = std::max(ends_, since);
   // However many nodes fail, no more sessions are damaged than there are.
   const auto members = static_cast<int64_t>(membership_.member_list().by_name().size());
   const Duration for_all_sessions = members * for_one_node / width;
   ends_ = std::min(ends_ + failed_or_returned * for_one_node, clock_.now() + for_all_sessions);
+  if (ends_ - clock_.now() >= members * kSessionsForGroups * kTimePerSession) large_until_ = ends_;
 }
 
 Time CatalogBacklog::turn_to_rebuild(SessionId session) const {
   const Time now = clock_.now();
-  const Duration period = std::max(ends_, now) - now;
-  const int64_t damaged = period / (kWritesPerRepair * kCatalogTimePerWrite);
-  if (damaged < kSessionsForGroups * std::ssize(membership_.member_list().by_name()))
-    return now + place_within(period, raw(session));
-  return now + place_within(period / kSpeedupOfGroups, membership_.self().node());
+  const Duration period = (std::max(ends_, now) - now) / (is_large() ? kSpeedupOfGroups : 1);
+  return now + place_within(period, raw(session));
 }
 
 }  // namespace shardkeep::repair

@@ -21,8 +21,9 @@ class CatalogBacklog {
   void on_health(const std::set<NodeId>& nodes);
 
   // When to roll a damaged session and name its new holders, after which its blocks are rebuilt.
-  // If they are very many, those of one steward have the same turn, so that they can go together.
   Time turn_to_rebuild(SessionId session) const;
+  // Whether the damage is such that changes should share their transactions.
+  bool is_large() const { return clock_.now() < large_until_; }
 
  private:
   const Clock& clock_;
@@ -32,6 +33,7 @@ class CatalogBacklog {
   std::set<NodeId> down_;  // As of the last call of `on_health`.
   // By this time, all known damage has had its turn.
   Time ends_{};
+  Time large_until_{};
 };
 
 }  // namespace shardkeep::repair

@@ -89,10 +89,6 @@ RepairPass::RepairPass(RepairContext& ctx, SessionRepairState& repair_state,
                 [this](const Status& status) { on_batch(status); });
 }
 
-bool RepairPass::is_light() const {
-  return acting_since_ && !scan_->has_more() && scan_->summary().blocks.size() <= kRecordsPerStep;
-}
-
 void RepairPass::on_batch(const Status& status) {
   if (!status) return retry_after_backoff();
   const std::set<NodeId> missed = helper_ ? std::set<NodeId>() : holders_out_of_reach();

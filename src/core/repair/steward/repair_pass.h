@@ -16,8 +16,6 @@ class RepairPass : public Operation {
              std::function<void()> on_tasks, std::function<void()> done);
 
   bool runs_tasks() const { return runs_tasks_; }
-  // Whether it has listed all that it will, and that was so little that its memory does not matter.
-  bool is_light() const;
   // For how long it has been done with its latest listing, and so waiting for tasks or for etcd.
   Duration time_acting() const { return ctx_.now() - acting_since_.value_or(ctx_.now()); }
 

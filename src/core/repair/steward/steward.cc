@@ -52,17 +52,15 @@ Steward::Steward(RepairContext& ctx, const LossNotes& loss_notes, DamageReporter
         wake_by(ctx_.now());
       })),
       settings_subscription_(ctx.membership.on_settings_change([this] { on_settings(); })),
-      company_(on_destruction([&ctx] { ctx.manifests.find_company_by(nullptr); })) {
-  ctx.manifests.find_company_by([this](std::string_view session) { return find_company(session); });
+      patience_(on_destruction([&ctx] { ctx.manifests.find_patience_by(nullptr); })) {
+  ctx.manifests.find_patience_by([this](std::string_view session) { return patience_of(session); });
 }
 
-// A session without a margin waits for no other.
-size_t Steward::find_company(std::string_view session) {
-  if (!has_a_backlog_ || !passes_.contains(session)) return 0;
+Duration Steward::patience_of(std::string_view session) const {
+  if (!has_a_backlog_ || !passes_.contains(session)) return {};
   const BlockCounts& blocks = managed_.find(session)->second.repair_state.blocks;
-  if (blocks.by_margin[0] > 0 || blocks.header_margin <= 0) return 0;
-  wake_by(ctx_.now());  // Another pass may start while this one waits.
-  return passes_.size() + queue_.due();
+  const bool has_margin = blocks.by_margin[0] == 0 && blocks.header_margin > 0;
+  return has_margin ? kLongestWaitForAGroup : kShortWaitForAGroup;
 }
 
 void Steward::on_health(const std::set<NodeId>& nodes) {
@@ -415,16 +413,10 @@ void Steward::start_passes() {
   // a pass closed or freed could cost a session (R13). Only a restart ends this.
   if (ctx_.membership.has_etcd_gone_back()) return;
   find_due_sessions();
-  const size_t least = has_a_backlog_ ? kLastOfABacklog : kSessionsForGroups;
-  has_a_backlog_ = passes_.size() + queue_.due() >= least;
-  size_t all = 0;
-  size_t heavy = 0;
-  for (const auto& [session, pass] : passes_) {
-    if (pass->runs_tasks()) continue;
-    ++all;
-    heavy += has_a_backlog_ && pass->is_light() ? 0 : 1;
-  }
-  while (heavy < kPassesAtOnce && all < kPassesAtOnceInGroups) {
+  const size_t at_work = passes_.size() + queue_.due();
+  has_a_backlog_ = ctx_.backlog.is_large() || at_work >= (has_a_backlog_ ? 1 : kSessionsForGroups);
+  const auto may_scan = [](const auto& entry) { return !entry.second->runs_tasks(); };
+  for (size_t scanning = std::ranges::count_if(passes_, may_scan); scanning < kPassesAtOnce;) {
     const std::optional<std::string_view> next = queue_.take_due();
     if (!next) return;
     const std::string session(*next);
@@ -448,8 +440,7 @@ void Steward::start_passes() {
     managed.pass = std::make_unique<RepairPass>(ctx_, managed.repair_state,
                                                 *ctx_.cache.find(session), on_step, on_done);
     passes_[managed.name] = managed.pass.get();
-    ++heavy;
-    ++all;
+    ++scanning;
   }
 }
 

@@ -64,7 +64,7 @@ class Steward {
   void wake_by(Time time);
   void tell_of_loss(const std::string& session, ManagedSession& managed);
   void wake();
-  size_t find_company(std::string_view session);
+  Duration patience_of(std::string_view session) const;
   void start_passes();
 
   RepairContext& ctx_;
@@ -87,7 +87,7 @@ class Steward {
   Pending timer_;
   Pending manifest_subscription_;
   Pending settings_subscription_;
-  Pending company_;
+  Pending patience_;
 };
 
 }  // namespace shardkeep::repair
