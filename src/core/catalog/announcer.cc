@@ -37,6 +37,44 @@ void Announcer::announce(wire::Request request, const std::set<NodeId>& nodes) {
   }
 }
 
+void Announcer::announce_soon(wire::Request request, const std::set<NodeId>& nodes) {
+  if (!period_) period_ = runtime_.clock.after(kHintBatchPeriod, [this] { send_all_waiting(); });
+  if (++changes_in_period_ <= kChangesBeforeHintBatches && !was_busy_)
+    return announce(std::move(request), nodes);
+  const auto hint =
+      std::make_shared<const wire::ManifestChanged>(std::move(*request.mutable_manifest_changed()));
+  for (const NodeId node : nodes) {
+    auto& waiting = waiting_[node];
+    waiting.push_back(hint);
+    if (waiting.size() == kMaxHintsInBatch) send_waiting(node);
+  }
+}
+
+void Announcer::send_waiting(NodeId node) {
+  const auto hints = std::move(waiting_.extract(node).mapped());
+  wire::Request request;
+  *request.mutable_manifest_changed() = *hints.front();
+  for (size_t i = 1; i < hints.size(); ++i) *request.add_further_hints() = *hints[i];
+  announce(std::move(request), {node});
+}
+
+void Announcer::send_all_waiting() {
+  for (int left = kHintsPerBurst; left > 0; --left) {
+    const auto next = waiting_.upper_bound(sent_up_to_);
+    if (next != waiting_.end()) send_waiting(sent_up_to_ = next->first);
+  }
+  const bool has_more = waiting_.upper_bound(sent_up_to_) != waiting_.end();
+  if (!has_more) {
+    sent_up_to_ = {};
+    waiting_.erase(NodeId{});  // Of a vacant slot.
+    was_busy_ = std::exchange(changes_in_period_, 0) > kChangesBeforeHintBatches;
+  }
+  period_ = waiting_.empty() && !was_busy_
+                ? nullptr
+                : runtime_.clock.after(has_more ? kPauseBetweenHintBursts : kHintBatchPeriod,
+                                       [this] { send_all_waiting(); });
+}
+
 void Announcer::send(uint64_t number, const Address& address, NodeId node,
                      const wire::Request& request) {
   const auto forget = [this, number](auto&&...) { calls_.erase(uint64_t{number}); };

@@ -88,6 +88,8 @@ wire::Request hint_of(const std::string& name, const ManifestRead& read) {
 struct Manifests::Attempt {
   std::set<NodeId> old_holders;
   bool is_announced = true;
+  bool creates = false;
+  uint64_t removed_id = 0;
   std::optional<Error> error;
 
   std::optional<Catalog::Change> change_to(const wire::Manifest& manifest,
@@ -196,7 +198,7 @@ Pending Manifests::create(wire::Manifest manifest, Revision prepared_at,
   only_if.push_back({tombstone_of(manifest.name()), KvCondition::Is::kBelow, prepared_at + 1});
   const auto attempt = std::make_shared<Attempt>();
   auto edit = [=](const Catalog::Item& item) -> std::optional<Catalog::Change> {
-    *attempt = {};
+    *attempt = {.creates = true};
     if (item.value || prepared_at < 0 || prepared_at > item.as_of) return std::nullopt;
     return attempt->change_to(manifest, only_if);
   };
@@ -238,8 +240,10 @@ Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgenc
     if (verdict == EditAction::kLeave) return std::nullopt;
     attempt->is_announced = verdict != EditAction::kSwapQuietly;
     const bool is_expiry = verdict == EditAction::kExpire;
-    if (verdict == EditAction::kDelete || is_expiry)
+    if (verdict == EditAction::kDelete || is_expiry) {
+      attempt->removed_id = manifest.id();
       return deletion_of(manifest, is_expiry, only_if);
+    }
     auto change = attempt->change_to(manifest, only_if);
     if (change) change->also_write = also_write;
     return change;
@@ -289,7 +293,10 @@ Pending Manifests::swap(std::string name, std::shared_ptr<Attempt> attempt, Cata
     if (outcome->applied && attempt->is_announced) {
       std::set<NodeId>& nodes = attempt->old_holders;
       if (now->manifest) nodes.merge(nodes_of(*now->manifest));
-      announce(name, *now, nodes);
+      wire::Request hint = hint_of(name, *now);
+      if (!now->manifest) hint.mutable_manifest_changed()->set_removed_id(attempt->removed_id);
+      attempt->creates || !now->manifest ? announcer_.announce_soon(std::move(hint), nodes)
+                                         : announcer_.announce(std::move(hint), nodes);
     }
     done(ManifestOutcome{outcome->applied, *std::move(now), outcome->was_resent});
   };

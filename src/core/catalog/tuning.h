@@ -79,6 +79,11 @@ inline constexpr int kMaxVacatedAddresses = 4;
 // telling all at once would delay this node's reads.
 inline constexpr int kHintsPerBurst = 8;
 inline constexpr Duration kPauseBetweenHintBursts = 1ms;
+// A node that creates or deletes more than so many sessions in this period sends those hints at its
+// end, up to so many in a message. A new session's steward is told at once all the same.
+inline constexpr Duration kHintBatchPeriod = 500ms;
+inline constexpr int kChangesBeforeHintBatches = 8;
+inline constexpr size_t kMaxHintsInBatch = 16;
 // A hint is dropped after this long, or if it is the oldest of too many. That is harmless, because
 // holders also read their manifests from etcd.
 inline constexpr Duration kHintTimeout = 5s;
@@ -187,6 +192,8 @@ inline constexpr size_t kMaxGatewayRequests = 4096;
 // The extents that it places at once. Each takes some fifty calls and starts over if one is late,
 // so without a limit they make each other late, and a busy cluster never recovers.
 inline constexpr size_t kMaxPlacementsAtOnce = 2;
+// One that has waited longer than this for its turn reads the manifest again.
+inline constexpr Duration kReadAgainBeforePlacingAfter = 250ms;
 // The most nodes or extents that one request may name, which bounds the work that it causes.
 inline constexpr int kMaxIdsInRequest = 4096;
 // A node reads all member records at most this often, to prove that nodes have left (departures.h).
@@ -204,6 +211,11 @@ inline constexpr size_t kSpareRacks = 3;
 inline constexpr size_t kRacksSampledForRoom = 32;
 // It probes this many nodes in each rack and takes the emptier. Two are enough to even out memory.
 inline constexpr int kPlacementChoices = 2;
+// A gateway that places this many extents within that time does not probe a node that has told it
+// of its memory since then, if at least this part was free.
+inline constexpr size_t kPlacementsBeforeRemembering = 6;
+inline constexpr Duration kFreeMemoryRememberedFor = 1s;
+inline constexpr uint64_t kRememberedIfFreeOneIn = 8;
 // The second of them is awaited only briefly, because it merely improves the balance.
 inline constexpr Duration kWaitForSecondChoice = 5ms;
 // A probe is late after at least this long. A routine roll can afford to wait, and a rack that it

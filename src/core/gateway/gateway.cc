@@ -170,13 +170,13 @@ std::set<NodeId> contacts_of(const wire::Manifest& manifest) {
 }  // namespace
 
 Gateway::Gateway(Peers& peers, Manifests& manifests, const Membership& membership,
-                 FitnessOf fitness_of, OnReserved on_reserved, MakeRoom make_room)
+                 FitnessOf fitness_of, TellSteward tell_steward, MakeRoom make_room)
     : runtime_(peers.runtime()),
       peers_(peers),
       manifests_(manifests),
       membership_(membership),
       fitness_of_(std::move(fitness_of)),
-      on_reserved_(std::move(on_reserved)),
+      tell_steward_(std::move(tell_steward)),
       make_room_(std::move(make_room)),
       topology_(membership.member_list()) {}
 
@@ -333,10 +333,15 @@ void Gateway::prepare_once_writable(Job& job) {
 void Gateway::place(Job& job, wire::Manifest manifest, Revision as_of) {
   if (!placing_.contains(job.number) && placing_.size() >= kMaxPlacementsAtOnce) {
     runtime_.counters.add("gateway.placements_queued");
-    return waiting_to_place_.push_back(job.number);
+    return waiting_to_place_.push_back(
+        {job.number, std::move(manifest), as_of, runtime_.clock.now()});
   }
   placing_.insert(job.number);
   PlacementContext ctx{runtime_, peers_, membership_, fitness_of_, topology_.get()};
+  // A probe also asks about the tenant's quota, and a roll that fails for that is dearer than a
+  // create.
+  const bool rolls_for_a_tenant = job.request.has_slot_limit() && !manifest.extents().empty();
+  if (notes_.count_a_placement(runtime_.clock.now()) && !rolls_for_a_tenant) ctx.notes = &notes_;
   const auto on_placed = [this, &job, as_of](Reply reply) {
     end_placing(job);
     if (reply.status() == Reply::FULL && make_room_) return refuse_as_full(job, reply);
@@ -359,14 +364,18 @@ void Gateway::refuse_as_full(Job& job, Reply refusal) {
                         });
 }
 
-// The next request starts from the beginning, because its caller may have asked other gateways too,
-// and one of them may have done the work meanwhile.
+// A roll starts from the beginning, because its caller may have asked other gateways too, and one
+// of them may have done the work meanwhile. So does a creation that has waited long.
 void Gateway::end_placing(const Job& job) {
   if (placing_.erase(job.number) == 0 || waiting_to_place_.empty()) return;
-  Job& next = jobs_.at(waiting_to_place_.front());
+  Placement waiting = std::move(waiting_to_place_.front());
+  Job& next = jobs_.at(waiting.job);
   waiting_to_place_.pop_front();
   placing_.insert(next.number);
-  prepare(next);
+  if (next.request.prepare().position() > 0 ||
+      runtime_.clock.now() - waiting.read_at > kReadAgainBeforePlacingAfter)
+    return prepare(next);
+  place(next, std::move(waiting.manifest), waiting.as_of);
 }
 
 void Gateway::reserve(Job& job, const wire::Extent& successor, Revision placed_after) {
@@ -377,8 +386,8 @@ void Gateway::reserve(Job& job, const wire::Extent& successor, Revision placed_a
   const auto on_outcome = [this, &job, &prepare,
                            id = successor.id()](const Result<ManifestOutcome>& outcome) {
     reservation_failed_ = !outcome;
-    if (outcome && outcome->applied && outcome->now.manifest && on_reserved_)
-      on_reserved_(outcome->now);
+    if (outcome && outcome->applied && outcome->now.manifest && tell_steward_)
+      tell_steward_(outcome->now);
     Reply reply = view_after(outcome, prepare.session_id());
     const auto& reserved = reply.view().manifest().successors();
     reply.set_just_placed(!reserved.empty() && reserved.rbegin()->id() == id);
@@ -413,6 +422,7 @@ void Gateway::create(Job& job) {
   }
   const auto on_outcome = [this, &job, &create](const Result<ManifestOutcome>& outcome) {
     if (!outcome || is_session(outcome->now, create.manifest().id())) {
+      if (outcome && outcome->applied && tell_steward_) tell_steward_(outcome->now);
       return answer(job, view_after(outcome, create.manifest().id()));
     }
     Reply conflict = reply_of(Reply::CONFLICT);

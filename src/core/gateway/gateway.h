@@ -8,6 +8,7 @@
 #include "core/catalog/manifests.h"
 #include "core/catalog/membership.h"
 #include "core/flow/slots.h"
+#include "core/gateway/free_memory_notes.h"
 #include "core/placement/placement.h"
 #include "wire/transport.h"
 
@@ -16,15 +17,16 @@ namespace shardkeep {
 class Gateway {
  public:
   // `fitness_of` adds to what the gateway knows of nodes by itself: drains and flap penalties.
-  // Runs when this gateway has reserved a successor, of which the holders are not told.
-  using OnReserved = std::function<void(const ManifestRead&)>;
+  // Runs when this gateway has reserved a successor, of which the holders are not told, or has
+  // created a session, of which they may be told late.
+  using TellSteward = std::function<void(const ManifestRead&)>;
   // Runs when an extent has found no room, with the prefix of its tenant's sessions. Ends with
   // whether sessions are being evicted.
   using MakeRoom =
       std::function<Pending(const std::string& prefix, bool at_quota, std::function<void(bool)>)>;
 
   Gateway(Peers& peers, Manifests& manifests, const Membership& membership,
-          FitnessOf fitness_of = nullptr, OnReserved on_reserved = nullptr,
+          FitnessOf fitness_of = nullptr, TellSteward tell_steward = nullptr,
           MakeRoom make_room = nullptr);
 
   static bool serves(const wire::Request& request);
@@ -40,6 +42,13 @@ class Gateway {
     bool has_read_surely = false;  // See prove_absence().
     Pending turn;
     Pending step;
+  };
+
+  struct Placement {
+    uint64_t job = 0;
+    wire::Manifest manifest;
+    Revision as_of = 0;
+    Time read_at;
   };
 
   void refuse_once_cut_off(Job& job);
@@ -79,14 +88,15 @@ class Gateway {
   Manifests& manifests_;
   const Membership& membership_;
   FitnessOf fitness_of_;
-  OnReserved on_reserved_;
+  TellSteward tell_steward_;
   MakeRoom make_room_;
   TopologyCache topology_;
+  FreeMemoryNotes notes_;
   bool reservation_failed_ = false;
   uint64_t jobs_started_ = 0;
   std::map<uint64_t, Job> jobs_;
   std::set<uint64_t> placing_;  // The numbers of jobs.
-  std::deque<uint64_t> waiting_to_place_;
+  std::deque<Placement> waiting_to_place_;
 };
 
 }  // namespace shardkeep

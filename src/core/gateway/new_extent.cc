@@ -38,6 +38,8 @@ class NewExtent : public Operation {
     withdraw();
     round_began_ = ctx_.runtime.clock.now();
     if (++rounds_ > 1) ctx_.runtime.counters.add("gateway.agreement_failed");
+    if (rounds_ > 1 || !constraints_.avoid.empty() || !constraints_.full.empty())
+      ctx_.notes = nullptr;
     if (rounds_ > kMaxPlacementRounds) {
       return end(reply_of(wire::Reply::UNAVAILABLE,
                           "nodes keep failing while an extent is placed on them; try again"));
@@ -99,7 +101,9 @@ class NewExtent : public Operation {
     if (reply.status() == wire::Reply::OK && reply.agreed().node() == holder.node() &&
         reply.agreed().rack() == holder.rack()) {
       holder.set_incarnation(reply.agreed().incarnation());
+      if (ctx_.notes) ctx_.notes->note(NodeId{holder.node()}, reply.free_bytes(), asked_);
     } else {
+      if (ctx_.notes) ctx_.notes->forget(NodeId{holder.node()});
       all_agreed_ = false;
       (reply.status() == wire::Reply::FULL ? constraints_.full : constraints_.failed)
           .insert(NodeId{holder.node()});
@@ -118,9 +122,18 @@ class NewExtent : public Operation {
       step_ = ctx_.runtime.clock.after(waited / 2, [this] { on_silence(); });
       return;
     }
+    bool may_all_be_busy = true;
     for (const auto& [slot, call] : calls_) {
       const KnownMember* peer = ctx_.membership.find(NodeId{extent_.slots(slot).holder().node()});
       if (peer) ctx_.peers.at(peer->member()).ping();
+      may_all_be_busy &=
+          peer &&
+          !ctx_.peers.at(peer->member()).is_silent_for(kProbeTimeout, ctx_.runtime.clock.now());
+    }
+    // No probe has shown how slow the nodes are just now, so those pings take its place.
+    if (ctx_.notes && may_all_be_busy && waited < kMaxProbeTimeout) {
+      step_ = ctx_.runtime.clock.after(kProbeTimeout, [this] { on_silence(); });
+      return;
     }
     start_round();
   }

@@ -236,6 +236,9 @@ void NodeSearch::probe(size_t rack, NodeId node) {
   Probe& probe = probes_[rack].nodes[node];
   probe.asked = now();
   Peer& peer = ctx_.peers.at(member);
+  const auto noted = ctx_.notes ? ctx_.notes->free_bytes_of(member, now()) : std::nullopt;
+  if (noted && peer.health(now()) == PeerHealth::kGood)
+    return take_free_bytes(probe, *noted, member.capacity_bytes());
   probe.silent_since = now() - peer.ignored_for();
   ++probed_;
   ctx_.runtime.counters.add("gateway.probes");
@@ -256,16 +259,20 @@ void NodeSearch::on_reply(NodeId node, Probe& probe, uint64_t capacity_bytes,
     why_full_ = reply.detail();
   } else if (reply.status() != wire::Reply::OK) {
     probe.state = Probe::State::kFailed;
-  } else if (needs_room_ && !has_room(reply.free_bytes(), capacity_bytes)) {
-    probe.state = Probe::State::kFull;
   } else {
-    probe.state = Probe::State::kHasRoom;
-    probe.free_share = static_cast<double>(reply.free_bytes()) /
-                       static_cast<double>(std::max<uint64_t>(capacity_bytes, 1));
-    probe.placement_score =
-        placement_score(reply.free_bytes(), capacity_bytes, ctx_.runtime.random);
+    if (ctx_.notes) ctx_.notes->note(node, reply.free_bytes(), now());
+    take_free_bytes(probe, reply.free_bytes(), capacity_bytes);
   }
   step_after(0s);  // Once for all the replies that have arrived together.
+}
+
+void NodeSearch::take_free_bytes(Probe& probe, uint64_t free_bytes, uint64_t capacity_bytes) {
+  const bool is_full = needs_room_ && !has_room(free_bytes, capacity_bytes);
+  probe.state = is_full ? Probe::State::kFull : Probe::State::kHasRoom;
+  if (is_full) return;
+  probe.free_share =
+      static_cast<double>(free_bytes) / static_cast<double>(std::max<uint64_t>(capacity_bytes, 1));
+  probe.placement_score = placement_score(free_bytes, capacity_bytes, ctx_.runtime.random);
 }
 
 std::optional<NodeId> NodeSearch::choice_in(size_t rack) const {

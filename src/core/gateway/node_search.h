@@ -9,6 +9,7 @@
 #include <set>
 
 #include "core/catalog/membership.h"
+#include "core/gateway/free_memory_notes.h"
 #include "core/placement/placement.h"
 
 namespace shardkeep {
@@ -20,6 +21,7 @@ struct PlacementContext {
   const Membership& membership;
   FitnessOf fitness_of;  // May be null.
   std::shared_ptr<const Topology> topology;
+  FreeMemoryNotes* notes = nullptr;  // If set, they take the place of probes.
 };
 
 class NodeSearch : public Operation {
@@ -73,6 +75,7 @@ class NodeSearch : public Operation {
   void probe_rack(size_t rack);
   void probe(size_t rack, NodeId node);
   void on_reply(NodeId node, Probe& probe, uint64_t capacity_bytes, const wire::Reply& reply);
+  void take_free_bytes(Probe& probe, uint64_t free_bytes, uint64_t capacity_bytes);
   std::optional<NodeId> choice_in(size_t rack) const;
   bool lacks_room_in_other_zones() const;
   bool is_full(size_t rack) const;

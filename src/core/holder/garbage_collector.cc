@@ -70,6 +70,36 @@ void GarbageCollector::suspect(const std::string& session) {
   run_soon();
 }
 
+void GarbageCollector::hear(const wire::ManifestChanged& hint) {
+  if (cache_.hear(hint)) return;
+  const std::string& session = hint.session();
+  if (!proves_a_deletion(hint)) return suspect(session);
+  runtime_.counters.add("collector.deletions_witnessed");
+  cache_.learn(session, {.as_of = hint.revision()});
+  if (!suspects_.contains(session)) candidates_.erase(session);
+  if (proven_.empty()) freeing_ = runtime_.clock.after({}, [this] { free_some(); });
+  std::ranges::copy(snapshots_of(session), std::back_inserter(proven_));
+}
+
+// A session's id never returns once etcd has removed it, and the sender has seen that in a
+// transaction that wrote. Its word counts only beside the mark with which the deletion began here,
+// so a hint alone still frees nothing.
+bool GarbageCollector::proves_a_deletion(const wire::ManifestChanged& hint) const {
+  const auto held = store_.sessions().find(hint.session());
+  if (held == store_.sessions().end() || hint.has_manifest() || membership_.has_etcd_gone_back() ||
+      hint.revision() <= cache_.latest_change(hint.session())) {
+    return false;
+  }
+  const auto is_removed = [&](HoldingKey key) {
+    return store_.find(key)->state.session_id() == hint.removed_id();
+  };
+  const auto has_the_mark = [&](HoldingKey key) {
+    return store_.find(key)->state.parse_vote().mark().deletion();
+  };
+  return std::ranges::all_of(held->second, is_removed) &&
+         std::ranges::any_of(held->second, has_the_mark);
+}
+
 // The round is delayed, because one change reaches hundreds of nodes at the same instant.
 void GarbageCollector::run_soon() {
   if (std::exchange(idle_, false) || (may_hurry_ && has_a_backlog())) run_after(usual_pause());
@@ -240,11 +270,12 @@ void GarbageCollector::prove(const std::vector<std::string>& sessions, const Sna
       was_in_vain_ = true;
       return run_after(kGcIdlePause);
     }
+    const size_t proven_before = proven_.size();
     for (size_t i = 0; i < sessions.size(); ++i) {
       if (const auto& proof = (*proofs)[i]) collect(sessions[i], snapshots[i], *proof);
       if (has_a_vote_to_complete(sessions[i])) suspect(sessions[i]);
     }
-    was_in_vain_ = proven_.empty();
+    was_in_vain_ = proven_.size() == proven_before;
     last_proven_ = sessions;
     free_some();
   });
@@ -317,8 +348,8 @@ void GarbageCollector::free_some() {
     runtime_.counters.add("collector.holdings_freed");
     cache_.forget_unless_held(session);
   }
-  if (proven_.empty()) return end_round();
-  step_ = runtime_.clock.after({}, [this] { free_some(); });
+  freeing_ = proven_.empty() ? nullptr : runtime_.clock.after({}, [this] { free_some(); });
+  if (proven_.empty() && !last_proven_.empty()) end_round();
 }
 
 void GarbageCollector::end_round() {

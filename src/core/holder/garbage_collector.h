@@ -1,6 +1,6 @@
 // Frees whole holdings that no manifest can name any more (R13). The manifest cache only suggests
 // candidates. Nothing is freed without a proof, which is read from the catalog in a transaction
-// that writes.
+// that writes. For a deletion, the deleter's own transaction will do.
 #pragma once
 
 #include <deque>
@@ -19,6 +19,8 @@ class GarbageCollector {
   GarbageCollector(Peers& peers, NodeId self, Storage& store, ManifestCache& cache,
                    Manifests& manifests, const Membership& membership, const HeldFragments& held);
 
+  // Hands the hint to the cache, or else acts on it.
+  void hear(const wire::ManifestChanged& hint);
   // Asks for a proof about the session soon, whatever the cache says.
   void suspect(const std::string& session);
 
@@ -33,6 +35,7 @@ class GarbageCollector {
     bool leaves_stub = false;       // Only its records are freed.
   };
 
+  bool proves_a_deletion(const wire::ManifestChanged& hint) const;
   void run_soon();
   void run_after(Duration pause);
   Duration usual_pause() const;
@@ -74,7 +77,7 @@ class GarbageCollector {
   std::set<std::string> candidates_;    // These seemed to have garbage, or are suspects.
   std::set<std::string> suspects_;      // The candidates that get a proof whatever the cache says.
   std::deque<HoldingSnapshot> proven_;  // Garbage that is yet to be freed.
-  std::vector<std::string> last_proven_;
+  std::vector<std::string> last_proven_;  // Empty unless a round waits for that.
   std::string swept_up_to_;
   std::string unsettled_swept_up_to_;
   std::string proven_up_to_;
@@ -82,6 +85,7 @@ class GarbageCollector {
   bool may_hurry_ = false;    // It is in a pause that a backlog ends.
   bool was_in_vain_ = false;  // The last proof has failed, or has freed nothing.
   Pending step_;
+  Pending freeing_;
   Pending subscription_;
 };
 

@@ -311,6 +311,15 @@ size_t ManifestCache::least_catch_up_batch() const {
                   kManifestsPerCatchUpOfAll / std::max<size_t>(members, kMinMembersForPacing));
 }
 
+// Otherwise every holder would read every new session from etcd.
+bool ManifestCache::may_get_a_hint(const std::string& session) const {
+  return std::ranges::all_of(store_.sessions().at(session), [this](HoldingKey key) {
+    const HoldingView& holding = *store_.find(key);
+    return holding.state.position() == 0 && holding.state.incarnation() != 0 &&
+           holding.created_at > runtime_.clock.now() - kHintExpectedWithin;
+  });
+}
+
 std::vector<std::string> ManifestCache::unknown_sessions() {
   std::vector<std::string> unknown;
   for (auto next = unsettled_.begin();
@@ -322,6 +331,7 @@ std::vector<std::string> ManifestCache::unknown_sessions() {
       forget_unless_held(session);
       continue;
     }
+    if (may_get_a_hint(session)) continue;
     const auto tried = unreadable_.find(session);
     if (tried == unreadable_.end() || tried->second.retry_at <= runtime_.clock.now())
       unknown.push_back(session);

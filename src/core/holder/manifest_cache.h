@@ -105,6 +105,7 @@ class ManifestCache {
   Duration usual_pause() const;
   size_t least_catch_up_batch() const;
   Duration pace_catch_up(Duration took);
+  bool may_get_a_hint(const std::string& session) const;
   std::vector<std::string> unknown_sessions();
   std::vector<std::string> next_sessions();
 

@@ -31,6 +31,9 @@ inline constexpr size_t kManifestsPerCatchUpOfAll = 1000;
 inline constexpr Duration kQuickCatchUpRead = 50ms;
 // The least pause after a complete sweep or a failed read. Hints bring most changes sooner.
 inline constexpr Duration kRefreshSweepPause = 3s;
+// A session that is being created is not read for this long. A busy gateway's hint takes half a
+// second.
+inline constexpr Duration kHintExpectedWithin = 1s;
 // A manifest that cannot be parsed is read again after this long, so that the sweep can go on.
 inline constexpr Duration kRetryUnreadableAfter = 30s;
 // A parsed manifest takes thirty times the memory of a shelved one. So it is dropped once nothing

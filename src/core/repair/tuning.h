@@ -73,6 +73,8 @@ inline constexpr int kSlowdownWhenBusy = 3;
 // Beside working sessions, the rolls of sessions that still have a margin are spread over this
 // long. A roll takes some twenty nodes and etcd, and a failure makes most sessions need one.
 inline constexpr Duration kGentleRollPeriod = 2s;
+// A session needs no first pass if its steward hears of it within this long of its placement.
+inline constexpr Duration kNewbornFor = 2s;
 // An incremental pass follows a write after this long, so that one pass covers many writes.
 inline constexpr Duration kScanAfterWrite = 1500ms;
 // A pass that finds that a block has become bulk is followed by another after this long, to trim

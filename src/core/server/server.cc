@@ -486,8 +486,8 @@ void Server::dispatch(const wire::Request& request, const Bytes& payload, Respon
   } else if (request.has_find_slots()) {
     *reply.mutable_remains() = latest_slots_of(request.find_slots().session(), *store_);
   } else if (request.has_manifest_changed()) {
-    const auto& hint = request.manifest_changed();
-    if (!roles_->cache.hear(hint)) roles_->collector.suspect(hint.session());
+    roles_->collector.hear(request.manifest_changed());
+    for (const auto& hint : request.further_hints()) roles_->collector.hear(hint);
   } else {
     reply = reply_of(wire::Reply::INVALID,
                      "this node does not know the request; is it older than the sender?");

@@ -1,6 +1,7 @@
 #include "core/repair/context/repair_context.h"
 
 #include "core/catalog/share.h"
+#include "core/repair/context/stewardship.h"
 #include "wire/extent.h"
 
 namespace shardkeep::repair {
@@ -15,6 +16,18 @@ wire::SessionView view_of(const RepairContext& ctx, const ManifestRead& read) {
     contact.set_address(ctx.address_of(node));
   }
   return view;
+}
+
+const HoldingView* untouched_own_slot(const RepairContext& ctx, const wire::Extent& open) {
+  const HoldingView* own = nullptr;
+  for (int slot = 0; slot < open.slots_size(); ++slot) {
+    const NodeId node{open.slots(slot).holder().node()};
+    if (ctx.health.is_drained(node)) return nullptr;
+    if (node == ctx.self())
+      own = ctx.store.find({ExtentId{open.id()}, static_cast<uint32_t>(slot)});
+  }
+  const bool is_untouched = own && !own->state.has_vote() && !own->last_record();
+  return is_untouched && votes_of(open, ctx.membership) == open.slots_size() ? own : nullptr;
 }
 
 void learn(RepairContext& ctx, const wire::SessionView& view) {

@@ -22,6 +22,7 @@ void Handicap::tick() {
   ticks_unpolled_ = std::min(ticks_unpolled_ + 1, kTicksUnreached);
   is_shut_in_ = is_missed_by_many() || (ticks_unpolled_ == kTicksUnreached &&
                                         (is_shut_in_ || does_another_miss_a_member()));
+  if (ticks_unpolled_ == kTicksUnreached && !is_shut_in_) ask_to_be_called();
   if (is_shut_in_) handicap += kHandicapShutIn;
   if (failures_alone_ == kFailuresWithoutEtcd) handicap += kHandicapWithoutEtcd;
   if (ticks_not_ready_ == kTicksNotReady) handicap += kHandicapNotReady;
@@ -96,23 +97,32 @@ void Handicap::ask_etcd() {
   });
 }
 
-// If etcd is down for everybody, no other steward would do better, and each change costs a scan.
-void Handicap::ask_others() {
+std::vector<NodeId> Handicap::draw_able_members(size_t count) const {
   std::vector<NodeId> able;
   for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
     if (known.up && known.id() != ctx_.self() && known.rumour.handicap() < kHandicapShutIn)
       able.push_back(known.id());
   }
+  std::ranges::shuffle(able, ctx_.runtime.random.engine());
+  able.resize(std::min(able.size(), count));
+  return able;
+}
+
+// In an idle cluster, nobody else would find that this node cannot be called.
+void Handicap::ask_to_be_called() {
+  wire::Request request;
+  request.mutable_hail()->add_nodes(raw(ctx_.self()));
+  for (const NodeId node : draw_able_members(1)) ctx_.peer(node).tell(request);
+}
+
+// If etcd is down for everybody, no other steward would do better, and each change costs a scan.
+void Handicap::ask_others() {
   wire::Request request;
   // A linearizable read that is almost always empty.
   request.mutable_list_sessions()->set_prefix("\xff");
   Questions questions;
-  while (!able.empty() && questions.size() < kNodesAskedAboutEtcd) {
-    const auto drawn =
-        able.begin() + static_cast<ptrdiff_t>(ctx_.runtime.random.below(able.size()));
-    questions.emplace_back(*drawn, request);
-    able.erase(drawn);
-  }
+  for (const NodeId node : draw_able_members(kNodesAskedAboutEtcd))
+    questions.emplace_back(node, request);
   probe_ = ask_all(ctx_, questions, kEtcdQuestionTimeout, [this](const Replies& replies) {
     const Pending finished = std::move(probe_);
     const bool others_can = std::ranges::count(replies, wire::Reply::OK, &wire::Reply::status) > 0;

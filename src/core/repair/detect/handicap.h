@@ -32,6 +32,8 @@ class Handicap {
   std::set<std::string_view> racks_that_miss(NodeId node) const;
   uint32_t count_unreached_members();
   void ask_etcd();
+  std::vector<NodeId> draw_able_members(size_t count) const;
+  void ask_to_be_called();
   void ask_others();
 
   RepairContext& ctx_;

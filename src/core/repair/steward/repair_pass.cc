@@ -34,19 +34,6 @@ constexpr const char* kNoProgress =
 
 Error no_answer_from_etcd() { return {ErrorCode::kUnavailable, "etcd does not answer"}; }
 
-// As far as this node can tell without asking, which it can only if it has a slot.
-bool is_untouched_and_sound(const RepairContext& ctx, const wire::Extent& open) {
-  bool is_untouched = false;
-  for (int slot = 0; slot < open.slots_size(); ++slot) {
-    const NodeId node{open.slots(slot).holder().node()};
-    if (ctx.health.is_drained(node)) return false;
-    if (node != ctx.self()) continue;
-    const HoldingView* own = ctx.store.find({ExtentId{open.id()}, static_cast<uint32_t>(slot)});
-    is_untouched = own && !own->state.has_vote() && !own->last_record();
-  }
-  return is_untouched && votes_of(open, ctx.membership) == open.slots_size();
-}
-
 // Whether no majority can form without nodes that are gone for good, or have been down for longer
 // than any grace. A node that has most members as down may be the one that is cut off, so it goes
 // only by the former.
@@ -447,7 +434,7 @@ void RepairPass::note_new_extent() {
   const ManifestRead* read = ctx_.cache.find(scan_->view().manifest().name());
   if (!read || !read->manifest) return;
   const wire::Extent& open = open_extent(*read->manifest);
-  if (ExtentId{open.id()} == repair_state_.open || !is_untouched_and_sound(ctx_, open)) return;
+  if (ExtentId{open.id()} == repair_state_.open || !untouched_own_slot(ctx_, open)) return;
   repair_state_.set_mark(ExtentId{open.id()}, open.mark(), ctx_.now());
   repair_state_.news_when_empty = repair_state_.news;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/paxos/mark.h"
+#include "core/repair/context/time_to_live.h"
 
 namespace shardkeep::repair {
 
@@ -15,6 +16,15 @@ void SessionRepairState::set_mark(ExtentId extent, const wire::Mark& chosen, Tim
   mark = chosen;
   used_at = now;
   orphans_since.reset();
+}
+
+void SessionRepairState::start_empty(const wire::Manifest& manifest, Time now) {
+  set_mark(ExtentId{open_extent(manifest).id()}, open_extent(manifest).mark(), now);
+  end_sought_in = open;
+  changes_scanned = changes_repaired = changes;
+  lost_blocks = 0;
+  busy = false;
+  if (const auto ttl = time_to_live(manifest, mark)) schedule.pass_by(now + *ttl);
 }
 
 // A receipt says what was stored, not what has survived. So it counts only if no holder has changed

@@ -80,6 +80,8 @@ struct SessionRepairState {
 
   bool knows(ExtentId extent, const wire::Mark& other) const;
   void set_mark(ExtentId extent, const wire::Mark& chosen, Time now);
+  // As after a scan of a session that has just been created.
+  void start_empty(const wire::Manifest& manifest, Time now);
   bool is_well() const { return !busy && !waiting && blocked_reason.empty(); }
   // Takes over the mark and counts its new blocks, if that leaves nothing for a scan to find.
   // Otherwise it changes nothing, and returns false. No pass may be running.

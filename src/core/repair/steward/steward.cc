@@ -64,6 +64,7 @@ Duration Steward::patience_of(std::string_view session) const {
 }
 
 void Steward::on_health(const std::set<NodeId>& nodes) {
+  members_changed_at_ = ctx_.now();
   for (const std::string& session : ctx_.cache.sessions_naming(nodes)) {
     to_reconsider_.insert(session);
     const auto ours = managed_.find(session);
@@ -341,6 +342,10 @@ void Steward::reconsider(const std::string& session) {
     managed.repair_state.schedule.set_routine_pass(
         ctx_.now() +
         (is_balancing() ? balancing_pause(ctx_) : ctx_.runtime.random.around(kRoutinePassPeriod)));
+    if (is_newborn(*read->manifest)) {
+      managed.revision = read->changed_at;
+      managed.repair_state.start_empty(*read->manifest, ctx_.now());
+    }
   }
   if (std::exchange(managed.revision, read->changed_at) == read->changed_at)
     return enqueue(managed);
@@ -354,6 +359,15 @@ void Steward::reconsider(const std::string& session) {
   if (is_rolling) repair_state.reserved_since = ctx_.now();
   repair_state.schedule.full_pass_by(ctx_.now() + (is_rolling ? kReservedSuccessorTimeout : 0s));
   enqueue(managed);
+}
+
+// All its nodes have agreed a moment ago, and a scan at that time would have shown nothing more.
+bool Steward::is_newborn(const wire::Manifest& manifest) const {
+  const wire::Extent& open = open_extent(manifest);
+  if (open.position() > 0 || open.mark().blocks() > 0 || !manifest.successors().empty())
+    return false;
+  const HoldingView* own = untouched_own_slot(ctx_, open);
+  return own && own->created_at > std::max(members_changed_at_, ctx_.now() - kNewbornFor);
 }
 
 // The next steward may have missed the hint about the manifest, and nobody would object meanwhile.

@@ -51,6 +51,7 @@ class Steward {
   void on_settings();
   bool names_a_flapping_node(const std::string& session) const;
   void reconsider(const std::string& session);
+  bool is_newborn(const wire::Manifest& manifest) const;
   void object_until_taken_on(const std::string& session);
   Time turn_of(const wire::Manifest& manifest) const;
   int most_slots_lost(const wire::Manifest& manifest) const;
@@ -75,6 +76,7 @@ class Steward {
   size_t members_ = 0;
   int drained_ = 0;
   uint64_t zones_digest_ = 0;
+  Time members_changed_at_ = Time::min();
   Time balancing_until_ = Time::min();
   Time next_routine_pass_ = Time::min();
   std::map<std::string, ManagedSession, std::less<>> managed_;
