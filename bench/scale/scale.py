@@ -18,6 +18,7 @@ import time
 import urllib.request
 from collections import defaultdict
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -105,6 +106,18 @@ class Cluster:
         addresses = (f"127.0.0.1:{self.port + 2 + 2 * node}" for node in self.nodes)
         return f"{CLUSTER_ID}@{','.join(addresses)}"
 
+    def command(self, *words: str) -> "subprocess.Popen[bytes]":
+        command = [self.program, *words, "--seeds", self.seeds()]
+        return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+
+    def counters(self) -> Figures:
+        sums: Figures = defaultdict(float)
+        for node in self.nodes:
+            for name, value in metrics(self._http_port(node)).items():
+                if name.endswith("_total"):
+                    sums[f"{self.nodes[node].pid} {name.removesuffix('_total')}"] = value
+        return sums
+
     def is_ready(self, node: int) -> bool:
         return bool(HTTP.open(f"http://127.0.0.1:{self._http_port(node)}/readyz", timeout=60))
 
@@ -161,11 +174,24 @@ class Steps:
         took = {}
         for words in (["status"], ["ok-to-stop", "n2"], ["ls"]):
             began = time.monotonic()
-            command = [self.cluster.program, *words, "--seeds", self.cluster.seeds()]
-            if code := subprocess.run(command, capture_output=True, check=False).returncode:
-                took[f"{words[0]}_exit"] = float(code)
+            with self.cluster.command(*words) as running:
+                assert running.stdout
+                if words == ["ls"] and running.stdout.readline():
+                    took["ls_first_page_s"] = time.monotonic() - began
+                running.stdout.read()
+            if running.returncode:
+                took[f"{words[0]}_exit"] = float(running.returncode)
             took[f"{words[0]}_s"] = time.monotonic() - began
         return took
+
+    def listing(self, seconds: int = 10) -> Figures:
+        """Creates sessions for that long by themselves, and then beside `ls`."""
+        alone = self.grow(10**9, seconds)["per_s"]
+        with ThreadPoolExecutor() as pool:
+            beside = pool.submit(self.grow, 10**9, seconds)
+            while not beside.done():
+                self.cluster.command("ls").communicate()
+        return {"per_s_alone": alone, "per_s_beside_ls": beside.result()["per_s"]}
 
     def restart(self, limit_s: int = 120) -> Figures:
         self.cluster.nodes[2].terminate()
@@ -181,8 +207,13 @@ class Steps:
             made = self._load("create", f"churn{turns}/", range(10**9), 2)
             tried = range(int(made["done"] + made["errors"]))
             deleted += self._load("delete", f"churn{turns}/", tried, 600)["done"]
-        rate = deleted / self.cluster.used(before)["s"]
-        return {"per_s": rate, "slots_left_over": self.cluster.total("slots")[0] - slots}
+        used = self.cluster.used(before)
+        return {
+            "per_s": deleted / used["s"],
+            "nodes_cpu_ms_each": 1e3 * used["nodes_cpu_s"] / max(deleted, 1),
+            "proposals_each": used["proposals"] / max(deleted, 1),
+            "slots_left_over": self.cluster.total("slots")[0] - slots,
+        }
 
     def kill(self, racks: int = 3, limit_s: int = 600) -> Figures:
         cluster = self.cluster
@@ -214,6 +245,7 @@ class Steps:
             "errors": ran["errors"],
             "per_s": ran["done"] / ran["s"],
             "nodes_cpu_ms_each": 1e3 * used["nodes_cpu_s"] / done,
+            "etcd_cpu_ms_each": 1e3 * used["etcd_cpu_s"] / done,
             "proposals_each": used["proposals"] / done,
         }
 
@@ -227,6 +259,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=RACKS)
     parser.add_argument("--memory", default="128MiB", help="of each node")
     parser.add_argument("--port", type=int, default=23600, help="the first, of two for each node")
+    parser.add_argument("--counters", help="also print each step's counters that match this")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with (
@@ -238,7 +271,12 @@ def main() -> None:
             cluster.start()
             steps = Steps(cluster)
             for name, *numbers in (step.split(":") for step in options.steps):
+                before = cluster.counters()
                 figures = getattr(steps, name)(*map(int, numbers))
+                for key, value in cluster.counters().items():
+                    counter, rise = key.split()[1], value - before[key]
+                    if rise and options.counters and re.search(options.counters, counter):
+                        figures[counter] = figures.get(counter, 0) + rise
                 shown = " ".join(f"{key}={round(value, 2):g}" for key, value in figures.items())
                 print(f"{steps.sessions} sessions, {name}: {shown}", flush=True)
         finally:
