@@ -54,15 +54,20 @@ Client::Client(Cluster& cluster, size_t host, const std::string& name)
 
 void Client::open_preloaded(std::vector<PreloadedSession*> sessions, Duration over) {
   to_open_ = std::move(sessions);
-  publisher_.emplace(cluster, process,
-                     [this, gap = over / to_open_.size()] { publish_from(0, gap); });
+  publisher_.emplace(cluster, process, [this, over] { publish_from(0, over); });
 }
 
 // All manifests go into the catalog at once, or the nodes would collect their holdings as garbage.
-void Client::publish_from(size_t next, Duration gap) {
-  if (next == to_open_.size()) return open_next(gap);
-  publisher_->create(std::exchange(to_open_[next]->manifest, {}),
-                     [=, this] { publish_from(next + 1, gap); });
+void Client::publish_from(size_t next, Duration over) {
+  if (next == to_open_.size()) {
+    std::erase_if(to_open_, [](const PreloadedSession* session) { return session->is_parked(); });
+    return open_next(over / std::max<int64_t>(std::ssize(to_open_), 1));
+  }
+  PreloadedSession* session = to_open_[next];
+  publisher_->create(std::exchange(session->manifest, {}), [=, this](const ManifestRead& read) {
+    if (session->is_parked()) publisher_->announce(*read.manifest, read.changed_at);
+    publish_from(next + 1, over);
+  });
 }
 
 void Client::open_next(Duration gap) {
@@ -81,7 +86,7 @@ void Client::claim(const load::SessionPlan& plan, std::function<void()> done) {
     if (!status) check(false, "cannot open a preloaded session: " + status.error().message);
     Handle& handle = *opening_;
     add_driver(plan).adopt(std::make_unique<SimulatedSession>(*this, std::move(opening_)));
-    publisher_->announce(handle.log().view());
+    publisher_->announce(handle.log().manifest(), handle.log().view().revision());
     done();
     // The steward sees this empty truncation, and so treats the session as one that is in use.
     const Change nothing{Change::Kind::kTruncate, handle.log().table().size()};

@@ -48,7 +48,7 @@ class Client final : public load::Backend {
   std::map<std::string, std::set<uint32_t>> lost_within_tolerance;
 
  private:
-  void publish_from(size_t next, Duration gap);
+  void publish_from(size_t next, Duration over);
   void open_next(Duration gap);
   void claim(const load::SessionPlan& plan, std::function<void()> done);
   load::SessionDriver& add_driver(const load::SessionPlan& plan);

@@ -21,6 +21,14 @@ std::set<size_t> indexes(const boost::json::value& list) {
   return set;
 }
 
+uint64_t bytes_of(const PreloadedSession& session) {
+  uint64_t bytes = 0;
+  for (const PreloadedExtent& extent : session.extents) {
+    for (const PreloadedExtent::Block block : extent.blocks) bytes += block.bytes;
+  }
+  return bytes;
+}
+
 void add_to(Json& sums, std::string_view key, uint64_t amount) {
   auto& sum = sums[key];
   sum = amount + (sum.is_null() ? 0 : sum.to_number<uint64_t>());
@@ -31,7 +39,8 @@ void add_to(Json& sums, std::string_view key, uint64_t amount) {
 Json Controller::execute(const Json& command) {
   const std::string what = text(command, "do");
   if (what == "start_nodes") return start_nodes();
-  if (what == "preload") return preload(command);
+  if (what == "add_sessions") return add_sessions(command);
+  if (what == "preload") return preload();
   if (what == "start") return start(command);
   if (what == "advance") return advance(command);
   if (what == "measure_damage") return measure_damage(command);
@@ -53,18 +62,25 @@ Json Controller::start_nodes() {
   return {};
 }
 
-Json Controller::preload(const Json& command) {
-  std::map<size_t, std::vector<PreloadedSession*>> by_host;
+Json Controller::add_sessions(const Json& command) {
   for (const auto& json : command.at("sessions").as_array()) {
-    const auto host = number<size_t>(json.as_object(), "host");
-    sessions_.push_back({load::parse_plan(json.as_object()), host});
-    by_host[host].push_back(&sessions_.back());
+    const Json& plan = json.as_object();
+    sessions_.push_back({load::parse_plan(plan), number<size_t>(plan, "host")});
   }
+  return {};
+}
+
+Json Controller::preload() {
+  std::map<size_t, std::vector<PreloadedSession*>> by_host;
+  for (PreloadedSession& session : sessions_) by_host[session.host].push_back(&session);
   fleet::preload(cluster_, sessions_);
   for (const auto& [host, sessions] : by_host) {
     Client& client = clients_.emplace_back(cluster_, host, "host-" + std::to_string(host));
     client.open_preloaded(sessions, kOpenPreloadedOver);
-    for (PreloadedSession* one : sessions) owners_[one->plan.name] = {&one->plan, &client};
+    for (const PreloadedSession* one : sessions) {
+      owners_[one->plan.name] = {one, one->is_parked() ? nullptr : &client};
+      if (one->is_parked()) parked_bytes_ += bytes_of(*one);
+    }
   }
   cluster_.await("the preload",
                  [this] { return std::ranges::none_of(clients_, &Client::is_opening); });
@@ -96,7 +112,7 @@ Json Controller::advance(const Json& command) {
     add_to(sample, "memory_bytes",
            memory.fragment_bytes + memory.header_bytes() + memory.index_bytes());
   }
-  uint64_t live_bytes = 0;
+  uint64_t live_bytes = parked_bytes_;
   bool idle = true;
   for (const Client& client : clients_) {
     idle &= client.is_idle();
@@ -195,10 +211,11 @@ void Controller::set_host(const Json& state) {
 Json Controller::move(const Json& command) {
   for (const auto& json : command.at("moves").as_array()) {
     const Json& move = json.as_object();
-    auto& [plan, owner] = owners_.at(text(move, "session"));
-    owner->depose(plan->name, move.at("zombie").as_bool());
+    auto& [session, owner] = owners_.at(text(move, "session"));
+    if (owner) owner->depose(session->plan.name, move.at("zombie").as_bool());
+    if (!owner) parked_bytes_ -= bytes_of(*session);
     owner = &clients_.emplace_back(cluster_, number<size_t>(move, "host"), text(move, "process"));
-    owner->take_over(*plan, move.at("read_all").as_bool());
+    owner->take_over(session->plan, move.at("read_all").as_bool());
   }
   return {};
 }
@@ -239,17 +256,18 @@ Json Controller::footprints() {
 
 // Only sessions with something wrong are in the answer.
 Json Controller::check_fragments() {
-  const std::map<std::string, std::string> manifests = stored_manifests(cluster_);
   const std::vector owners(owners_.begin(), owners_.end());
   Json findings;
   std::mutex mutex;
   cluster_.engine.for_each(owners.size(), [&](size_t i) {
-    const auto& [plan, client] = owners[i].second;
-    const SimulatedSession* session = client->session(plan->name);
+    const auto& [preloaded, client] = owners[i].second;
+    const std::string& name = preloaded->plan.name;
+    const SimulatedSession* session = client ? client->session(name) : nullptr;
     Json line{{"unopened", true}};
-    if (wire::Manifest manifest; session && manifests.contains(session->name()) &&
-                                 manifest.ParseFromString(manifests.at(session->name()))) {
-      const Finding found = fleet::check_fragments(cluster_, session->log(), manifest);
+    const auto manifest = stored_manifest(cluster_, session ? session->name() : name);
+    if (manifest && (session || !client)) {
+      const Finding found = session ? fleet::check_fragments(cluster_, session->log(), *manifest)
+                                    : fleet::check_fragments(cluster_, *preloaded, *manifest);
       if (found.degraded + found.lost_critical + found.lost_bulk == 0) return;
       const auto& within = found.lost_within_tolerance;
       line = {{"degraded", found.degraded},
@@ -258,7 +276,7 @@ Json Controller::check_fragments() {
               {"within_tolerance", boost::json::array(within.begin(), within.end())}};
     }
     const std::lock_guard lock(mutex);
-    findings[plan->name] = std::move(line);
+    findings[name] = std::move(line);
   });
   return findings;
 }

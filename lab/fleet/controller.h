@@ -15,7 +15,8 @@ class Controller {
 
  private:
   Json start_nodes();
-  Json preload(const Json& command);
+  Json add_sessions(const Json& command);
+  Json preload();
   Json start(const Json& command);
   Json advance(const Json& command);
   Json measure_damage(const Json& command);
@@ -32,7 +33,9 @@ class Controller {
   std::deque<PreloadedSession> sessions_;
   Cluster cluster_;
   std::deque<Client> clients_;
-  std::map<std::string, std::pair<const load::SessionPlan*, Client*>> owners_;
+  // A session that is still parked has no client.
+  std::map<std::string_view, std::pair<const PreloadedSession*, Client*>> owners_;
+  uint64_t parked_bytes_ = 0;
   std::map<ExtentId, std::vector<bool>> damaged_;
 };
 

@@ -43,9 +43,10 @@ HoldingView::Usage FakeHolding::usage() const {
 }
 
 void Memory::preload(HoldingKey key, const wire::StoredHolding& state,
-                     const PreloadedExtent& extent) {
+                     const PreloadedExtent& extent, Time now) {
   FakeHolding& holding = holdings[key];
   holding.state = HoldingState(state);
+  holding.adopted_at = now;
   const Records& records = holding.records = {extent, key.slot};
   sessions[state.session()].insert(key);
   for (auto at = records.begin(); at; at = records.upper_bound(at->first)) count(at->second, 1);

@@ -27,7 +27,8 @@ struct FakeHolding final : HoldingView {
 
 // What outlives a node's process.
 struct Memory {
-  void preload(HoldingKey key, const wire::StoredHolding& state, const PreloadedExtent& extent);
+  void preload(HoldingKey key, const wire::StoredHolding& state, const PreloadedExtent& extent,
+               Time now);
   void count(const FakeRecord& record, int64_t times);
   // As the real store would use them, near enough.
   uint64_t header_bytes() const { return 64 * (headers + fragments) + 128 * holdings.size(); }

@@ -43,21 +43,47 @@ int intact_fragments(const SlotRecords& holdings, RecordId id) {
 
 }  // namespace
 
-std::map<std::string, std::string> stored_manifests(const Cluster& cluster) {
-  constexpr std::string_view kFolder = "/sessions/";
+std::optional<wire::Manifest> stored_manifest(const Cluster& cluster, const std::string& name) {
+  static const std::string folder = key_prefix(NodeIdentity().cluster, Cluster::kId) + "sessions/";
   const sim::KeySpace& keys = cluster.etcd->keys();
-  std::map<std::string, std::string> manifests;
-  for (const KvEntry& entry : keys.range({"\x01", "\x7f"}, keys.revision()).entries) {
-    wire::Stored stored;
-    const size_t folder = entry.key.find(kFolder);
-    if (folder == std::string::npos || !stored.ParseFromString(entry.value)) continue;
-    manifests[entry.key.substr(folder + kFolder.size())] = stored.value();
+  const KvPage page = keys.range({.key = folder + name}, keys.revision());
+  wire::Stored stored;
+  wire::Manifest manifest;
+  if (page.entries.empty() || !stored.ParseFromString(page.entries[0].value) ||
+      !manifest.ParseFromString(stored.value())) {
+    return std::nullopt;
   }
-  return manifests;
+  unpack(manifest);
+  return manifest;
+}
+
+Finding check_fragments(const Cluster& cluster, const PreloadedSession& session,
+                        const wire::Manifest& manifest) {
+  Finding finding;
+  std::span first_holders(session.first_holders);
+  for (uint64_t position = 0; const PreloadedExtent& written : session.extents) {
+    const auto extent = std::ranges::find(manifest.extents(), position++, &wire::Extent::position);
+    const SlotRecords holdings =
+        extent == manifest.extents().end() ? SlotRecords() : records_of(cluster, *extent);
+    for (uint32_t number = 0; number < written.blocks.size(); ++number) {
+      const bool bulk = written.blocks[number].tier == wire::RecordHeader::BULK;
+      const uint32_t wanted = bulk ? written.bulk_slots : written.critical_slots;
+      const auto intact = static_cast<uint32_t>(intact_fragments(holdings, {number}));
+      finding.degraded += written.k <= intact && intact < wanted;
+      if (intact >= written.k) continue;
+      ++(bulk ? finding.lost_bulk : finding.lost_critical);
+      const wire::Code& code = open_extent(manifest).code();
+      if (std::ranges::count_if(first_holders.first(wanted), &Node::has_failed) <=
+          (bulk ? code.bulk_parity() : code.tolerance())) {
+        finding.lost_within_tolerance.insert(written.first_index + number);
+      }
+    }
+    first_holders = first_holders.subspan(written.critical_slots);
+  }
+  return finding;
 }
 
 Finding check_fragments(const Cluster& cluster, const Log& log, wire::Manifest manifest) {
-  unpack(manifest);
   // An owner writes to a successor before etcd has the seal (R6). Others find it there too, but
   // only if etcd's manifest reserves it and still has the extent that was closed.
   if (log.view().has_unsealed()) seal_reserved(manifest, log.view().unsealed());

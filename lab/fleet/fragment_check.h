@@ -4,7 +4,7 @@
 #pragma once
 
 #include "core/session/records/log.h"
-#include "lab/fleet/cluster.h"
+#include "lab/fleet/preload.h"
 
 namespace shardkeep::fleet {
 
@@ -15,8 +15,11 @@ struct Finding {
   std::set<uint32_t> lost_within_tolerance;
 };
 
-// Between runs. The manifests are by name, as etcd has them now.
-std::map<std::string, std::string> stored_manifests(const Cluster& cluster);
+std::optional<wire::Manifest> stored_manifest(const Cluster& cluster, const std::string& name);
+
+// For a session that nobody has opened since the preload.
+Finding check_fragments(const Cluster& cluster, const PreloadedSession& session,
+                        const wire::Manifest& manifest);
 Finding check_fragments(const Cluster& cluster, const Log& log, wire::Manifest manifest);
 
 // Whether more of the block's holders have ever failed than its class tolerates. That excuses more

@@ -57,10 +57,13 @@ class PlacementContext {
     session.manifest.set_critical_last(session.plan.critical_last);
   }
 
-  void add_extent(PreloadedSession& session) {
-    wire::Manifest& manifest = session.manifest;
+  std::vector<size_t> next_racks(const PreloadedSession& session) const {
     const std::vector fitness(topology_.racks().size(), Fitness::kGood);
-    const std::vector<size_t> racks = choose_racks(topology_, fitness, manifest, code_);
+    return choose_racks(topology_, fitness, session.manifest, code_);
+  }
+
+  void add_extent(PreloadedSession& session, const std::vector<size_t>& racks) {
+    wire::Manifest& manifest = session.manifest;
     const size_t position = manifest.extents_size();
     const PreloadedExtent& contents = session.extents[position];
     wire::Mark mark;
@@ -91,7 +94,10 @@ class PlacementContext {
       // Nobody asks for the vote of an extent that was sealed before they first saw it.
       if (!mark.closed() && length_of(mark) > 0) *state.mutable_vote()->mutable_mark() = mark;
       const auto slot = static_cast<uint32_t>(extent.slots_size() - 1);
-      memory_of(site).preload({ExtentId{extent.id()}, slot}, state, contents);
+      memory_of(site).preload({ExtentId{extent.id()}, slot}, state, contents,
+                              cluster_.engine.now());
+      if (slot < contents.critical_slots)
+        session.first_holders.push_back(&cluster_.nodes[site.host]);
     }
   }
 
@@ -130,6 +136,12 @@ class PlacementContext {
 
 }  // namespace
 
+bool PreloadedSession::is_parked() const {
+  const auto is_none = [](load::Pace pace) { return pace.per_s == 0 && !pace.flat_out; };
+  return is_none(plan.bursts) && is_none(plan.reads) && plan.turns.empty() &&
+         plan.recreated_at_s.empty();
+}
+
 void preload(Cluster& cluster, std::deque<PreloadedSession>& sessions) {
   std::deque<wire::Member> members;
   std::vector<const wire::Member*> pointers;
@@ -145,7 +157,10 @@ void preload(Cluster& cluster, std::deque<PreloadedSession>& sessions) {
     growing.push_back(&session);
   }
   while (!growing.empty()) {
-    for (PreloadedSession* session : growing) placer.add_extent(*session);
+    std::vector<std::vector<size_t>> racks(growing.size());
+    cluster.engine.for_each(growing.size(),
+                            [&](size_t i) { racks[i] = placer.next_racks(*growing[i]); });
+    for (size_t i = 0; i < growing.size(); ++i) placer.add_extent(*growing[i], racks[i]);
     std::erase_if(growing, [](const PreloadedSession* session) {
       return session->manifest.extents_size() == std::ssize(session->extents);
     });
@@ -153,7 +168,7 @@ void preload(Cluster& cluster, std::deque<PreloadedSession>& sessions) {
 }
 
 Publisher::Publisher(Cluster& cluster, Process& process, std::function<void()> ready)
-    : network_(cluster.network),
+    : cluster_(cluster),
       process_(process),
       connections_(cluster.etcd->connect(process)),
       catalog_(process.runtime(), pointers_to(connections_), NodeIdentity().cluster),
@@ -162,21 +177,23 @@ Publisher::Publisher(Cluster& cluster, Process& process, std::function<void()> r
       manifests_(process.runtime(), process, catalog_, empty_membership_),
       step_(catalog_.open(Cluster::kId, std::move(ready))) {}
 
-void Publisher::create(wire::Manifest manifest, std::function<void()> done) {
+void Publisher::create(wire::Manifest manifest, std::function<void(const ManifestRead&)> done) {
   step_ = manifests_.create(std::move(manifest), 0, [done](const auto& outcome) {
     check(outcome && outcome->applied, "a preloaded session can be created");
-    done();
+    done(outcome->now);
   });
 }
 
-void Publisher::announce(const wire::SessionView& view) {
+void Publisher::announce(const wire::Manifest& manifest, Revision revision) {
   const auto request = std::make_shared<wire::Request>();
   wire::ManifestChanged& hint = *request->mutable_manifest_changed();
-  hint.set_session(view.manifest().name());
-  hint.set_revision(view.revision());
-  *hint.mutable_manifest() = view.manifest();
-  for (const wire::Contact& contact : view.contacts()) {
-    process_.send_for_free(*network_.find(contact.address()), request);
+  hint.set_session(manifest.name());
+  hint.set_revision(revision);
+  *hint.mutable_manifest() = manifest;
+  for (const NodeId node : nodes_of(manifest)) {
+    wire::Holder holder;
+    holder.set_node(raw(node));
+    process_.send_for_free(cluster_.node_of(holder).host(), request);
   }
 }
 

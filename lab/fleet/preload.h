@@ -12,7 +12,12 @@ struct PreloadedSession {
   load::SessionPlan plan;
   size_t host = 0;
   wire::Manifest manifest;
-  std::deque<PreloadedExtent> extents;  // The nodes' records point here.
+  std::vector<PreloadedExtent> extents;  // The nodes' records point here.
+  // The nodes of the slots that got fragments, for each extent in turn.
+  std::vector<const Node*> first_holders;
+
+  // A session without traffic gets no handle until it is resumed, since that would send nothing.
+  bool is_parked() const;
 };
 
 // Every node is ready. Sessions take their turns extent by extent, as if they all grew at once.
@@ -24,11 +29,11 @@ class Publisher {
   Publisher(Cluster& cluster, Process& process, std::function<void()> ready);
 
   // One at a time.
-  void create(wire::Manifest manifest, std::function<void()> done);
-  void announce(const wire::SessionView& view);
+  void create(wire::Manifest manifest, std::function<void(const ManifestRead&)> done);
+  void announce(const wire::Manifest& manifest, Revision revision);
 
  private:
-  Network& network_;
+  const Cluster& cluster_;
   Process& process_;
   std::vector<std::unique_ptr<Kv>> connections_;
   Catalog catalog_;

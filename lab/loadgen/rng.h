@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
+#include <memory>
 #include <random>
 #include <vector>
 
@@ -12,10 +13,7 @@ namespace shardkeep::load {
 class Rng {
  public:
   // Each `purpose` has a sequence of its own, so that a seed gives the same arrivals every time.
-  Rng(uint64_t seed, uint64_t purpose) {
-    std::seed_seq sequence{seed, seed >> 32, purpose};
-    engine_.seed(sequence);
-  }
+  Rng(uint64_t seed, uint64_t purpose) : seed_(seed), purpose_(purpose) {}
 
   bool chance(double share) { return fraction() < share; }
   uint32_t below(uint32_t bound) { return static_cast<uint32_t>(fraction() * bound); }
@@ -38,9 +36,27 @@ class Rng {
   }
 
  private:
-  double fraction() { return static_cast<double>(engine_() >> 11) * 0x1p-53; }
+  double fraction() { return static_cast<double>(next() >> 11) * 0x1p-53; }
 
-  std::mt19937_64 engine_;
+  std::mt19937_64 new_engine() const {
+    std::seed_seq sequence{seed_, seed_ >> 32, purpose_};
+    return std::mt19937_64(sequence);
+  }
+
+  // An engine takes 2.5 kB, and most of a million sessions draw only a few numbers.
+  uint64_t next() {
+    constexpr size_t kFew = 8;
+    if (drawn_ == 0) std::generate_n(std::back_inserter(first_few_), kFew, new_engine());
+    if (drawn_ < kFew) return first_few_[drawn_++];
+    if (!engine_) (engine_ = std::make_unique<std::mt19937_64>(new_engine()))->discard(kFew);
+    return (*engine_)();
+  }
+
+  uint64_t seed_;
+  uint64_t purpose_;
+  size_t drawn_ = 0;  // Of `first_few_`.
+  std::vector<uint64_t> first_few_;
+  std::unique_ptr<std::mt19937_64> engine_;
   std::vector<double> zipf_sums_;
 };
 

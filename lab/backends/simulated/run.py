@@ -23,6 +23,7 @@ from .process import Simulator
 _SAMPLE_GAP_S = 0.25
 _PROGRESS_GAP_S = 5
 _DRAIN_S = 120
+_SESSIONS_PER_COMMAND = 10_000
 _REPAIR_LIMIT_S = 900
 _FRAGMENT_CHECK_PERIOD_S = 4
 _MOST_TIMED_CALLS = 600_000  # The report holds them all in memory. Beyond this, it gets a sample.
@@ -120,8 +121,11 @@ class _Simulation:
         self._execute("start_nodes")
         mebibytes = sum(plan.preload_bytes for plan in scenario.sessions) >> 20
         self._progress(f"preloading {len(scenario.sessions)} sessions, {mebibytes} MiB")
-        plans = [plan.as_json() | {"host": plan.first_host.index} for plan in scenario.sessions]
-        self._execute("preload", sessions=plans)
+        for first in range(0, len(scenario.sessions), _SESSIONS_PER_COMMAND):
+            some = scenario.sessions[first : first + _SESSIONS_PER_COMMAND]
+            plans = [plan.as_json() | {"host": plan.first_host.index} for plan in some]
+            self._execute("add_sessions", sessions=plans)
+        self._execute("preload")
 
     def _play(self):
         workload, hosts = self._scenario.workload, self._scenario.layout.hosts
