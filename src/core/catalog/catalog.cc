@@ -45,7 +45,7 @@ std::string head_of(const KvPage& page) {
 }
 
 bool is_logged_read(const KvTxn& txn) {
-  return txn.conditions.size() == 1 && txn.conditions[0].key == "proof";
+  return txn.conditions.size() == 1 && txn.conditions[0].key == Catalog::kProofKey;
 }
 
 Result<Catalog::Item> unwrap(const KvEntry& entry, Revision as_of, wire::Stored& stored) {
@@ -400,11 +400,11 @@ Pending Catalog::try_a_write(Callback<Ok> done) {
 KvTxn Catalog::reading(Consistency consistency) {
   KvTxn txn{.serializable = consistency == Consistency::kAnyCopy};
   // Nothing reads this key, so the write needs no compare and a late copy of it does no harm.
-  if (consistency == Consistency::kProven) txn.writes.push_back({"proof", "1"});
+  if (consistency == Consistency::kProven) txn.writes.push_back({kProofKey, "1"});
   if (consistency == Consistency::kLogged) {
-    txn.conditions.push_back({"proof", KvCondition::Is::kBelow, 0});  // No revision is below 0.
+    txn.conditions.push_back({kProofKey, KvCondition::Is::kBelow, 0});  // No revision is below 0.
     // Under its alarm for lack of space, etcd refuses a put even in a branch that is not taken.
-    txn.writes.push_back({"proof", std::nullopt});
+    txn.writes.push_back({kProofKey, std::nullopt});
   }
   return txn;
 }
@@ -452,6 +452,7 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done, Duratio
     if (only_key) recent_.note({*only_key, reply->pages[0], reply->revision, runtime_.clock.now()});
     done(std::move(reply));
   };
+  if (runtime_.clock.now() < crowded_until_) patience = std::max(patience, kShortWaitForAGroup);
   if (patience > 0s && shared_write_)
     return shared_write_(std::move(txn), urgency, patience, std::move(on_reply));
   return client_.txn(std::move(txn), urgency, std::move(on_reply));
@@ -487,6 +488,16 @@ void Catalog::compact(std::string_view counter) {
   });
 }
 
+// The revision counts everybody's writing transactions. Sharing lowers that count, so nodes take
+// turns at it, and together keep etcd near the pace that sets it off.
+void Catalog::note_pace() {
+  const Time now = runtime_.clock.now();
+  if (pace_from_ && now - pace_from_->first < kEtcdPaceMeasuredOver) return;
+  const auto from = std::exchange(pace_from_, std::pair(now, stamp_.revision));
+  if (from && stamp_.revision - from->second > (now - from->first) / kCrowdedEtcdWriteGap)
+    crowded_until_ = now + runtime_.random.around(kCrowdedEtcdSharedFor);
+}
+
 // `floor` is a revision that etcd had reached before the transaction was sent.
 Status Catalog::check_reply(const KvReply& reply, bool wrote, Revision floor) {
   const bool ours = cluster_in(reply.pages.back()) == stamp_.cluster;
@@ -505,6 +516,7 @@ Status Catalog::check_reply(const KvReply& reply, bool wrote, Revision floor) {
   const Revision before = reply.revision - (wrote && reply.succeeded ? 1 : 0);
   if (ours && before >= floor && epoch.number >= stamp_.epoch) {
     stamp_.revision = std::max(stamp_.revision, reply.revision);
+    note_pace();
     if (wrote && !alarm_.empty()) return unavailable(alarm_);
     return Ok{};
   }

@@ -44,6 +44,7 @@ enum class Consistency : uint8_t {
 class Catalog {
  public:
   static constexpr size_t kMaxKeysPerGet = 100;
+  static constexpr const char* kProofKey = "proof";  // What a proven read writes.
 
   struct Item {
     std::string key;
@@ -154,11 +155,14 @@ class Catalog {
   void compact_by_chance(const KvTxn& txn);
   void compact(std::string_view counter);
   Status check_reply(const KvReply& reply, bool wrote, Revision floor);
+  void note_pace();
   Error raise_alarm(std::string what);
 
   Runtime runtime_;
   KvClient client_;
   SharedWrite shared_write_;
+  std::optional<std::pair<Time, Revision>> pace_from_;
+  Time crowded_until_ = Time::min();  // So long, every change that can shares its transaction.
   std::string name_;
   CatalogStamp stamp_;
   CatalogStamp later_;  // What the last reply of a later epoch has shown.

@@ -143,7 +143,7 @@ Clerks::Clerks(Peers& peers, Catalog& catalog, const Membership& membership)
       groups_(runtime_, catalog.etcd()),
       registration_(catalog.share_writes_by(
           [this](KvTxn txn, Urgency urgency, Duration patience, Callback<KvReply> done) -> Pending {
-            const KnownMember* clerk = GroupCommit::may_be_a_part(txn) ? our_clerk() : nullptr;
+            const KnownMember* clerk = takes(txn) ? our_clerk() : nullptr;
             if (!clerk) return catalog_.etcd().txn(std::move(txn), urgency, std::move(done));
             return std::make_unique<Call>(*this, peers_.at(clerk->member()), std::move(txn),
                                           urgency, patience, std::move(done));
@@ -166,11 +166,14 @@ const KnownMember* Clerks::our_clerk() {
   return runtime_.clock.now() < avoided_until_ ? nullptr : membership_.find(clerk_);
 }
 
-bool Clerks::only_changes_sessions(const KvTxn& txn) const {
+bool Clerks::takes(const KvTxn& txn) const {
+  if (!GroupCommit::may_be_a_part(txn)) return false;
   const std::string prefix = catalog_.prefix();
   const auto is_ours = [&](const auto& step) { return step.key.starts_with(prefix); };
   const auto may_write = [&](const KvWrite& write) {
-    return is_ours(write) && Manifests::owns_key(std::string_view(write.key).substr(prefix.size()));
+    if (!is_ours(write)) return false;
+    const std::string_view key = std::string_view(write.key).substr(prefix.size());
+    return key == Catalog::kProofKey || Manifests::owns_key(key);
   };
   const auto may_read = [&](const KvRange& read) {
     return is_ours(read) || read.key == id_key(catalog_.name());
@@ -181,7 +184,7 @@ bool Clerks::only_changes_sessions(const KvTxn& txn) const {
 
 void Clerks::handle(const wire::Commit& commit, Responder respond) {
   std::optional<KvTxn> txn = txn_of(commit);
-  if (!txn || !GroupCommit::may_be_a_part(*txn) || !only_changes_sessions(*txn)) {
+  if (!txn || !takes(*txn)) {
     return respond(reply_of(wire::Reply::INVALID, "a clerk takes only small changes of sessions"),
                    {});
   }

@@ -24,8 +24,8 @@ class Clerks {
  private:
   class Call;
 
-  const KnownMember* our_clerk();  // Null while this node does without one.
-  bool only_changes_sessions(const KvTxn& txn) const;
+  const KnownMember* our_clerk();      // Null while this node does without one.
+  bool takes(const KvTxn& txn) const;  // Only small changes of this cluster's sessions, and proofs.
 
   Runtime runtime_;
   Peers& peers_;

@@ -31,29 +31,49 @@ std::vector<std::string> keys_of(const KvTxn& txn) {
 // It lives, and its call goes on, for as long as any of its parts is wanted.
 struct GroupCommit::Batch {
   struct Rider {
+    size_t part = 0;
     std::vector<size_t> pages;  // The places of its reads among the batch's.
     Callback<KvReply> done;     // Null once it is cancelled.
   };
 
-  bool has_room_for(const KvTxn& part) const {
-    const size_t largest = std::max({largest_part, part.conditions.size(), part.writes.size()});
-    return riders.size() + 1 + txn.reads.size() + part.reads.size() + largest <= kMaxKvSteps &&
-           bytes + bytes_of(part) <= kMaxGroupBytes &&
-           std::ranges::none_of(keys_of(part),
-                                [&](const auto& key) { return written.contains(key); }) &&
-           std::ranges::none_of(part.writes,
-                                [&](const auto& write) { return used.contains(write.key); });
+  // Proven reads all put the same value without a condition, so they can share one part.
+  static bool is_one_plain_write(const KvTxn& part) {
+    return part.conditions.empty() && part.writes.size() == 1;
+  }
+  bool repeats_a_part(const KvTxn& part) const {
+    return is_one_plain_write(part) &&
+           plain_parts.contains({part.writes[0].key, part.writes[0].value});
   }
 
-  void add(KvTxn part, Callback<KvReply> done) {
-    for (std::string& key : keys_of(part)) used.insert(std::move(key));
+  bool has_room_for(const KvTxn& part) const {
+    const auto is_written = [&](const auto& step) { return written.contains(step.key); };
+    const auto is_used = [&](const KvWrite& write) { return used.contains(write.key); };
+    const size_t largest = std::max({largest_part, part.conditions.size(), part.writes.size()});
+    return txn.parts.size() + 1 + txn.reads.size() + part.reads.size() + largest <= kMaxKvSteps &&
+           bytes + bytes_of(part) <= kMaxGroupBytes &&
+           std::ranges::none_of(part.conditions, is_written) &&
+           std::ranges::none_of(part.reads, is_written) &&
+           (repeats_a_part(part) || std::ranges::none_of(part.writes, is_used));
+  }
+
+  size_t add_part(KvTxn& part) {
+    if (is_one_plain_write(part)) {
+      const auto [same, is_new] =
+          plain_parts.try_emplace({part.writes[0].key, part.writes[0].value}, txn.parts.size());
+      if (!is_new) return same->second;
+    }
     for (const KvWrite& write : part.writes) written.insert(write.key);
-    bytes += bytes_of(part);
     largest_part = std::max({largest_part, part.conditions.size(), part.writes.size()});
     txn.parts.push_back({part.conditions.size(), part.writes.size()});
     std::ranges::move(part.conditions, std::back_inserter(txn.conditions));
     std::ranges::move(part.writes, std::back_inserter(txn.writes));
-    Rider& rider = riders.emplace_back(Rider{.done = std::move(done)});
+    return txn.parts.size() - 1;
+  }
+
+  void add(KvTxn part, Callback<KvReply> done) {
+    for (std::string& key : keys_of(part)) used.insert(std::move(key));
+    bytes += bytes_of(part);
+    Rider& rider = riders.emplace_back(Rider{.part = add_part(part), .done = std::move(done)});
     for (const KvRange& read : part.reads) {
       const auto same = std::ranges::find(txn.reads, read.key, &KvRange::key);
       rider.pages.push_back(same - txn.reads.begin());
@@ -66,6 +86,7 @@ struct GroupCommit::Batch {
   std::vector<Rider> riders;
   std::set<std::string> used;
   std::set<std::string> written;
+  std::map<std::pair<std::string, std::optional<std::string>>, size_t> plain_parts;
   size_t largest_part = 0;
   Pending call;
 };
@@ -76,7 +97,7 @@ bool GroupCommit::may_be_a_part(const KvTxn& txn) {
   std::set<std::string_view> written;
   for (const KvWrite& write : txn.writes) written.insert(write.key);
   return written.size() == txn.writes.size() && bytes_of(txn) <= kMaxGroupBytes / 4 &&
-         txn.conditions.size() + txn.writes.size() + txn.reads.size() < kMaxKvSteps &&
+         txn.conditions.size() + txn.writes.size() + txn.reads.size() < kMaxKvSteps / 2 &&
          std::ranges::any_of(txn.writes, [](const auto& put) { return put.value.has_value(); }) &&
          std::ranges::all_of(txn.reads, [](const KvRange& read) { return read.end.empty(); });
 }
@@ -110,14 +131,13 @@ void GroupCommit::depart() {
 // keys. So every reply shows the revision that etcd had before, from which a rollback is noticed
 // (R13).
 void GroupCommit::hand_out(const std::shared_ptr<Batch>& batch, const Result<KvReply>& reply) {
-  for (size_t i = 0; i < batch->riders.size(); ++i) {
-    Batch::Rider& rider = batch->riders[i];
+  for (Batch::Rider& rider : batch->riders) {
     if (!rider.done) continue;
     if (!reply) {
       finish(rider.done, reply.error());
       continue;
     }
-    const bool succeeded = reply->parts_succeeded[i];
+    const bool succeeded = reply->parts_succeeded[rider.part];
     KvReply own{.cluster_id = reply->cluster_id,
                 .term = reply->term,
                 .revision = reply->revision - (reply->succeeded && !succeeded ? 1 : 0),

@@ -94,11 +94,16 @@ inline constexpr size_t kMaxHintsInFlight = 8192;
 // In a large repair, a change waits up to this long for others. That fills a group of some fifty
 // from 250 changes a second on. One that somebody is waiting for gets the shorter time.
 inline constexpr Duration kLongestWaitForAGroup = 200ms;
-inline constexpr Duration kShortWaitForAGroup = 10ms;
+inline constexpr Duration kShortWaitForAGroup = 20ms;
+// Creations and deletions share transactions too, for a while, once etcd's writes have on average
+// been closer together than this. That is about a third of what seven members can take.
+inline constexpr Duration kCrowdedEtcdWriteGap = 500us;
+inline constexpr Duration kEtcdPaceMeasuredOver = 250ms;
+inline constexpr Duration kCrowdedEtcdSharedFor = 5s;
 // This is well within etcd's limit for a request.
 inline constexpr size_t kMaxGroupBytes = 512 * kKiB;
-// At etcd's full pace, a clerk among 4,000 nodes then spends a few hundredths of a core.
-inline constexpr size_t kMembersPerClerk = 128;
+// At etcd's full pace, a clerk among 4,000 nodes then spends about a tenth of a core.
+inline constexpr size_t kMembersPerClerk = 256;
 inline constexpr size_t kMaxCommitsOfAClerk = 8192;
 // A caller whose answer is due pings its clerk this often, and does without it after this much
 // silence. It then goes to etcd itself for as long as gossip needs to report a death.

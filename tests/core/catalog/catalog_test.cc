@@ -35,7 +35,7 @@ TEST_F(CatalogTest, OfTwoFoundingsUnderOneNameTheFirstHoldsHoweverOftenEitherIsS
 
 TEST_F(CatalogTest, ChangesThatGoTogetherEachApplyOnceOrNotAtAll) {
   constexpr size_t kChanges = 40;
-  const auto key_of = [](size_t i) { return "key" + std::to_string(i % (kChanges - 1)); };
+  const auto key_of = [](size_t i) { return "sessions/" + std::to_string(i % (kChanges - 1)); };
   int transactions = 0;
   etcd.tap([&](const KvTxn&) { ++transactions; });
   std::map<size_t, bool> applied;
@@ -50,7 +50,8 @@ TEST_F(CatalogTest, ChangesThatGoTogetherEachApplyOnceOrNotAtAll) {
       applied[i] = outcome->applied;
       if (i == 1) changes[2] = nullptr;
     };
-    changes.push_back(catalog().update(key_of(i), edit, Urgency::kForeground, done, kChanges));
+    changes.push_back(
+        catalog().update(key_of(i), edit, Urgency::kForeground, done, kLongestWaitForAGroup));
   }
   // The first answers are late, so the transactions are sent again.
   auto gate = world.network().hold(sim::etcd_write_replies());
@@ -63,7 +64,7 @@ TEST_F(CatalogTest, ChangesThatGoTogetherEachApplyOnceOrNotAtAll) {
     const std::string key = key_of(i);
     const auto read = await<std::vector<Catalog::Item>>(
         [&](auto done) { return catalog().get({key}, Consistency::kLinearizable, done); });
-    EXPECT_EQ(read->front().value.value_or(""), i == 5 ? "" : key == "key0" ? "xx" : "x");
+    EXPECT_EQ(read->front().value.value_or(""), i == 5 ? "" : key == "sessions/0" ? "xx" : "x");
   }
   EXPECT_EQ(catalog().alarm(), "");
 }

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "core/catalog/clerks.h"
 #include "core/catalog/manifests.h"
 #include "core/gateway/gateway.h"
 #include "sim/etcd/etcd.h"
@@ -35,6 +36,7 @@ struct TestNode : Service {
 
   void handle(const wire::Request& request, Bytes, Responder respond) override {
     if (request.has_gossip()) return membership.handle(request.gossip(), std::move(respond));
+    if (request.has_commit()) return clerks.handle(request.commit(), std::move(respond));
     if (Gateway::serves(request)) return gateway.handle(request, std::move(respond));
     if (request.has_manifest_changed()) hints.push_back(request.manifest_changed());
     wire::Reply reply;
@@ -57,6 +59,7 @@ struct TestNode : Service {
   Catalog catalog;
   Peers peers{process.runtime(), process};
   Membership membership{peers, catalog};
+  Clerks clerks{peers, catalog, membership};
   Manifests manifests{process.runtime(), process, catalog, membership};
   Gateway gateway{peers, manifests, membership};
   Pending opening;
