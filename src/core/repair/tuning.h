@@ -89,8 +89,8 @@ inline constexpr Duration kQuietAfter = 30s;
 // Every session gets a full pass this often, to find damage that no hint has reported.
 inline constexpr Duration kRoutinePassPeriod = 10min;
 // But a steward's routine passes are this far apart on average, in bursts of at most so many. With
-// over 300 sessions it visits each less often, so that idle ones cost no more however many.
-inline constexpr Duration kRoutinePassGap = 2s;
+// over 75 sessions it visits each less often, so that idle ones cost no more however many.
+inline constexpr Duration kRoutinePassGap = 8s;
 inline constexpr int kRoutinePassBurst = 16;
 // A session whose repair is blocked is retried this long after a membership change, because a new
 // node may be what it lacked.
@@ -265,6 +265,8 @@ inline constexpr Duration kScrubRoundPause = 30s;
 inline constexpr size_t kScrubBytesPerStep = 512 * kKiB;
 // Each record counts as this much on top of its payload, because parsing it takes about as long.
 inline constexpr size_t kScrubBytesPerRecord = 8 * kKiB;
+// And each slot as this much, for the dozens of cache misses that it takes to find.
+inline constexpr size_t kScrubBytesPerSlot = 128 * kKiB;
 // The sweep for sessions without a steward reads at most 200 manifests a second from etcd.
 inline constexpr size_t kOrphanSweepBatch = 10;
 inline constexpr Duration kOrphanSweepBatchPause = 50ms;

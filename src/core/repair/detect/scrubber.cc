@@ -34,7 +34,10 @@ void Scrubber::step_when_idle() {
 void Scrubber::step() {
   const size_t step_ends_bytes = bytes_since_pause_ + kScrubBytesPerStep;
   for (auto key = store_.holding_from(key_); key; key = store_.holding_after(key_)) {
-    if (std::exchange(key_, *key) != *key) record_ = {};
+    if (std::exchange(key_, *key) != *key) {
+      record_ = {};
+      bytes_since_pause_ += kScrubBytesPerSlot;
+    }
     const HoldingView& holding = *store_.find(key_);
     for (auto at = holding.record_from(record_); at; at = holding.record_after(record_)) {
       record_ = at->id;

@@ -1,5 +1,5 @@
 // Decides of which sessions this node is the steward, and schedules their repair passes. All its
-// sessions that are idle and whose holders are healthy cost at most one pass in two seconds.
+// sessions that are idle and whose holders are healthy cost at most one pass in eight seconds.
 #pragma once
 
 #include <map>
