@@ -77,6 +77,11 @@ class Client {
   Result<std::vector<std::string>> sessions(const std::string& prefix = "", Timeout timeout = {});
   Call sessions_async(const std::string& prefix, Timeout timeout,
                       Callback<std::vector<std::string>> done);
+  // The same for any number of sessions. It calls `take` on this thread with up to a thousand names
+  // at a time, and the timeout applies to each such page.
+  Status sessions_by_page(const std::string& prefix,
+                          const std::function<void(std::vector<std::string>)>& take,
+                          Timeout timeout = {});
 
   // Fences the owner and deletes the session, even if its end is lost. While silent nodes could be
   // serving it, this fails with kLostForNow and names the nodes to start or to forget.

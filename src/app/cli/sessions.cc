@@ -68,7 +68,6 @@ void print_session(const std::string& name, const Result<Session>& session) {
 
 // Only a session's own nodes know its size, so each is opened, some ahead of the one to print.
 void print_sessions(Client& client, const std::vector<std::string>& names) {
-  fmt::print("{:>8} {:>11} {:>5}  {}\n", "BLOCKS", "SIZE", "AGE", "NAME");
   std::deque<std::future<Result<Session>>> opening;
   for (size_t printed = 0; printed < names.size(); ++printed) {
     while (opening.size() < std::min(kSessionsOpenedAhead, names.size() - printed)) {
@@ -80,6 +79,19 @@ void print_sessions(Client& client, const std::vector<std::string>& names) {
     print_session(escaped(names[printed]), opening.front().get());
     opening.pop_front();
   }
+}
+
+void list_sessions(Client& client, const ListOptions& options) {
+  const bool is_table = options.is_long || isatty(STDOUT_FILENO) == 1;
+  bool lacks_heading = is_table;
+  const auto print = [&](const std::vector<std::string>& names) {
+    if (std::exchange(lacks_heading, false))
+      fmt::print("{:>8} {:>11} {:>5}  {}\n", "BLOCKS", "SIZE", "AGE", "NAME");
+    if (is_table) return print_sessions(client, names);
+    for (const std::string& each : names) fmt::print("{}\n", escaped(each));
+  };
+  or_throw(client.sessions_by_page(options.prefix, print));
+  print({});
 }
 
 // Reads every block, because nothing else proves that it is readable.
@@ -169,12 +181,7 @@ std::vector<std::optional<BlockInfo>> describe_blocks(const Session& session) {
 
 void run_ls(const ClientOptions& cluster, const std::string& name, const ListOptions& options) {
   auto client = or_throw(Client::connect(cluster));
-  if (name.empty()) {
-    const auto names = or_throw(client.sessions(options.prefix));
-    if (options.is_long || isatty(STDOUT_FILENO) == 1) return print_sessions(client, names);
-    for (const std::string& each : names) fmt::print("{}\n", escaped(each));
-    return;
-  }
+  if (name.empty()) return list_sessions(client, options);
   const auto session = noting_a_recovery(or_throw(client.open(name)));
   const auto blocks = describe_blocks(session);
   fmt::print("{:>7} {:>9}  {:<8}  {}NAME\n", "BLOCK", "BYTES", "CLASS",

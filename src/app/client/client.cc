@@ -189,6 +189,27 @@ Result<std::vector<std::string>> Client::sessions(const std::string& prefix, Tim
       [&](auto done) { sessions_async(prefix, timeout, done); });
 }
 
+Status Client::sessions_by_page(const std::string& prefix,
+                                const std::function<void(std::vector<std::string>)>& take,
+                                Timeout timeout) {
+  for (std::string after;;) {
+    const auto list = [after, prefix = impl_->prefix() + prefix](Context& context, Duration limit,
+                                                                 auto end) {
+      return list_a_page(context, prefix, after, limit, std::move(end));
+    };
+    const Result<wire::Names> page = impl_->wait<wire::Names>([&](Callback<wire::Names> done) {
+      launch(impl_, "list", unanswered(), timeout, std::move(done), list);
+    });
+    if (!page) return page.error();
+    if (page->names().empty()) return Ok{};
+    std::vector<std::string> names;
+    for (const std::string& name : page->names()) names.push_back(impl_->short_name(name));
+    take(std::move(names));
+    if (!page->more()) return Ok{};
+    after = *page->names().rbegin();
+  }
+}
+
 Result<Recovery> Client::recover(const std::string& name, RecoverOptions options) {
   return impl_->wait<Recovery>([&](auto done) { recover_async(name, options, done); });
 }

@@ -170,6 +170,17 @@ class List : public MultiStepCall<std::vector<std::string>> {
   std::vector<std::string> names_;
 };
 
+class ListPage : public MultiStepCall<wire::Names> {
+ public:
+  ListPage(Context& context, const wire::Request& request, Duration timeout,
+           Callback<wire::Names> done)
+      : MultiStepCall(context, timeout, std::move(done)) {
+    step_ = context_.catalog_client.ask(request, [this](const wire::Reply& reply) {
+      reply.status() == wire::Reply::OK ? end(reply.names()) : end(error_of(reply));
+    });
+  }
+};
+
 }  // namespace
 
 Pending create_session(Context& context, const std::string& name, const CreateOptions& options,
@@ -190,6 +201,14 @@ Pending open_session(Context& context, const std::string& name, const OpenOption
   if (options.salvage) action = log_end::Salvage{};
   return std::make_unique<Open>(context, name, action, Headers::kAll, timeout, std::move(done),
                                 options.touch && options.salvage);
+}
+
+Pending list_a_page(Context& context, const std::string& prefix, const std::string& after,
+                    Duration timeout, Callback<wire::Names> done) {
+  wire::Request request;
+  request.mutable_list_sessions()->set_prefix(prefix);
+  request.mutable_list_sessions()->set_after(after);
+  return std::make_unique<ListPage>(context, request, timeout, std::move(done));
 }
 
 Pending list_sessions(Context& context, const std::string& prefix, Duration timeout,

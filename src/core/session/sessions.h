@@ -30,6 +30,9 @@ using HandleCallback = Callback<std::unique_ptr<Handle>>;
 // Deletes this very session, whatever has its name by then.
 [[nodiscard]] Pending delete_session(Context& context, const wire::SessionView& view,
                                      Duration timeout, Callback<Ok> done);
+[[nodiscard]] Pending list_a_page(Context& context, const std::string& prefix,
+                                  const std::string& after, Duration timeout,
+                                  Callback<wire::Names> done);
 [[nodiscard]] Pending list_sessions(Context& context, const std::string& prefix, Duration timeout,
                                     Callback<std::vector<std::string>> done);
 
