@@ -88,9 +88,6 @@ void Client::claim(const load::SessionPlan& plan, std::function<void()> done) {
     add_driver(plan).adopt(std::make_unique<SimulatedSession>(*this, std::move(opening_)));
     publisher_->announce(handle.log().manifest(), handle.log().view().revision());
     done();
-    // The steward sees this empty truncation, and so treats the session as one that is in use.
-    const Change nothing{Change::Kind::kTruncate, handle.log().table().size()};
-    handle.change(nothing, kCallTimeout, [](const auto&) {});
   };
   step_ = context_->catalog_client.lookup(plan.name, Freshness::kMaybeStale, [=, this](auto view) {
     const HandleId owner{open_extent(view->manifest()).mark().owner()};

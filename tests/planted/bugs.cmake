@@ -321,6 +321,8 @@ plant(AnUnpublishedExtentIsFreedEarly campaign core/holder/garbage_collector.cc
   [[return state.position() <= open_extent(*read.manifest).position() &&]] [[return]])
 plant(DeletedSessionsKeepTheirMemory campaign core/holder/garbage_collector.cc
   [[return state.position() > 0 || snapshot.used || snapshot.overdue;]] [[return state.position() > 0;]])
+plant(ADeletersWordNeedsNoMark AreNotFreedOnAFalseWordOfTheirDeletion
+  core/holder/garbage_collector.cc [[.mark().deletion();]] [[.mark().deletion() || true;]])
 plant(RecordsInDoubtAreReleased campaign core/session/write/writer.cc
   [[ && !records_[kept - 1].proposed) --kept;]] [[) --kept;]])
 

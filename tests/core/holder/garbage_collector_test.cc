@@ -276,6 +276,50 @@ TEST_F(GarbageCollectorTest, AFalseHintFreesNothing) {
   EXPECT_GT(world_.count("collector.proofs"), 0);
 }
 
+TEST_F(GarbageCollectorTest, ADeletersWordFreesOnlyThatSessionAndOnlyBesideTheDeletionsMark) {
+  hold(100, 0);
+  use(100);
+  const ManifestRead read = create(manifest_of("s", {100}));
+  cache_.learn("s", read);
+  etcd_.freeze(0);
+  const auto is_freed_by = [&](uint64_t id, Revision revision) {
+    wire::ManifestChanged word;
+    word.set_session("s");
+    word.set_revision(revision);
+    word.set_removed_id(id);
+    collector_.hear(word);
+    return soon_frees(100);
+  };
+  EXPECT_FALSE(is_freed_by(kSessionId, read.changed_at + 1));
+  wire::Vote vote;
+  vote.mutable_mark()->set_closed(true);
+  vote.mutable_mark()->set_deletion(true);
+  ASSERT_TRUE(holds(100) && store_.set_vote({ExtentId{100}, 0}, vote));
+  EXPECT_FALSE(soon_frees(100));
+  EXPECT_FALSE(is_freed_by(0, read.changed_at + 1));
+  EXPECT_FALSE(is_freed_by(kSessionId + 1, read.changed_at + 1));
+  EXPECT_FALSE(is_freed_by(kSessionId, read.changed_at));
+  EXPECT_TRUE(is_freed_by(kSessionId, read.changed_at + 1));
+  EXPECT_EQ(cache_.size(), 0);
+}
+
+TEST_F(GarbageCollectorTest, ADeletersWordSparesALaterSessionOfThatName) {
+  hold(100, 0);
+  wire::Vote vote;
+  vote.mutable_mark()->set_deletion(true);
+  ASSERT_TRUE(store_.set_vote({ExtentId{100}, 0}, vote));
+  wire::StoredHolding later = state_of("s");
+  later.set_session_id(kSessionId + 1);
+  ASSERT_TRUE(store_.adopt({ExtentId{200}, 0}, later));
+  wire::ManifestChanged word;
+  word.set_session("s");
+  word.set_revision(1);
+  word.set_removed_id(kSessionId);
+  collector_.hear(word);
+  EXPECT_TRUE(soon_frees(100));
+  EXPECT_FALSE(soon_frees(200));
+}
+
 TEST_F(GarbageCollectorTest, AStaleCopyOfEtcdFreesNothing) {
   const Pending stale = etcd_.hold_back_copy(0);
   hold(101, 1);

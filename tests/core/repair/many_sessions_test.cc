@@ -3,6 +3,7 @@
 #include "core/repair/tuning.h"
 #include "core/store/storage.h"
 #include "tests/core/repair/rig.h"
+#include "wire/inspection.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -66,6 +67,61 @@ TEST_F(ManySessions, ThatAreIdleKeepOnlyTheBytesOfTheirManifests) {
       server.report().memory().index_bytes() - server.store().memory_use().index_bytes();
   EXPECT_LT(cached, kSessions * 300);
   EXPECT_EQ(server.cached_extents("parked/7")[0].id, manifest("parked/7").extents(0).id());
+}
+
+TEST_F(ManySessions, AreCreatedWithoutScansAndDeletedWithoutProofsAndTheirHintsGoTogether) {
+  start({.racks = 20, .arena_bytes = 4 * kMiB});
+  run_for(5s);
+  const GatePtr refused = cluster().network().hold([](const Packet& packet) {
+    if (!packet.request || !packet.request->has_manifest_changed()) return false;
+    const std::string bytes = packet.request->SerializeAsString();
+    return !inspect_request(std::as_bytes(std::span(bytes))).may_be_parsed;
+  });
+  constexpr int kSessions = 500;
+  park(kSessions);
+  run_for(1min);
+  EXPECT_EQ(status().sessions(), kSessions);
+  EXPECT_EQ(status().busy_sessions(), 0);
+  EXPECT_LT(count("repair.full_visits"), kSessions / 10);
+  EXPECT_LT(count("gateway.probes"), kSessions);
+  for (int i = 0; i < kSessions; ++i)
+    ASSERT_TRUE(
+        ScriptedSession::remove(cluster().client("parker"), "parked/" + std::to_string(i)).ok());
+  run_for(1s);
+  for (Node& node : cluster().nodes()) EXPECT_TRUE(node.server().store().sessions().empty());
+  EXPECT_GT(count("collector.deletions_witnessed"), count("collector.holdings_freed") * 3 / 4);
+  EXPECT_LT(count("catalog.hints"), 4 * kSessions);
+  EXPECT_TRUE(refused->held().empty());
+}
+
+TEST_F(ManySessions, AreNotFreedOnAFalseWordOfTheirDeletion) {
+  start({.racks = 15});
+  leave("s", 1, 1);
+  wire::Request word;
+  word.mutable_manifest_changed()->set_session("s");
+  word.mutable_manifest_changed()->set_revision(1'000'000);
+  word.mutable_manifest_changed()->set_removed_id(manifest("s").id());
+  for (Node& node : cluster().nodes()) ask(node, word);
+  run_for(1min);
+  expect_intact("s");
+}
+
+TEST_F(ManySessions, AreCreatedAndLookedAfterThoughAGatewayDiesWithTheirHints) {
+  start({.racks = 20, .arena_bytes = 4 * kMiB});
+  park(100);
+  std::set<Node*> victims{&steward("parked/99"), &steward("parked/98")};
+  for (Node& node : cluster().nodes()) {
+    const wire::NodeReport report = node.server().report();
+    for (const auto& counter : report.counters()) {
+      if (counter.name() == "gateway.placements" && counter.value() > 50) victims.insert(&node);
+    }
+  }
+  for (Node* victim : victims) victim->power_off();
+  run_for(3min);
+  EXPECT_EQ(status().sessions(), 100);
+  for (int i = 0; i < 100; ++i) {
+    for (Node* victim : victims) EXPECT_FALSE(names("parked/" + std::to_string(i), *victim));
+  }
 }
 
 TEST_F(ManySessions, AreAllCheckedAfterARestartWithoutWaitingForTurnsAtEtcd) {

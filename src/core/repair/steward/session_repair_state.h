@@ -55,7 +55,7 @@ struct SessionRepairState {
   WindowWatch window;
 
   // Kept only while the session is being written.
-  std::optional<ScanCursor> cursor;
+  std::unique_ptr<ScanCursor> cursor;
 
   // The latest mark that a scan has found chosen, or that has followed from it by receipts, and
   // when it was first seen to have this ballot and this length.

@@ -68,7 +68,7 @@ void SessionScan::on_end(wire::Mark mark, End end) {
   mark_ = std::move(mark);
   end_ = end;
   const ExtentId open{open_extent(view_.manifest()).id()};
-  std::optional<ScanCursor> last = std::exchange(repair_state_.cursor, std::nullopt);
+  const std::unique_ptr<ScanCursor> last = std::move(repair_state_.cursor);
   full_ |= end != End::kKnown || !last || last->summary.revision != view_.revision() ||
            last->summary.open != open || last->summary.is_cut_deeply_by(mark_) ||
            // A truncation may have brought blocks of any extent back into the window.
@@ -241,8 +241,8 @@ std::set<NodeId> SessionScan::missed_live_holders() const {
 
 void SessionScan::save_cursor() {
   if (!is_learned_ || failed_ || later_ || end_ != End::kKnown) return;
-  repair_state_.cursor = {std::move(summary_), std::move(next_scope_), length_of(mark_),
-                          mark_.blocks()};
+  repair_state_.cursor = std::make_unique<ScanCursor>(
+      ScanCursor{std::move(summary_), std::move(next_scope_), length_of(mark_), mark_.blocks()});
 }
 
 }  // namespace shardkeep::repair
