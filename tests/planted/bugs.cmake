@@ -425,7 +425,7 @@ plant(AnyChangeOfTheManifestEndsALook IsRepairedWhileItsOwnerKeepsChangingTheMan
 
 # Many sessions
 plant(PassesStartWhateverTheMargin WaitForThoseWhoseBlocksHaveLessMargin core/repair/steward/steward.cc
-  [[return std::min(margin - lost, undamaged);]] [[return std::max(margin - lost, undamaged);]])
+  [[return std::min(2 * (margin - lost)]] [[return std::max(2 * (margin - lost)]])
 
 # Sessions with no holder
 plant(NobodyReportsASessionWithNoHolder campaign core/repair/repair.cc [[orphans_.report(report);]] [[]])

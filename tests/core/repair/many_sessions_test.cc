@@ -108,14 +108,17 @@ TEST_F(ManySessions, AreNotFreedOnAFalseWordOfTheirDeletion) {
 
 TEST_F(ManySessions, AreCreatedAndLookedAfterThoughAGatewayDiesWithTheirHints) {
   start({.racks = 20, .arena_bytes = 4 * kMiB});
+  const Host* gateway = nullptr;
+  const GatePtr spy = cluster().network().hold([&](const Packet& packet) {
+    if (requests(wire::Request::kCreate)(packet)) gateway = packet.to;
+    return false;
+  });
   park(100);
   std::set<Node*> victims{&steward("parked/99"), &steward("parked/98")};
   for (Node& node : cluster().nodes()) {
-    const wire::NodeReport report = node.server().report();
-    for (const auto& counter : report.counters()) {
-      if (counter.name() == "gateway.placements" && counter.value() > 50) victims.insert(&node);
-    }
+    if (&node.host() == gateway) victims.insert(&node);
   }
+  ASSERT_LT(count("catalog.hints"), 15 * 50);
   for (Node* victim : victims) victim->power_off();
   run_for(3min);
   EXPECT_EQ(status().sessions(), 100);

@@ -258,14 +258,15 @@ bool Steward::needs_only_a_look(const wire::Manifest& manifest) const {
 
 // A session with damage ranks by the least margin of its blocks. That is what the last scan found,
 // less the slots that may have been lost since. Before any scan, it is taken to have bulk blocks.
+// Of two with the same margin, the one goes last that is such a guess, or may count a loss twice.
 int Steward::rank_of(const ManagedSession& managed) const {
-  constexpr int kLast = kMaxSlots;
+  constexpr int kLast = 2 * kMaxSlots;
   const SessionRepairState& state = managed.repair_state;
-  if (state.schedule.has_setback()) return kLast;
   const bool is_stale = state.changes_scanned < state.changes;
   // Its nodes may have returned, and a long queue would keep the loss on show.
   if (state.lost_blocks > 0U && is_stale) return -kLast;
-  const int undamaged = state.window.is_awaited() ? 1 : kLast;
+  if (state.schedule.has_setback()) return kLast;
+  const int undamaged = state.window.is_awaited() ? 2 : kLast;
   const ManifestRead* read = state.busy ? ctx_.cache.find(std::string(managed.name)) : nullptr;
   if (!read || !read->manifest) return undamaged;
   const int lost = is_stale ? most_slots_lost(*read->manifest) : 0;
@@ -275,7 +276,8 @@ int Steward::rank_of(const ManagedSession& managed) const {
   const int margin = state.changes_scanned == 0
                          ? static_cast<int>(open_extent(*read->manifest).code().bulk_parity())
                          : static_cast<int>(least - counts.begin());
-  return std::min(margin - lost, undamaged);
+  const bool may_be_better = state.changes_scanned == 0 || (lost > 0 && state.blocks.degraded > 0);
+  return std::min(2 * (margin - lost) + (may_be_better ? 1 : 0), undamaged);
 }
 
 void Steward::schedule_pass_now(ManagedSession& managed) {
