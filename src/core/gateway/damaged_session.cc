@@ -45,14 +45,18 @@ class FenceDamaged : public Operation {
     for (const auto& [name, known] : membership_.member_list().by_name()) {
       if (!has_left(known.member())) questions.emplace_back(known.member(), request);
     }
-    ask(questions, [this] {
-      // This node may have heard of a forget only meanwhile.
-      step_ = manifests_.departures().catch_up([this] {
-        std::erase_if(silent_, [this](const wire::Member& member) { return has_left(member); });
-        if (could_the_silent_be_a_majority()) return finish(done_, refusal());
-        // This shows that no slot is of a later session of that name.
-        if_still_damaged([this] { end_votes(); });
-      });
+    ask(questions, [this] { excuse_the_forgotten(/*has_waited=*/false); });
+  }
+
+  // This node may have heard of a forget only meanwhile, or that news may still be on its way.
+  void excuse_the_forgotten(bool has_waited) {
+    step_ = manifests_.departures().catch_up([this, has_waited] {
+      std::erase_if(silent_, [this](const wire::Member& member) { return has_left(member); });
+      // The second look shows that no slot is of a later session of that name.
+      if (!could_the_silent_be_a_majority()) return if_still_damaged([this] { end_votes(); });
+      if (has_waited) return finish(done_, refusal());
+      step_ =
+          peers_.runtime().clock.after(kGossipHeartbeat, [this] { excuse_the_forgotten(true); });
     });
   }
 
