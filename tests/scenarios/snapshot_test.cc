@@ -239,9 +239,13 @@ TEST(Holds, KeepOnlyOneVersionAndEndWithTheirReader) {
   }
 }
 
+// Every block has a fragment on every node. With spare ones, what fits would depend on the draws of
+// placement, by a tenth.
 TEST(Holds, GiveWayToWrites) {
   const auto blocks_that_fit_again = [](bool has_reader) {
-    Scenario s({.racks = 14});
+    Shape shape{.racks = 10};
+    shape.server.founding.set_tolerance(1);
+    Scenario s(shape);
     ScriptedSession owner = s.create("owner");
     const std::string block(16 * kKiB, 'x');
     for (int i = 0; i < 50; ++i) EXPECT_TRUE(owner.append(block).ok());
