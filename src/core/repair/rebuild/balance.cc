@@ -97,7 +97,7 @@ class Balance : public Operation {
     return 1 - share_of(member, free_bytes);
   }
 
-  // A move must stay within the rack, or go to a rack that the session does not use yet and whose
+  // A move must stay within the rack, or go to a rack that its extents do not use yet and whose
   // zone may take another slot.
   bool may_move(const wire::Member& source, const wire::Member& target) const {
     if (source.rack() == target.rack()) return true;
@@ -106,6 +106,10 @@ class Balance : public Operation {
       return index ? topology_->racks()[*index].zone : SIZE_MAX;
     };
     return std::ranges::all_of(view_.manifest().extents(), [&](const wire::Extent& extent) {
+      const auto moves = [&](const wire::Slot& slot) {
+        return slot.holder().rack() == source.rack();
+      };
+      if (std::ranges::none_of(extent.slots(), moves)) return true;
       uint32_t in_zone = 0;
       for (const wire::Slot& slot : extent.slots()) {
         const std::string& rack = slot.holder().rack();

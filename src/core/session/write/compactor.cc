@@ -143,8 +143,8 @@ void Compactor::on_progress() {
 bool Compactor::has_only_grown_a_little() const {
   const uint32_t size = log_.table().size();
   const uint32_t little = size / kCompactionCheckGrowthOneIn;
-  if (failed_after_writes_ || little <= context_.limits.extent_records || size < size_at_last_round_ ||
-      size - size_at_last_round_ >= little) {
+  if (failed_after_writes_ || little <= context_.limits.extent_records ||
+      size < size_at_last_round_ || size - size_at_last_round_ >= little) {
     return false;
   }
   uint64_t records = log_.end().number;
