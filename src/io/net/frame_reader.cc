@@ -4,11 +4,15 @@
 #include <cstring>
 
 namespace shardkeep::net {
+namespace {
 
-FrameReader::FrameReader(FrameKind kind)
-    : kind_(kind),
-      buffer_(std::make_unique_for_overwrite<std::byte[]>(kReadAheadBytes)),
-      capacity_(kReadAheadBytes) {}
+// A node has thousands of connections, and reads one at a time. So a reader has a buffer only while
+// it is in the middle of a frame, and the next one finds it here, still in the processor's cache.
+thread_local std::unique_ptr<std::byte[]> spare_buffer;
+
+}  // namespace
+
+FrameReader::FrameReader(FrameKind kind) : kind_(kind), capacity_(kReadAheadBytes) {}
 
 FrameReader::Event FrameReader::next() { return in_payload_ ? continue_payload() : next_header(); }
 
@@ -55,6 +59,7 @@ FrameReader::Event FrameReader::wait_for(size_t bytes) {
   }
   begin_ = 0;
   end_ = kept.size();
+  if (buffer_ && end_ == 0 && !in_payload_) spare_buffer = std::move(buffer_);
   return Event::kNeedsBytes;
 }
 
@@ -67,6 +72,8 @@ void FrameReader::receive_into(ByteSpan memory, std::span<const ByteSpan> furthe
 }
 
 FrameReader::Room FrameReader::room() {
+  if (!buffer_) buffer_ = std::move(spare_buffer);
+  if (!buffer_) buffer_ = std::make_unique_for_overwrite<std::byte[]>(kReadAheadBytes);
   Room room;
   if (!receive_buffer_.empty()) room.push_back({receive_buffer_.data(), receive_buffer_.size()});
   for (const ByteSpan buffer : further_buffers_) {
