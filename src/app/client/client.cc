@@ -203,7 +203,9 @@ Status Client::sessions_by_page(const std::string& prefix,
     if (!page) return page.error();
     if (page->names().empty()) return Ok{};
     std::vector<std::string> names;
-    for (const std::string& name : page->names()) names.push_back(impl_->short_name(name));
+    for (const std::string& name : page->names()) {
+      if (!is_draft_name(name)) names.push_back(impl_->short_name(name));
+    }
     take(std::move(names));
     if (!page->more()) return Ok{};
     after = *page->names().rbegin();
