@@ -119,6 +119,9 @@ std::optional<double> NodeSearch::free_share_of(size_t rack) const {
 // kept its racks would then fill them, and the other racks might be too few for an extent. Smaller
 // sessions do keep their racks, so that few of them are hurt when several racks fail.
 bool NodeSearch::could_fill_a_rack(const std::vector<size_t>& plan, const wire::Code& code) const {
+  // A steward's roll, which brings no new data.
+  if (constraints_.even_if_full && constraints_.avoid.empty() && constraints_.full.empty())
+    return false;
   const double held = static_cast<double>(kUsualExtentBytes) * manifest_.extents_size() / code.k();
   return std::any_of(plan.begin(), plan.begin() + code.k() + code.critical_parity(),
                      [&](auto rack) {
