@@ -210,13 +210,17 @@ void Oracle::check_version(const Call& call, const Block& block) {
 }
 
 void Oracle::check_block(const Call& call, uint32_t index, const Block& block) {
-  check_version(call, block);
   if (const auto write = called_lost_at_.empty() ? std::nullopt : only_write_seen(call, index)) {
     const auto lost = called_lost_at_.find(*write);
     require(lost == called_lost_at_.end() || call.since <= lost->second ||
                 was_rolled_back(ctx_.cluster, lost->second - 1s),
             call, fmt::format("block {} was called lost, and is back", index));
   }
+  check_bytes(call, index, block);
+}
+
+void Oracle::check_bytes(const Call& call, uint32_t index, const Block& block) {
+  check_version(call, block);
   const bool right = sees(call, [&](const State& state) {
     if (index >= state.blocks.size()) return false;
     const BlockState& expected = state.blocks[index];

@@ -234,16 +234,19 @@ void Oracle::restore(const TrackedHandlePtr& tracked, uint32_t first, Duration t
   copy->buffer.resize(std::max(copy->buffer.size(), bytes + bytes / 2));
   const auto seen = std::make_shared<Streaming>(
       Streaming{.which = Blocks::kAll, .latest_write_owed = UINT32_MAX});
-  const auto on_block = [=, this, had = copy->have](const BlockInfo& info, size_t offset) {
-    if (std::ranges::count(had, info.version, &HeldBlock::version) > 0) {
-      ctx_.cluster.world().counters().add("restore.blocks_kept");
-    }
+  const auto is_kept = [had = copy->have](const BlockInfo& info) {
+    return std::ranges::count(had, info.version, &HeldBlock::version) > 0;
+  };
+  const auto on_block = [=, this](const BlockInfo& info, size_t offset) {
+    if (is_kept(info)) ctx_.cluster.world().counters().add("restore.blocks_kept");
     seen->indexes.push_back(info.index);
     seen->blocks[info.index] = {info, ByteSpan(copy->buffer).subspan(offset, info.size)};
   };
   const auto on_end = [=, this](const Result<size_t>& restored) {
     call->note_answer(restored);
-    for (const auto& [index, block] : seen->blocks) check_block(*call, index, block);
+    // The caller may still have a block that the cluster has lost.
+    for (const auto& [index, block] : seen->blocks)
+      is_kept(block.info) ? check_bytes(*call, index, block) : check_block(*call, index, block);
     check_one_version(*call, *seen);
     if (!restored) check_stream_error(*call, restored.error());
     if (restored && first == 0) check_stream_end(*call, *seen);

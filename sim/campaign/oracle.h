@@ -110,6 +110,7 @@ class Oracle {
   std::optional<CallNumber> only_write_seen(const Call& call, uint32_t index);
   void check_version(const Call& call, const Block& block);
   void check_block(const Call& call, uint32_t index, const Block& block);
+  void check_bytes(const Call& call, uint32_t index, const Block& block);
   void check_error(const Call& call, const Error& error, std::optional<uint32_t> index = {});
   void check_lost_end(const Call& call, const Error& error);
   void check_timeout(const Call& call);
