@@ -82,13 +82,17 @@ class TenantTest : public testing::Test {
     request.mutable_prepare()->set_known_successors(kMaxSuccessors);
     request.mutable_slot_limit()->set_slots(1'000'000);
     std::vector<Pending> calls;
-    for (int round = 0; round < 20; ++round) {
-      for (Node& node : cluster_.nodes()) {
-        calls.push_back(cluster_.client("by-hand").process().call(node.host().address, request, {},
-                                                                  [](Reply&) {}));
-      }
+    const auto ask = [&](Node& node) {
+      calls.push_back(cluster_.client("by-hand").process().call(node.host().address, request, {},
+                                                                [](Reply&) {}));
+    };
+    for (int round = 0; round < 20; ++round) std::ranges::for_each(cluster_.nodes(), ask);
+    wait(1200ms);
+    // Placements that have raced for the last slots may all have given theirs back.
+    for (Node& node : cluster_.nodes()) {
+      ask(node);
+      wait(50ms);
     }
-    wait(2s);
     return swaps;
   }
 
