@@ -1,13 +1,13 @@
 #include "core/gateway/gateway.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "base/printable.h"
 #include "core/catalog/registrar.h"
 #include "core/catalog/tuning.h"
 #include "core/gateway/damaged_session.h"
 #include "core/gateway/new_extent.h"
+#include "core/gateway/requests.h"
 #include "core/paxos/roll.h"
 #include "core/paxos/rounds.h"
 #include "core/paxos/ttl.h"
@@ -35,53 +35,6 @@ Reply not_found(const NameRead& read) {
   Reply reply = reply_of(Reply::NOT_FOUND);
   reply.set_expired(read.expired);
   return reply;
-}
-
-bool is_name(const std::string& name) { return !name.empty() && fits_session_name(name); }
-
-bool is_well_formed(const Request& request) {
-  switch (request.body_case()) {
-    case Request::kLookup:
-      return is_name(request.lookup().session());
-    case Request::kPrepare:
-      return is_name(request.prepare().session()) && request.prepare().session_id() != 0 &&
-             request.prepare().avoid_size() <= kMaxIdsInRequest &&
-             request.prepare().full_size() <= kMaxIdsInRequest &&
-             (!request.prepare().has_recovery() ||
-              (request.prepare().position() > 0 &&
-               request.prepare().recovery().final_mark().closed()));
-    case Request::kCreate:
-      return shardkeep::is_well_formed(request.create().manifest()) &&
-             request.create().manifest().id() != 0 && may_be_created(request.create().manifest()) &&
-             request.create().manifest().retraced_in() == 0 &&
-             request.create().prepared_at() < std::numeric_limits<Revision>::max() &&
-             request.create().manifest().untold().empty() &&
-             request.create().manifest().successors().empty();
-    case Request::kSeal:
-      return is_name(request.seal().session()) && request.seal().roll().final_mark().closed();
-    case Request::kCopyTtl:
-      return is_name(request.copy_ttl().session());
-    case Request::kPublish:
-      return is_name(request.publish().session()) && is_draft_name(request.publish().session());
-    case Request::kDrop:
-      return is_name(request.drop().session()) && request.drop().extents_size() <= kMaxIdsInRequest;
-    case Request::kRemove:
-      return is_name(request.remove().session());
-    case Request::kListSessions:
-      return fits_session_name(request.list_sessions().prefix()) &&
-             fits_session_name(request.list_sessions().after());
-    default:
-      return request.has_list_members();
-  }
-}
-
-const std::string& session_in(const Request& request) {
-  if (request.has_prepare()) return request.prepare().session();
-  if (request.has_seal()) return request.seal().session();
-  if (request.has_copy_ttl()) return request.copy_ttl().session();
-  if (request.has_publish()) return request.publish().session();
-  if (request.has_drop()) return request.drop().session();
-  return request.has_remove() ? request.remove().session() : request.lookup().session();
 }
 
 bool is_session(const ManifestRead& read, uint64_t session_id) {
@@ -188,7 +141,7 @@ bool Gateway::serves(const Request& request) {
 }
 
 void Gateway::handle(const Request& request, Responder respond) {
-  if (!is_well_formed(request)) {
+  if (!is_well_formed_for_a_gateway(request)) {
     return respond(reply_of(Reply::INVALID, "malformed request; a name has 1 to 255 bytes"), {});
   }
   if (!membership_.ready()) {

@@ -1,0 +1,12 @@
+// What a gateway checks of a request before it does any work, and which session that request is
+// about.
+#pragma once
+
+#include "wire/message.pb.h"
+
+namespace shardkeep {
+
+bool is_well_formed_for_a_gateway(const wire::Request& request);
+const std::string& session_in(const wire::Request& request);
+
+}  // namespace shardkeep
