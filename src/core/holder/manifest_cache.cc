@@ -51,6 +51,9 @@ ManifestCache::Parsed& ManifestCache::keep_parsed(const std::string& session,
                                                   const ManifestRead& read) const {
   Parsed& parsed = parsed_[session];
   index_bytes_ += parsed_bytes(read) - parsed_bytes(parsed.read);
+  // A failure or a survey looks at thousands in a row, and the heap would never shrink again.
+  if (++parsed_since_dropping_ == kManifestsDroppedPerStep)
+    dropping_ = runtime_.clock.after({}, [this] { drop_some_parsed(); });
   if (!dropping_)
     dropping_ = runtime_.clock.after(kParsedManifestKeptFor, [this] { drop_some_parsed(); });
   return parsed = {read, runtime_.clock.now()};
@@ -62,15 +65,19 @@ void ManifestCache::drop_parsed(const std::string& session) const {
 }
 
 void ManifestCache::drop_some_parsed() const {
-  const Time unused_since = runtime_.clock.now() - kParsedManifestKeptFor / 2;
+  const bool are_many = parsed_since_dropping_ >= kManifestsDroppedPerStep;
+  const Time unused_since = runtime_.clock.now() - (are_many ? 0s : kParsedManifestKeptFor / 2);
   auto next = parsed_.upper_bound(dropped_up_to_);
   for (size_t left = kManifestsDroppedPerStep; left > 0 && next != parsed_.end(); --left) {
     const auto& [session, parsed] = *next++;
     dropped_up_to_ = session;
     const bool is_long = parsed.read.manifest && ManifestShelf::is_long(*parsed.read.manifest);
-    if (parsed.used_at < unused_since && !is_long) drop_parsed(dropped_up_to_);
+    if (parsed.used_at <= unused_since && !is_long) drop_parsed(dropped_up_to_);
   }
-  if (next == parsed_.end()) dropped_up_to_.clear();
+  if (next == parsed_.end()) {
+    dropped_up_to_.clear();
+    parsed_since_dropping_ = 0;
+  }
   dropping_ = parsed_.empty()
                   ? nullptr
                   : runtime_.clock.after(next == parsed_.end() ? kParsedManifestKeptFor : 0s,

@@ -115,9 +115,10 @@ class ManifestCache {
   const Membership& membership_;
   ManifestShelf shelf_;
   std::map<std::string, Entry> known_;
-  // These four change when a manifest is parsed, or that copy is dropped, which no caller can tell.
+  // These five change when a manifest is parsed, or that copy is dropped, which no caller can tell.
   mutable std::map<std::string, Parsed> parsed_;  // The long ones, and those in use.
   mutable std::string dropped_up_to_;
+  mutable size_t parsed_since_dropping_ = 0;
   mutable Pending dropping_;
   mutable int64_t index_bytes_ = 0;
   std::set<std::string> unsettled_;
