@@ -79,21 +79,23 @@ TEST_F(Eviction, AClusterThatIsOfferedThreeTimesItsMemoryKeepsTheNewestAndAllTha
   store("kept", {}).close();
   offer(2 * sessions_that_fit(), 1s);
   // Sessions are evicted several at a time, so no one moment shows how full the cluster is kept.
+  // Nor does it show their order: a node knows only the sessions that it holds, which are most but
+  // not all.
   double mean_left = 0;
+  int moments_out_of_order = 0;
+  ptrdiff_t left = 0;
   for (int i = 0; i < sessions_that_fit(); ++i) {
     offer(1, 1s);
-    const auto now =
-        std::count_if(created_.begin() + 1, created_.end(), [&](auto& s) { return exists(s); });
-    mean_left += static_cast<double>(now) / sessions_that_fit();
+    const auto first_left =
+        std::find_if(created_.begin() + 1, created_.end(), [&](auto& s) { return exists(s); });
+    left = std::count_if(first_left, created_.end(), [&](auto& s) { return exists(s); });
+    mean_left += static_cast<double>(left) / sessions_that_fit();
+    moments_out_of_order += created_.end() - first_left > left + 3;
   }
 
   expect_intact("kept");
-  const auto first_left =
-      std::find_if(created_.begin() + 1, created_.end(), [&](auto& s) { return exists(s); });
-  const auto left = std::count_if(first_left, created_.end(), [&](auto& s) { return exists(s); });
   EXPECT_GE(mean_left, sessions_that_fit() * 2 / 3 + 1);
-  // A node knows only the sessions that it holds, which are most but not all.
-  EXPECT_LE(created_.end() - first_left, left + 3);
+  EXPECT_LE(moments_out_of_order, sessions_that_fit() / 10);
   EXPECT_EQ(count("eviction.sessions"), created_.size() - 1 - left);
   for (const std::string& session : created_) {
     if (exists(session)) {
