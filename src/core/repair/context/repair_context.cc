@@ -18,7 +18,7 @@ wire::SessionView view_of(const RepairContext& ctx, const ManifestRead& read) {
   return view;
 }
 
-const HoldingView* untouched_own_slot(const RepairContext& ctx, const wire::Extent& open) {
+const HoldingView* own_slot_if_unused(const RepairContext& ctx, const wire::Extent& open) {
   const HoldingView* own = nullptr;
   for (int slot = 0; slot < open.slots_size(); ++slot) {
     const NodeId node{open.slots(slot).holder().node()};
@@ -26,8 +26,8 @@ const HoldingView* untouched_own_slot(const RepairContext& ctx, const wire::Exte
     if (node == ctx.self())
       own = ctx.store.find({ExtentId{open.id()}, static_cast<uint32_t>(slot)});
   }
-  const bool is_untouched = own && !own->state.has_vote() && !own->last_record();
-  return is_untouched && votes_of(open, ctx.membership) == open.slots_size() ? own : nullptr;
+  const bool is_unused = own && !own->state.has_vote();
+  return is_unused && votes_of(open, ctx.membership) == open.slots_size() ? own : nullptr;
 }
 
 void learn(RepairContext& ctx, const wire::SessionView& view) {

@@ -61,8 +61,8 @@ struct RepairContext {
 wire::SessionView view_of(const RepairContext& ctx, const ManifestRead& read);
 void learn(RepairContext& ctx, const wire::SessionView& view);
 
-// This node's slot of the extent, if nothing has been written to it, and all the extent's nodes
+// This node's slot of the extent, if it has never voted, and all the extent's nodes
 // have their votes and may stay. Otherwise null.
-const HoldingView* untouched_own_slot(const RepairContext& ctx, const wire::Extent& open);
+const HoldingView* own_slot_if_unused(const RepairContext& ctx, const wire::Extent& open);
 
 }  // namespace shardkeep::repair

@@ -434,7 +434,8 @@ void RepairPass::note_new_extent() {
   const ManifestRead* read = ctx_.cache.find(scan_->view().manifest().name());
   if (!read || !read->manifest) return;
   const wire::Extent& open = open_extent(*read->manifest);
-  if (ExtentId{open.id()} == repair_state_.open || !untouched_own_slot(ctx_, open)) return;
+  const HoldingView* own = own_slot_if_unused(ctx_, open);
+  if (ExtentId{open.id()} == repair_state_.open || !own || own->last_record()) return;
   repair_state_.set_mark(ExtentId{open.id()}, open.mark(), ctx_.now());
   repair_state_.news_when_empty = repair_state_.news;
 }

@@ -368,7 +368,7 @@ bool Steward::is_newborn(const wire::Manifest& manifest) const {
   const wire::Extent& open = open_extent(manifest);
   if (open.position() > 0 || open.mark().blocks() > 0 || !manifest.successors().empty())
     return false;
-  const HoldingView* own = untouched_own_slot(ctx_, open);
+  const HoldingView* own = own_slot_if_unused(ctx_, open);
   return own && own->created_at > std::max(members_changed_at_, ctx_.now() - kNewbornFor);
 }
 
