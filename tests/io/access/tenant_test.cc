@@ -75,6 +75,8 @@ class TenantTest : public testing::Test {
   // With every gateway at once, and claiming that the session cannot do without.
   // etcd gets none of the swaps for as long as the result is kept, so no extent takes the position.
   [[nodiscard]] GatePtr hoard_extents() {
+    // A gateway stops once all its calls to etcd wait, and together they barely get to the quota.
+    for (int i = 0; i < 20; ++i) create("acme/other-" + std::to_string(i));
     GatePtr swaps = cluster_.network().hold(etcd_writes());
     Request request =
         prepare_request(kName, manifest().id(), open_extent(manifest()).position() + 1);
