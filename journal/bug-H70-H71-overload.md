@@ -1,5 +1,7 @@
 # H70 and H71: overload cost more than its aims allow
 
+**Both are narrowed, and still open.** [What is left](#what-is-left) is at the end.
+
 **How they showed.** A check of overload, written by an independent tester, runs a real cluster with TLS in four forms. Calls must be timely again within
 10 s. Where the load rises, the calls done in any 5 s must also be 70% of the most ever done, or of those offered.
 
@@ -92,7 +94,28 @@ In the disturbed pair, both clusters nearly stopped in the same seconds, their u
 **The last row's failed call was not traced.** It was *lost for now*. The 3 s after a jam may be too few, since the machine drops one packet in seven for 5 s while it catches up.
 
 **Tests.** `RisingLoad.*` and `Strain.AClientOnAJammedMachineGivesUpNoHolder`, which fails without its fix. H70's model used to lose dropped messages for good, which TCP does
-not allow, and which the client notices only after 3 s. In that form it still reaches only 0% to 20%. It now sends them again after 200 ms, with the same load, queue, seed and bound.
-With seeds 1 to 8 it gives 87% to 93%, and H71's model no late session. The latter's control missed with seed 5. Its nodes do not quite keep up with twice the load.
+not allow, and which the client notices only after 3 s. In that form it still reaches only 0% to 20%. It now sends them again.
 
 **The cost.** In H71's overload, 2,480 calls failed before 64 had to be waiting for a refusal, and since then none, none and 2,908, the last on cores that did a third less. Before the fix, 186 to 1,145 did. Beside a pool of readers that always has a backlog, writes keep to their small share.
+
+## What is left
+
+We first called both closed, because one seed of each model passed. An independent tester then ran the models on the code before the fix and after it.
+All figures are simulated, with seeds 1 to 8.
+
+| | `e8468619` | `af5c21ec` |
+|---|---|---|
+| Worst goodput with a long queue, % | 61 to 71 | 90 to 97 |
+| With drops that are sent again after 200 ms | 70 to 81, mean 74 | 76 to 97, mean 86 |
+| After 1 s | 35 to 84, mean 61 | 53 to 78, mean 64 |
+| Never | 8 to 48 | 7 to 56 |
+| Seeds with late writes 10 s after the nodes' overload | 8 | 1, and one more among seeds 9 to 32 |
+| Writes that had failed by then, of about 820 | none | 408 to 587 |
+| Seeds with failed writes at twice the usual load | none | 3, with 5 to 11 of about 227 |
+
+So the old code passed the changed model too, and that test proved nothing. It now also demands a mean of 80% over eight seeds, which the old code misses.
+The model of H71 took a refused write for a timely one, and no longer does.
+
+- **H70** stays open for drops after which TCP waits long (`RisingLoad.GoodputHoldsWhenTcpBacksOff`).
+- **H71** stays open for the seeds with late writes, which were not traced, and for the refusals at twice the load, which the fix has brought (`RisingLoad.WritesAre*`).
+  `RisingLoad.MostOverloadsOfTheNodesLeaveNoWriteLate` guards what was gained. The rule by which writes give way to reads has been patched twice, and needs a new design.

@@ -1,22 +1,22 @@
 // A client, or all nodes, get more calls than their processors can serve.
 #include <fmt/format.h>
 
+#include "tests/bugs/known_bug.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
 namespace {
 
 // Calls arrive at random, five reads to one write, whatever becomes of the earlier ones.
-class RisingLoad : public testing::Test {
- protected:
+struct Load {
   static constexpr int kSessions = 15;
   static constexpr int kUsualCallsPerS = 36;
   static constexpr Duration kSpan = 5s;
 
-  void SetUp() override {
+  explicit Load(uint64_t seed = 1) : s({.racks = 20, .arena_bytes = 16 * kMiB}, seed) {
     for (int i = 0; i < kSessions; ++i) {
       sessions.push_back(*ScriptedSession::create(client, fmt::format("s{}", i)));
-      ASSERT_TRUE(sessions.back().append(block, kCritical).ok());
+      EXPECT_TRUE(sessions.back().append(block, kCritical).ok());
     }
   }
 
@@ -65,8 +65,14 @@ class RisingLoad : public testing::Test {
     return worst;
   }
 
+  // TCP sends a dropped packet again after that time.
+  int worst_goodput_with_drops(Duration resent_after) {
+    client.host().processor.set_retransmission(resent_after);
+    return worst_goodput(100);
+  }
+
   // The nodes have the time for about three times the usual packets. Ten seconds after the load,
-  // each session writes once more. Returns how many still wait a second after the last.
+  // each session writes once more. Returns how many have not succeeded a second after the last.
   int late_writes_after(std::initializer_list<int> loads) {
     const Duration cost = usual_time_per_packet() * static_cast<int64_t>(s.nodes().size()) / 3;
     for (Node& node : s.nodes()) node.host().processor.set_cost(cost);
@@ -80,12 +86,12 @@ class RisingLoad : public testing::Test {
     }
     s.wait(1s);
     for (size_t i = writes.size() - kSessions; i < writes.size(); ++i)
-      late += !writes[i].is_ready();
+      late += !writes[i].is_ready() || !writes[i].ok();
     s.wait(kScriptTimeout);
     return late;
   }
 
-  Scenario s{{.racks = 20, .arena_bytes = 16 * kMiB}};
+  Scenario s;
   Client& client = s.client("a");
   const std::string block = std::string(128 * kKiB, 'x');
   std::vector<ScriptedSession> sessions;
@@ -95,16 +101,53 @@ class RisingLoad : public testing::Test {
   int done_before = 0;
 };
 
-// TCP sends a dropped packet again, here only after the least timeout of older kernels.
+class RisingLoad : public testing::Test, protected Load {};
+
+// Any change of the code shifts the luck of a single seed.
+constexpr int kSeeds = 8;
+constexpr int kSeedsToFindAMiss = 24;
+
+// That is the least timeout of older kernels. The mean is 74 if writes do not give way to reads.
 TEST_F(RisingLoad, GoodputHoldsWhenTheMachineDropsPackets) {
-  client.host().processor.set_retransmission(200ms);
-  EXPECT_GE(worst_goodput(100), 70);
+  int sum = worst_goodput_with_drops(200ms);
+  EXPECT_GE(sum, 70);
+  for (int seed = 2; seed <= kSeeds; ++seed) sum += Load(seed).worst_goodput_with_drops(200ms);
+  EXPECT_GE(sum / kSeeds, 80);
+}
+
+TEST_F(RisingLoad, GoodputHoldsWhenTcpBacksOff) {
+  KNOWN_BUG("H70", "worst_goodput");
+  for (int seed = 1; seed <= kSeedsToFindAMiss; ++seed) {
+    ASSERT_GE(Load(seed).worst_goodput_with_drops(1s), 70) << "seed " << seed;
+  }
 }
 
 TEST_F(RisingLoad, GoodputHoldsWithALongQueue) { EXPECT_GE(worst_goodput(1000), 70); }
 
 TEST_F(RisingLoad, WritesAreSoonTimelyAfterTheNodesWereOverloaded) {
-  EXPECT_EQ(late_writes_after({4, 4, 8, 8}), 0);
+  KNOWN_BUG_MAY_PASS("H71", "late_writes_after");
+  for (int seed = 1; seed <= kSeedsToFindAMiss; ++seed) {
+    ASSERT_EQ(Load(seed).late_writes_after({4, 4, 8, 8}), 0) << "seed " << seed;
+  }
+}
+
+TEST_F(RisingLoad, MostOverloadsOfTheNodesLeaveNoWriteLate) {
+  int timely = 0;
+  for (int seed = 1; seed <= kSeeds; ++seed) {
+    timely += Load(seed).late_writes_after({4, 4, 8, 8}) == 0;
+  }
+  EXPECT_GT(timely, kSeeds / 2);
+}
+
+TEST_F(RisingLoad, WritesAreNotRefusedAtTwiceTheUsualLoad) {
+  KNOWN_BUG("H71", "failed_writes");
+  for (int seed = 1; seed <= kSeedsToFindAMiss; ++seed) {
+    Load load(seed);
+    load.late_writes_after({2, 2});
+    const auto failed_writes =
+        std::ranges::count_if(load.writes, [](const auto& write) { return !write.ok(); });
+    ASSERT_EQ(failed_writes, 0) << "seed " << seed;
+  }
 }
 
 TEST_F(RisingLoad, WritesThatCouldNotEndInTimeAreRefusedAtOnceAndChangeNothing) {
