@@ -64,7 +64,8 @@ Result<Client> Client::connect(const ClientOptions& options) {
   if (!credentials) return credentials.error();
   const Result<DscpMarks> marks = parse_dscp(given_or_inherited(options.dscp, "SHARDKEEP_DSCP"));
   if (!marks) return marks.error();
-  const LoopOptions loop{.threads = {.most_threads = net::usable_cores()}, .dscp = *marks};
+  const LoopOptions loop{
+      .threads = {.most_threads = net::usable_cores(), .makes_up_for_waits = true}, .dscp = *marks};
   Engine impl;
   try {
     impl = std::make_shared<Impl>(std::move(seeds->addresses), options.timeout, *credentials, loop);

@@ -180,7 +180,9 @@ Watcher::Progress Connection::read_on_a_worker() {
   for (size_t bytes = 0; bytes < kStepBytes;) {
     bytes += read_once();
     for (;; has_news = true) {
-      if (bytes_for_a_worker() == 0) return {kEnd, has_news};
+      // A caller whose replies have all come is about to ask for more, so its socket stays lent.
+      const bool may_wait = reader_.kind() == FrameKind::kReply && reader_.is_between_frames();
+      if (!may_wait && bytes_for_a_worker() == 0) return {kEnd, has_news};
       if (!parse_a_frame()) break;
       ++uncounted_frames_;
       on_frame_end(reader_.prefix());

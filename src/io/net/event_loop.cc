@@ -54,7 +54,7 @@ struct EventLoop::Impl {
   Random random{fresh_seed()};
   Counters counters;
   BufferPool buffers = options.has_huge_buffers ? BufferPool(allocate_buffer) : BufferPool();
-  net::WorkerPool workers{io, timers, counters, options.threads};
+  net::WorkerPool workers{io, timers, counters, options.threads, net::read_core_waits};
   Runtime runtime{timers, random, counters, buffers, workers};
   net::RpcClient caller{io,           runtime, credentials, options.connections.outgoing,
                         options.dscp, &workers};

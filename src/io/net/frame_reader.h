@@ -33,6 +33,7 @@ class FrameReader {
   Room room();
   void received(size_t bytes);
 
+  bool is_between_frames() const { return !in_payload_ && begin_ == end_; }
   FrameKind kind() const { return kind_; }
   const FramePrefix& prefix() const { return prefix_; }
   ByteView header() const { return header_; }  // Valid until the next call of `next`.

@@ -46,6 +46,10 @@ inline constexpr size_t kStepBytes = 1000 * kKiB;
 // The load that decides the number of threads is measured over this period. It is longer than the
 // work on one usual block, so that a single call starts no thread.
 inline constexpr Duration kLoadPeriod = 4ms;
+// A loop is starved if for this long it was busy, but waited for a core more than it ran. The
+// kernel shares cores out by thread, so it then takes on a worker for each holder of a block.
+inline constexpr Duration kStarvationPeriod = 40ms;
+inline constexpr size_t kWorkersOfStarvedLoop = 8;
 // Workers end after they have had no job for between one and two of these periods.
 inline constexpr Duration kWorkerIdlePeriod = 1s;
 

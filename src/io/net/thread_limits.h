@@ -7,8 +7,12 @@ namespace shardkeep::net {
 
 struct ThreadLimits {
   size_t most_threads = 1;  // Including the loop's own.
-  // Another thread is used once each has been busy for this share of the time.
+  // Workers are used once the threads together are busy for this share of one thread's time.
   double busy_share = 0.75;
+  // Whether waiting for a core counts as being busy. That speeds up resumes on busy hosts, and is
+  // on for clients. In nodes it doubled the time of working sessions' reads
+  // (journal/worker-pool.md).
+  bool makes_up_for_waits = false;
 };
 
 // How many cores this thread is allowed to run on.

@@ -84,7 +84,8 @@ struct WorkerPool::Watch final : Task, Executor {
   Pending run(size_t bytes, std::function<void()> body, std::function<void()> done) override {
     Lock lock(pool.mutex_);
     check(job == nullptr, "a watch has one job at a time");
-    if (!is_running && !queued.is_linked() && bytes < kMinSharedJobBytes) {
+    if (!is_running && !queued.is_linked() && bytes < kMinSharedJobBytes &&
+        !pool.is_loop_starved_) {
       is_running = true;
       without(lock, body);
       is_running = false;
@@ -181,7 +182,13 @@ std::unique_ptr<Executor> WorkerPool::watch(Watcher watcher, Next first) {
   return watch;
 }
 
+// A starved loop is late all the time, while the workers go on reading. It keeps its watches unless
+// the whole process has stood still, which shows as time in which the loop neither ran nor waited.
 void WorkerPool::allow_watches(bool are_allowed) {
+  if (!are_allowed && is_loop_starved_) {
+    measure_starvation(clock_.now());
+    if (is_loop_starved_) return;
+  }
   are_watches_allowed_ = are_allowed;
   if (!are_allowed && !watches_.empty()) end_watches();
 }
@@ -202,20 +209,35 @@ bool WorkerPool::would_share(size_t bytes) {
   return wanted_workers_ > 0;
 }
 
-// It counts processor time, so a thread that waits for a core is not taken for a busy one: more
-// threads would not help it. The number of workers falls by one in a period, to ride out a pause.
+// Workers that are not needed stay asleep. So there are twice as many as are busy, which lets the
+// work grow quickly. Their number falls by one in a period, to ride out a pause.
 void WorkerPool::measure_load() {
   const Time now = clock_.now();
   const Duration elapsed = now - measured_at_;
   if (elapsed < kLoadPeriod) return;
+  if (limits_.makes_up_for_waits) measure_starvation(now);
   const Duration before = std::exchange(processor_time_, processor_time());
   const double busy_threads = (processor_time_ - before) / (elapsed * limits_.busy_share);
+  const double needed = std::max<double>(busy_threads < 1 ? 0 : 2 * busy_threads + 1,
+                                         is_loop_starved_ ? kWorkersOfStarvedLoop : 0);
   const auto periods = static_cast<size_t>(elapsed / kLoadPeriod);
   wanted_workers_ =
-      std::max(static_cast<size_t>(std::clamp<double>(busy_threads, 0, limits_.most_threads - 1)),
+      std::max(static_cast<size_t>(std::min<double>(needed, limits_.most_threads - 1)),
                wanted_workers_ - std::min(wanted_workers_, periods));
   if (workers_.size() < wanted_workers_) start_workers();
   measured_at_ = now;
+}
+
+// With the workers' help the loop is less busy, so it stays starved down to half of the share.
+void WorkerPool::measure_starvation(Time now) {
+  if (now - loop_times_.at < kStarvationPeriod) return;
+  const LoopTimes before =
+      std::exchange(loop_times_, {now, processor_time_of(pthread_self()), core_waits_().waited});
+  const Duration ran = loop_times_.ran - before.ran;
+  const Duration waited = loop_times_.waited - before.waited;
+  const double share = limits_.busy_share / (is_loop_starved_ ? 2 : 1);
+  const Lock lock(mutex_);
+  is_loop_starved_ = waited > ran && ran + waited > (now - before.at) * share;
 }
 
 Duration WorkerPool::processor_time() {
@@ -284,7 +306,8 @@ void WorkerPool::serve(Worker& self) {
 
 void WorkerPool::sleep(Worker& self, Lock& lock) {
   self.is_asleep = true;
-  sleepers_.push_back(&self);
+  // On a busy host they take turns, since one that has just run has used up its share of a core.
+  sleepers_.insert(is_loop_starved_ ? sleepers_.begin() : sleepers_.end(), &self);
   self.woken.wait(lock, [&] { return !self.is_asleep; });
   is_waking_ = false;
 }
@@ -340,12 +363,16 @@ bool WorkerPool::is_left_to_the_loop() const {
 }
 
 void WorkerPool::find_a_thread(Lock& lock) {
-  may_need_help_ = true;
+  may_need_help_ = !is_loop_starved_;
   is_left_to_the_loop() ? post_turn(lock) : wake_if_needed(lock);
 }
 
-// Each worker that wakes decides about the next.
+// Each worker that wakes decides about the next. But on a busy host it may wait long for a core, so
+// there neither tasks nor sockets are left to it.
 void WorkerPool::wake_if_needed(Lock& lock) {
+  if (is_loop_starved_ && !sleepers_.empty() && (!queued_.empty() || !is_polling_)) {
+    return wake_one(lock);
+  }
   if (queued_.empty() || is_left_to_the_loop() || !has_idle_worker()) return;
   if (!std::exchange(is_waking_, true)) wake_one(lock);
 }

@@ -4,6 +4,7 @@
 // loop's thread has time to spare, it does all work itself and at once, and there are no workers.
 // Beyond that, large jobs go to a queue, and so do watched sockets whenever they are readable.
 // Workers take them from there. The loop's thread helps if they are all busy and it has no events.
+// If other programs leave that thread only a small part of a core, it gives away all that it can.
 //
 // Waking a thread costs as much as a tenth of a job, so as few as possible are awake. One idle
 // worker waits for the sockets. The others sleep, and one is woken only when a task is left over.
@@ -19,6 +20,7 @@
 
 #include "base/runtime.h"
 #include "io/net/poller.h"
+#include "io/net/scheduler.h"
 #include "io/net/thread_limits.h"
 
 namespace shardkeep::net {
@@ -42,8 +44,13 @@ struct Watcher {
 // All calls come from the loop's thread. Workers inherit its blocked signals.
 class WorkerPool final : public Executor {
  public:
-  WorkerPool(boost::asio::io_context& io, Clock& clock, Counters& counters, ThreadLimits limits)
-      : io_(io), clock_(clock), counters_(counters), limits_(limits) {}
+  WorkerPool(boost::asio::io_context& io, Clock& clock, Counters& counters, ThreadLimits limits,
+             std::function<CoreWaits()> core_waits)
+      : io_(io),
+        clock_(clock),
+        counters_(counters),
+        limits_(limits),
+        core_waits_(std::move(core_waits)) {}
   ~WorkerPool() override { stop_workers(); }
 
   Pending run(size_t bytes, std::function<void()> work, std::function<void()> done) override;
@@ -76,6 +83,11 @@ class WorkerPool final : public Executor {
   };
   template <Hook Task::*Member>
   using Tasks = boost::intrusive::list<Task, boost::intrusive::member_hook<Task, Hook, Member>>;
+  struct LoopTimes {
+    Time at{};
+    Duration ran{};
+    Duration waited{};
+  };
   struct Job;
   struct Watch;
   struct Worker {
@@ -87,6 +99,7 @@ class WorkerPool final : public Executor {
   void end_watches();
   bool would_share(size_t bytes);
   void measure_load();
+  void measure_starvation(Time now);
   Duration processor_time();
   void start_workers();
   void stop_workers_when_unused();
@@ -112,6 +125,7 @@ class WorkerPool final : public Executor {
   Clock& clock_;
   Counters& counters_;
   const ThreadLimits limits_;
+  const std::function<CoreWaits()> core_waits_;  // Of the loop's thread.
 
   // Only the loop's thread changes these.
   std::unique_ptr<Poller> poller_;  // While there are workers.
@@ -119,6 +133,7 @@ class WorkerPool final : public Executor {
   size_t wanted_workers_ = 0;
   Time measured_at_{};
   Duration processor_time_{};
+  LoopTimes loop_times_;
   bool were_workers_used_ = false;
   bool may_need_help_ = false;
   Pending idle_check_;
@@ -130,10 +145,11 @@ class WorkerPool final : public Executor {
   Tasks<&Task::queued> queued_;
   Tasks<&Task::reportable> reportable_;
   std::map<uint64_t, Watch*> watches_;
-  std::vector<Worker*> sleepers_;  // The last has the warmest cache.
+  std::vector<Worker*> sleepers_;  // The last is woken first.
   bool is_polling_ = false;
   bool is_poller_asleep_ = false;
   bool is_waking_ = false;  // A worker has been woken, and has yet to notice it.
+  bool is_loop_starved_ = false;
   bool is_loop_working_ = false;
   bool is_turn_posted_ = false;
   bool is_stopping_ = false;

@@ -61,6 +61,17 @@ TEST_F(WatchedSocket, ReplyAfterReplyLandsWhileTheLoopIsBusyElsewhere) {
   for (const auto& buffer : received) EXPECT_TRUE(buffer == sent);
 }
 
+TEST_F(WatchedSocket, OnceNothingLargeIsDueTheLoopStillLearnsOfSmallRepliesAndOfAHangUp) {
+  for (const uint64_t id : {1, 2, 3}) say(reply_to(id, sent));
+  for (Call& call : calls) await(call);
+  Call& answered = start(to, numbered(2));
+  Call& unanswered = start(to, numbered(3));
+  say(reply_to(kCalls + 1, {}));
+  EXPECT_EQ(await(answered).status(), wire::Reply::OK);
+  server.reset();
+  EXPECT_EQ(await(unanswered).status(), wire::Reply::UNREACHABLE);
+}
+
 TEST_F(WatchedSocket, CancellingReleasesABufferBeforeDuringAndAfterItsReply) {
   const std::string second = reply_to(2, sent);
   say(reply_to(1, sent) + second.substr(0, second.size() / 2));

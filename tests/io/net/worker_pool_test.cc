@@ -1,9 +1,12 @@
 // The worker threads by themselves, and under the transport.
+#include <sys/eventfd.h>
+
 #include <atomic>
 #include <future>
 #include <thread>
 
 #include "io/net/limits.h"
+#include "io/net/worker_pool.h"
 #include "tests/io/net/rig.h"
 
 namespace shardkeep::net {
@@ -34,6 +37,79 @@ TEST_F(Workers, ALoopThatMostlyWaitsDoesLargeWorkItself) {
     EXPECT_EQ(slow.runtime().executor.run(kMiB, wait, [] { FAIL(); }), nullptr);
   }
   EXPECT_FALSE(slow.runtime().counters.values().contains("threads.started"));
+}
+
+// A pool whose loop hardly runs, while the test says how long it has waited for a core.
+class BusyHost : public testing::Test, public Clock {
+ protected:
+  Time now() const override { return time; }
+  Duration wall_time() const override { return {}; }
+  Pending after(Duration /*delay*/, std::function<void()> /*fire*/) override { return nullptr; }
+
+  WorkerPool make_pool(bool makes_up_for_waits) {
+    return {
+        io, *this, counters, {.most_threads = 4, .makes_up_for_waits = makes_up_for_waits}, [this] {
+          return waits;
+        }};
+  }
+  bool shares_after_waiting(WorkerPool& pool, std::chrono::minutes of_an_hour) {
+    time += 1h;
+    waits.waited += of_an_hour;
+    return pool.would_watch(kMiB);
+  }
+
+  Time time{};
+  CoreWaits waits;
+  Counters counters;
+  boost::asio::io_context io;
+};
+
+TEST_F(BusyHost, AClientHasWorkersForAsLongAsItMostlyWaitsForACore) {
+  WorkerPool pool = make_pool(true);
+  EXPECT_FALSE(shares_after_waiting(pool, 30min));
+  EXPECT_TRUE(shares_after_waiting(pool, 50min));
+  EXPECT_EQ(counters.values().at("threads.started"), 3);
+  EXPECT_TRUE(shares_after_waiting(pool, 30min));
+  EXPECT_FALSE(shares_after_waiting(pool, 10min));
+}
+
+TEST_F(BusyHost, AStarvedLoopTakesItsSocketsBackAfterAPauseButNotWheneverItIsLate) {
+  WorkerPool pool = make_pool(true);
+  ASSERT_TRUE(shares_after_waiting(pool, 50min));
+  const int silent = eventfd(0, 0);
+  const Pending closing = on_destruction([silent] { close(silent); });
+  bool has_ended = false;
+  const auto watch = pool.watch(
+      {.socket = silent, .report = [&](bool ended) { has_ended = ended; }}, Watcher::Next::kWait);
+  const auto stall = [&] {
+    pool.allow_watches(false);
+    io.restart();
+    io.poll();
+  };
+  stall();
+  EXPECT_FALSE(has_ended);
+  time += 1h;
+  stall();
+  EXPECT_TRUE(has_ended);
+}
+
+TEST_F(BusyHost, ANodeTakesOnNoWorkersForWaiting) {
+  WorkerPool pool = make_pool(false);
+  EXPECT_FALSE(shares_after_waiting(pool, 59min));
+}
+
+TEST_F(BusyHost, AStarvedLoopLeavesEvenTheSmallWritesOfAWatchedSocketToAWorker) {
+  WorkerPool pool = make_pool(true);
+  ASSERT_TRUE(shares_after_waiting(pool, 50min));
+  const int silent = eventfd(0, 0);
+  const Pending closing = on_destruction([silent] { close(silent); });
+  const auto watch = pool.watch({.socket = silent}, Watcher::Next::kWait);
+  std::promise<std::thread::id> worked_on;
+  auto thread = worked_on.get_future();
+  const Pending job = watch->run(
+      1, [&] { worked_on.set_value(std::this_thread::get_id()); }, [] {});
+  EXPECT_NE(thread.get(), std::this_thread::get_id());
+  EXPECT_FALSE(pool.may_need_help());
 }
 
 TEST_F(Workers, AsManyJobsRunAtOnceAsThereAreThreadsAndEachIsReportedOnTheLoop) {
