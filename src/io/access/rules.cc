@@ -9,6 +9,7 @@ Requirement owner_of(const wire::SlotRef& slot) { return {Role::kTenant, nullptr
 }  // namespace
 
 // No default: a new kind of request does not compile until it has a rule.
+// NOLINTNEXTLINE(readability-function-size): it is one table.
 Requirement requirement_of(const wire::Request& request) {
   using wire::Request;
   switch (request.body_case()) {

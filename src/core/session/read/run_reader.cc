@@ -98,6 +98,7 @@ void RunReader::hand_back_soon() {
   *timer = context_.runtime.clock.after({}, [this, wanted = std::weak_ptr(timer)] {
     RunReader& reader = *this;
     const OnOutcome tell = on_outcome_;
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): `tell` may end this closure.
     for (const auto alive = wanted; !alive.expired() && !reader.given_up_.empty();) {
       Member& member = *reader.given_up_.front();
       reader.given_up_.pop_front();
