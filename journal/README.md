@@ -19,6 +19,7 @@ finished experiments that have been removed since.
 - [one-version](one-version.md): a stream keeps what the log replaces, and nodes hold its fragments.
 - [versions](versions.md): a block's version names its write, and a restore fetches only what a buffer lacks.
 - [drafts](drafts.md): a session is written under a hidden name, and a link makes it appear whole.
+- [managing](managing.md): the exported file, counting usage on demand, the note of an expiry, and what each takes.
 - [set-ttl](set-ttl.md): the time to live is in the mark, and the manifest has a copy.
 - [gone](gone.md): a slot is gone only by its own word or the operator's, and nothing is forced.
 - [disks](disks.md): a reply waits for its commit, the arena is a cache, and sessions revive after a power cut.

@@ -1,6 +1,7 @@
 # Drafts
 
-**A draft is an ordinary session under a hidden name, and one transaction in etcd gives it the real one.**
+**A draft is an ordinary session under a hidden name, and one transaction in etcd gives it the real one.** The rule is
+[R20](../docs/internals/protocol.md#r20).
 
 ## The problem
 
@@ -22,3 +23,13 @@ All were reasoned, and only the last was built.
 
 A time to live seemed the obvious way to remove abandoned drafts. But it must be lifted at the publication: before it, a crash leaks the draft, and
 after it, a crash loses the session. So a draft goes by a compare-and-swap on its stage, which needs no fence and no correct clock.
+
+## What went wrong
+
+Only opening a name is atomic. A `get` that had opened the old session was told *not found* when that went, which a script takes for a free name:
+62 of 360 beside a loop of replacements (measured). `get` and `export` now open the name again.
+
+## Tests
+
+The suites `Draft` and `RivalDrafts`, two planted bugs, and spec/drafts.pml, which holds in 150,407 states and catches three more. The campaign's
+oracle makes no drafts.

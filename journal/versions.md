@@ -45,6 +45,11 @@ eight otherwise idle cores, and all traffic one token bucket. Five rounds were m
 | Of that, the resume | 2.9 to 5.9 |
 | The wire time of 42 MiB (reasoned) | 14.1 |
 
+With one block of 1 KiB the pause is 4.0 to 4.9 ms. With a million of them, of which 10,000 had changed, it was 605 and 625 ms on unshaped
+loopback: the resume listed again the headers that the reader beside it already had. It now starts from a copy of that reader's log, and the pause
+is 249 to 334 ms. Of that the resume takes 64 to 120 ms, where it took 24 to 39, because it copies the table before it returns. The two builds ran one
+after the other and not in turns, and other changes lie between them. Sharing the table's pages would save the copy, and was not tried.
+
 ## Tests
 
 The suite `Versions`, and five planted bugs. The campaign's oracle keeps one buffer for each name across all handles and sessions, and judges
