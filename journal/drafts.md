@@ -26,6 +26,10 @@ after it, a crash loses the session. So a draft goes by a compare-and-swap on it
 
 ## What went wrong
 
+The steward first asked only for the open extent's last touch. A new extent has had none, so an upload that rolled more often than it was touched
+was deleted after 61 s (measured). The tests had kept only an idle draft for that long. The minute now starts anew at each roll, and the deletion
+holds only while that extent is open.
+
 Only opening a name is atomic. A `get` that had opened the old session was told *not found* when that went, which a script takes for a free name:
 62 of 360 beside a loop of replacements (measured). `get` and `export` now open the name again.
 

@@ -141,6 +141,20 @@ TEST(Draft, LivesAsLongAsItsHandleWhateverItsTimeToLiveAndNoLonger) {
   EXPECT_TRUE(s.resume("d").wait().error().expired);
 }
 
+// A new extent has had no touch yet, and one that has been left gets no more.
+TEST(Draft, ThatKeepsRollingIsNotGivenUpEvenByAStewardThatMissesTheRolls) {
+  for (const bool hints_get_lost : {false, true}) {
+    Scenario s(with_extents_of(4));
+    ScriptedSession draft = s.create("a", {.draft = true});
+    s.wait(1s);
+    const GatePtr hints = hints_get_lost ? s.hold(requests(Request::kManifestChanged)) : nullptr;
+    for (int second = 0; second < 180; ++second, s.wait(1s)) {
+      ASSERT_EQ(draft.append("a").outcome(), "ok") << second << " " << hints_get_lost;
+    }
+    EXPECT_TRUE(publish(s, draft).ok());
+  }
+}
+
 TEST(Draft, ThatWasGivenUpDuringItsPublicationReplacesNothing) {
   Scenario s;
   ScriptedSession owner = old_session(s);

@@ -21,22 +21,26 @@ const ManifestRead* DraftSweeper::find_unfinished(const std::string& session) co
 
 void DraftSweeper::on_manifest(const std::string& session) {
   const ManifestRead* read = find_unfinished(session);
-  // A draft that has been published may get an heir before this node has heard of either.
-  if (read && read->manifest->heir() != 0) return visit_after(session, kHeirWaitsForItsOwner);
-  if (!read) watched_.erase(session);
-  if (read && !watched_.contains(session)) visit_after(session, kDraftAbandonedAfter);
+  if (!read) return void(watched_.erase(session));
+  const wire::Manifest& manifest = *read->manifest;
+  if (manifest.heir() != 0) return visit_after(manifest, kHeirWaitsForItsOwner);
+  // Touches stay with their extent, so a roll starts the time anew.
+  if (watched_[session].open != open_extent(manifest).id())
+    visit_after(manifest, kDraftAbandonedAfter);
 }
 
-void DraftSweeper::visit_after(const std::string& session, Duration pause) {
-  watched_[session].timer = ctx_.runtime.clock.after(pause, [this, session] { visit(session); });
+void DraftSweeper::visit_after(const wire::Manifest& manifest, Duration pause) {
+  const std::string& session = manifest.name();
+  watched_.erase(session);
+  watched_[session] = {open_extent(manifest).id(),
+                       ctx_.runtime.clock.after(pause, [this, session] { visit(session); })};
 }
 
 void DraftSweeper::visit(const std::string& session) {
-  watched_.erase(session);
   const ManifestRead* read = find_unfinished(session);
-  if (!read) return;
-  visit_after(session, kDraftVisitPeriod);
+  if (!read) return void(watched_.erase(session));
   const wire::Manifest& manifest = *read->manifest;
+  visit_after(manifest, kDraftVisitPeriod);
   if (!ctx_.membership.ready() || steward_of(manifest, ctx_.membership) != ctx_.self()) return;
   Watch& watch = watched_[session];
   if (manifest.heir() != 0) {
@@ -45,17 +49,28 @@ void DraftSweeper::visit(const std::string& session) {
         delete_session(ctx_.client, view_of(ctx_, *read), kDraftVisitPeriod, [](const Status&) {});
     return;
   }
-  const auto discard = [this, &watch, session, id = SessionId{manifest.id()}] {
-    ctx_.runtime.counters.add("drafts.abandoned");
-    watch.step = ctx_.manifests.discard(
-        session, id, [this, session](const auto&) { ctx_.cache.refresh({session}); });
-  };
-  if (!may_regain_a_majority(open_extent(manifest), ctx_.membership)) return discard();
+  if (!may_regain_a_majority(open_extent(manifest), ctx_.membership)) return give_up(session);
   watch.slots = std::make_unique<Slots>(ctx_.client.peers, view_of(ctx_, *read));
-  watch.step = peek_round(*watch.slots, [discard](const Tally& tally) {
-    const bool is_idle = tally.untouched_ms >= static_cast<uint64_t>(kDraftAbandonedAfter / 1ms);
-    if (tally.outcome == Tally::Outcome::kMajority && is_idle) discard();
+  watch.step = peek_round(*watch.slots, [this, session](const Tally& tally) {
+    const bool is_idle = !tally.highest.closed() &&
+                         tally.untouched_ms >= static_cast<uint64_t>(kDraftAbandonedAfter / 1ms);
+    if (tally.outcome == Tally::Outcome::kMajority && is_idle) give_up(session);
   });
+}
+
+// This node's manifest may be stale, and the owner at work in a later extent.
+void DraftSweeper::give_up(const std::string& session) {
+  const ManifestRead* read = find_unfinished(session);
+  if (!read) return;
+  ctx_.runtime.counters.add("drafts.abandoned");
+  Watch& watch = watched_[session];
+  const auto edit = [open = watch.open](const wire::Manifest& latest) {
+    const bool is_same = is_unpublished(latest) && open_extent(latest).id() == open;
+    return is_same ? Manifests::EditAction::kDelete : Manifests::EditAction::kLeave;
+  };
+  watch.step =
+      ctx_.manifests.update(session, SessionId{read->manifest->id()}, edit, Urgency::kForeground,
+                            [this, session](const auto&) { ctx_.cache.refresh({session}); });
 }
 
 }  // namespace shardkeep::repair

@@ -16,6 +16,7 @@ class DraftSweeper {
 
  private:
   struct Watch {
+    uint64_t open = 0;  // The extent that was open when the timer was set.
     Pending timer;
     std::unique_ptr<Slots> slots;
     Pending step;
@@ -23,8 +24,9 @@ class DraftSweeper {
 
   const ManifestRead* find_unfinished(const std::string& session) const;
   void on_manifest(const std::string& session);
-  void visit_after(const std::string& session, Duration pause);
+  void visit_after(const wire::Manifest& manifest, Duration pause);
   void visit(const std::string& session);
+  void give_up(const std::string& session);
 
   RepairContext& ctx_;
   std::map<std::string, Watch> watched_;
