@@ -152,11 +152,15 @@ bool Window::open_up(const Sample& sample) {
           ? kOpeningShareOfRoundTrip * seconds(sample.round_trip - sample.queueing)
           : 0;
   const double tolerated = std::max(seconds(kOpeningQueueing), on_long_path);
+  // TCP's own slow start holds the end of a piece back for a round trip, which is no queue.
+  const double path = seconds(sample.path_round_trip);
+  double queueing = seconds(sample.queueing);
+  if (queueing > path * 7 / 8) queueing = std::abs(queueing - path);
   // No single piece decides, because its holder may have been late, or on this very host.
-  opening_wait_s_ += (std::min(seconds(sample.queueing), 2 * tolerated) - opening_wait_s_) / 4;
+  opening_wait_s_ += (std::min(queueing, 2 * tolerated) - opening_wait_s_) / 4;
   if (opening_wait_s_ > tolerated) return false;
-  const double wait = std::max(
-      {seconds(sample.queueing), opening_wait_s_, seconds(kOpeningQueueing) / kMostGrowth});
+  const double wait =
+      std::max({queueing, opening_wait_s_, seconds(kOpeningQueueing) / kMostGrowth});
   const double growth =
       std::max(seconds(kOpeningQueueing) / wait, std::min(2.0, on_long_path / wait));
   const auto ahead =
