@@ -244,6 +244,7 @@ Pending Process::call(const Address& to, const wire::Request& request, CallBuffe
   choose_connection(*call, message, class_of(request.priority()), bytes);
   const TrafficClass traffic = message.traffic;
   message.queue = queue_for(outbound_class(traffic));
+  message.request_priority = request.priority();
   message.rank = net::rank_of(request, {});
   if (!message.rank) message.rank = rank_of_connection(traffic);
   if (bytes == 0 || callee == &host_) {
@@ -378,6 +379,7 @@ void Process::on_reply(Message& message) {
 
 void Process::take(std::unique_ptr<Task> task) {
   if (!alive_) return;
+  scheduler_.note(task->request_priority);
   if (task->rank) {
     const net::Rank rank{task->rank->level, task->rank->due + now().time_since_epoch()};
     const auto place = ranked_tasks_.insert(ranked_tasks_.end(), {std::move(task)});

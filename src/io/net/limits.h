@@ -66,6 +66,10 @@ inline constexpr Duration kShortestTurn = 100us;
 // share of a busy core, after which the kernel would make requests wait.
 inline constexpr int kLeastShareOneIn = 8;
 inline constexpr int kIdleMostPercent = 75;
+// A read waits for the slowest of eight holders, so it would nearly always meet a turn of repair.
+// For this long after a read, background work therefore has only this share, unless it is urgent.
+inline constexpr Duration kWorkingAfterARequest = 1s;
+inline constexpr int kIdlePercentBesideReads = 20;
 // Waking a free core takes less than this, even in a virtual machine. If the thread has waited
 // longer for its turns on average, the machine is busy. That is judged this often.
 inline constexpr Duration kLongestWakeUp = 200us;

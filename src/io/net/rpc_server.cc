@@ -140,6 +140,7 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
     auto pending_reply =
         std::make_shared<PendingReply>(*this, prefix.call_id, request_.priority(), arrival());
     if (!request_.has_hello()) note_class(class_of(request_.priority()));
+    scheduler_.note(request_.priority());
     const auto rank = rank_of(request_, runtime().clock.now());
     if (rank && welcome_ && prefix.payload_bytes == 0) {
       wait_for_turn(*rank, {std::move(request_), std::move(pending_reply)});

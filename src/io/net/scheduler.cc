@@ -53,6 +53,11 @@ Pending Scheduler::push(Rank rank, std::function<void()> work) {
   return std::make_unique<Task>(queue, rank.due, std::move(work));
 }
 
+void Scheduler::note(wire::Priority priority) {
+  if (priority == wire::PACED) read_at_ = now_();
+  if (priority == wire::REPAIR_NO_MARGIN) urgent_repair_at_ = now_();
+}
+
 Time Scheduler::ready_at() const { return std::min(resumes_.ready_at(), background_.ready_at()); }
 Time Scheduler::owed_at() const { return std::min(resumes_.owed_at(), background_.owed_at()); }
 
@@ -74,8 +79,11 @@ void Scheduler::take_turn() {
 // Background work also gives way to other processes: while they keep the cores busy, it gets only
 // its least share.
 void Scheduler::rest_background(Time began, Time ended, Duration took) {
+  const Time lately = ended - kWorkingAfterARequest;
+  const bool gives_way = read_at_ > lately && urgent_repair_at_ <= lately;
+  const int percent = gives_way ? kIdlePercentBesideReads : kIdleMostPercent;
   paid_until_ = std::max(paid_until_, began) +
-                (is_machine_busy() ? took * kLeastShareOneIn : took * 100 / kIdleMostPercent);
+                (is_machine_busy() ? took * kLeastShareOneIn : took * 100 / percent);
   if (paid_until_ - ended > kShareSlack) background_.rests_until = paid_until_;
 }
 

@@ -14,7 +14,8 @@
 
 namespace shardkeep::wire {
 class Request;
-}
+enum Priority : int;
+}  // namespace shardkeep::wire
 
 namespace shardkeep::net {
 
@@ -46,6 +47,9 @@ class Scheduler {
   // Tasks of equal rank run in the order in which they were pushed.
   [[nodiscard]] Pending push(Rank rank, std::function<void()> work);
 
+  // Call it for every request. It shows whom background work has to give way to.
+  void note(wire::Priority priority);
+
   // From when a turn may be taken if no event is ready, and from when it goes ahead of events. Both
   // are Time::max() while no task waits.
   Time ready_at() const;
@@ -75,6 +79,8 @@ class Scheduler {
   Queue resumes_;
   Queue background_;
   Time paid_until_{};  // When the background work that has run is back within its largest share.
+  Time read_at_ = Time::min();           // The latest request of a working session for bytes.
+  Time urgent_repair_at_ = Time::min();  // The latest one for a block without margin.
   CoreWaits last_waits_;
   Time next_look_{};
   bool is_machine_busy_ = false;

@@ -55,7 +55,7 @@ TEST_F(IdleTasks, RestForAThirdOfTheTimeThatTheyHaveWorked) {
 
 // The share of a simulated second that an endless series of tasks gets, if every turn on a core
 // costs the thread this wait.
-double share_of_idle_tasks(Duration wait) {
+double share_of_idle_tasks(Duration wait, const std::vector<wire::Priority>& requests = {}) {
   constexpr Duration kTask = 100us;
   sim::World world;
   Clock& clock = world.spawn("node").runtime().clock;
@@ -66,6 +66,7 @@ double share_of_idle_tasks(Duration wait) {
                       });
   Duration worked{};
   for (const Time end = clock.now() + 1s; clock.now() < end;) {
+    for (const wire::Priority priority : requests) scheduler.note(priority);
     const Pending task =
         scheduler.push(rank_of_idle_work(clock.now()), [&] { world.run_for(kTask); });
     while (scheduler.ready_at() > clock.now()) world.run_for(10us);
@@ -78,6 +79,11 @@ double share_of_idle_tasks(Duration wait) {
 TEST(IdleTasksBesideOtherProcesses, GetTheirLeastShareWhileTheThreadQueuesForACore) {
   EXPECT_NEAR(share_of_idle_tasks(50us), 0.75, 0.02);
   EXPECT_NEAR(share_of_idle_tasks(2ms), 0.125, 0.02);
+}
+
+TEST(IdleTasksBesideWorkingSessions, GetAFifthOfTheThreadUnlessABlockHasNoMargin) {
+  EXPECT_NEAR(share_of_idle_tasks(50us, {wire::PACED, wire::REPAIR_BULK}), 0.2, 0.02);
+  EXPECT_NEAR(share_of_idle_tasks(50us, {wire::PACED, wire::REPAIR_NO_MARGIN}), 0.75, 0.02);
 }
 
 TEST(IdleTasksBesideOtherProcesses, LearnOfTheThreadsTurnsFromTheKernel) {
