@@ -97,9 +97,11 @@ bool Flow::has_room() const {
       due_.size() * kReadPiecesPerWritePiece >= std::max(sibling_->due_.size(), kPiecesPerWindow)) {
     return false;
   }
-  return due_bytes_ < window_.bytes() &&
-         (due_.size() < kPiecesPerWindow ||
-          due_bytes_ < window_.bytes_moved_in(path_ + longest_wait_));
+  // A stream's bound is so short that the queue which its window aims for must not count.
+  const bool is_stream = longest_wait_ == kLongestStreamWaitInNode;
+  const Duration longest = path_ + longest_wait_ + (is_stream ? usual_queueing_ : 0s);
+  return due_bytes_ < window_.bytes() && (due_.size() < kPiecesPerWindow / (is_stream ? 2 : 1) ||
+                                          due_bytes_ < window_.bytes_moved_in(longest));
 }
 
 bool Flow::takes_a_call() {

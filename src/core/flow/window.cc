@@ -11,6 +11,9 @@ namespace {
 
 using namespace flow;
 
+// About what one thread seals and sends. A holder stamps its reply before that.
+constexpr double kHoldersBytesPerS = 1e9;
+
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 // A window below one piece was in flight only on average, because of the pauses.
@@ -23,6 +26,8 @@ double first_bytes(Window::Rank rank) {
   if (rank == Window::Rank::kCall) return kFirstCallWindowBytes;
   return rank == Window::Rank::kStream ? kFirstWindowBytes : kFirstWindowBytes * kRepairWeight;
 }
+
+double queued_bytes_at(double rate) { return kQueuedBytes * std::sqrt(rate / kReferenceBytesPerS); }
 
 double weight_of(Window::Rank rank) {
   if (rank == Window::Rank::kYielding) return kYieldingWeight;
@@ -82,9 +87,13 @@ double Window::earned_bytes() const {
 double Window::cushion_bytes(const Sample& sample) const {
   const double rate = usual_bytes_per_s();
   const Duration path = sample.path_round_trip;
-  const Duration absence = 2 * long_unread_ - (rank_ == Rank::kCall ? 0s : kUsualAbsence);
-  double uneven =
-      std::clamp<double>(rate * seconds(std::min(absence, kLongestAbsence)), 0, kMostAbsenceBytes);
+  double absent = rate * seconds(std::min(2 * long_unread_, kLongestAbsence));
+  if (rank_ != Rank::kCall) {
+    // The usual target covers short absences, and more would only keep reads waiting.
+    const double covered = std::min(2 * queued_bytes_at(rate), rate * seconds(kUsualAbsence));
+    absent = std::min(absent, 2 * (absent - covered));
+  }
+  double uneven = std::clamp<double>(absent, 0, kMostAbsenceBytes);
   if (rank_ == Rank::kStream) {
     // A standing queue is not jitter: it changes by about the time that a piece takes.
     const double noise = std::min(rate * seconds(jitter_) - static_cast<double>(sample.bytes),
@@ -100,8 +109,7 @@ double Window::cushion_bytes(const Sample& sample) const {
 
 double Window::target_bytes(const Sample& sample) const {
   const double rate = usual_bytes_per_s();
-  double bytes = std::min(kQueuedBytes * std::sqrt(rate / kReferenceBytesPerS),
-                          rate * seconds(kLongestStreamQueueing));
+  double bytes = std::min(queued_bytes_at(rate), rate * seconds(kLongestStreamQueueing));
   if (rank_ == Rank::kCall) {
     bytes = std::max(bytes, rate * seconds(kLeastCallQueueing)) +
             std::min(earned_bytes(), rate * seconds(kLongestQueueing));
@@ -109,6 +117,8 @@ double Window::target_bytes(const Sample& sample) const {
     // A link that carries nothing but steady streams stays full with less.
     const double needed = kStreamQueueingPerChange * rate * seconds(jitter_);
     bytes = std::min(bytes, std::max({needed, kSteadyShare * bytes, kSteadyQueuedBytes}));
+    // On a fast link, a large piece's own time in its holder would pass for the whole queue.
+    bytes += rate * static_cast<double>(sample.bytes) / kHoldersBytesPerS;
   }
   return weight_of(sample.rank) * (bytes + cushion_bytes(sample));
 }

@@ -25,6 +25,14 @@ TEST(Window, OneLatePieceDoesNotEndTheOpening) {
   EXPECT_GT(window.bytes(), 4 * kMiB);
 }
 
+// Each piece takes 0.3 ms to leave its holder, and the link has room.
+TEST(Window, APiecesOwnTimeInItsHolderDoesNotKeepAFastLinkFromFilling) {
+  Window window(Window::Rank::kStream);
+  for (int i = 0; i < 10; ++i) window.adjust(sample_of(16 * kKiB, window.bytes(), 3ms, 2500us));
+  for (int i = 0; i < 500; ++i) window.adjust(sample_of(256 * kKiB, window.bytes(), 900us, 300us));
+  EXPECT_GT(window.bytes(), 3 * kMiB);
+}
+
 // The pieces of a row keep their size while the window shrinks.
 TEST(Window, ABurstOfOthersTrafficDoesNotStopAStreamWithLargePieces) {
   Window window(Window::Rank::kStream);
