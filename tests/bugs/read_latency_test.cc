@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "tests/bugs/known_bug.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -40,7 +41,7 @@ class PowerFailure : public testing::Test {
 
   void resume(int number) {
     const std::string name = "displaced " + std::to_string(number);
-    process("heir", number).resume(name, 30s, [this](const Result<HandlePtr>& handle) {
+    process(heirs_, number).resume(name, 30s, [this](const Result<HandlePtr>& handle) {
       ASSERT_TRUE(handle.ok());
       fetch_all(**handle, (*handle)->open_stream(Blocks::kCritical, {}));
     });
@@ -85,9 +86,16 @@ class PowerFailure : public testing::Test {
     return during_ms / usual_ms;
   }
 
+  // The sessions will resume beside the working ones, on a processor that is slower than the link.
+  void share_slow_processors() {
+    heirs_ = "worker";
+    for (int i = 0; i < kServers; ++i) process(heirs_, i).host().processor.set_cost(300us);
+  }
+
   const std::string block_ = std::string(2 * kMiB, 'b');
   Cluster cluster_{{.racks = 24, .arena_bytes = 192 * kMiB}};
   std::deque<ScriptedSession> working_;
+  std::string heirs_ = "heir";
   int resumed_ = 0;
 };
 
@@ -101,6 +109,17 @@ TEST_F(PowerFailure, ReadsKeepTheirLatencyWhileLargerSessionsResume) {
 }
 
 TEST_F(PowerFailure, ControlWithRepairButNoResumes) { EXPECT_LE(slowdown(0), 1.2); }
+
+TEST_F(PowerFailure, ReadsKeepThePromiseWhileResumesUseUpTheirCores) {
+  KNOWN_BUG("H7", "slowdown");
+  share_slow_processors();
+  EXPECT_LE(slowdown(kDisplaced), 2);
+}
+
+TEST_F(PowerFailure, ControlOnSlowCoresWithoutResumes) {
+  share_slow_processors();
+  EXPECT_LE(slowdown(0), 2);
+}
 
 // One session of 16 MiB, beside others that are read all the time or not at all.
 class GivingWay : public testing::Test {

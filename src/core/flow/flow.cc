@@ -100,8 +100,11 @@ bool Flow::has_room() const {
   // A stream's bound is so short that the queue which its window aims for must not count.
   const bool is_stream = longest_wait_ == kLongestStreamWaitInNode;
   const Duration longest = path_ + longest_wait_ + (is_stream ? usual_queueing_ : 0s);
-  return due_bytes_ < window_.bytes() && (due_.size() < kPiecesPerWindow / (is_stream ? 2 : 1) ||
-                                          due_bytes_ < window_.bytes_moved_in(longest));
+  // A second row bridges its own thread's absences, but only adds to the load of slow holders.
+  const bool are_holders_slow = is_stream && usual_wait_ - usual_queueing_ > unread_.mean();
+  return due_bytes_ < window_.bytes() &&
+         (due_.size() < kPiecesPerWindow / (are_holders_slow ? 2 : 1) ||
+          due_bytes_ < window_.bytes_moved_in(longest));
 }
 
 bool Flow::takes_a_call() {
