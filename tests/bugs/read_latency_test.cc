@@ -89,7 +89,7 @@ class PowerFailure : public testing::Test {
   // The sessions will resume beside the working ones, on a processor that is slower than the link.
   void share_slow_processors() {
     heirs_ = "worker";
-    for (int i = 0; i < kServers; ++i) process(heirs_, i).host().processor.set_cost(300us);
+    for (int i = 0; i < kServers; ++i) process(heirs_, i).host().processor.set_cost(150us);
   }
 
   const std::string block_ = std::string(2 * kMiB, 'b');
