@@ -1,9 +1,10 @@
 # A million sessions
 
 The target is a million sessions on 4,000 nodes, 5,000 creations and deletions a second, and three racks repaired within a minute.
-This entry covers the local cures. **The target has not been shown:** nothing here ran with more than 10,000 real sessions.
+**The target has not been shown.** The largest real run had 158,000 sessions on 96 nodes, and the simulator has not finished a million.
+The entry begins with the local cures. [The large run](#the-large-run) and what it led to follow, and they replace the groups and the shelf of the first part.
 
-*Measured* means real processes on loopback without TLS: 24 nodes, one member of etcd and the clients, all on two cores of a machine
+In this first part, *measured* means real processes on loopback without TLS: 24 nodes, one member of etcd and the clients, all on two cores of a machine
 whose other cores were saturated. Each session has one critical block of 1 KiB. These are single runs, not alternated, so trust the
 counts and the memory, and take the times as rough. They came from the script from which `bench/scale/scale.py` was made.
 
@@ -73,19 +74,95 @@ unpacked size with short labels, because the packed size can jump when a repair 
 The cache keeps only the bytes of a manifest that has been idle for two seconds, which is all of the gain in heap above. Three callers
 would have parsed them all again: the recount of a tenant's quota, and eviction and the stand-in at a change of members. They now use small summaries, or skip the walk.
 
+## The large run
+
+`bench/scale/scale.py` ran with 96 nodes, one member of etcd and the clients on one idle machine of 32 virtual cores, without TLS. Each side created sessions for 80 s,
+so they have different counts. **Each column is one run.** *Before* is `af5c21ec`. *After* has the changes below, except the two that are marked as later.
+
+| Measured | Before | After | Aim, with 200,000 |
+|---|--:|--:|--:|
+| Sessions | 86,000 | 145,000 | |
+| Creates a second, each with its append | 1,070 | 1,810 | |
+| Nodes' processor time for each | 18.7 ms | **10.0 ms** | 3 ms |
+| Heap for a session | 36 kB | **16.7 kB** | 15 kB |
+| The same, after a restart and some churn | | **35 kB** | |
+| Nodes' cores, 3 to 15 s after the last create | 4.2 | 2.5 | |
+| The same, in the first 2 s after the churn | | **0.86** | 0.5 when idle |
+| `status`; `ok-to-stop` | 0.13 s; 0.08 s | 0.18 s; 0.08 s | 1 s |
+| The first page of `ls`; all of it | 0.69 s; 0.71 s | 0.07 s; 1.5 s | 1 s |
+| Creates a second, alone and beside an endless `ls` | | 1,760; **1,520** | no slower |
+| A restart until ready | 3.6 s | 7.5 s | 10 s |
+| Creating and deleting for 15 s: pairs a second; slots left over | | 1,110; 937 | no backlog |
+| etcd's proposals for such a pair | | 0.95 | |
+| Proposals for a repaired session, with three racks of 24 killed | | 0.067 | 0.1 |
+
+That repair had rolled 151,000 sessions and made 99% of its changes when it was stopped after 150 s. It used all the cores, at 27 ms for a session. Of the sessions, 57,000 were then read back, and all were right.
+The cluster was never quite idle in this run, because passes were still following the writes. With 20,000 to 29,000 sessions on a crowded machine, idle nodes took 0.4 to 0.75 of a core.
+
+## A create
+
+The profile was flat, and so counting messages said more. Each end of a message cost 50 to 80 µs here, since 96 processes take turns at the cores and find their caches cold.
+A create with its append had up to 350 such ends on nodes.
+
+| Change | Calls between nodes for a create, counted |
+|---|---|
+| A busy gateway remembers what nodes have said of their room | Probes fall from 36 to 0.7 |
+| A new session gets no first pass | Full passes, of 30 calls each, fall from 1.6 to 0.55. On ten cores they fall to 0.03 |
+| A busy gateway's hints go together, twice a second | From 15 to between 5 and 7, and one more for the steward |
+
+What is left is 15 agreements and the client's 31 requests, or about 75 ends, so **3 ms is out of reach on that machine** unless a message gets cheaper. The large run had more passes than the small ones.
+A hedged write needs two, and so did a first fragment that overtook the steward's hint. The second cause was removed later, and its gain was not measured. jemalloc saved 6 to 11% in one pair of runs, which is within the noise, and was left out.
+
+Three things went wrong.
+- A batch of hints was first a hint that contained further ones. The simulator passed, but real nodes refuse a message that nests in its own type. It showed only as garbage that stayed. A test now gives every hint to the real inspection.
+- The first passes had a job that nobody had meant them to have: they found a node that a firewall shuts in. Such a node now asks others to ping it.
+- Remembered room made a tenant's rolls race for the last slots of its quota, so those still probe.
+
+## The heap
+
+A slot's parsed vote took 270 bytes, and 5 kB once it named a successor, which was most of the 118 kB after a repair (reasoned from the sizes). It is now kept as bytes, and parsed for each use.
+A timer that drops parsed votes was rejected unbuilt: one missed call would have read an empty vote, and three stores would each have had to get that right.
+
+A shelved manifest took 1,000 bytes with its summaries, mostly for holders that all of a node's manifests share. With numbers in their place it takes 220, its entry included (measured with jemalloc's profile).
+Together, each further session costs 14.2 kB (measured between 3,000 and 12,000 on 24 nodes). Each end of a connection also kept a read buffer of 16 KiB, and now has one only while a frame arrives.
+
+The 35 kB are probably a high-water mark: a failure or a survey parses thousands of manifests within a second, and malloc keeps that memory. Such copies are now dropped 256 at a time. That came later, and was not measured at size.
+
+## Freeing on the deleter's word
+
+Fifteen holders each proved every deletion, with two reads in a writing transaction. But the deleter's own transaction is such a proof, and an id never returns. Its hint alone must not free anything, so a holder
+also needs the deletion's mark in its own vote. A holder of only sealed extents has none, and still asks etcd. In a churn of 2,886 sessions, 43,260 of 43,288 slots were freed in this way (measured).
+The models have no collector for deletions, so this rule has tests and a planted bug, but no model.
+
+## Clerks
+
+Groups at each steward gave 0.72 proposals for a session, because a steward that is short of processor time has too few changes to fill one. Longer waits would have outlasted a clearance, and would
+do nothing for creates, which spread over thousands of gateways. So the changes of all nodes now meet at a few clerks. Groups were full, with 54 changes, both on ten cores and on 32.
+The steward lost its second limit on passes, and turns go by session again. The design that lost is in `af5c21ec`.
+
+A change now waits after its edit and not before, so a clearance can be 200 ms older. It could already wait for seconds in the queue for etcd. Creates, deletions and proven reads go to the clerk too while
+etcd's revision rises by over 2,000 a second. That took a create and a deletion from about three proposals to 0.95. Placement groups were not needed for these figures. Whether seven members take 5,000 pairs a second is still open.
+
+## The order of passes
+
+Two tests of the order had passed by luck. A session whose loss had ended ranked last if its latest pass had met a setback. And a margin that was only guessed, or that counted a loss twice, tied with a known one. Both are mended.
+
 ## The compactor
 
-Its walk is still there. A cure is written and passes a test that counts blocks, but has not been through the other suites: the commit "Walk the table of a long
-session ever more seldom while it only grows" skips rounds while all records since the last were appends, and the table has grown by less than a sixteenth.
+It walked the whole table whenever an extent filled. While a long session is only appended to, it now waits until the table has grown by a sixteenth, so an append pays for at most 17 blocks however long the session is.
+In one run of `put` with blocks of 32 bytes on nine nodes, appends fell from 44,000 a second in the first 250,000 blocks to 20,000 at two million, where 0.2.0 had fallen to a tenth. **So they are still not as quick.**
+The client's processor time for each tripled. The likely cause is that every roll sends and parses the whole manifest, which by then has 490 extents.
+
+## The fleet simulator
+
+A session without traffic gets no handle until it is resumed, and is checked against its preload. The load's four generators of random numbers took 10 kB for a session, and now keep their first eight numbers until they need more.
+The preload's slots had counted as ten minutes old at once, which could make a node refuse their sessions' creation.
 
 ## What remains
 
-- Run `bench/scale/scale.py --nodes 96 grow:200000 idle admin restart churn kill:3 verify` on a quiet machine, and then the fleet simulator
-  with a million. That simulator is no leaner, and its preload is not mended. Its 60 µs for a nested transaction, and the fivefold speed-up that turns assume, are guesses.
-- The heap is twice its target of 15 kB, and 118 kB after one repair. The store's parsed state for each slot is probably most of the first.
-- A create takes four times its 3 ms. A third is in the kernel, and the rest is flat. Each create brings about two passes, of some thirty calls each.
-- The idle cost is no longer a walk, but is five times an empty cluster's. The refresh of manifests is the first suspect: it reads and parses 1,200 a second that have not changed.
-- `ls` prints nothing until it has all names, within one timeout. Its first page costs etcd one walk of all.
+- Run `workloads/fleet-million.toml` whole, and the real benchmark with 200,000 sessions, ten minutes of churn and a minute of rest before `idle`.
+- Every resume reads etcd. With the simulator's costs, the 19,000 of that workload take seven members 0.4 s (reasoned), which alone misses its 250 ms for small sessions. Copies of each manifest on nodes that its name chooses would end that.
+- A pass takes some thirty calls, a restart two passes for each of the node's sessions, and a repair about 230 calls. One message for many sessions' listings is the next large gain.
 - These still visit every session of a node: a change of members, the store's sums for a scrape, a quota's recount, and a round of eviction.
-- Creates and deletions do not share transactions, and a miss still passes through Raft. The routine sweep of a million manifests still takes 83 minutes.
-- Nothing was done for a hot session, or for 1,500 processes that start at once.
+- A miss still passes through Raft, and the routine sweep of a million manifests still takes 83 minutes.
+- The simulator's campaign has too few sessions to reach clerks, batches of hints or remembered room. Only their own tests do.
