@@ -110,6 +110,40 @@ TEST(Cost, AReaderThatAsksForTwiceWhatItsLinkCarriesStillGetsMostOfThat) {
   EXPECT_GE(std::ranges::count_if(reads, is_done), kReads / 2 * 8 / 10);
 }
 
+TEST(Cost, TheReadersOfAHotSessionShareAllItsHoldersAndALoneOneDecodesNothing) {
+  constexpr int kReaders = 60;
+  constexpr int kHolders = 12;
+  const std::string block(32 * kKiB, 'x');
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append(block, kCritical).ok());
+  for (Host* holder : s.slots(0, kHolders)) holder->out.set_rate(10e6);
+  std::vector<ScriptedSession> readers;
+  readers.reserve(kReaders);
+  for (int i = 0; i < kReaders; ++i) readers.push_back(*s.open("r" + std::to_string(i)));
+  const auto read_together = [&](size_t count) {
+    std::vector<Future<std::string>> reads;
+    while (reads.size() < count) reads.push_back(readers[reads.size()].read(0));
+    for (const Duration end = s.world().now() + 500ms; s.world().now() < end; s.wait(100us)) {
+      for (size_t i = 0; i < count; ++i) {
+        if (!reads[i].is_ready()) continue;
+        EXPECT_EQ(*std::exchange(reads[i], readers[i].read(0)), block);
+      }
+    }
+  };
+  const auto of_parity = count(s, requests(Request::kGet) & to(s.slots(8, 4)));
+  read_together(1);
+  EXPECT_EQ(*of_parity, 0);
+
+  read_together(kReaders);
+  std::vector<std::remove_const_t<decltype(of_parity)>> gets(kHolders);
+  for (int slot = 0; slot < kHolders; ++slot) {
+    gets[slot] = count(s, requests(Request::kGet) & to(s.slots(slot, 1)));
+  }
+  const auto all = count(s, requests(Request::kGet));
+  read_together(kReaders);
+  for (const auto& of_one : gets) EXPECT_NEAR(1.0 * kHolders * *of_one / *all, 1, 0.3);
+}
+
 TEST(Cost, SmallBlocksThatAreWrittenOrReadTogetherShareOneMessageForEachSlot) {
   constexpr int kBlocks = 20;
   Scenario s;

@@ -90,6 +90,8 @@ class Flow {
   const Window& window() const { return window_; }
   const Backlog& backlog() const { return backlog_; }
   Pace pace_of(const Peer& peer) const;
+  // Whether they usually wait for longer than decoding takes, in holders or on links.
+  bool do_pieces_wait() const { return usual_wait_ > flow::kLeastLag; }
 
   // The blocks of a longer stream count as younger, so that short streams go first and none
   // starves.

@@ -61,6 +61,7 @@ Pending Handle::start(const wire::SessionView& view, log_end::Action action, Hea
       if (log_.table().size() > context_.limits.records_listed_at_once) {
         lending_log_ = context_.closed_logs.lend(log_);
       }
+      log_.set_shuffle(context_.runtime.clock.now().time_since_epoch().count());
       observer_.emplace(context_.runtime.clock, [this](Callback<Ok> observed) {
         if (is_recovered_)
           return context_.runtime.clock.after({}, [observed] { observed(recovered_error()); });

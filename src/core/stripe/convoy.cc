@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "wire/traffic_class.h"
 
 namespace shardkeep {
@@ -190,17 +191,20 @@ bool Convoy::ask_for_piece(Row& row, SlotMask usable, Time now) {
   return true;
 }
 
-// Among equals the lowest slot wins, so a healthy block is read without decoding.
+// Among equals the lowest slot wins, so a healthy block is read without decoding. But the many
+// readers of one session would then all wait for the same k holders.
 Holder* Convoy::best_holder(Row& row, SlotMask covered, Time now) {
   Holder* best = nullptr;
-  std::tuple<PeerHealth, Flow::Pace> best_rank;
+  std::tuple<PeerHealth, Flow::Pace, uint64_t> best_rank;
+  const bool shuffles = route_.shuffle != 0 && flow_.do_pieces_wait();
   for (Holder& holder : sources_->holders()) {
     if (covered[holder.slot] || !Sources::is_usable(holder, now)) continue;
     if (std::ranges::count(row.pieces(), &holder, &Piece::holder) > 0) continue;
     if (holder.slot == route_.own_slot) return &holder;
     const Flow::Pace pace = flow_.pace_of(*holder.peer);
     if (pace == Flow::Pace::kLate) continue;
-    const std::tuple rank(holder.peer->health(now), pace);
+    const std::tuple rank(holder.peer->health(now), pace,
+                          shuffles ? mix(route_.shuffle, holder.slot) : 0);
     if (!best || rank < best_rank) std::tie(best, best_rank) = std::pair(&holder, rank);
   }
   return best;

@@ -38,6 +38,8 @@ struct GatherRoute {
   int first_slot = 0;
   // A source in this very process. It is always asked, and its pieces take no room in the window.
   std::optional<int> own_slot;
+  // If not zero, this picks among equal holders while pieces wait. Otherwise the lowest slots win.
+  uint64_t shuffle = 0;
 };
 
 struct GatheredBlock {

@@ -47,7 +47,8 @@ void RunReader::find_route(const Version& version, bool is_critical) {
                       .sources = log_.sources(version.extent, WhomToAsk::kHolders),
                       .likely = log_.likely_holders(version),
                       .priority = is_critical ? wire::RESUME_CRITICAL : wire::RESUME_BULK,
-                      .stream = &stream_},
+                      .stream = &stream_,
+                      .shuffle = log_.shuffle()},
             .version = version,
             .is_critical = is_critical,
             .numbers = log_.outlined_alike(version)};

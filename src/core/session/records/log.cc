@@ -79,6 +79,7 @@ Log Log::reopened(const wire::SessionView& view) const {
   copy.view_ = view;
   copy.newest_view_.Clear();
   copy.sources_.clear();
+  copy.shuffle_ = 0;
   return copy;
 }
 

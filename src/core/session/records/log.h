@@ -65,6 +65,10 @@ class Log {
   // A salvaged log stays as it was found, whatever extents the manifest gains or loses later.
   void freeze() { is_frozen_ = true; }
   bool is_frozen() const { return is_frozen_; }
+
+  // See GatherRoute. Only a read-only handle has one, because only those can be many.
+  void set_shuffle(uint64_t shuffle) { shuffle_ = shuffle; }
+  uint64_t shuffle() const { return shuffle_; }
   int64_t newest_revision() const { return std::max(view_.revision(), newest_view_.revision()); }
   void forget_extents(const std::vector<ExtentId>& dropped);
   // The mark must have been confirmed since that view was read, for the same reason as in
@@ -146,6 +150,7 @@ class Log {
   wire::SessionView newest_view_;  // Kept so that an older view never brings old holders back.
   size_t manifest_bytes_ = 0;
   bool is_frozen_ = false;
+  uint64_t shuffle_ = 0;
   wire::Mark mark_;
   Table table_;
   std::optional<Shown> shown_;
