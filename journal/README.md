@@ -84,7 +84,8 @@ finished experiments that have been removed since.
 - [upgrades](upgrades.md): what a release must do already, so that the next can run beside it.
 - [security](security.md): a guard in front of the node, with tokens and quotas.
 - [handshakes](handshakes.md): most of TLS's cost was the host's choice of key exchange.
-- [cold-start](cold-start.md): one full handshake and one lookup for a new client, short handshakes of our own, and huge pages for fresh memory.
+- [cold-start](cold-start.md): one full handshake and one lookup for a new client, huge pages for fresh memory, and Python beside C++.
+- [crowds](crowds.md): what hundreds of new clients cost, why our own handshake went, and many readers of one session.
 - [connections](connections.md): idle ones make room, and a server asks its clients to close theirs.
 
 ## Testing and measuring

@@ -1,9 +1,18 @@
 # What a cold start costs
 
-**A new client makes one full handshake and one lookup, its short handshakes are our own code, and fresh memory gets huge pages.** A cold resume
-of 8 MiB fell from 23.5 to 19.3 ms, and its processor time by a fifth. The aims were 12 ms and a half, so both are **missed**.
+**A new client makes one full handshake and one lookup, and fresh memory gets huge pages.** A cold resume of 8 MiB takes a tenth to a fifth less time and processor time than
+with 0.2.0. The aims were 12 ms and a half, so both are **missed**. The short handshake of our own that is described here has since [been removed](crowds.md#what-was-tried).
 
-All figures are measured with TLS, in turn with `8134435`, on ten cores that ran nothing else. The machine's other cores were overloaded, which
+| Medians of 15 in turn, in two series: ms, and CPU ms at both ends | first | second |
+|---|---|---|
+| `8134435` | 21.5, 42 | 27.9, 61 |
+| With our own short handshake | 14.9, 28 | 21.0, 43 |
+| **With OpenSSL's** | 17.5, 34 | 25.2, 52 |
+
+On 32 quiet cores without AVX-512, it takes 19.0 ms and 39 of CPU, where the bare program takes 3.8 and 14 with no key exchange. Of 17 ms in the first series, 3 start OpenSSL, 4 reach a seed and look the
+session up, 4 reach the holders and take over, and 6 read. A program that only starts OpenSSL and makes those handshakes needs 5 ms of its thread.
+
+The figures below are measured with TLS, in turn with `8134435`, on ten cores that ran nothing else. The machine's other cores were overloaded, which
 slows these too. Each resume is a new process with bare seeds, and its time includes `connect`. None has the later changes to windows or small blocks.
 
 ## Where the time went
@@ -48,7 +57,7 @@ Not built:
 
 ## The crowd
 
-storm-crowd is short of processor time from end to end. On ten cores its p99 fell from 2.6 to 2.1 s (one run each, cut short and profiled). It was not run on 32.
+[Later runs](crowds.md) were on 32 cores. storm-crowd is short of processor time from end to end. On ten cores its p99 fell from 2.6 to 2.1 s (one run each, cut short and profiled).
 With every group cut to 10/32, which makes about 87 resumes, seeds 1, 2 and 3 gave:
 
 | ms | `8134435` | these changes, and the nodes' new scheduler | bound |
@@ -77,16 +86,22 @@ in such a series. They are in the commit "Fault fresh pages in ahead of the read
 
 ## Python and `get`
 
-Each block of a Python stream made an `eventfd`, a trip to the client's thread and a `poll`. It now takes blocks that are ready without those, and a batch checks its
-arguments in loops that run no Python code. The gain of each by itself was not measured. Medians of five, in ms for 256 MiB:
+Each block of a Python stream made an `eventfd`, a trip to the client's thread and a `poll`. It now takes blocks that are ready without those. `bench/python/reads.py` reads 256 MiB in turn with C++.
+These are the medians of its ratios, and the aim is 1.15:
 
-| C++, Python | `restore` | `read_batch` | a stream | the same with asyncio |
-|---|---|---|---|--:|
-| blocks of 2 MiB | 71, 72 | 56, 49 | 66, 51 | 67 |
-| blocks of 16 KiB | 1,046, 901 | 1,194, 1,119 | 1,053, 997 | 1,043 |
+| | `restore` | `read_batch` | a stream of `bytes` | with `copy=False` | and asyncio | `get` |
+|---|--:|--:|--:|--:|--:|--:|
+| blocks of 2 MiB | 1.01 | 0.97 | **1.44** | 1.02 | 1.13 | **1.18** |
+| blocks of 16 KiB | 0.96 | **1.35** | **1.36** | **1.33** | **1.52** | **1.23** |
 
-That is within the noise of a third. But the second row is from before small blocks travelled together, which leaves Python far less time for each, so it does not show
-that the aim of 15% is met. `get` took 125 and 1,072 ms as a whole process. Its counterpart in C++ also cleared a buffer by mistake, so there is no fair comparison.
+Three things were made cheaper, each measured for 16,384 blocks:
+
+- The binding checks a batch's buffers, where Python took 6.3 ms to make a view of each.
+- It also makes the descriptions, where Python took at least 2.8 ms.
+- A stream asked the kernel for the process's id up to four times for each block, to notice a fork. With the id kept in a page that a fork wipes, Python's thread took 22 ms in place of 42, and 19 in place of 28 if it copies (one run each).
+
+What is left with small blocks is about 1 µs for the objects of each, beside 2.5 µs for all of C++'s work on it. A stream that yields `bytes` copies every block, which C++ does not. Reading into `bytes` that are made ahead was
+rejected by reasoning: they would be fresh memory for each stream, and a timeout would end the stream. `get` takes about 6 ms longer to start, mostly in linking the libraries that a node needs.
 
 ## Small blocks beside Redis and Mooncake
 

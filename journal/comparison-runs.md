@@ -30,3 +30,18 @@ The processor matters too. On an idle machine with 32 EPYC cores, `780058f` and 
 | read GiB/s | 12.4 to 15.9 | 14.4 to 16.0 | 6.5 to 6.9 | |
 | one client's Gbit/s | 16.9 to 17.5 | 21.6 to 22.1 | | **missed** |
 | on so many cores | 2.1 | 3.1 to 3.2 | | |
+
+## With small blocks, and against the best peer
+
+One pass with seed 7301, on 32 quiet cores of an EPYC without AVX-512, at the commit "Let the readers of a hot session share all its holders". The timed parts were cut to 4 s, and 3 s for small blocks. Lean Redis's resume was left out.
+
+| GiB/s, and CPU s/GiB | writes of 2 MiB | reads of 2 MiB | writes of 64 KiB | reads of 64 KiB | slowest resume, ms |
+|---|---|---|---|---|--:|
+| shardkeep | 6.45, 3.72 | 16.17, 1.48 | 0.59, 36.9 | 1.36, 15.2 | 105 |
+| Redis | 1.79, 7.65 | 10.02, 1.45 | 1.19, 10.7 | 4.66, 2.20 | 1,858 |
+| Redis, lean | 1.38, 5.97 | 6.73, 1.01 | 1.12, 8.23 | 4.17, 1.84 | |
+| Mooncake Store | 2.51, 10.43 | 7.16, 3.58 | 0.50, 44.4 | 1.37, 15.4 | 4,068 |
+| Our rate over the best (target 2) | 2.57 | **1.61** | **0.50** | **0.29** | |
+| Our CPU over the best (0.5 to write, 1 to read) | **0.62** | **1.46** | **4.49** | **8.24** | |
+
+**Seven of those eight targets are missed.** The resume's and the memory's, at 1.29, are met. Each client has one call in flight, so a small block pays for a message to every holder, where Redis has one exchange.
