@@ -87,12 +87,13 @@ in such a series. They are in the commit "Fault fresh pages in ahead of the read
 ## Python and `get`
 
 Each block of a Python stream made an `eventfd`, a trip to the client's thread and a `poll`. It now takes blocks that are ready without those. `bench/python/reads.py` reads 256 MiB in turn with C++.
-These are the medians of its ratios, and the aim is 1.15:
+These are the medians of nine ratios, and the aim is 1.15:
 
 | | `restore` | `read_batch` | a stream of `bytes` | with `copy=False` | and asyncio | `get` |
 |---|--:|--:|--:|--:|--:|--:|
-| blocks of 2 MiB | 1.01 | 0.97 | **1.44** | 1.02 | 1.13 | **1.18** |
-| blocks of 16 KiB | 0.96 | **1.35** | **1.36** | **1.33** | **1.52** | **1.23** |
+| blocks of 2 MiB | 1.03 | 1.02 | **1.48** | 0.99 | 1.12 | **1.24** |
+| blocks of 64 KiB | 0.98 | 1.08 | **1.41** | 0.99 | 1.08 | 1.11 |
+| blocks of 16 KiB | 1.03 | **1.27** | **1.55** | **1.20** | **1.45** | **1.22** |
 
 Three things were made cheaper, each measured for 16,384 blocks:
 
