@@ -41,21 +41,12 @@ void release_superseded(Peers& peers, const Log& log, const std::vector<Version>
 
 void Releaser::release(const std::vector<Version>& versions) {
   waiting_.insert(waiting_.end(), versions.begin(), versions.end());
-  if (!pause_ || waiting_.size() >= 2 * kReleaseBatchRecords) flush();
-}
-
-void Releaser::send_along() {
-  Clock& clock = peers_.runtime().clock;
-  if (waiting_.size() >= kReleaseBatchRecords ||
-      (!waiting_.empty() && clock.now() - sent_at_ >= kReleaseBatchDelay * 3 / 4)) {
-    pause_ = clock.after({}, [this] { flush(); });
-  }
+  if (!pause_ || waiting_.size() >= kReleaseBatchRecords) flush();
 }
 
 void Releaser::flush() {
   pause_ = nullptr;
   if (waiting_.empty()) return;
-  sent_at_ = peers_.runtime().clock.now();
   release_superseded(peers_, log_, std::exchange(waiting_, {}));
   pause_ = peers_.runtime().clock.after(kReleaseBatchDelay, [this] { flush(); });
 }

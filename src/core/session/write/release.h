@@ -16,8 +16,6 @@ class Releaser {
 
   // The records that superseded these versions must have been acknowledged.
   void release(const std::vector<Version>& versions);
-  // A new mark is about to go to every slot. A batch that leaves with it wakes no node by itself.
-  void send_along();
 
  private:
   void flush();
@@ -25,7 +23,6 @@ class Releaser {
   Peers& peers_;
   const Log& log_;
   std::vector<Version> waiting_;
-  Time sent_at_;
   Pending pause_;
 };
 

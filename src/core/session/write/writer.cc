@@ -341,7 +341,6 @@ void Writer::on_scattered(const std::vector<Record*>& group, const Scattered& re
     }
   }
   propose_stored();
-  releaser_.send_along();
 }
 
 void Writer::propose_stored() {
