@@ -37,6 +37,7 @@ finished experiments that have been removed since.
 - [transport](transport.md): Asio for readiness, and our own reads and writes, against io_uring.
 - [cheap-bytes](cheap-bytes.md): where the CPU goes, and what fewer messages and larger buffers saved.
 - [batches](batches.md): small blocks travel as one large block, and why a storm of pages took seconds.
+- [runs](runs.md): small blocks are read, stored and repaired in runs, and the floor under single calls.
 - [zero-copy](zero-copy.md): copying, against `MSG_ZEROCOPY`, `splice` and `sendfile`.
 - [shared-connections](shared-connections.md): one connection to a peer, until traffic is long.
 - [tls-records](tls-records.md): our own TLS records, a faster cipher, and a node's workers.

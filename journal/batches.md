@@ -2,6 +2,7 @@
 
 **Small blocks are grouped where a read or a write begins, and a group costs one request for each holder and one job.** The first design merged
 only their messages, and is described further down. All figures here were measured with TLS on ten cores of a busy machine, once each unless a range is given.
+[Runs](runs.md) have since replaced the copies, the parts of a batch, and repair block by block.
 
 ## Why a storm of pages took seconds
 
