@@ -493,8 +493,10 @@ Pending CatalogClient::erase(const wire::Manifest& manifest, ExtentId closed,
   request.mutable_remove()->set_expiry(is_expiry);
   return ask(std::move(request), [is_expiry, done = std::move(done)](wire::Reply& reply) {
     if (reply.has_view()) return done(std::move(*reply.mutable_view()));
-    if (reply.status() != wire::Reply::OK) return done(error_of(reply));
-    done(is_expiry ? expired_error() : gone_error());
+    const bool is_gone =
+        reply.status() == wire::Reply::OK || reply.status() == wire::Reply::NOT_FOUND;
+    if (!is_gone) return done(error_of(reply));
+    done(is_expiry || reply.expired() ? expired_error() : gone_error());
   });
 }
 

@@ -103,6 +103,8 @@ void Snapshot::end() {
 }
 
 void Snapshot::on_replacing(const Version& old, std::optional<LogPlace> by) {
+  // A takeover's copy of the table has its watchers too.
+  if (&old != reader_.log().table().version(old.index)) return;
   // Headers come in any order, so a record from before the snapshot may replace another.
   if (old.place >= *log_end_ || (by && *by < *log_end_)) return;
   if (std::ranges::any_of(gaps_, [&](const Gap& gap) { return gap.may_hide(old.index, &old); })) {
