@@ -40,7 +40,7 @@ def slowest_ms(
             line_from(client)
         for client in clients:
             print(file=client.stdin, flush=True)
-        return round(max(json.loads(line_from(client))["s"] for client in clients) * 1e3)
+        return round(max(float(json.loads(line_from(client))["s"]) for client in clients) * 1e3)
 
 
 def main() -> None:
