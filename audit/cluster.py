@@ -103,9 +103,9 @@ class Cluster:
     def connect(self, timeout_s: float = 30, token: str | None = None) -> RecordingClient:
         return RecordingClient(self.seeds, self.record, timeout_s, token)
 
-    def ask(self, *arguments: str) -> str:
+    def ask(self, *arguments: str, timeout_s: int = 10) -> str:
         """Runs the `shardkeep` program. Gives nothing if it fails."""
-        command = [PROGRAM, *arguments, f"--seeds={self.seeds}", "--timeout=10"]
+        command = [PROGRAM, *arguments, f"--seeds={self.seeds}", f"--timeout={timeout_s}"]
         done = subprocess.run(command, capture_output=True, text=True, check=False)
         self.record.note("program", arguments=arguments, exit_code=done.returncode)
         return done.stdout if done.returncode == 0 else ""

@@ -123,5 +123,5 @@ async def restore(cluster: Cluster, snapshot: str, *options: str) -> dict[str, s
     words = ["snapshot", "restore", snapshot, *(flags[flag] for flag in kept), *options]
     await asyncio.to_thread(subprocess.run, [tool, *words], check=True, capture_output=True)
     cluster.start([member])
-    printed = await asyncio.to_thread(cluster.ask, "accept-restore", "--timeout=60")
+    printed = await asyncio.to_thread(cluster.ask, "accept-restore", timeout_s=60)
     return dict(line.split(": ", 1) for line in printed.splitlines() if ": " in line)
