@@ -492,7 +492,9 @@ bool deposes(const wire::Mark& seen, HandleId handle, Ballot ballot) {
 }
 
 Error recovered_error() {
-  return {ErrorCode::kFenced, "the session was recovered and may lack writes: open it again"};
+  return {ErrorCode::kFenced,
+          "the session was recovered or revived: open it again, and see whether `recovered` says "
+          "that writes may be missing"};
 }
 
 Error fenced_by(const Error& not_found) {
