@@ -43,6 +43,7 @@ finished experiments that have been removed since.
 - [tls-records](tls-records.md): our own TLS records, a faster cipher, and a node's workers.
 - [threads](threads.md): threads share the work on bytes, and nothing else.
 - [watched-sockets](watched-sockets.md): workers wait for busy sockets, and what limits one session at 100 Gbit.
+- [worker-pool](worker-pool.md): a trace of a large resume beside its floor, a cipher for Zen 3, and workers on busy hosts.
 - [coding-kernels](coding-kernels.md): one loop codes and checksums.
 
 ## Nodes and the catalog

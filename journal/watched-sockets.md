@@ -63,7 +63,7 @@ instrument, and a comparison with an older checkout's lab includes it.**
 On Zen 5 the generator made one trip to the client's thread for each block, which gave 35 Gbit/s. Taking the ready blocks along gave about 50 on ten cores.
 
 With that check in both, storm-mixed shows **no clear gain**, and misses its bounds. These are three seeds on Zen 3, shortened to 5 s, before flow control was rewritten. The host
-grew busier from run to run. What limits the large resume now has not been traced.
+grew busier from run to run. What limits the large resume was [traced later](worker-pool.md).
 
 | ms | Before | With watched sockets and convoys | Bound |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 **storm-mixed's resume of 3 GiB fell from about 740 ms to about 590, and misses its bound of 400.** The bare program, alone on the same lab's links, takes 347 to 413.
 One idle worker now waits for the sockets, Zen 3 has a cipher that is twice as fast, and a client on a busy host takes on workers.
 
-All figures are measured with TLS. "Zen 3" is 32 quiet virtual cores without AVX-512. "Zen 5" is ten cores of a machine whose others were overloaded, so runs
+All figures are measured with TLS. "Zen 3" is 32 virtual cores without AVX-512, which ran nothing else. "Zen 5" is ten cores of a machine whose others were overloaded, so runs
 there differ by a third. Storms were shortened to a few seconds and run with `--quick`. None had a violation or a failed call.
 
 ## The trace
@@ -52,7 +52,7 @@ and the rate stayed at 55 to 57 Gbit/s. The commit "Give a fast stream several c
 | and sealed into a ring, which `vmsplice` sends without a copy | 533, 561, 584 | 464, 512, 545 | 540, 604, 631 |
 
 More threads make the bare program slower too. The limit is probably the memory that all the lab's hosts share: the copy into a socket costs 0.27 s/GiB there (reasoned, since the guest has no counters for it).
-storm-mixed now runs at 57 to 60 Gbit/s beside the bare program's 62 to 74, once the small resumes have left it the cores after 120 ms. So **400 ms is out of reach on this machine,** whatever the transport does.
+storm-mixed now runs at 57 to 60 Gbit/s beside the bare program's 62 to 74, once the small resumes have left it the cores after 120 ms. At the bare program's best rate it would end after about 470 ms, so **400 is out of reach on this machine.**
 
 ## Workers come sooner
 
@@ -77,7 +77,24 @@ These are restores of 500 MiB on Zen 5 with two racks dead, as the median and ra
 All were kept but the fifth, which is in flow control: it lets a reader that is short of processor time take more from the nodes, and that slows others' reads. An earlier series with blocks of 2 MiB
 showed no gain from the second row. Short time slices for the loop gained nothing. What is left on the loop is a flat profile of the work for each piece.
 
-@@COST
+These are whole storms on Zen 3, three seeds in turn, without and with the changes of this section and the last. The host was busy in the first two rounds: the
+virtual cores waited for it for 250, 172 and 37 s without, and for 91, 289 and 1 s with. So only the gain in storm 119 is clear.
+
+| ms | Without | With |
+|---|---|---|
+| Storm 119: the slowest resume | 5,134, 10,397, 8,954 | 2,321, 6,241, 3,296 |
+| others' read p99 in the worst 5 s | 399, 39, 27 | 79, 206, 21 |
+| slow-holders: the slowest resume | 2,924, 2,432, 1,640 | 2,470, 4,564, 1,429 |
+| others' reads | 852, 1,329, 190 | 187, 682, 79 |
+| storm-mixed: the large resume | 848, 634, 576 | 678, 1,102, 577 |
+| the slowest middling one (bound 150) | 253, 224, 164 | 213, 337, 169 |
+| the slowest tiny one (bound 100) | 185, 156, 108 | 146, 228, 106 |
+| others' reads (bound 30) | 51, 33, 22 | 31, 55, 27 |
+| storm-crowd: the slowest resume | 1,117, 933, 837 | 959, 1,034, 835 |
+| others' reads | 606, 491, 364 | 470, 584, 364 |
+
+Storm 119 still takes 2.5 to 4.1 times its wire time, from about 7, and **misses** its bound of 1.25. The price is threads: each of slow-holders' 96 resumes starts about nine. The processor time that they gain is
+taken from the host's other work. The fleet simulator still has the older rule for starting workers.
 
 ## Also tried
 
@@ -89,6 +106,12 @@ and 0.22 against 0.25 for 9 KiB. The misses of the cache cost the same either wa
 | | shardkeep | Bare | Aim | |
 |---|---|---|---|---|
 | Fresh pages over used ones, by the client's CPU (Zen 3) | 1.10; 1.30 at worst | 1.14 | 1.3 | met |
-@@AIMS
+| A restore on four cores, Gbit/s (Zen 5) | 48 (45 to 56) | 59 (51 to 65) | 90 | **missed** |
+| with three racks dead | 49 (48 to 50) | 69 (65 to 73) | 80 | **missed** |
+| A node on one core, two runs on shared cores | 17, 18 | 12, 20 | 25 | **missed** |
+| on four cores, which a second node also used | 47 (44 to 51) | 61 (55 to 62) | 90 | **missed** |
 
-A read of 2 MiB still costs more than Redis's, and nothing here changes that. Its profile is flat: two thirds are in the kernel, where eight holders each wake, receive and send. The copy is 13%.
+The rates are with the one polling worker alone. The machine was far busier than for [the earlier figures](watched-sockets.md), so they show neither a gain nor a loss. The benchmark has since
+moved that second node away, but its row was not measured again.
+
+A read of 2 MiB cost 1.34 times the processor time of Redis's. Nothing here aims at that, and the comparison was not run again. Its profile is flat: two thirds are in the kernel, where eight holders each wake, receive and send. The copy is 13%.
