@@ -281,9 +281,14 @@ TEST_F(LongBacklog, SessionsTakeTurnsAndEachNeedsOnlyTheWritesThatItsTurnAllowsF
     for (; count(counter) < at_least && taken < 20s; taken += 5ms) run_for(5ms);
     return taken;
   };
+  const Revision before = cluster().etcd().keys().revision();
   run_until("repair.rolls", 1);
-  EXPECT_GT(run_until("repair.rolls", hit), hit * kWritesPerRepair * kCatalogTimePerWrite / 2);
+  const Duration rolling = run_until("repair.rolls", hit);
   EXPECT_LT(run_until("repair.swaps", 2 * hit), 2s);
+  // The turns may come sooner only as far as the writes share transactions.
+  const int64_t transactions = cluster().etcd().keys().revision() - before;
+  const int64_t paced = std::max<int64_t>(transactions, hit * kWritesPerRepair / kSpeedupOfGroups);
+  EXPECT_GT(rolling, paced * kCatalogTimePerWrite / 2);
   EXPECT_EQ(sessions_on_victim(), 0);
   EXPECT_EQ(writes, hit * kWritesPerRepair);
   EXPECT_TRUE(is_whole("0"));
