@@ -359,6 +359,7 @@ measurements. [The known issues](../README.md#known-issues) list the bugs that a
 - [H307, H308, H309, T301](bug-H307-others-etcd-and-tls.md): other people's etcd, authorities, hosts and editors.
 - [H503](bug-H503-restore-of-tiny-sessions.md): a cluster that is full of tiny sessions cannot finish a restore.
 - [H505](bug-H505-withheld-fragments.md): a node that waits for etcd withholds a fragment that reads and repair need.
+- [H506](bug-H506-bystander-of-a-flood.md): a client behind a flooded link is told *lost for now*.
 - [W521](bug-W521-forgotten-revival.md): a revival that etcd has forgotten is repeated.
 - [H420, H421](bug-H420-holds-under-a-quota.md): a reader's hold kept its tenant full, and a drain from ending.
 - [H240](bug-H240-no-verdict-on-a-damaged-block.md): a read of a damaged block can time out in place of a verdict.
