@@ -158,6 +158,8 @@ The client's processor time for each tripled. The likely cause is that every rol
 A session without traffic gets no handle until it is resumed, and is checked against its preload. The load's four generators of random numbers took 10 kB for a session, and now keep their first eight numbers until they need more.
 The preload's slots had counted as ten minutes old at once, which could make a node refuse their sessions' creation.
 
+A tenth of `workloads/fleet-million.toml`, with 100,000 sessions on 200 racks of two nodes, took 4 GiB and 14 minutes of processor time (simulated, seed 490001). Nothing was lost and no call failed. Repair ended after 14 s, with
+1,173 groups for 21,000 sessions. Reads met both bounds. Small sessions resumed in 251 ms at p99, for a bound of 250, and resumes took 4.0 times their wire time, for a bound of 1.25. That run gives etcd only a tenth of its load.
 ## What remains
 
 - Run `workloads/fleet-million.toml` whole, and the real benchmark with 200,000 sessions, ten minutes of churn and a minute of rest before `idle`.
