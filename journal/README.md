@@ -108,7 +108,8 @@ finished experiments that have been removed since.
 ## Logs of runs
 
 - [performance-runs](performance-runs.md): the workloads on one machine, from the baseline on.
-- [storm-runs](storm-runs.md): storms on fast links, beside 0.2.0.
+- [storm-runs](storm-runs.md): storms beside 0.2.0.
+- [storm-traces](storm-traces.md): where a storm's slowest resume loses its time, and the floor of bare TCP.
 - [comparison-runs](comparison-runs.md): beside Redis Cluster and Mooncake Store.
 - [scaling-runs](scaling-runs.md): up to 200 real machines, and 4,000 simulated nodes.
 

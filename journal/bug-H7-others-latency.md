@@ -11,8 +11,8 @@ took much of the nodes' threads, which no flow's window can see. And all nodes s
 - A node's first blocks were decoded into fresh huge pages. Clearing one took 6 ms in a virtual machine.
 - Nearly all sessions rolled at once.
 
-**The first fix.** A resume of up to 125 MB was paced at 250 MB/s, which the last section replaces. A node that serves reads decodes at most
-100 MB/s, and [spreads its rolls](../docs/internals/repair.md#sharing-a-node-with-its-clients) over 2 s. Blocks without margin are exempt from both, and the margin is that of
+**The first fix.** A resume of up to 125 MB was paced at 250 MB/s, and a node that served reads decoded at most 100 MB/s. Both are replaced below. Such a node also
+[spreads its rolls](../docs/internals/repair.md#sharing-a-node-with-its-clients) over 2 s. Blocks without margin are exempt from both, and the margin is that of
 a fresh scan. A node reserves its descriptors when it starts, and its buffers have small pages. Only times change, so no answer depends on any of this.
 
 **What it measured.** The workloads ran as they are, with TLS and seeds 9301 to 9303, in turn with `0f9f5e8`, on an otherwise idle virtual machine with 32 cores.
@@ -53,6 +53,27 @@ tests/cli/test_repair.py.
 **Resumes of any size.** Larger resumes were not paced, and `PowerFailure.*LargerSessionsResume` showed 1.4 times the usual p99 against an aim of 1.2. Now no resume is:
 [a steady stream keeps a short queue, and a read goes all at once](one-rule-for-links.md). That test shows 1.11 (simulated).
 
-**Still open.** The pace also spared the cores. In two runs of power-fast each, reads in the worst 5 s took 1.32 and 1.42 times the usual on `8134435`, and 1.83 and 5.25 on `92fa5830`.
-The lab itself lagged by 16 ms in the last. So that workload has become worse, and no test in tests/bugs shows it yet. A tighter `kLongestStreamWaitInNode` is the first thing to try.
+## Where cores are short (open)
+
+The pace also spared the cores. In power-fast, reads in the worst 5 s took 1.32 and 1.42 times the usual on `8134435`, and 1.83 and 5.25 on `92fa5830`.
+
+We suspected repair. But in a trace, 22 of the 25 slowest reads fell into the 0.25 s in which twelve resumes used up the machine. Their pieces waited 3.3 ms for the working
+clients' own threads, and only 0.8 ms in the nodes, which ran at nice -10 and went first. These are single shortened runs with TLS on 32 cores, where the usual p99 is 7 to 9 ms.
+
+| | Reads' p99 in the worst 5 s, ms | Appends' |
+|---|--:|--:|
+| As it was | 24 | 119 |
+| Without repair's pace | 21 | 83 |
+| Time slices of 0.1 ms for the clients | 23 | 61 |
+| **Nodes at nice 0** | 17 | 49 |
+| That with a faster cipher, 8 pieces of a stream in hosts, 15% of the thread for repair, and rolls not spread | 14 | 30 |
+
+- A node now takes -10 only once its cores have been busy for half a second. The Debian unit still sets it at all times.
+- A stream whose pieces wait in the holders may have 8 out, and not 16. With 8 for every stream, one whose own thread is 5 ms late filled only 60% of its link (a unit test).
+- Repair's 100 MB/s are gone. With nothing in their place, reads' p99 during repair was 18 ms against 14, and with 15% of the thread 10. It now has a fifth while the node serves reads.
+  That follows the processor's speed, but it is still a limit, and not all that is left.
+- The spread rolls stay. Without them, six of the 25 slowest reads came in the 50 ms in which the rolls began.
+
+Together these gave [2.07 and 2.02](storm-runs.md), which misses the promise of 2. `PowerFailure.ReadsKeepThePromise*` shows the bug in the simulator, with resumes on the working sessions' own slow processors.
+To close it, resumes would have to leave cores idle, which would slow them.
 A client's table of descriptors is its program's, and is left to grow.

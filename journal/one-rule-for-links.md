@@ -85,4 +85,4 @@ In power-fast, twelve resumes used up the machine's cores for 0.2 s, with window
 those reads took 1.6 times the usual, and the resumes 470 ms.
 
 In storm-fast a large resume ran at 2.8 GB/s, which is its link's rate, but only after 100 ms. Until then a round trip took 4 to 10 ms, nearly all of it in the hosts, and one
-piece that waited 2 ms had ended the opening. A more tolerant end to it is the next thing to try.
+piece that waited 2 ms had ended the opening. [Later traces](storm-traces.md) led to a more tolerant end, but showed that cores are the limit.

@@ -189,3 +189,7 @@ A holder serves repair only when it is idle, so on a busy machine its pieces are
 of power-fast on eight cores it hedged 24,000 pieces, sent 8,000 pings, and moved 6.5 times the failed bytes. Now a request of repair
 does not count as a sign of silence, and a piece is hedged only after a second. The same seed then had no hedge, 800 pings and 5.5 times
 the bytes. The price is that second, when a holder dies in the midst of a repair.
+
+## Beside working sessions
+
+Repair later had a fixed pace there, and now has a fifth of the thread. [H7](bug-H7-others-latency.md#where-cores-are-short-open) has the runs.
