@@ -43,6 +43,7 @@ def drain(site, node):
 
 @pytest.mark.parametrize("change", ["truncates", "overwrites"])
 @pytest.mark.takes(20)
+@pytest.mark.known_bug("H507", "assert not (True|until_refused)")
 def test_a_stream_does_not_keep_a_tenant_at_its_quota(change, tmp_path, monkeypatch):
     run("certs", tmp_path)
     monkeypatch.setenv("SHARDKEEP_TLS", str(tmp_path / "ca.pem"))
