@@ -9,7 +9,7 @@ if(SKBUILD)
   endif()
 endif()
 
-project(shardkeep VERSION 0.2.0 LANGUAGES CXX)
+project(shardkeep VERSION 0.3.0 LANGUAGES CXX)
 
 find_program(CCACHE ccache)
 if(CCACHE AND NOT CMAKE_CXX_COMPILER_LAUNCHER)

@@ -3,7 +3,7 @@
 cmake_minimum_required(VERSION 3.16)
 project(shardkeep_examples LANGUAGES CXX)
 
-find_package(shardkeep 0.2 REQUIRED)
+find_package(shardkeep 0.3 REQUIRED)
 
 add_executable(hand_over hand_over.cc)
 target_link_libraries(hand_over PRIVATE shardkeep::shardkeep)
