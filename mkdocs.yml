@@ -67,6 +67,8 @@ nav:
   - Internals:
       - internals/architecture.md
       - internals/protocol.md
+      - internals/log.md
+      - internals/recovery.md
       - internals/repair.md
       - internals/flow-control.md
       - internals/lateness.md

@@ -1,6 +1,6 @@
 # L461: forgotten nodes that remember only each other vote again
 
-**Closed.** Only etcd admits a node that has started ([R8](../docs/internals/protocol.md#forgetting-a-node)).
+**Closed.** Only etcd admits a node that has started ([R8](../docs/internals/protocol.md#r8)).
 
 **How it showed.** Once under a full load, `test_forgotten_nodes_that_start_again_serve_no_old_handle[at_once-rm]` saw an old handle
 served after its session was deleted.

@@ -1,7 +1,7 @@
 # Finding sessions after a restore of etcd
 
 **Outcome.** The command has every member list its slots, and rebuilds each manifest from those
-([the rule](../docs/internals/protocol.md#after-a-restore-of-etcd)). [Epochs](epochs.md) stay as they were.
+([the rule](../docs/internals/recovery.md#after-a-rollback-of-etcd)). [Epochs](epochs.md) stay as they were.
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **Outcome.** No vote outlives a restore. The operator's one command begins a new epoch, every node starts a new incarnation without
 restarting, and each session is retraced and then recovered in the ordinary way
-([the rule](../docs/internals/protocol.md#after-a-restore-of-etcd)). The retracing that is described here, which followed marks from node to node,
+([the rule](../docs/internals/recovery.md#after-a-rollback-of-etcd)). The retracing that is described here, which followed marks from node to node,
 has since been replaced by [a census](census.md).
 
 ## The problem
