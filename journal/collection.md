@@ -36,7 +36,7 @@ without its later writes.
 
 A roll that really was half done at that instant now answers *lost* too. With stalling nodes the test still got a shorter session in 5
 runs of 376, since every cure depended on what some node happened to have seen. One does not: a restore under a new token changes the id
-in each of etcd's replies. [The procedure](../docs/operating/incidents.md#restoring-etcd) asks for that, and the older checks stay.
+in each of etcd's replies. [The procedure](../docs/operating/incidents.md#rolling-etcd-back) asks for that, and the older checks stay.
 
 ## A swap that straddles a restore
 
