@@ -39,7 +39,7 @@ STAGES = [
     Stage("tsan", Kind.PREPARES, 8, 8, 300, ("everything",)),
     Stage("fuzzers", Kind.PREPARES, 8, 6, 300, ("everything",)),
     Stage("test", Kind.TESTS, 16, 24, 800, ("everything", "test-tools")),
-    Stage("test-bugs", Kind.TESTS, 16, 20, 800, ("wheel",)),
+    Stage("test-processes", Kind.TESTS, 16, 20, 800, ("wheel",)),
     Stage("test-pip", Kind.TESTS, 4, 4, 200, ("wheel",)),
     Stage("test-lab", Kind.TESTS, 4, 10, 300, ("everything", "test-tools")),
     Stage("test-upgrade", Kind.TESTS, 1, 3, 100, ("wheel", "last-release")),

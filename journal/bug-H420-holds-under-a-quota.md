@@ -25,4 +25,4 @@ keep it after the hold's end through replies that it does not read.
 
 ## Tests
 
-tests/bugs/processes/test_open_streams.py. Its three cases failed before the fixes.
+tests/processes/tenants/test_open_streams.py. Its three cases failed before the fixes.

@@ -9,6 +9,6 @@ holders of its sealed extent in turn, which destroyed a critical block. Found by
 **The fix.** It is that of [L7](bug-L7-cut-off-node-is-ready.md), which makes safety unknown while sessions may have no steward.
 No further change was needed.
 
-**Tests.** `tests/bugs/processes/test_sessions_without_a_steward.py`.
+**Tests.** `tests/processes/operators/test_sessions_without_a_steward.py`.
 
 **The cost.** See L7.

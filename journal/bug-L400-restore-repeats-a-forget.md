@@ -2,7 +2,7 @@
 
 **How it showed.** Five of 14 nodes were forgotten, and a snapshot was taken. They then started again, erased their arenas as they should, and
 took new blocks. After a restore they found the old marks and erased their arenas a second time. `accept-restore` listed no loss, and all five
-new blocks were *lost* (`test_forgetting_and_restores.py`). The erasing and the epochs were designed apart, and each was right alone.
+new blocks were *lost* (`test_changed_members.py`). The erasing and the epochs were designed apart, and each was right alone.
 
 **A wrong guess.** The first test passed, although the nodes' counters showed two erasures. A roll gives new nodes the last slots, which are spares.
 The test now stops three of the others while it writes.

@@ -1,7 +1,7 @@
 # L401: a restore of etcd lost a longer time to live
 
 **How it showed.** A session with ten minutes to live rolled after the snapshot, and its owner then set a day without writing anything. After the
-restore it had ten minutes again, and the command listed nothing (`test_forgetting_and_restores.py`).
+restore it had ten minutes again, and the command listed nothing (`test_changed_members.py`).
 
 **The cause.** The retracing follows a roll only if the successor has records, since an empty mark does not prove which roll was chosen. An ordinary
 recovery can do without that mark, because `set_ttl` returns only once etcd has a copy. A restore forgets the copy.

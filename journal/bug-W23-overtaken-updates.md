@@ -10,7 +10,7 @@ were exempt from the checks.
 its config in no way, so the saver knows it by its stack frame. A mark in the config that `put` returns was considered and lost:
 it cannot tell an update's next step from a user who goes back to that config on purpose.
 
-**Tests.** `tests/bugs/processes/test_overtaken_updates.py`, which also has two updates at once on a DeltaChannel, and the twin
+**Tests.** `tests/processes/checkpointer/test_overtaken_updates.py`, which also has two updates at once on a DeltaChannel, and the twin
 that goes back on purpose.
 
 **The cost.** Each call of the saver walks its stack. The saver depends on the names of two functions of LangGraph, and the tests

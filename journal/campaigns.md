@@ -41,7 +41,7 @@ Seeds in brackets were placed by their message, and not traced. Commit 16ac4a5 h
 In 20593956 a node restarted too often for its scrubber to start. Verifying every fragment before a node is ready would prevent that,
 but each reboot would have all holders of its sessions read all their fragments, so it was not tried.
 
-Each false alarm got a cure, which `tests/scenarios/checks_test.cc` arranges, mostly beside a case that must still be a violation:
+Each false alarm got a cure, which `tests/scenarios/campaign/checks_test.cc` arranges, mostly beside a case that must still be a violation:
 
 | false alarm | what the check does now | the simpler cure, and why not |
 |---|---|---|

@@ -13,7 +13,7 @@ four (real-fleet.md). Every such block had lost two holders, and so needed all e
 The one on eight cores was traced in its history. It began 2.7 s after the fault and ended *lost* 8.4 s later. A second read of the same block, by the
 same handle, **succeeded 10 ms after that**, and repair had named two new holders 2 s before. So the missing holder was alive, and had answered at
 about the moment of the verdict. Reading the code with that in mind showed two ways to get there. The history cannot tell them apart, and a scenario now
-reproduces each (`tests/scenarios/verdict_test.cc`).
+reproduces each (`tests/scenarios/verdicts/silent_holders_test.cc`).
 
 1. **A stale count.** A read counts each holder's silence on a tick, but judged on every reply. A holder that had been silent for 3 s and then answered
    stayed given up until the next tick. If repair's new holders said "no fragment" in between, the block was lost. The second opinion did not help,

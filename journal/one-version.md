@@ -39,7 +39,7 @@ They were reasoned, except where a figure is given.
 
 ## Tests
 
-`OneVersion`, `Holds`, tests/bugs/processes/test_reads_beside_a_busy_owner.py, and the oracle, which demands one state for all blocks of each stream.
+`OneVersion`, `Holds`, tests/processes/client/test_reads_beside_a_busy_owner.py, and the oracle, which demands one state for all blocks of each stream.
 
 ## An owner's stream that is opened before it is read
 

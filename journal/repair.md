@@ -56,7 +56,7 @@ of 313. That includes the saving of the pings before a write.
 ## What a small repair costs
 
 Simulated: a session of 16 blocks of 512 KiB loses two holders, one of them a spare, among nodes that have not met
-(`tests/scenarios/costs_test.cc`).
+(`tests/scenarios/flow/costs_test.cc`).
 
 | | messages | Get | List | Peek | hints | pairs of nodes |
 |---|--:|--:|--:|--:|--:|--:|

@@ -1,6 +1,6 @@
 // A recovery gives each session a new extent, and its slots take memory beside the old ones.
 #include "tests/bugs/known_bug.h"
-#include "tests/bugs/procedures.h"
+#include "tests/scenarios/procedures.h"
 
 namespace shardkeep::sim {
 namespace {

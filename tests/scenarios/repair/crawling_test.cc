@@ -1,0 +1,111 @@
+// Repair that crawls, so that a later failure destroys blocks.
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "sim/cluster/script.h"
+
+namespace shardkeep::sim {
+namespace {
+
+constexpr int kSessions = 8;
+
+class CrawlingRepair : public testing::Test {
+ protected:
+  void start(Shape shape, int blocks, WriteOptions options) {
+    cluster_.emplace(shape);
+    for (int session = 0; session < kSessions; ++session) {
+      ScriptedSession owner = create("s" + std::to_string(session));
+      for (int i = 0; i < blocks; ++i) ASSERT_TRUE(owner.append(block_, options).ok());
+      owner.client().crash();
+    }
+  }
+
+  ScriptedSession create(const std::string& name) {
+    return *ScriptedSession::create(cluster_->client("owner of " + name), name);
+  }
+
+  static void set_link(Node& node, uint64_t bytes_per_s) {
+    node.host().in.set_rate(bytes_per_s);
+    node.host().out.set_rate(bytes_per_s);
+  }
+
+  void power_off(int first_rack, int racks) {
+    for (int i = 0; i < racks; ++i) cluster_->nodes()[first_rack + i].power_off();
+  }
+
+  int unreadable_blocks() {
+    for (Node& node : cluster_->nodes()) set_link(node, 0);
+    int unreadable = 0;
+    for (int session = 0; session < kSessions; ++session) {
+      const std::string name = "s" + std::to_string(session);
+      ScriptedSession heir = *ScriptedSession::resume(cluster_->client("heir of " + name), name);
+      for (const std::string& text : heir.blocks()) unreadable += text != block_;
+    }
+    return unreadable;
+  }
+
+  // Two racks fail, which leaves some bulk blocks with no margin, and a third fails 90 s later.
+  int unreadable_after_two_racks_and_one(int reader_count) {
+    start({.racks = 16, .arena_bytes = 32 * kMiB}, 16, {});
+    std::deque<ScriptedSession> readers;
+    for (int i = 0; i < reader_count; ++i) {
+      readers.push_back(create("reader " + std::to_string(i)));
+      EXPECT_TRUE(readers.back().append(block_, {.critical = true}).ok());
+    }
+    for (Node& node : cluster_->nodes()) set_link(node, 4'000'000);
+    std::function<void(ScriptedSession&)> keep_reading = [&](ScriptedSession& reader) {
+      reader.handle().read(0, {}, 30s, [&](const Result<Block>&) { keep_reading(reader); });
+    };
+    for (ScriptedSession& reader : readers) keep_reading(reader);
+    cluster_->world().run_for(2s);
+
+    const std::vector<Node*> holders = holders_of(*cluster_, "s0");
+    holders[0]->power_off();
+    holders[1]->power_off();
+    cluster_->world().run_for(90s);
+    holders[2]->power_off();
+    for (ScriptedSession& reader : readers) reader.client().crash();
+    return unreadable_blocks();
+  }
+
+  // Every block is critical. Three racks fail, and three more a minute later.
+  int unreadable_after_three_racks_and_three(const std::function<void(Node&)>& afflict) {
+    start({.racks = 20, .arena_bytes = 64 * kMiB}, 40, {.critical = true});
+    Node& newcomer = cluster_->add_node("new");
+    cluster_->world().run_for(3s);
+    for (Node& node : cluster_->nodes()) set_link(node, 125'000'000);
+    afflict(newcomer);
+
+    power_off(0, 3);
+    cluster_->world().run_for(1min);
+    power_off(3, 3);
+    return unreadable_blocks();
+  }
+
+  const std::string block_ = std::string(kMiB, 'b');
+  std::optional<Cluster> cluster_;
+};
+
+// Repair's flow has weight 1/8 against 4 for each reading process, however urgent its blocks are.
+TEST_F(CrawlingRepair, BlocksWithNoMarginAreRebuiltWhileReadersFillTheLinks) {
+  EXPECT_EQ(unreadable_after_two_racks_and_one(64), 0);
+}
+
+TEST_F(CrawlingRepair, ControlWithoutReaders) {
+  EXPECT_EQ(unreadable_after_two_racks_and_one(0), 0);
+}
+
+// A task ends only when every new holder of the block has its fragment, and a pass runs 12 at a
+// time. So the healthy new holders get theirs at the pace of the slow one, which is never replaced.
+TEST_F(CrawlingRepair, OneSlowNewHolderDoesNotHoldBackTheOthers) {
+  EXPECT_EQ(unreadable_after_three_racks_and_three([](Node& node) { set_link(node, 125'000); }), 0);
+}
+
+// A dead node does less harm than a slow one.
+TEST_F(CrawlingRepair, ControlWithThatNodeDead) {
+  EXPECT_EQ(unreadable_after_three_racks_and_three([](Node& node) { node.power_off(); }), 0);
+}
+
+}  // namespace
+}  // namespace shardkeep::sim

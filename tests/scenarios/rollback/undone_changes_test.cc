@@ -1,0 +1,424 @@
+// What a restore of etcd makes the cluster forget: a recovery, a deletion, or a member. Whatever
+// the nodes know, and in whatever order they start, no session opens as if nothing had happened.
+#include "core/store/storage.h"
+#include "tests/scenarios/procedures.h"
+
+namespace shardkeep::sim {
+namespace {
+
+// The session's first nodes are down while it is recovered and written on three others.
+class ForgottenRecovery : public testing::Test {
+ protected:
+  static Shape three_racks() {
+    Shape shape{.racks = 3};
+    shape.server.founding.set_tolerance(1);
+    return shape;
+  }
+
+  void recover_and_restore(bool snapshot_has_all_nodes, bool have_met = true) {
+    ASSERT_TRUE(s.create("a").append("before", kCritical).ok());
+    s.client("a").crash();
+    Revision backup = s.etcd().keys().revision();
+    first = s.holders();
+    for (Node* node : have_met ? std::vector<Node*>() : first) node->crash();
+    for (const char* rack : {"x", "y", "z"}) later.push_back(&s.add_node(rack));
+    for (size_t i = 0; i < free_addresses.size(); ++i) {
+      later[i]->crash();
+      later[i]->change_host(free_addresses[i], later[i]->rack());
+      later[i]->start();
+    }
+    s.wait(5s);
+    if (snapshot_has_all_nodes) backup = s.etcd().keys().revision();
+    for (Node* node : first) node->crash();
+    s.wait(1min);
+    ASSERT_TRUE(forget_all_that_are_down(s));
+    ASSERT_TRUE(recover(s).ok());
+    ScriptedSession owner = *s.resume("b");
+    ASSERT_TRUE(owner.truncate(0).ok() && owner.append("acknowledged", kCritical).ok());
+    s.client("b").crash();
+    forgotten_count = s.manifest(kName)->recoveries();
+    for (Node* node : later) node->crash();
+    s.wait(1min);
+    roll_etcd_back(s, backup);
+  }
+
+  // The operator does as the command says, and forgets the nodes that it waits for.
+  void finish_the_procedure() {
+    for (const std::string& name : (*accept_restore(s)).silent_members) {
+      EXPECT_TRUE(is_put_off(s.resume("c")));
+      forget(*std::ranges::find(s.nodes(), name, &Node::name));
+    }
+    EXPECT_THAT((*accept_restore(s)).left, testing::IsEmpty());
+  }
+
+  void expect_that_it_opens_only_as_recovered(const std::string& block = "before") {
+    EXPECT_TRUE(is_put_off(s.resume("c")));
+    finish_the_procedure();
+    EXPECT_THAT(recovered_blocks(s), ElementsAre(block));
+    EXPECT_GT(s.manifest(kName)->recoveries(), forgotten_count);
+  }
+
+  void start(const std::vector<Node*>& nodes) {
+    for (Node* node : nodes) node->start();
+    s.wait(5s);
+  }
+
+  void forget(const Node& node) {
+    Request request;
+    request.mutable_steer()->set_forget(node.name());
+    ASSERT_EQ(ask(s.client("operator"), *first[0], request).status(), wire::Reply::OK);
+  }
+
+  // As in a pool of addresses. All nodes are down.
+  void exchange_addresses() {
+    for (size_t i = 0; i < first.size(); ++i) {
+      const std::string address = first[i]->host().name;
+      first[i]->change_host(later[i]->host().name, first[i]->rack());
+      later[i]->change_host(address, later[i]->rack());
+    }
+  }
+
+  void add_machines_at_the_later_addresses() {
+    for (Node* old : later) {
+      Node& machine = s.add_node(old->rack());
+      machine.crash();
+      machine.change_host(old->host().name, old->rack());
+      machine.start();
+    }
+    s.wait(1min);
+  }
+
+  bool is_forgotten(const Node& node) {
+    const KeySpace& keys = s.etcd().keys();
+    for (const KvEntry& entry : keys.range({"shardkeep/", "shardkeep0"}, keys.revision()).entries) {
+      wire::Stored stored;
+      wire::Member member;
+      if (entry.key.ends_with("/" + node.name()) && stored.ParseFromString(entry.value) &&
+          member.ParseFromString(stored.value())) {
+        return member.forgotten();
+      }
+    }
+    return false;
+  }
+
+  Scenario s{three_racks()};
+  std::vector<Node*> first;
+  std::vector<Node*> later;
+  std::vector<std::string> free_addresses;  // For the later nodes.
+  uint32_t forgotten_count = 0;
+};
+
+TEST_F(ForgottenRecovery, IsNotUndoneInSilenceIfAllNodesStart) {
+  recover_and_restore(true);
+  start(later);
+  start(first);
+  expect_that_it_opens_only_as_recovered("acknowledged");
+}
+
+// The first nodes cannot reach etcd, so they still vote, and the others serve as gateways.
+TEST_F(ForgottenRecovery, NorByNodesThatHaveNotNoticedTheRestore) {
+  recover_and_restore(true);
+  start(later);
+  GatePtr no_etcd = s.hold(from(hosts_of(first)) & [](const Packet& p) { return !p.request; });
+  start(first);
+  EXPECT_EQ((*accept_restore(s)).left.size(), 1);
+  EXPECT_TRUE(is_put_off(s.resume("newcomer")));
+  no_etcd->break_off();
+  no_etcd.reset();
+  s.wait(10s);
+  expect_that_it_opens_only_as_recovered("acknowledged");
+}
+
+TEST_F(ForgottenRecovery, NorOnceTheNodesThatJoinedAfterTheSnapshotHaveStarted) {
+  recover_and_restore(false);
+  start(first);
+  start(later);
+  expect_that_it_opens_only_as_recovered("acknowledged");
+}
+
+TEST_F(ForgottenRecovery, NorBeforeTheyHaveStarted) {
+  recover_and_restore(false);
+  start(first);
+  expect_that_it_opens_only_as_recovered();
+}
+
+// The first nodes and the snapshot are then just as if nothing had happened since (L31).
+TEST_F(ForgottenRecovery, NorIfAllOlderNodesWereDownWhenTheyJoined) {
+  recover_and_restore(false, /*have_met=*/false);
+  start(first);
+  expect_that_it_opens_only_as_recovered();
+}
+
+TEST_F(ForgottenRecovery, NorIfTheNodesThatKnewOfItHaveRebooted) {
+  recover_and_restore(true);
+  for (Node* node : later) node->wipe();
+  start(later);
+  start(first);
+  expect_that_it_opens_only_as_recovered();
+}
+
+TEST_F(ForgottenRecovery, DoesNotHarmTheRecoveredSessionWhenItsNodesStartLate) {
+  recover_and_restore(false);  // Members would have to be forgotten, and erase their slots.
+  start(first);
+  expect_that_it_opens_only_as_recovered();
+  ScriptedSession d = *s.resume("d");
+  ASSERT_TRUE(d.append("after", kCritical).ok());
+  start(later);
+  s.wait(20min);
+  EXPECT_TRUE(d.append("more", kCritical).ok());
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("before", "after", "more"));
+}
+
+TEST_F(ForgottenRecovery, IsNotUndoneInSilenceByNodesThatStartAtTheAddressesOfTheNewerOnes) {
+  recover_and_restore(false);
+  exchange_addresses();
+  start(first);
+  s.wait(1min);
+  expect_that_it_opens_only_as_recovered();
+}
+
+TEST_F(ForgottenRecovery, NorIfTheSnapshotHasTheMembersWhoseAddressesTheyTake) {
+  recover_and_restore(true);
+  exchange_addresses();
+  start(first);
+  s.wait(1min);
+  expect_that_it_opens_only_as_recovered();
+}
+
+TEST_F(ForgottenRecovery, NorIfTheNewerNodesJoinedAtAddressesThatTheOthersHadLeft) {
+  for (int i = 0; i < 3; ++i) {
+    Node& node = s.nodes()[i];
+    free_addresses.push_back(node.host().name);
+    node.crash();
+    node.change_host("moved-" + node.name(), node.rack());
+    node.start();
+    s.wait(10s);
+  }
+  recover_and_restore(false);
+  start(first);
+  s.wait(1min);
+  expect_that_it_opens_only_as_recovered();
+}
+
+TEST_F(ForgottenRecovery, NorByNewMachinesAtTheAddressesOfTheNewerOnes) {
+  recover_and_restore(true);
+  start(first);
+  add_machines_at_the_later_addresses();
+  expect_that_it_opens_only_as_recovered();
+}
+
+// All that those can see is what they would see if they replaced three dead machines (L31).
+TEST_F(ForgottenRecovery, NorIfThoseMachinesStartBeforeAllOlderNodes) {
+  recover_and_restore(true);
+  add_machines_at_the_later_addresses();
+  start(first);
+  expect_that_it_opens_only_as_recovered();
+}
+
+TEST_F(ForgottenRecovery, NorAfterAnEarlierRestore) {
+  s.wait(5s);
+  restore_etcd(s, s.etcd().keys().revision());
+  recover_and_restore(true);
+  start(later);
+  start(first);
+  expect_that_it_opens_only_as_recovered("acknowledged");
+}
+
+TEST_F(ForgottenRecovery, ControlInWhichNoneTookPlaceAndAddressesHaveChangedHands) {
+  ASSERT_TRUE(s.create("a").append("before", kCritical).ok());
+  const Revision backup = s.etcd().keys().revision();
+  first = s.holders();
+  for (const char* rack : {"x", "y", "z"}) later.push_back(&s.add_node(rack));
+  s.wait(5s);
+  for (Node& node : s.nodes()) node.crash();
+  roll_etcd_back(s, backup);
+  exchange_addresses();
+  start(first);
+  start({later[0]});
+  expect_that_it_opens_only_as_recovered();
+  // Those that have not started do not return as ghosts.
+  first[2]->crash();
+  first[2]->change_host("elsewhere", first[2]->rack());
+  start({first[2]});
+  first[1]->crash();
+  start({first[1]});
+  s.wait(1min);
+  EXPECT_TRUE(first[1]->is_caught_up());
+}
+
+TEST_F(ForgottenRecovery, ControlInWhichNewMachinesReplaceMembersLongAfterARestore) {
+  for (const char* rack : {"x", "y", "z"}) later.push_back(&s.add_node(rack));
+  s.wait(5s);
+  restore_etcd(s, s.etcd().keys().revision());
+  for (Node* node : later) node->crash();
+  add_machines_at_the_later_addresses();
+  for (Node* node : later) EXPECT_TRUE(is_forgotten(*node));
+}
+
+// Most of the session's nodes are down while it is deleted, and its name is used again.
+class ForgottenDeletion : public testing::Test {
+ protected:
+  void delete_and_restore(bool deletes) {
+    ASSERT_TRUE(s.create("a").append("deleted", kCritical).ok());
+    s.client("a").crash();
+    backup = s.etcd().keys().revision();
+    const std::vector<Node*> holders = s.holders();
+    for (int slot = 6; slot < 14; ++slot) holders[slot]->crash();
+    s.wait(1min);
+    if (deletes) {
+      ASSERT_TRUE(forget_all_that_are_down(s));
+      ASSERT_TRUE(ScriptedSession::remove(s.client("operator"), kName).ok());
+      ASSERT_TRUE(s.create("b").append("acknowledged", kCritical).ok());
+    }
+    restore_etcd(s, backup);
+  }
+
+  Scenario s{{.racks = 24}};
+  Revision backup = 0;
+};
+
+TEST_F(ForgottenDeletion, DoesNotBringTheSessionBackInSilence) {
+  delete_and_restore(true);
+  EXPECT_THAT(recovered_blocks(s), ElementsAre(testing::AnyOf("deleted", "<lost>")));
+  EXPECT_TRUE(ScriptedSession::remove(s.client("operator"), kName).ok());
+  EXPECT_TRUE(s.create("d").append("new").ok());
+}
+
+TEST_F(ForgottenDeletion, DoesNotHarmTheSessionAtTheNextRestoreEvenIfAClockWasFarAhead) {
+  s.wait(5s);
+  restore_etcd(s, s.etcd().keys().revision());
+  for (Node& node : s.nodes()) node.host().wall_clock_ahead = 24h;
+  delete_and_restore(true);
+  for (Node& node : s.nodes()) node.host().wall_clock_ahead = {};
+  ASSERT_TRUE((*s.resume("c")).write(0, "again").ok());
+  s.wait(5min);
+  restore_etcd(s, s.etcd().keys().revision());
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("again"));
+}
+
+TEST_F(ForgottenDeletion, ControlWithoutIt) {
+  delete_and_restore(false);
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("deleted"));
+}
+
+// The same with a manifest that is damaged, while all of the session's nodes are down.
+class ForgottenDeletionOfADamagedManifest : public testing::Test {
+ protected:
+  // Returns a revision that has the manifest whole.
+  Revision create_and_delete() {
+    EXPECT_TRUE(s.create("a").append("deleted", kCritical).ok());
+    s.client("a").crash();
+    const KeySpace& keys = s.etcd().keys();
+    const Revision backup = keys.revision();
+    for (Node* node : s.holders()) node->crash();
+    s.wait(1min);
+    for (const KvEntry& entry : keys.range({"shardkeep/", "shardkeep0"}, keys.revision()).entries) {
+      if (entry.key.ends_with("/sessions/" + kName))
+        s.etcd().commit({.writes = {{entry.key, "?"}}});
+    }
+    EXPECT_TRUE(forget_all_that_are_down(s));
+    EXPECT_TRUE(ScriptedSession::remove(s.client("operator"), kName).ok());
+    EXPECT_TRUE(s.create("b").append("acknowledged", kCritical).ok());
+    return backup;
+  }
+
+  Scenario s{{.racks = 28}};
+};
+
+TEST_F(ForgottenDeletionOfADamagedManifest, DoesNotBringTheSessionBackInSilence) {
+  restore_etcd(s, create_and_delete());
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("deleted"));
+  s.wait(1min);
+  restore_etcd(s, s.etcd().keys().revision());
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("deleted"));
+}
+
+TEST_F(ForgottenDeletionOfADamagedManifest, SparesALaterSessionOfThatName) {
+  create_and_delete();
+  restore_etcd(s, s.etcd().keys().revision());
+  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("acknowledged"));
+}
+
+TEST_F(ForgottenDeletionOfADamagedManifest, NorIfTheCreatorsClockWasFarAhead) {
+  s.client("a").host().wall_clock_ahead = 24h;
+  restore_etcd(s, create_and_delete());
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("deleted"));
+}
+
+// The restored etcd uses its revisions again, so that session's is lower than the deleted one's.
+TEST_F(ForgottenDeletionOfADamagedManifest, SparesASessionThatWasCreatedAfterARestoreToBeforeIt) {
+  s.wait(5s);
+  const Revision backup = s.etcd().keys().revision();
+  for (int i = 0; i < 500; ++i) s.etcd().commit({.writes = {{"other", "x"}}});
+  create_and_delete();
+  restore_etcd(s, backup);
+  s.wait(1min);
+  ASSERT_TRUE(s.create("c").append("later", kCritical).ok());
+  ASSERT_LT(s.etcd().keys().revision(), backup + 500);
+  restore_etcd(s, s.etcd().keys().revision());
+  EXPECT_THAT((*s.resume("d")).blocks(), ElementsAre("later"));
+}
+
+TEST(RestoreAlarm, KeepsStatusFromSayingThatEverythingIsReadable) {
+  Scenario s({.racks = 24});
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+  s.client("a").crash();
+  s.wait(1min);
+  const Revision backup = s.etcd().keys().revision();
+  const std::vector<Node*> holders = s.holders();
+  roll_etcd_back(s, backup);
+  const auto has_noticed = [](Node* node) { return node->server().store().anchor().went_back(); };
+  int alarmed = 0;
+  for (int i = 0; i < 100; ++i) {
+    s.wait(300ms);
+    if (std::ranges::none_of(holders, has_noticed)) continue;
+    ++alarmed;
+    ASSERT_THAT(headline_of(status(s)), testing::StartsWith("It is not known"));
+  }
+  EXPECT_GT(alarmed, 0);
+  restore_etcd(s, backup);
+  s.wait(1min);
+  EXPECT_THAT(headline_of(status(s)), testing::StartsWith("Everything is readable"));
+}
+
+TEST(RestoreAlarm, NorDoesItSaySoOnceTheEpochHasBegunWhileASessionIsLeft) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+  s.client("a").crash();
+  roll_etcd_back(s, s.etcd().keys().revision());
+  const GatePtr recoveries = s.hold(requests(Request::kPrepare));
+  ASSERT_EQ((*accept_restore(s)).left.size(), 1);
+  for (int i = 0; i < 10; ++i, s.wait(10s))
+    ASSERT_THAT(headline_of(status(s)), testing::StartsWith("It is not known"));
+}
+
+// The snapshot has the machine in the cluster that it has left since.
+TEST(MoveBetweenClusters, IsNotUndoneByARestore) {
+  Scenario s;
+  const ClusterId other = s.found_another("other", {});
+  const auto move = [&](Node& node) {
+    node.crash();
+    node.replace_identity();
+    node.flags().cluster = "other";
+    node.flags().cluster_id = other;
+    node.start();
+  };
+  for (const char* rack : {"a", "b", "c"}) move(s.add_node(rack));
+  s.wait(1min);
+  const Revision backup = s.etcd().keys().revision();
+  Node& machine = s.nodes()[0];
+  move(machine);
+  s.wait(1min);
+  Request request;
+  request.mutable_steer()->set_forget(machine.name());
+  ASSERT_EQ(ask(s.client("operator"), s.nodes()[1], request).status(), wire::Reply::OK);
+  s.wait(1min);
+  ASSERT_TRUE(machine.is_caught_up());
+  restore_etcd(s, backup);
+  ASSERT_TRUE(accept_restore(s, {.cluster = other}).ok());
+  s.wait(1min);
+  EXPECT_TRUE(machine.is_caught_up());
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
