@@ -1,9 +1,28 @@
 # The journal
 
-Why shardkeep is as it is: one entry for each decision, which opens with the outcome, and then gives the options that
-lost and their numbers. An entry's figures are those of the day when it was written;
-[the benchmarks](../docs/benchmarks.md) have the current ones. Commit 16ac4a5 has longer forms of most entries, and the programs of
-finished experiments that have been removed since.
+The journal says why shardkeep is as it is. Each entry covers one decision or one bug. It opens with the outcome, and then gives the
+options that lost, with their numbers. An entry's words and figures are those of the day when it was written, so see [the
+documentation](../docs/index.md) for the present.
+
+Language models wrote the entries, and did the testing that they describe. Testing is called *independent* if its author had not
+written the code in question. Commit 16ac4a5 has longer forms of the early entries, and the programs of their experiments.
+
+## Start here
+
+These ten decisions explain most of the design. Read them in this order.
+
+1. [Marks](marks.md): a session's own nodes agree on its owner and on the end of its log, so reads and writes need no etcd.
+2. [The width of the code](code-width.md): why a block has eight data fragments, and how much parity it gets.
+3. [Placement](placement.md): a session keeps to one set of racks, so a failure damages few sessions.
+4. [Takeover](takeover.md): a resume begins to read after three round trips.
+5. [Repair](repair.md): there is no master, and one of each session's nodes looks after it.
+6. [Gone](gone.md): the system stopped guessing which nodes are dead, and takes their word or the operator's.
+7. [Two errors](two-errors.md): *lost* needs proof, and silence gives only *lost for now*.
+8. [One rule for links](one-rule-for-links.md): how resumes, repair and working sessions share the network.
+9. [Disks](disks.md): a reply waits for its commit, so that the protocol holds over a power cut.
+10. [The simulator](simulator.md): the real code runs under faults, and only its answers are judged.
+
+The next sections list all decisions by subject. [Logs of runs](#logs-of-runs) and [bugs](#bugs) come last.
 
 ## The protocol
 
@@ -32,7 +51,7 @@ finished experiments that have been removed since.
 - [scheduler](scheduler.md): one order for a node's work across its connections, and its weight on a busy host.
 - [lateness](lateness.md): one verdict, one budget and nothing sent twice, so that overload ends when its cause does.
 - [flow-control](flow-control.md): a fixed number of bytes in the queues, against a delay for each class and a fixed credit.
-- [One rule for links](one-rule-for-links.md): targets by the root of the rate, against grants by the receiver.
+- [one-rule-for-links](one-rule-for-links.md): targets by the root of the rate, against grants by the receiver.
 - [removals](removals.md): mechanisms for speed, switched off one at a time, and the four that were not missed.
 - [transport](transport.md): Asio for readiness, and our own reads and writes, against io_uring.
 - [cheap-bytes](cheap-bytes.md): where the CPU goes, and what fewer messages and larger buffers saved.
@@ -57,8 +76,8 @@ finished experiments that have been removed since.
 - [etcd-client](etcd-client.md): telling a frozen member from a busy one, and keeping to the pace of a slow etcd.
 - [fleet](fleet.md): turns by the size of the damage, so that 4,000 nodes do not bury etcd.
 - [full-etcd](full-etcd.md): noticing an etcd that refuses writes, and keeping tenants from filling it.
-- [epochs](epochs.md): no vote outlives a restore of etcd, and every session is then recovered.
-- [census](census.md): after that restore, manifests are rebuilt from what all members hold.
+- [epochs](epochs.md): no vote outlives a rollback of etcd, and every session is then recovered.
+- [census](census.md): after that rollback, manifests are rebuilt from what all members hold.
 - [collection](collection.md): freeing whole holdings, and only on proof.
 
 ## Repair
@@ -95,6 +114,7 @@ finished experiments that have been removed since.
 - [bugs](bugs.md): what the fault tests found, each with its regression test.
 - [ci](ci.md): stages side by side, with priorities in place of fixed cores.
 - [campaigns](campaigns.md): what a million seeds, the soaks and the audits showed.
+- [histories](histories.md): long and severe faults, with each answer judged by what the nodes hold.
 - [simulated-operator](simulated-operator.md): maintenance in the simulator, and the defects that it finds.
 - [model](model.md): what model checking found.
 - [simulator](simulator.md): judging answers, not internals.
@@ -115,280 +135,348 @@ finished experiments that have been removed since.
 
 ## Bugs
 
-Each entry says how a bug showed, who found it, its cause, its fix and its tests. [What the fixes cost](cost-of-fixes.md) has the
-measurements. [The known issues](../README.md#known-issues) list the bugs that are still open.
+Each entry says how a bug showed, its cause, its fix and its tests. The letter of an id stands for lost data or stalled repair (L), a
+wrong answer (W), security (S), a hang or another broken promise (H), or what operators are told (T). [The known
+issues](../README.md#known-issues) list those that are still open, and [what the fixes cost](cost-of-fixes.md) has the measurements.
 
-### Lost data, and repair that stops
+### Verdicts of loss
 
-- [L1](bug-L1-handshake-deadline.md): a node that lost power during a handshake was never reached again.
-- [L2](bug-L2-drain-of-a-full-cluster.md): a drain in a full cluster rolled sessions for ever.
-- [L3](bug-L3-parked-nodes.md): after one lost block, crashes destroyed the others.
-- [L4](bug-L4-restore-after-a-reboot.md): a restore of etcd lost sessions if a node had rebooted or restarted.
+When a silent node may be given up. These led to [two errors](two-errors.md) in place of one.
+
+- [W4](bug-W4-flooded-link.md): a flooded link made readable blocks *lost*.
+- [W35](bug-W35-failed-listing.md): a listing that failed at a live holder counted as empty.
+- [W36](bug-W36-find-stays-lost.md): `find` stayed *lost* after the headers had returned.
+- [W62](bug-W62-roll-call-behind-a-flood.md): the roll call gave up a rack whose link was flooded.
+- [W63](bug-W63-first-long-pause.md): a link's first pause of over 5 s gave a false *lost*.
+- [W64](bug-W64-cut-off-with-etcd.md): a rack that was cut off with etcd's majority took the others for dead.
+- [W131](bug-W131-skipped-intact-block.md): `skip_lost` marked an intact block as lost.
+- [W198](bug-W198-former-holder.md): a block that was lost for good came back from a former holder.
+- [W241](bug-W241-lost-beside-unfinished-moves.md): a block was called lost although nodes that were up had enough of it.
+- [H13](bug-H13-forgotten-holders.md): after `forget`, an open handle never got its verdict.
+- [H36](bug-H36-lone-rack.md): with one rack left, *lost* came minutes late, and a forced deletion waited for it.
+- [H39](bug-H39-lone-survivor.md): no verdict while only one rack answered.
+- [H85](bug-H85-gaps-in-a-busy-session.md): in a busy session, a block without a header was *unavailable* and not *lost*.
+- [H87](bug-H87-late-verdict.md): with most racks out, *lost* sometimes took over 15 s.
+- [H105](bug-H105-sixteen-survivors.md): with most racks out and 16 or more left, *lost* could take over 15 s.
+- [H155](bug-H155-no-verdict-beside-a-stub.md): a resume timed out without a verdict while a stub was withheld.
+- [H158](bug-H158-successor-at-the-address.md): an old handle never reported a loss if a holder's machine had been replaced.
+- [H240](bug-H240-no-verdict-on-a-damaged-block.md): a read of a damaged block could time out in place of a verdict.
+- [H506](bug-H506-bystander-of-a-flood.md): a client behind a flooded link was told *lost for now*.
+
+### Recovering or deleting without a majority
+
+Most came from forcing these past silent nodes, which [is no longer possible](gone.md).
+
+- [L11](bug-L11-forced-deletion.md): a forced deletion fenced nobody.
+- [L19](bug-L19-failed-recovery.md): a recovery that failed left an intact session lost.
+- [L24](bug-L24-silent-survivors.md): a recovery without force erased what silent nodes had.
+- [L131](bug-L131-owner-after-a-forced-recovery.md): an old owner's write was acknowledged after a forced recovery.
+- [L140](bug-L140-absence-that-goes-unnoticed.md): nodes that did not notice their absence served the owner after a forced change.
+- [L205](bug-L205-patience-used-up-ahead.md): a process that asked etcd ahead believed old slots unchecked.
+- [L206](bug-L206-patience-used-up-in-a-pause.md): a process that was paused after a cancelled check believed old slots unchecked.
+- [L226](bug-L226-patience-used-up-while-cut-off.md): a process that was cut off after a cancelled check believed old slots unchecked.
+- [W13](bug-W13-late-seal.md): a session that was lost for good came back.
+- [W60](bug-W60-deletion-across-a-partition.md): a session that was deleted by force could be resumed behind a partition.
+- [W61](bug-W61-recovery-across-a-partition.md): a session that was recovered by force could be resumed as it was behind a partition.
+- [W110](bug-W110-every-copy.md): a load balancer, an older gateway or a retry let a forced deletion seem final too soon.
+- [W242](bug-W242-fenced-after-failed-recoveries.md): an owner was fenced after recoveries that failed.
+- [H111](bug-H111-rivals-without-a-majority.md): rivals kept a deletion from learning that the session's end was lost.
+- [H132](bug-H132-write-beside-withheld-votes.md): a write timed out beside withheld votes.
+
+### Rolling etcd back
+
+These led to [epochs](epochs.md) and [the census](census.md). The entries call a rollback a *restore*.
+
+- [L4](bug-L4-restore-after-a-reboot.md): a rollback of etcd lost sessions if a node had rebooted or restarted.
+- [L20](bug-L20-restore-undoes-a-recovery.md): a rollback of etcd silently undid a forced recovery.
+- [L25](bug-L25-dropped-extent-returns.md): a rollback of etcd brought back a dropped extent, as a gap.
+- [L27](bug-L27-restore-of-full-nodes.md): a rollback of etcd ended all votes of full nodes.
+- [L31](bug-L31-late-nodes-after-a-restore.md): a rollback undid a recovery until the newer nodes had started.
+- [L66](bug-L66-restore-undoes-a-deletion.md): a rollback of etcd undid a forced deletion.
+- [L67](bug-L67-forgotten-members-after-a-restore.md): members that were forgotten after a rollback were never asked.
+- [L68](bug-L68-stale-note-of-a-deletion.md): an old note of a deletion made an intact session lost.
+- [L69](bug-L69-restore-undoes-a-move.md): after a rollback, a machine that had changed clusters could not rejoin.
+- [L110](bug-L110-what-a-survey-missed.md): three more ways in which a rollback of etcd undid a forced change.
+- [L400](bug-L400-restore-repeats-a-forget.md): a rollback of etcd made forgotten nodes that had returned erase their fragments again.
+- [L401](bug-L401-ttl-in-an-empty-extent.md): a rollback of etcd lost a time to live that was set in an extent without records.
+- [L440](bug-L440-roll-on-full-nodes.md): a rollback of etcd lost the writes after a roll on full nodes.
+- [W31](bug-W31-false-restore.md): a resume blamed a rollback of etcd that had not happened.
+- [W81](bug-W81-roll-beside-an-alarm.md): one node with the alarm of a rollback made a later session *lost*.
+- [W111](bug-W111-roll-that-was-not-chosen.md): after a rollback, a session was called lost for good that silent nodes could bring back.
+- [W440](bug-W440-slots-that-moved-since-the-snapshot.md): after a rollback of etcd, *lost* overlooked slots that had moved since the snapshot.
+- [W501](bug-W501-unlisted-truncation.md): a rollback undid a truncation, and did not list the session.
+- [W521](bug-W521-forgotten-revival.md): a revival that a rollback had undone was repeated.
+- [H14](bug-H14-recovery-after-a-restore.md): after a rollback of etcd, `recover` never ended.
+- [H30](bug-H30-forgotten-extents.md): extents that a rollback had undone were never freed.
+- [H503](bug-H503-restore-of-tiny-sessions.md): a cluster that is full of tiny sessions cannot finish a rollback.
+
+### Identity and membership
+
+Which cluster a node or a client belongs to, and which nodes are members. See [identity is given](identity-is-given.md).
+
 - [L5, S2 and H21](bug-L5-whom-a-request-is-for.md): requests did not say whom they were for.
 - [L6](bug-L6-mistyped-cluster.md): a machine with a mistyped cluster was ready at once, and answered for the real one.
-- [L7](bug-L7-cut-off-node-is-ready.md): a node that was cut off said that the next may be rebooted.
-- [L8](bug-L8-steward-that-cannot-work.md): a steward that could not work kept the job.
-- [L9](bug-L9-starved-repair.md): clients' load starved the repair of blocks with no margin.
-- [L10](bug-L10-slow-new-holder.md): one slow node held back the repair of all other slots.
-- [L11](bug-L11-forced-deletion.md): a forced deletion fenced nobody.
-- [L12](bug-L12-late-promotion.md): a truncation could leave the critical window bulk for good.
-- [L13](bug-L13-last-answer.md): a machine that answered once more before it died was hidden from repair.
-- [L14](bug-L14-stop-after-corruption.md): `ok-to-stop` said yes while fragments were known to be corrupt.
-- [L15](bug-L15-former-steward.md): `ok-to-stop` said yes on the word of a former steward.
-- [L16](bug-L16-crowded-zones.md): sessions that crowded a zone were never spread again.
-- [L17](bug-L17-verify-before-a-move-ends.md): a move freed the only good copy of a fragment.
-- [L18](bug-L18-scrubbing-after-a-restart.md): a node that restarted often never scrubbed.
-- [L19](bug-L19-failed-recovery.md): a recovery that failed left an intact session lost.
-- [L20](bug-L20-restore-undoes-a-recovery.md): a restore of etcd silently undid a forced recovery.
 - [L21](bug-L21-second-release.md): a second Helm release took the names of the first one's nodes.
-- [L22](bug-L22-nohup.md): a hangup deleted a cluster that was started with `nohup`.
-- [L23](bug-L23-promotion-after-the-checkpoint.md): a latest checkpoint needed bulk blocks after a worker had died.
-- [L24](bug-L24-silent-survivors.md): a recovery without force erased what silent nodes had.
-- [L25](bug-L25-dropped-extent-returns.md): a restore of etcd brought back a dropped extent, as a gap.
-- [L26](bug-L26-expiry-under-a-run.md): a thread expired under a run that was shorter than its time to live.
-- [L27](bug-L27-restore-of-full-nodes.md): a restore of etcd ended all votes of full nodes.
-- [L28](bug-L28-session-without-a-steward.md): `ok-to-stop` said yes for a session that had no steward.
-- [L29](bug-L29-small-holes.md): free memory in small holes took no usual block, and left repair without its reserve.
-- [L30](bug-L30-unequal-zones.md): the loss of one of eight unequal zones lost every session.
-- [L31](bug-L31-late-nodes-after-a-restore.md): a restore undoes a recovery until the newer nodes have started.
+- [L65](bug-L65-move-or-mistake.md): a new machine in the wrong cluster reported ready.
+- [L180](bug-L180-displaced-members.md): members whose addresses older members had taken counted as gone for good.
+- [L461](bug-L461-forgotten-nodes-admit-each-other.md): forgotten nodes that remembered only each other voted again without etcd.
+- [L500](bug-L500-waiting-node-counts-as-a-holder.md): repair counted on a restarted node that could not reach etcd.
+- [W134](bug-W134-foreign-seed-among-dead-ones.md): one foreign seed could decide if nearly all seeds were dead.
+- [W165](bug-W165-stray-founder-behind-silent-seeds.md): a stray founder answered a command while the first seeds were silent.
+- [W194](bug-W194-command-taken-by-a-stray.md): a stray founder answered and took commands if the poll of the seeds was undecided.
+- [W225](bug-W225-lead-by-the-shuffle.md): a command could go to the cluster with fewer seeds.
+- [H10](bug-H10-ghost-member.md): a replaced member came back as a ghost.
+- [H27](bug-H27-many-former-members.md): former members delayed a start, or prevented it.
+- [H40](bug-H40-clients-of-a-lost-cluster.md): clients did not follow a cluster that was founded anew.
+- [H141](bug-H141-restarts-without-etcd.md): restarts during an outage of etcd delayed a client by 5 s.
+- [H182](bug-H182-move-without-etcd.md): a member that moved while etcd had no majority could count as replaced.
+- [H505](bug-H505-withheld-fragments.md): a node that waited for etcd withheld a fragment that reads and repair needed.
+
+### The critical window
+
+Owners used to change a block's parity themselves. Now [only the steward does](class.md).
+
+- [L12](bug-L12-late-promotion.md): a truncation could leave the critical window bulk for good.
 - [L35](bug-L35-window-without-an-owner.md): a window that a truncation has left bulk stayed so while the session had no owner.
 - [L36](bug-L36-demoted-in-the-window.md): a block that was demoted inside the window stayed bulk after it had left and come back.
 - [L37](bug-L37-demoted-outside-the-window.md): a late promotion passed over blocks that were demoted outside the window.
-- [L38](bug-L38-reboots-beside-a-damaged-manifest.md): allowed reboots destroyed a session whose manifest was damaged.
+- [L50](bug-L50-window-behind-a-gap.md): a window stayed bulk if its owner had resumed during the outage.
+- [L132](bug-L132-window-on-full-nodes.md): a truncation on full nodes left the window bulk.
+- [W420](bug-W420-rival-steward.md): a steward that had missed a move called a window protected. A clearance now gives notice.
+- [H35](bug-H35-promotion-in-a-full-cluster.md): a late promotion in a full cluster held up truncations, eviction and expiry.
+- [H120](bug-H120-long-window-in-a-full-cluster.md): in a full cluster, a truncation under a long window timed out.
+- [H159](bug-H159-own-eviction.md): a promotion rolled without end while it awaited its own session's eviction.
+
+### Moving and freeing fragments
+
+These led to [one rule before every free](freeing.md).
+
+- [L3](bug-L3-parked-nodes.md): after one lost block, crashes destroyed the others.
+- [L17](bug-L17-verify-before-a-move-ends.md): a move freed the only good copy of a fragment.
+- [L80](bug-L80-trim-after-a-wait.md): a trim that had waited for etcd freed what a block had come to need.
+- [L100](bug-L100-move-beside-a-gap.md): a drain destroyed records that a gap had left undecided.
+- [L157](bug-L157-retirement-after-a-wait.md): a pass that had waited retired a holder in favour of a dead node.
+- [L187](bug-L187-corruption-before-a-late-swap.md): a late swap freed the good copy of a fragment whose new one had become corrupt.
+- [L197](bug-L197-silent-spare-given-up.md): a move gave up a spare fragment for unverified ones.
+- [L215](bug-L215-parked-as-it-returns.md): a node that was parked just as it returned was not recalled.
+- [H220](bug-H220-parked-beside-an-open-move.md): a drain never ended if its node was parked beside a move that stayed open.
+
+### Stewards, and repair that stops
+
+- [L8](bug-L8-steward-that-cannot-work.md): a steward that could not work kept the job.
+- [L9](bug-L9-starved-repair.md): clients' load starved the repair of blocks with no margin.
+- [L10](bug-L10-slow-new-holder.md): one slow node held back the repair of all other slots.
+- [L13](bug-L13-last-answer.md): a machine that answered once more before it died was hidden from repair.
+- [L18](bug-L18-scrubbing-after-a-restart.md): a node that restarted often never scrubbed.
 - [L39](bug-L39-node-that-is-shut-in.md): repair preferred the one node that nobody could call.
 - [L60](bug-L60-partial-firewall.md): a firewall that spared one neighbour hid a node that was shut in.
 - [L90](bug-L90-node-cut-off-from-half.md): blocks stayed without margin beside a node that half of the cluster could not reach.
-- [L61](bug-L61-end-known-again.md): `ok-to-stop` did not wait for the repair of a session whose end had been unknown.
-- [L65](bug-L65-move-or-mistake.md): a new machine in the wrong cluster reports ready.
-- [L66](bug-L66-restore-undoes-a-deletion.md): a restore of etcd undid a forced deletion.
-- [L67](bug-L67-forgotten-members-after-a-restore.md): members that were forgotten after a restore were never asked.
-- [L68](bug-L68-stale-note-of-a-deletion.md): an old note of a deletion made an intact session lost.
-- [L111](bug-L111-votes-under-an-alarm.md): `ok-to-stop` and `status` counted the votes that a node with the alarm of a restore withholds.
-- [L110](bug-L110-what-a-survey-missed.md): three more ways in which a restore of etcd undid a forced change.
-- [L180](bug-L180-displaced-members.md): members whose addresses older members had taken counted as gone for good.
-- [H181](bug-H181-status-without-etcd.md): `status` called everything readable while all of etcd was down.
-- [H111](bug-H111-rivals-without-a-majority.md): rivals kept a deletion from learning that the session's end was lost.
-- [H110](bug-H110-put-without-a-majority.md): `put` to a session that exists failed while etcd had no majority.
-- [L69](bug-L69-restore-undoes-a-move.md): after a restore, a machine that had changed clusters could not rejoin.
-- [L50](bug-L50-window-behind-a-gap.md): a window stayed bulk if its owner had resumed during the outage.
-- [L75](bug-L75-channel-of-another-release.md): a turn by a graph without a `DeltaChannel` let a prune erase that channel.
+- [L156](bug-L156-late-task.md): a block that a late task had brought back stayed unrepaired for minutes.
+- [H9](bug-H9-damaged-manifest.md): one damaged manifest stopped the repair of other sessions.
+- [H15](bug-H15-drain-beside-a-lost-block.md): a drain never ended if a session had a lost block.
+- [H18](bug-H18-flapping-rack-of-three.md): one flapping rack of three was rebuilt at every flap.
+- [H31](bug-H31-drain-at-the-fewest-racks.md): a drain at nine racks did not end without a new rack.
+- [H101](bug-H101-stewards-that-disagree.md): two stewards moved a session to and fro after every write.
+
+### Zones
+
+- [L16](bug-L16-crowded-zones.md): sessions that crowded a zone were never spread again.
+- [L30](bug-L30-unequal-zones.md): the loss of one of eight unequal zones lost every session.
+- [L55](bug-L55-older-than-the-zones.md): blocks that are older than the zones were too wide for them.
 - [L56](bug-L56-a-dead-small-zone.md): with one small zone dead, appends stopped and lost votes were never restored.
 - [L57](bug-L57-trimmed-while-silent.md): repair freed the fragments that kept blocks safe from a zone while one rack was stopped.
-- [L55](bug-L55-older-than-the-zones.md): blocks that are older than the zones were too wide for them.
-- [L80](bug-L80-trim-after-a-wait.md): a trim that had waited for etcd freed what a block had come to need.
-- [L170](bug-L170-expiry-with-a-shared-control.md): a thread expired under a short run if runs shared a `RunControl`.
-- [L171](bug-L171-failed-copy-deletes-a-thread.md): a failed `copy_thread` deleted another worker's thread.
-- [L156](bug-L156-late-task.md): a block that a late task had brought back stayed unrepaired for minutes.
-- [L157](bug-L157-retirement-after-a-wait.md): a pass that had waited retired a holder in favour of a dead node.
-- [L187](bug-L187-corruption-before-a-late-swap.md): a late swap freed the good copy of a fragment whose new one had become corrupt.
-- [L175](bug-L175-moves-onto-full-nodes.md): repair stayed stuck on full nodes beside empty ones.
-- [L130](bug-L130-channel-added-after-a-loss.md): adding a `DeltaChannel` made a thread unreadable if its history was lost.
-- [L131](bug-L131-owner-after-a-forced-recovery.md): an old owner's write is acknowledged after a forced recovery.
-- [L132](bug-L132-window-on-full-nodes.md): a truncation on full nodes left the window bulk.
 - [L196](bug-L196-room-only-in-a-zone-at-its-limit.md): repair stayed stuck on full nodes if the only room was in a zone at its limit.
-- [L197](bug-L197-silent-spare-given-up.md): a move gave up a spare fragment for unverified ones.
-- [L215](bug-L215-parked-as-it-returns.md): a node that was parked just as it returned was not recalled.
-- [L205](bug-L205-patience-used-up-ahead.md): a process that asked etcd ahead believed old slots unchecked.
-- [L206](bug-L206-patience-used-up-in-a-pause.md): a process that was paused after a cancelled check believed old slots unchecked.
-- [L190](bug-L190-hidden-update.md): a LangGraph update was hidden by writes that its task id already had.
-- [L191](bug-L191-wrong-erasures.md): a wrong call of the saver erased other threads.
-- [L210](bug-L210-hidden-writes-of-a-run.md): leftover writes hid a LangGraph run's write to a `DeltaChannel`.
-- [L461](bug-L461-forgotten-nodes-admit-each-other.md): forgotten nodes that remember only each other vote again without etcd. Now only etcd admits a node.
-- [L500](bug-L500-waiting-node-counts-as-a-holder.md): repair counted on a restarted node that could not reach etcd.
-- [L400](bug-L400-restore-repeats-a-forget.md): a restore of etcd made forgotten nodes that had returned erase their fragments again.
-- [L401](bug-L401-ttl-in-an-empty-extent.md): a restore of etcd lost a time to live that was set in an extent without records.
-- [L440](bug-L440-roll-on-full-nodes.md): a restore of etcd loses the writes after a roll on full nodes.
-- [L226](bug-L226-patience-used-up-while-cut-off.md): a process that is cut off after a cancelled check believes old slots unchecked.
-- [L140](bug-L140-absence-that-goes-unnoticed.md): nodes that did not notice their absence serve the owner after a forced change.
-- [L100](bug-L100-move-beside-a-gap.md): a drain destroyed records that a gap had left undecided.
+- [H121](bug-H121-unequal-zones-refuse.md): unequal zones refused sessions and held up drains without need.
 
-### Wrong answers
+### Full nodes, quotas and eviction
 
-- [W1](bug-W1-values-of-the-next-step.md): a checkpoint got values of the step after it.
+- [L2](bug-L2-drain-of-a-full-cluster.md): a drain in a full cluster rolled sessions for ever.
+- [L29](bug-L29-small-holes.md): free memory in small holes took no usual block, and left repair without its reserve.
+- [L175](bug-L175-moves-onto-full-nodes.md): repair stayed stuck on full nodes beside empty ones.
+- [H8](bug-H8-growing-votes.md): a cluster full of small sessions could not resume them.
+- [H16](bug-H16-full-cache.md): a full cache did not evict after failures.
+- [H17](bug-H17-quotas-and-former-members.md): former members shrank every quota.
+- [H26](bug-H26-idle-session-elsewhere.md): a tenant was told *full* although it had an idle session.
+- [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks took no large ones.
+- [H49](bug-H49-full-after-a-reboot.md): after one reboot, a full cluster could not resume or delete some sessions.
+- [H130](bug-H130-truncation-beyond-the-share.md): a tenant at its quota could not truncate.
+- [H420, H421](bug-H420-holds-under-a-quota.md): a reader's hold kept its tenant full, and a drain from ending.
+
+### Whether a node may stop
+
+See [safe to stop](safe-to-stop.md).
+
+- [L7](bug-L7-cut-off-node-is-ready.md): a node that was cut off said that the next may be rebooted.
+- [L14](bug-L14-stop-after-corruption.md): `ok-to-stop` said yes while fragments were known to be corrupt.
+- [L15](bug-L15-former-steward.md): `ok-to-stop` said yes on the word of a former steward.
+- [L28](bug-L28-session-without-a-steward.md): `ok-to-stop` said yes for a session that had no steward.
+- [L38](bug-L38-reboots-beside-a-damaged-manifest.md): allowed reboots destroyed a session whose manifest was damaged.
+- [L61](bug-L61-end-known-again.md): `ok-to-stop` did not wait for the repair of a session whose end had been unknown.
+- [L111](bug-L111-votes-under-an-alarm.md): `ok-to-stop` and `status` counted the votes that a node with the alarm of a rollback withholds.
+- [T60](bug-T60-stale-token-keys.md): `ok-to-stop` counted on a node that lacked the newest token key.
+- [T103](bug-T103-withheld-vote.md): `status` and `ok-to-stop` counted a vote that was withheld.
+
+### What `status` and the alerts say
+
+- [H181](bug-H181-status-without-etcd.md): `status` called everything readable while all of etcd was down.
+- [T1](bug-T1-all-is-well-with-few-racks.md): `status` said that all is well while nearly all racks were down.
+- [T2](bug-T2-dead-majority.md): nobody was paged for a session whose majority was dead.
+- [T3](bug-T3-missed-bulk-block.md): `status` said that four more racks may fail, where two may.
+- [T4](bug-T4-wrong-clocks.md): `status` counted on a node that refused every token.
+- [T5](bug-T5-sessions-lost-by-a-restore.md): `status` did not name the sessions that a rollback of etcd had lost.
+- [T6](bug-T6-blocks-without-a-record.md): `status` missed the blocks that a recovery had left without a record.
+- [T7](bug-T7-blocks-behind-a-gap.md): `status` called readable blocks behind a gap lost.
+- [T8](bug-T8-alerts-for-outages.md): no alert fired for two outages.
+- [T9](bug-T9-margin-of-headers.md): the margin in `status` ignored headers.
+- [T102](bug-T102-idle-beside-an-unreachable-session.md): `status` said that repair is idle while a session could not be reached.
+- [T104](bug-T104-stale-note-of-a-loss.md): `status` went on counting a lost block of a deleted session.
+- [T200](bug-T200-readable-as-a-loss-is-found.md): `status` called everything readable at the moment that a loss was found.
+- [T302](bug-T302-loss-on-show.md): the count of lost blocks was above zero after only two racks had died.
+- [T303](bug-T303-margin-behind-a-handshake.md): `status` showed too small a margin after reboots.
+
+### Reads, writes and pipelines
+
 - [W2](bug-W2-restore-on-a-reader.md): `restore` on a read-only handle left out the newest blocks.
 - [W3](bug-W3-view-while-catching-up.md): a read-only handle showed a half-updated view.
-- [W4](bug-W4-flooded-link.md): a flooded link made readable blocks *lost*.
-- [W5](bug-W5-vllm-images.md): vLLM answered from another user's image.
-- [W6](bug-W6-vllm-several-machines.md): vLLM on several machines loaded another prompt's cache.
-- [W7](bug-W7-partial-put.md): `put` said that nothing had happened, with a part of the file stored.
 - [W8](bug-W8-placed-stream.md): a stream left unverified bytes in its caller's memory.
-- [W9](bug-W9-skipped-subgraph-state.md): with `skip_lost_history`, a subgraph silently forgot its state.
-- [W10](bug-W10-copy-of-a-running-thread.md): `copy_thread` of a running thread gave a wrong state.
-- [W11](bug-W11-update-that-happened.md): `update_state` failed as *unavailable*, and had taken effect.
-- [W12](bug-W12-pruned-while-going-back.md): pruning during a time travel made a thread unreadable.
-- [W13](bug-W13-late-seal.md): a session that was lost for good came back.
-- [W14](bug-W14-late-create.md): a very late create made a session that was lost from birth.
 - [W15](bug-W15-empty-batch.md): an empty batch hid the failure of its pipeline.
-- [W16](bug-W16-stale-not-found.md): a stale read of etcd made a resume say *not found*.
-- [W17](bug-W17-lost-output.md): commands exited with 0 although their output was lost.
-- [W18](bug-W18-get-through-a-link.md): a `get` that failed emptied the file behind a symbolic link.
-- [W19](bug-W19-overtaken-runs.md): a run that named a checkpoint could roll its thread back.
-- [W20](bug-W20-later-answers.md): a late run took back later answers to one step's interrupts.
-- [W21](bug-W21-losers-writes.md): a DeltaChannel showed the writes of a run that had lost.
 - [W22](bug-W22-pipelines-of-two-threads.md): a `gather` left a hole while a second thread wrote.
-- [W23](bug-W23-overtaken-updates.md): `update_state` rolled back another worker's steps.
-- [W24](bug-W24-pruned-checkpoint.md): going back to a pruned checkpoint emptied the thread.
-- [W25](bug-W25-nested-subgraphs.md): an overtaken run went on in a subgraph of a subgraph.
 - [W26](bug-W26-pipelined-chain-beside-a-thread.md): in C++, a pipelined chain left a hole if another thread wrote.
-- [W27](bug-W27-subgraph-state-on-a-retry.md): a retry at a named checkpoint erased what a subgraph remembered.
-- [W28](bug-W28-unfinished-copy.md): a copy that was cut short passed for a thread.
 - [W29](bug-W29-hidden-names.md): a name was given twice.
 - [W30](bug-W30-false-refusals.md): valid writes were told *exists* or *not found*.
-- [W31](bug-W31-false-restore.md): a resume blamed a restore of etcd that had not happened.
-- [W35](bug-W35-failed-listing.md): a listing that failed at a live holder counted as empty.
-- [W36](bug-W36-find-stays-lost.md): `find` stayed *lost* after the headers had returned.
-- [W75](bug-W75-deleted-runs-writes.md): `delete_for_runs` left a run's answers and pending writes.
-- [W76](bug-W76-prune-beside-a-run.md): a prune beside a run erased writes to a `DeltaChannel`.
-- [W77](bug-W77-overtaken-question.md): an overtaken run that ended in an interrupt was not fenced.
-- [W78](bug-W78-fenced-after-a-doubt.md): `update_state` failed as *fenced*, and had taken effect.
-- [W60](bug-W60-deletion-across-a-partition.md): a session that was deleted by force could be resumed behind a partition.
-- [W61](bug-W61-recovery-across-a-partition.md): a session that was recovered by force could be resumed as it was behind a partition.
-- [W62](bug-W62-roll-call-behind-a-flood.md): the roll call gave up a rack whose link was flooded.
-- [W63](bug-W63-first-long-pause.md): a link's first pause of over 5 s gives a false *lost*.
-- [W64](bug-W64-cut-off-with-etcd.md): a rack that is cut off with etcd's majority takes the others for dead.
 - [W50](bug-W50-chains-of-callbacks.md): in C++, a chain of writes that went on in callbacks could leave a hole.
-- [W185](bug-W185-thread-copied-anew.md): a run was not fenced if its thread was copied anew from the same source.
-- [W105](bug-W105-chain-handed-over.md): in C++, a chain that is handed to another thread could leave a hole, so a pipeline is now a value.
-- [W192](bug-W192-erased-base.md): a run on an erased checkpoint returned a question.
-- [W193](bug-W193-spared-answer.md): a deleted run's answer came back.
-- [W211](bug-W211-answer-in-another-branch.md): an answer to an old question entered another branch's `DeltaChannel`.
-- [W212](bug-W212-fenced-after-a-prune.md): a prune fenced a run whose checkpoint was in doubt.
-- [W213](bug-W213-prune-during-a-retry.md): a prune ended a run while its write was tried again.
-- [W230](bug-W230-routes-of-two-tries.md): a resumed LangGraph step followed the routes of two tries.
-- [W235](bug-W235-routes-of-a-task-and-an-update.md): a LangGraph step followed the routes of a task and of its update.
-- [W51](bug-W51-stale-exists.md): a stale read of etcd made a create say *exists*.
-- [W79](bug-W79-outage-between-steps.md): `bulk_update_state` failed as *unavailable* with its first steps stored.
-- [W80](bug-W80-shared-run-control.md): an overtaken run wrote into a subgraph if runs shared a `RunControl`.
 - [W52](bug-W52-refusals-of-a-deposed-owner.md): a deposed owner's writes were refused from its old table.
-- [W81](bug-W81-roll-beside-an-alarm.md): one node with the alarm of a restore made a later session *lost*.
-- [W111](bug-W111-roll-that-was-not-chosen.md): after a restore, a session was called lost for good that silent nodes could bring back.
-- [W110](bug-W110-every-copy.md): a load balancer, an older gateway or a retry let a forced deletion seem final too soon.
-- [W85](bug-W85-closed-output.md): `get` without a standard output succeeded.
-- [W130](bug-W130-denied-after-the-fact.md): a deletion failed as *denied*, and had taken effect.
-- [W131](bug-W131-skipped-intact-block.md): `skip_lost` marked an intact block as lost.
-- [W132](bug-W132-read-beside-a-deleted-run.md): a read beside `delete_for_runs` gave a state that had never existed.
-- [W133](bug-W133-half-deleted-run.md): `delete_for_runs` failed as *unavailable* with half of the run erased.
-- [W134](bug-W134-foreign-seed-among-dead-ones.md): one foreign seed could decide if nearly all seeds were dead.
-- [W165](bug-W165-stray-founder-behind-silent-seeds.md): a stray founder answered a command while the first seeds were silent.
-- [W166](bug-W166-stream-of-a-closed-client.md): a stream gave further blocks after its client was closed.
-- [W194](bug-W194-command-taken-by-a-stray.md): a stray founder answered and took commands if the poll of the seeds was undecided.
-- [W198](bug-W198-former-holder.md): a block that was lost for good comes back from a former holder.
-- [W241](bug-W241-lost-beside-unfinished-moves.md): a block is called lost although nodes that are up have enough of it.
-- [W242](bug-W242-fenced-after-failed-recoveries.md): an owner is fenced after recoveries that failed.
-- [W225](bug-W225-lead-by-the-shuffle.md): a command could go to the cluster with fewer seeds.
-- [W168](bug-W168-writes-left-by-a-repeated-erasure.md): a repeated `delete_for_runs` left writes on the erased checkpoints.
-- [W169](bug-W169-new-thread-of-the-same-length.md): a run on a deleted thread wrote into the new thread of that name.
-- [W501](bug-W501-unlisted-truncation.md): a restore undid a truncation, and did not list the session.
-- [W440](bug-W440-slots-that-moved-since-the-snapshot.md): after a restore of etcd, *lost* overlooks slots that moved since the snapshot.
+- [W105](bug-W105-chain-handed-over.md): in C++, a chain that is handed to another thread could leave a hole, so a pipeline is now a value.
+- [H20](bug-H20-documented-limits.md): two documented limits could not be reached.
+- [H188](bug-H188-one-id-for-two-extents.md): a manifest with one id for two extents crashed its reader.
 
-### Security
+### Overload, and other sessions' latency
+
+See [lateness](lateness.md).
+
+- [H1](bug-H1-starved-readers.md): some threads of a pool of readers were never served.
+- [H5](bug-H5-crowd-of-writers.md): a crowd of writers timed out.
+- [H6](bug-H6-lost-session-in-the-way.md): a lost session held up a healthy one.
+- [H7](bug-H7-others-latency.md): other sessions' reads slow down when racks lose power.
+- [H70 and H71](bug-H70-H71-overload.md): overload cost more than its aims allow.
+
+### Reaching nodes and etcd
+
+- [L1](bug-L1-handshake-deadline.md): a node that lost power during a handshake was never reached again.
+- [W14](bug-W14-late-create.md): a very late create made a session that was lost from birth.
+- [W16](bug-W16-stale-not-found.md): a stale read of etcd made a resume say *not found*.
+- [W51](bug-W51-stale-exists.md): a stale read of etcd made a create say *exists*.
+- [H2](bug-H2-etcds-members.md): nodes lost etcd as its members were replaced.
+- [H4](bug-H4-reaching-etcd-by-name.md): a dead name server or address kept nodes from etcd.
+- [H22](bug-H22-stuck-behind-a-service.md): a client stuck to one bad pod behind the Service.
+- [H24](bug-H24-start-before-the-name-server.md): a node that started before its name server stayed down.
+- [H33 and H34](bug-H33-H34-silent-gateways.md): a client timed out before it came to a living node.
+- [H86](bug-H86-lost-changes.md): a change that was lost at several gateways waited 15 s for each.
+- [H110](bug-H110-put-without-a-majority.md): `put` to a session that exists failed while etcd had no majority.
+- [H131](bug-H131-silent-first-seeds.md): no operator's command worked while the first six seeds were silent.
+- [H186](bug-H186-one-live-seed.md): a new client missed the only live seed of a long list.
+- [H307, H308, H309, T301](bug-H307-others-etcd-and-tls.md): other people's etcd, authorities, hosts and editors.
+
+### Tenants, tokens and certificates
 
 - [S1](bug-S1-nested-marks.md): one deeply nested mark cost other tenants their sessions.
 - [S3](bug-S3-short-fragments.md): a tenant could stop the repair of other tenants' sessions.
 - [S4](bug-S4-heap-of-requests.md): one connection made a node take gigabytes of heap.
 - [S5](bug-S5-unread-replies.md): unread replies kept freed fragments outside the quota.
 - [S6](bug-S6-long-release.md): one Release froze a node.
-- [S7](bug-S7-multiplied-headers.md): repair stored many times a tenant's quota. **Open, at least in part.**
-- [S8](bug-S8-private-draft.md): other users could read the draft of a `get`.
+- [S7](bug-S7-multiplied-headers.md): repair stored many times a tenant's quota.
 - [S9](bug-S9-names-in-listings.md): a tenant's name could add lines to an administrator's listing.
 - [S75](bug-S75-table-of-pieces.md): one tenant's unfinished writes stopped others' large ones.
-
-### Hangs, crashes and other broken promises
-
-- [H1](bug-H1-starved-readers.md): some threads of a pool of readers were never served.
-- [H2](bug-H2-etcds-members.md): nodes lost etcd as its members were replaced.
+- [W130](bug-W130-denied-after-the-fact.md): a deletion failed as *denied*, and had taken effect.
 - [H3](bug-H3-renewed-certificates.md): renewing certificates dropped etcd's hosts.
-- [H4](bug-H4-reaching-etcd-by-name.md): a dead name server or address kept nodes from etcd.
-- [H5](bug-H5-crowd-of-writers.md): a crowd of writers timed out.
-- [H6](bug-H6-lost-session-in-the-way.md): a lost session held up a healthy one.
-- [H7](bug-H7-others-latency.md): other sessions' reads slow down when racks lose power. **Open, at least in part.**
-- [H8](bug-H8-growing-votes.md): a cluster full of small sessions could not resume them.
-- [H9](bug-H9-damaged-manifest.md): one damaged manifest stopped the repair of other sessions.
-- [H10](bug-H10-ghost-member.md): a replaced member came back as a ghost.
+- [H19](bug-H19-revoked-token.md): a read with a revoked token waited for its deadline.
+
+### The C++ and Python libraries
+
+- [W166](bug-W166-stream-of-a-closed-client.md): a stream gave further blocks after its client was closed.
 - [H11](bug-H11-tensor-without-memory.md): a tensor without memory of its own crashed Python.
 - [H12](bug-H12-cpp-crashes.md): three ways to crash or hang the C++ client.
-- [H13](bug-H13-forgotten-holders.md): after `forget`, an open handle never got its verdict.
-- [H14](bug-H14-recovery-after-a-restore.md): after a restore of etcd, `recover` never ended.
-- [H15](bug-H15-drain-beside-a-lost-block.md): a drain never ended if a session had a lost block.
-- [H16](bug-H16-full-cache.md): a full cache did not evict after failures.
-- [H17](bug-H17-quotas-and-former-members.md): former members shrank every quota.
-- [H18](bug-H18-flapping-rack-of-three.md): one flapping rack of three was rebuilt at every flap.
-- [H19](bug-H19-revoked-token.md): a read with a revoked token waited for its deadline.
-- [H20](bug-H20-documented-limits.md): two documented limits could not be reached.
-- [H22](bug-H22-stuck-behind-a-service.md): a client stuck to one bad pod behind the Service.
 - [H23](bug-H23-abort-at-exit.md): Python aborted at its exit while a daemon thread's calls kept failing.
-- [H24](bug-H24-start-before-the-name-server.md): a node that started before its name server stayed down.
-- [H25](bug-H25-operators-commands.md): one rack could block operators' commands, and a frozen node repeated an old one.
-- [H26](bug-H26-idle-session-elsewhere.md): a tenant was told *full* although it had an idle session.
-- [H27](bug-H27-many-former-members.md): former members delayed a start, or prevented it.
-- [H28](bug-H28-undrain-and-update-racks.md): `undrain` did nothing, and `update-racks` stuck.
-- [H29](bug-H29-history-holds-up-a-run.md): a reader of lost history held up a run.
-- [H30](bug-H30-forgotten-extents.md): extents that a restored etcd had forgotten were never freed.
-- [H31](bug-H31-drain-at-the-fewest-racks.md): a drain at nine racks did not end without a new rack.
-- [H120](bug-H120-long-window-in-a-full-cluster.md): in a full cluster, a truncation under a long window timed out.
-- [H121](bug-H121-unequal-zones-refuse.md): unequal zones refused sessions and held up drains without need.
-- [H32](bug-H32-early-answer.md): an interrupt that was answered at once fenced a lone worker.
-- [H33 and H34](bug-H33-H34-silent-gateways.md): a client timed out before it came to a living node.
-- [H35](bug-H35-promotion-in-a-full-cluster.md): a late promotion in a full cluster held up truncations, eviction and expiry.
-- [H36](bug-H36-lone-rack.md): with one rack left, *lost* came minutes late, and a forced deletion waited for it.
-- [H39](bug-H39-lone-survivor.md): no verdict while only one rack answered.
-- [H40](bug-H40-clients-of-a-lost-cluster.md): clients did not follow a cluster that was founded anew.
 - [H43](bug-H43-python-read-timeout.md): Python's `read` could take twice its timeout.
-- [H70 and H71](bug-H70-H71-overload.md): overload cost more than its aims allow.
-- [H86](bug-H86-lost-changes.md): a change that was lost at several gateways waited 15 s for each.
-- [H101](bug-H101-stewards-that-disagree.md): two stewards moved a session to and fro after every write.
-- [H75](bug-H75-async-calls-wait-for-workers.md): an async graph's open threads waited behind new ones while etcd was away.
 - [H50](bug-H50-write-after-a-fork.md): in C++, a write in the child of a fork could hang.
 - [H51](bug-H51-restore-timeout.md): a `restore` could wait twice its timeout for the first block.
-- [H76](bug-H76-pruned-subgraph-state.md): a pruned state of a subgraph was *unavailable* for ever.
-- [H130](bug-H130-truncation-beyond-the-share.md): a tenant at its quota could not truncate.
 - [H167](bug-H167-connect-without-descriptors.md): `connect` threw an exception if the process had no descriptor left.
-- [H172](bug-H172-lost-history-stops-a-deletion.md): lost history in one thread kept `delete_for_runs` from all later ones.
-- [H131](bug-H131-silent-first-seeds.md): no operator's command worked while the first six seeds were silent.
-- [H132](bug-H132-write-beside-withheld-votes.md): a write timed out beside withheld votes.
-- [H155](bug-H155-no-verdict-beside-a-stub.md): a resume timed out without a verdict while a stub was withheld.
-- [H158](bug-H158-successor-at-the-address.md): an old handle never reported a loss if a holder's machine had been replaced.
-- [H141](bug-H141-restarts-without-etcd.md): restarts during an outage of etcd delay a client by 5 s.
-- [H182](bug-H182-move-without-etcd.md): a member that moves while etcd has no majority can count as replaced.
-- [H188](bug-H188-one-id-for-two-extents.md): a manifest with one id for two extents crashed its reader.
-- [H189](bug-H189-chunks-out-of-order.md): chunks that vLLM offered out of order were stored twice, and hid a branch.
-- [W303](bug-W303-gaps-in-a-branch.md): so did chunks that came later still, until a branch grew only at its far end.
-- [W460](bug-W460-answer-of-another-worker.md): another worker's early answer went to an earlier LangGraph question.
-- [W420](bug-W420-rival-steward.md): a steward that had missed a move called a window protected. A clearance now gives notice.
 - [H195](bug-H195-bare-oserror.md): without a free descriptor, a Python call raised a bare `OSError`.
-- [H186](bug-H186-one-live-seed.md): a new client misses the only live seed of a long list.
-- [H307, H308, H309, T301](bug-H307-others-etcd-and-tls.md): other people's etcd, authorities, hosts and editors.
-- [H503](bug-H503-restore-of-tiny-sessions.md): a cluster that is full of tiny sessions cannot finish a restore.
-- [H505](bug-H505-withheld-fragments.md): a node that waits for etcd withholds a fragment that reads and repair need.
-- [H506](bug-H506-bystander-of-a-flood.md): a client behind a flooded link is told *lost for now*.
-- [W521](bug-W521-forgotten-revival.md): a revival that etcd has forgotten is repeated.
-- [H420, H421](bug-H420-holds-under-a-quota.md): a reader's hold kept its tenant full, and a drain from ending.
-- [H240](bug-H240-no-verdict-on-a-damaged-block.md): a read of a damaged block can time out in place of a verdict.
-- [H159](bug-H159-own-eviction.md): a promotion rolled without end while it awaited its own session's eviction.
-- [H42](bug-H42-scattered-headers.md): the memory of deleted tiny blocks took no large ones.
-- [H49](bug-H49-full-after-a-reboot.md): after one reboot, a full cluster could not resume or delete some sessions.
-- [H87](bug-H87-late-verdict.md): with most racks out, *lost* sometimes took over 15 s.
-- [H105](bug-H105-sixteen-survivors.md): with most racks out and 16 or more left, *lost* can take over 15 s.
-- [H85](bug-H85-gaps-in-a-busy-session.md): in a busy session, a block without a header was *unavailable* and not *lost*.
-- [H220](bug-H220-parked-beside-an-open-move.md): a drain never ended if its node was parked beside a move that stayed open.
 
-### What operators are told
+### The command line
 
-- [T1](bug-T1-all-is-well-with-few-racks.md): `status` said that all is well while nearly all racks were down.
-- [T2](bug-T2-dead-majority.md): nobody was paged for a session whose majority was dead.
-- [T3](bug-T3-missed-bulk-block.md): `status` said that four more racks may fail, where two may.
-- [T4](bug-T4-wrong-clocks.md): `status` counted on a node that refused every token.
-- [T5](bug-T5-sessions-lost-by-a-restore.md): `status` did not name the sessions that a restore of etcd had lost.
-- [T6](bug-T6-blocks-without-a-record.md): `status` missed the blocks that a recovery had left without a record.
-- [T7](bug-T7-blocks-behind-a-gap.md): `status` called readable blocks behind a gap lost.
-- [T8](bug-T8-alerts-for-outages.md): no alert fired for two outages.
-- [T9](bug-T9-margin-of-headers.md): the margin in `status` ignored headers.
-- [T60](bug-T60-stale-token-keys.md): `ok-to-stop` counted on a node that lacked the newest token key.
-- [T102](bug-T102-idle-beside-an-unreachable-session.md): `status` said that repair is idle while a session could not be reached.
-- [T103](bug-T103-withheld-vote.md): `status` and `ok-to-stop` counted a vote that was withheld.
-- [T104](bug-T104-stale-note-of-a-loss.md): `status` went on counting a lost block of a deleted session.
-- [T200](bug-T200-readable-as-a-loss-is-found.md): `status` called everything readable at the moment that a loss was found.
-- [T303](bug-T303-margin-behind-a-handshake.md): `status` showed too small a margin after reboots.
+- [L22](bug-L22-nohup.md): a hangup deleted a cluster that was started with `nohup`.
+- [W7](bug-W7-partial-put.md): `put` said that nothing had happened, with a part of the file stored.
+- [W17](bug-W17-lost-output.md): commands exited with 0 although their output was lost.
+- [W18](bug-W18-get-through-a-link.md): a `get` that failed emptied the file behind a symbolic link.
+- [W85](bug-W85-closed-output.md): `get` without a standard output succeeded.
+- [S8](bug-S8-private-draft.md): other users could read the draft of a `get`.
+- [H25](bug-H25-operators-commands.md): one rack could block operators' commands, and a frozen node repeated an old one.
+- [H28](bug-H28-undrain-and-update-racks.md): `undrain` did nothing, and `update-racks` stuck.
+
+### LangGraph: runs that overtake each other
+
+These led to [one rule for threads](one-rule-for-threads.md).
+
+- [W19](bug-W19-overtaken-runs.md): a run that named a checkpoint could roll its thread back.
+- [W20](bug-W20-later-answers.md): a late run took back later answers to one step's interrupts.
+- [W21](bug-W21-losers-writes.md): a DeltaChannel showed the writes of a run that had lost.
+- [W23](bug-W23-overtaken-updates.md): `update_state` rolled back another worker's steps.
+- [W25](bug-W25-nested-subgraphs.md): an overtaken run went on in a subgraph of a subgraph.
+- [W77](bug-W77-overtaken-question.md): an overtaken run that ended in an interrupt was not fenced.
+- [W80](bug-W80-shared-run-control.md): an overtaken run wrote into a subgraph if runs shared a `RunControl`.
+- [W169](bug-W169-new-thread-of-the-same-length.md): a run on a deleted thread wrote into the new thread of that name.
+- [W185](bug-W185-thread-copied-anew.md): a run was not fenced if its thread was copied anew from the same source.
+- [W211](bug-W211-answer-in-another-branch.md): an answer to an old question entered another branch's `DeltaChannel`.
+- [W460](bug-W460-answer-of-another-worker.md): another worker's early answer went to an earlier LangGraph question.
+- [H32](bug-H32-early-answer.md): an interrupt that was answered at once fenced a lone worker.
+
+### LangGraph: pruning, deleting, copying and expiry
+
+- [L26](bug-L26-expiry-under-a-run.md): a thread expired under a run that was shorter than its time to live.
+- [L75](bug-L75-channel-of-another-release.md): a turn by a graph without a `DeltaChannel` let a prune erase that channel.
+- [L170](bug-L170-expiry-with-a-shared-control.md): a thread expired under a short run if runs shared a `RunControl`.
+- [L171](bug-L171-failed-copy-deletes-a-thread.md): a failed `copy_thread` deleted another worker's thread.
+- [L191](bug-L191-wrong-erasures.md): a wrong call of the saver erased other threads.
+- [W10](bug-W10-copy-of-a-running-thread.md): `copy_thread` of a running thread gave a wrong state.
+- [W12](bug-W12-pruned-while-going-back.md): pruning during a time travel made a thread unreadable.
+- [W24](bug-W24-pruned-checkpoint.md): going back to a pruned checkpoint emptied the thread.
+- [W28](bug-W28-unfinished-copy.md): a copy that was cut short passed for a thread.
+- [W75](bug-W75-deleted-runs-writes.md): `delete_for_runs` left a run's answers and pending writes.
+- [W76](bug-W76-prune-beside-a-run.md): a prune beside a run erased writes to a `DeltaChannel`.
+- [W132](bug-W132-read-beside-a-deleted-run.md): a read beside `delete_for_runs` gave a state that had never existed.
+- [W133](bug-W133-half-deleted-run.md): `delete_for_runs` failed as *unavailable* with half of the run erased.
+- [W168](bug-W168-writes-left-by-a-repeated-erasure.md): a repeated `delete_for_runs` left writes on the erased checkpoints.
+- [W192](bug-W192-erased-base.md): a run on an erased checkpoint returned a question.
+- [W193](bug-W193-spared-answer.md): a deleted run's answer came back.
+- [W212](bug-W212-fenced-after-a-prune.md): a prune fenced a run whose checkpoint was in doubt.
+- [W213](bug-W213-prune-during-a-retry.md): a prune ended a run while its write was tried again.
+- [H76](bug-H76-pruned-subgraph-state.md): a pruned state of a subgraph was *unavailable* for ever.
+- [H172](bug-H172-lost-history-stops-a-deletion.md): lost history in one thread kept `delete_for_runs` from all later ones.
+
+### LangGraph: storing and reading a step
+
+- [L23](bug-L23-promotion-after-the-checkpoint.md): a latest checkpoint needed bulk blocks after a worker had died.
+- [L130](bug-L130-channel-added-after-a-loss.md): adding a `DeltaChannel` made a thread unreadable if its history was lost.
+- [L190](bug-L190-hidden-update.md): a LangGraph update was hidden by writes that its task id already had.
+- [L210](bug-L210-hidden-writes-of-a-run.md): leftover writes hid a LangGraph run's write to a `DeltaChannel`.
+- [W1](bug-W1-values-of-the-next-step.md): a checkpoint got values of the step after it.
+- [W9](bug-W9-skipped-subgraph-state.md): with `skip_lost_history`, a subgraph silently forgot its state.
+- [W11](bug-W11-update-that-happened.md): `update_state` failed as *unavailable*, and had taken effect.
+- [W27](bug-W27-subgraph-state-on-a-retry.md): a retry at a named checkpoint erased what a subgraph remembered.
+- [W78](bug-W78-fenced-after-a-doubt.md): `update_state` failed as *fenced*, and had taken effect.
+- [W79](bug-W79-outage-between-steps.md): `bulk_update_state` failed as *unavailable* with its first steps stored.
+- [W230](bug-W230-routes-of-two-tries.md): a resumed LangGraph step followed the routes of two tries.
+- [W235](bug-W235-routes-of-a-task-and-an-update.md): a LangGraph step followed the routes of a task and of its update.
+- [H29](bug-H29-history-holds-up-a-run.md): a reader of lost history held up a run.
+- [H75](bug-H75-async-calls-wait-for-workers.md): an async graph's open threads waited behind new ones while etcd was away.
+
+### vLLM
+
+- [W5](bug-W5-vllm-images.md): vLLM answered from another user's image.
+- [W6](bug-W6-vllm-several-machines.md): vLLM on several machines loaded another prompt's cache.
+- [W303](bug-W303-gaps-in-a-branch.md): so did chunks that came later still, until a branch grew only at its far end.
+- [H189](bug-H189-chunks-out-of-order.md): chunks that vLLM offered out of order were stored twice, and hid a branch.
 
 ### The project's own tests
 
