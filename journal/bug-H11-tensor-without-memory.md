@@ -10,5 +10,5 @@
 
 **The cost.** There is none. No other attempt was made.
 
-**What a second tester found.** A slice of such a tensor has its offset as its address, and still crashed. It is refused too.
+**What further testing found.** A slice of such a tensor has its offset as its address, and still crashed. It is refused too.
 Test: `test_a_slice_of_a_tensor_without_memory_does_not_crash_the_process`.

@@ -1,7 +1,7 @@
 # H130: a tenant at its quota could not truncate
 
 **How it showed.** A tenant filled its quota. Then two nodes were added, or two racks were repaired, or it got a smaller quota, or it appended
-empty blocks. Every truncation then timed out, and only deletions made room. An independent tester of the operator's tools found it, on `69e8d8b`.
+empty blocks. Every truncation then timed out, and only deletions made room. Independent testing of the operator's tools found it, on `69e8d8b`.
 
 **The cause.** A node took a truncation only while the tenant was within 256 KiB of its share. Each of those events puts it further beyond.
 

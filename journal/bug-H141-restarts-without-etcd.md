@@ -4,7 +4,7 @@
 so this client now waits until that is back. What follows is how things stood before both.
 
 **How it shows.** All members of etcd are down, and nodes restart one at a time. Once that has been most of a session's nodes, the owner's next write waits 5 s, so one with a
-shorter timeout is *in doubt*. It happens once in a process, and nothing is lost. An independent tester found it on real processes, on `91c40b6`, with an owner that wrote all the time.
+shorter timeout is *in doubt*. It happens once in a process, and nothing is lost. Independent testing found it on real processes, on `91c40b6`, with an owner that wrote all the time.
 
 **The cause** is the fix of [L131](bug-L131-owner-after-a-forced-recovery.md), for which every start counts as an absence, however short. That fix stays, because L131 lost acknowledged writes.
 

@@ -1,6 +1,6 @@
 # H172: lost history in one thread kept `delete_for_runs` from all later ones
 
-**How it showed.** After three racks had died, a run in a new and intact thread could not be deleted. Every call raised *lost*. An independent tester found it, on `8134435`.
+**How it showed.** After three racks had died, a run in a new and intact thread could not be deleted. Every call raised *lost*. Independent testing found it, on `8134435`.
 
 **The cause.** The call reads every thread, and stopped at the first record that is lost.
 

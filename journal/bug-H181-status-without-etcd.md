@@ -1,6 +1,6 @@
 # H181: `status` called everything readable while all of etcd was down
 
-Found by an independent tester on real processes.
+Found by independent testing on real processes.
 
 **How it showed.** With no member of etcd up, no session could be opened, but `status` still began with "Everything is readable".
 

@@ -1,7 +1,7 @@
 # H186: a new client misses the only live seed of a long list
 
 **How it shows.** With one live seed and 161 that refuse, the first call of a new client was *unavailable* after 30 s in 6 of 10 tries. With 60 it always succeeded, within 10 s.
-The audit saw the same in 2 of 18 calls with three live seeds among 150, one of them by `shardkeep ls`. An independent tester found it on real processes, on `91c40b6`, and `8134435` does the same.
+The audit saw the same in 2 of 18 calls with three live seeds among 150, one of them by `shardkeep ls`. Independent testing found it on real processes, on `91c40b6`, and `8134435` does the same.
 
 **The cause** (by reading). Without a vote, the poll stops at 32 seeds, and the client tries only a few more between its pauses.
 

@@ -1,6 +1,6 @@
 # H195: without a free descriptor, a Python call raised a bare `OSError`
 
-**How it showed.** The process had used up its file descriptors, and `except shardkeep.Error` missed the failure of a call. An independent tester found it on
+**How it showed.** The process had used up its file descriptors, and `except shardkeep.Error` missed the failure of a call. Independent testing found it on
 real processes, on `aaa91a4`.
 
 **The cause.** Each wait makes a descriptor before it starts its call, and the system's error was passed on as it was. `LocalCluster`, its `kill_racks`,

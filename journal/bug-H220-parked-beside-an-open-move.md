@@ -1,6 +1,6 @@
 # H220: a drain never ended if its node was parked beside a move that stayed open
 
-An independent tester found it on real processes. It came with the fix of [L196](bug-L196-room-only-in-a-zone-at-its-limit.md).
+Independent testing found it on real processes. It came with the fix of [L196](bug-L196-room-only-in-a-zone-at-its-limit.md).
 
 **How it showed.** A cluster with zones is full, and two racks die. Their slots move into a crowded zone, and those moves stay open. One of the
 new holders crashes, and a third node takes its place. It then returns, and the operator drains it. The drain stays at some slots left, while

@@ -1,7 +1,7 @@
 # H30: extents that a restored etcd had forgotten were never freed
 
 **How it showed.** After the documented restore and `recover`, a session of one byte kept 18 MiB, and a drain never ended. Found
-by an independent tester, on real processes.
+by independent testing, on real processes.
 
 **The cause.** A holding beyond the open extent's position was kept because it might still be published, even one that had been
 used.

@@ -1,6 +1,6 @@
 # H307, H308, H309, T301: other people's etcd, authorities, hosts and editors
 
-**How they showed.** An outside tester ran the nodes with what a company provides, on `8134435`. Each case had assumed that all files and servers come from our own tools.
+**How they showed.** Independent testing ran the nodes with what a company provides, on `8134435`. Each case had assumed that all files and servers come from our own tools.
 
 | Case | Cause | Fix |
 |---|---|---|

@@ -1,7 +1,7 @@
 # H32: an interrupt that was answered at once fenced a lone worker
 
 **How it showed.** With the default `durability="async"`, a worker that resumed as soon as its stream showed an interrupt got
-*fenced*, nearly every time. Nothing was lost or wrong, and a second try succeeded. Found by an independent tester of the fix for
+*fenced*, nearly every time. Nothing was lost or wrong, and a second try succeeded. Found by independent testing of the fix for
 W19. It was there before that fix.
 
 **The cause.** LangGraph streams the interrupt while the checkpoints before it still wait in its own queue. The answer's run read

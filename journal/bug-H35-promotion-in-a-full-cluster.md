@@ -1,6 +1,6 @@
 # H35: a late promotion in a full cluster held up truncations, eviction and expiry
 
-**How it showed.** A tester attacked the fix of [L12](bug-L12-late-promotion.md) on real processes. While an owner owed a promotion in a
+**How it showed.** Independent testing attacked the fix of [L12](bug-L12-late-promotion.md) on real processes. While an owner owed a promotion in a
 full cluster, it could not truncate without etcd, and its idle session neither expired nor was evicted.
 
 **The cause.** The promotion has no deadline, and was given up only when a gateway said *full*, which needs etcd. Giving it up takes

@@ -1,7 +1,7 @@
 # H36: with one rack left, *lost* came minutes late, and a forced deletion waited for it
 
 **How it showed.** With 2 of 3 or 13 of 14 racks out and etcd healthy, a resume was *unavailable* long after the promised 15 s. Since the fix of L11,
-a forced deletion needs the same verdict, and ended as *in doubt*. A tester found it on real processes. [H39](bug-H39-lone-survivor.md) has the same cause.
+a forced deletion needs the same verdict, and ended as *in doubt*. Independent testing found it on real processes. [H39](bug-H39-lone-survivor.md) has the same cause.
 In the simulator the verdict took 6 minutes with 1 of 18 racks left, and up to 5 minutes with 2 to 4 of 40.
 
 **The cause.** A node that hears no other rack takes itself for cut off, and counts silence 16 times more slowly. It also accuses only

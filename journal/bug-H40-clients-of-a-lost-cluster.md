@@ -1,6 +1,6 @@
 # H40: clients did not follow a cluster that was founded anew
 
-Found by an independent tester. The fix of [L6](bug-L6-mistyped-cluster.md) caused it.
+Found by independent testing. The fix of [L6](bug-L6-mistyped-cluster.md) caused it.
 
 **How it showed.** After etcd was lost without a snapshot, an existing client's calls failed as *unavailable* until it connected again.
 

@@ -1,7 +1,7 @@
 # H42: the memory of deleted tiny blocks took no large ones
 
 **How it showed.** A cluster was filled with blocks of 100 bytes, and all but the last three of about 60 sessions were deleted.
-`status` said that 81 MiB fit, and writes were *full* after 30. Found by an independent tester, on real processes.
+`status` said that 81 MiB fit, and writes were *full* after 30. Found by independent testing, on real processes.
 
 **The cause.** Fragments cannot go below the end of the arena's table, which its highest entry sets. [The fix of
 L29](bug-L29-small-holes.md) moves fragments, but no entry was moved down.

@@ -1,7 +1,7 @@
 # H49: after one reboot, a full cluster could not resume or delete some sessions
 
 **How it showed.** 14 nodes of 2 MiB were filled with about 2,300 small sessions with long names, and one node was rebooted. Resumes
-and truncations of some sessions then timed out, and deletions ended in doubt. Found by an independent tester, on real processes.
+and truncations of some sessions then timed out, and deletions ended in doubt. Found by independent testing, on real processes.
 
 **The causes.** Stewards roll every session, and the new slots take more memory than the nodes have. Four things followed.
 

@@ -1,7 +1,7 @@
 # H50: in C++, a write in the child of a fork could hang
 
 **How it showed.** A process forked while another thread was starting a write. A write on the inherited handle then hung in the child,
-where it should have failed as *invalid*. An independent tester of the clients found it.
+where it should have failed as *invalid*. Independent testing of the clients found it.
 
 **The cause.** The fix of [W22](bug-W22-pipelines-of-two-threads.md) took a mutex before the call had checked for a fork, and the thread
 that held it did not exist in the child.

@@ -2,7 +2,7 @@
 
 **Both are narrowed, and still open.** [What is left](#what-is-left) is at the end.
 
-**How they showed.** A check of overload, written by an independent tester, runs a real cluster with TLS in four forms. Calls must be timely again within
+**How they showed.** A check of overload, written by independent testing, runs a real cluster with TLS in four forms. Calls must be timely again within
 10 s. Where the load rises, the calls done in any 5 s must also be 70% of the most ever done, or of those offered.
 
 - **H70.** One machine with one core gets up to eight times its usual calls, and serves less than that share.
@@ -100,7 +100,7 @@ not allow, and which the client notices only after 3 s. In that form it still re
 
 ## What is left
 
-We first called both closed, because one seed of each model passed. An independent tester then ran the models on the code before the fix and after it.
+We first called both closed, because one seed of each model passed. Independent testing then ran the models on the code before the fix and after it.
 All figures are simulated, with seeds 1 to 8.
 
 | | `e8468619` | `af5c21ec` |

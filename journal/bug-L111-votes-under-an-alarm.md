@@ -2,7 +2,7 @@
 
 [Epochs](epochs.md) have since replaced this fix. The story is still tested.
 
-Found by an independent tester of the operator's tools, as a hole that the last fix of [L67](bug-L67-forgotten-members-after-a-restore.md) had opened.
+Found by independent testing of the operator's tools, as a hole that the last fix of [L67](bug-L67-forgotten-members-after-a-restore.md) had opened.
 
 **How it showed.** A machine was off during a restore of etcd, and later started by itself, without `trust_catalog`. It rightly withheld its votes in all older sessions. But after 30 s
 `ok-to-stop` allowed another rack to stop, and `status` said that one more may fail. With that rack stopped, all twenty sessions answered *lost*.

@@ -3,7 +3,7 @@
 **Closed by [removing its cause](gone.md).** What follows is how things stood before that.
 
 **How it shows.** Three racks are cut off from 25, with etcd and the clients. A forced deletion there returns. When the partition heals, the old owner's
-write is acknowledged. The developer who fixed [L131](bug-L131-owner-after-a-forced-recovery.md) found it in the simulator, as what that fix leaves over.
+write is acknowledged. The work on [L131](bug-L131-owner-after-a-forced-recovery.md) found it in the simulator, as what that fix leaves over.
 
 **The cause.** A handle checks the manifest only if its slots say that they were away. These nodes saw only an outage of etcd and three dead racks. Nodes that still reach etcd,
 and miss fewer than eight racks or a quarter of the members, say nothing either. They learn of the change with their next sweep of the manifests.

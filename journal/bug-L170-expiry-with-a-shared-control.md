@@ -1,6 +1,6 @@
 # L170: a thread expired under a short run if runs shared a `RunControl`
 
-**How it showed.** As [L26](bug-L26-expiry-under-a-run.md), if a worker gave one `RunControl` to all its runs. An independent tester found it, on `8134435`.
+**How it showed.** As [L26](bug-L26-expiry-under-a-run.md), if a worker gave one `RunControl` to all its runs. Independent testing found it, on `8134435`.
 
 **The cause.** The saver touched the thread only for a read of no known run. It found the previous run by the shared control.
 

@@ -1,7 +1,7 @@
 # L171: a failed `copy_thread` deleted another worker's thread
 
 **How it showed.** A copy waited for lost history, while another worker took a turn on its target. Or it was paused, while another worker deleted the unfinished copy
-and began again. When the copy failed, the other worker's thread was gone. An independent tester found it, on `8134435`.
+and began again. When the copy failed, the other worker's thread was gone. Independent testing found it, on `8134435`.
 
 **The cause.** A failed copy deleted its target by name ([W10](bug-W10-copy-of-a-running-thread.md)), whoever had that name by then.
 

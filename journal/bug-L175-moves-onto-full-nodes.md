@@ -1,7 +1,7 @@
 # L175: repair stayed stuck on full nodes beside empty ones
 
 **How it showed.** Two racks of a full cluster of 16 lost power, and empty machines took their place 15 s later. Repair never used those, and `status` went on
-asking for more memory. Two further racks, minutes later, destroyed 117 blocks. An independent tester found it on real processes, on `8134435`.
+asking for more memory. Two further racks, minutes later, destroyed 117 blocks. Independent testing found it on real processes, on `8134435`.
 
 **Causes.**
 

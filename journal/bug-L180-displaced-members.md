@@ -1,6 +1,6 @@
 # L180: members whose addresses older members had taken counted as gone for good
 
-Found by an independent tester on real processes.
+Found by independent testing on real processes.
 
 **How it showed.** All of 14 nodes were stopped. Seven started again at the addresses of the other seven, which were late. `status` said
 "7 of 7 up", and `ok-to-stop` and `/readyz` let a rolling reboot pass through all seven. When the others started, every session was lost.

@@ -2,7 +2,7 @@
 
 **How it showed.** Eight zones of two racks are full, and two racks die. Two empty racks are then added to a third zone. Repair never used
 them for the extents that had two slots in that zone, so their blocks stayed short of parity, and `status` went on asking for memory.
-An independent tester found it on real processes, on `aaa91a4b`. That script is lost, and this story was rebuilt in the simulator.
+Independent testing found it on real processes, on `aaa91a4b`. That script is lost, and this story was rebuilt in the simulator.
 
 **The cause.** The moves of [L175](bug-L175-moves-onto-full-nodes.md), which end a shortage, never gave a zone more slots than a bulk block can lose.
 

@@ -17,7 +17,7 @@ its votes, and the session answers *lost*. Nothing is freed, so `salvage` and `r
 **What is left.** The count was lost when the nodes that took a later write rebooted, so recoveries are now
 [noted in nodes' folders](bug-L66-restore-undoes-a-deletion.md) too. The rest is [L31](bug-L31-late-nodes-after-a-restore.md).
 
-**Two holes in the fix,** found by an independent tester. A node that came back without `trust_catalog` raised the alarm, but
+**Two holes in the fix,** found by independent testing. A node that came back without `trust_catalog` raised the alarm, but
 voted. It now withholds its older votes from the alarm on. And the survey was never repeated for nodes that started late, as it
 now is when a member joins. The tests are `ForgottenRecovery.*`. A node that skips the procedure still votes until it has
 heard from etcd, because nodes must serve while etcd is down.

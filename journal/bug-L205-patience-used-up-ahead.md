@@ -3,7 +3,7 @@
 **Closed by [removing its cause](gone.md).** What follows is how things stood before that.
 
 **How it showed.** One of a session's three nodes is paused for a few seconds, and the owner writes. Within half a second all three freeze, and `recover --force` returns.
-When they wake up, the owner's next write is acknowledged, and is not in the session. `rm --force` does the same. An independent tester found it on real processes, on `3f380b0`.
+When they wake up, the owner's next write is acknowledged, and is not in the session. `rm --force` does the same. Independent testing found it on real processes, on `3f380b0`.
 With a healthy etcd it is a race, which 4 of 5 recoveries lost. On `aaa91a4` the owner is fenced.
 
 **The cause** was an attempt at [H141](bug-H141-restarts-without-etcd.md). A process that asks ahead counts etcd as silent from that moment, but its probe leaves only 500 ms later.

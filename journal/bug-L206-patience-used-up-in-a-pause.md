@@ -4,7 +4,7 @@
 
 **How it showed.** A check of the manifest ([L131](bug-L131-owner-after-a-forced-recovery.md)) is cancelled, because its call times out or the owner follows a roll. Within half a second the process
 and most of its nodes are paused, and `recover --force` returns. When they wake up, the old owner reads and writes, although it could reach etcd all along.
-An independent tester found it on real processes, on `3f380b0` and on `aaa91a4`.
+Independent testing found it on real processes, on `3f380b0` and on `aaa91a4`.
 
 **The cause.** A cancelled check leaves etcd counted as silent until the probe, which leaves 500 ms later, is answered. The 5 s of patience pass during the pause, as in [L205](bug-L205-patience-used-up-ahead.md).
 

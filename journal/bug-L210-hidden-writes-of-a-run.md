@@ -1,6 +1,6 @@
 # L210: leftover writes hid a run's write to a DeltaChannel
 
-`invoke` returned a state with its write to a `DeltaChannel`, and the stored state lacked it. An independent tester found two ways.
+`invoke` returned a state with its write to a `DeltaChannel`, and the stored state lacked it. Independent testing found two ways.
 In one, a worker with `durability="exit"` dies between its writes and its checkpoint, and the next such run writes to another channel.
 The other needs no fault: an update stands in for a node that asks, and somebody later answers at that old checkpoint.
 LangGraph's `InMemorySaver` has the same rule for repeated writes, and loses the write in the first way too.

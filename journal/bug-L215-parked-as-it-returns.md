@@ -1,6 +1,6 @@
 # L215: a node that was parked just as it returned was not recalled
 
-An independent tester found it on `3f380b0`.
+Independent testing found it on `3f380b0`.
 
 **How it shows.** Two holders of some bulk blocks reboot and a third crashes, so the blocks are lost until the third returns. Its slot gets a
 successor, which the operator drains. The third node starts again while the pass for that drain is scanning. All nodes are then up and every block

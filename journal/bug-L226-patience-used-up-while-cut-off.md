@@ -3,7 +3,7 @@
 **Closed by [removing its cause](gone.md).** What follows is how things stood before that.
 
 **How it shows.** As [L206](bug-L206-patience-used-up-in-a-pause.md), but the owner's process runs all along, and the nodes that it knows freeze. When they wake up after `recover --force`,
-its write is acknowledged and lost, although etcd answers. An independent tester found it on real processes, on `3f380b0` too.
+its write is acknowledged and lost, although etcd answers. Independent testing found it on real processes, on `3f380b0` too.
 
 **The cause.** The probe reaches no gateway, so the 5 s of patience pass while no call is waiting. The slots' votes then arrive before etcd's answer, and are believed at once.
 

@@ -1,7 +1,7 @@
 # L23: a latest checkpoint needed bulk blocks after a worker had died
 
 **How it showed.** A worker went back to an old checkpoint of a thread with a DeltaChannel, and was killed just after its new
-checkpoint appeared. When three racks failed later, the thread was *lost*. Found by an independent tester of the clients, on
+checkpoint appeared. When three racks failed later, the thread was *lost*. Found by independent testing of the clients, on
 `0f9f5e8`.
 
 **The cause.** The saver stored the checkpoint first, and made its ancestors critical afterwards. Nothing finished that until the

@@ -1,7 +1,7 @@
 # L24: a recovery without force erased what silent nodes had
 
 **How it showed.** Half of a session's nodes lost their memory, and the others were frozen. `recover` without `--force` made the session
-empty, and the returning nodes freed the only copies. An independent tester found it. The campaign recovers only on a healed cluster.
+empty, and the returning nodes freed the only copies. Independent testing found it. The campaign recovers only on a healed cluster.
 
 **The cause.** It asked only whether a majority could return. Once none could, it took the highest mark of whoever answered.
 

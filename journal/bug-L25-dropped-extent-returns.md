@@ -1,6 +1,6 @@
 # L25: a restore of etcd brought back a dropped extent, as a gap
 
-Found by an independent tester.
+Found by independent testing.
 
 **How it showed.** A session was only resumed and read after the snapshot. After the restore, its intact older blocks were *lost*.
 

@@ -1,6 +1,6 @@
 # L27: a restore of etcd ended all votes of full nodes
 
-Found by an independent tester.
+Found by independent testing.
 
 **How it showed.** In a cluster that was full of small sessions, the documented restore made every session *lost*.
 

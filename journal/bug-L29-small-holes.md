@@ -1,7 +1,7 @@
 # L29: free memory in small holes took no usual block, and left repair without its reserve
 
 **How it showed.** After half of the sessions with blocks of 128 KiB were deleted, `status` promised 205 MiB, and 20 MiB of 2 MiB
-blocks fitted. Repair then stuck on nodes that were a third free. Found by an independent tester, on real processes.
+blocks fitted. Repair then stuck on nodes that were a third free. Found by independent testing, on real processes.
 
 **The cause.** A fragment must be contiguous, and none was ever moved. The reserve for repair was only a number of bytes, so new
 data took the last large stretch.

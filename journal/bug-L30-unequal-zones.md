@@ -1,7 +1,7 @@
 # L30: the loss of one of eight unequal zones lost sessions
 
-**How it showed.** With zones of 7, 1, 1, 1, 1, 1, 1 and 1 racks, all 60 sessions were lost with the large one. Found by an
-independent tester, on real processes.
+**How it showed.** With zones of 7, 1, 1, 1, 1, 1, 1 and 1 racks, all 60 sessions were lost with the large one. Found by independent
+testing, on real processes.
 
 **The cause.** The code was chosen by the number of racks alone. An extent of 14 slots then had to crowd the large zone.
 
@@ -13,7 +13,7 @@ the large one made 24 of 40 sessions unreadable, and `status` had raised no alar
 
 - A new extent that cannot keep it is refused, as *full* or for too few racks, with advice. A rack that is late or has just failed is
   now better than a crowded zone. It used to be worse, so for five minutes after three nodes had crashed and restarted, new sessions
-  were lost with the large zone. An independent tester found that on real processes, at `514e66c`.
+  were lost with the large zone. Independent testing found that on real processes, at `514e66c`.
 - A steward's roll may break the limit only if its session already lacks the votes to lose a zone. Without that exception, a session
   would die with its small zones while seven racks stood idle. That exception was too narrow: see [L56](bug-L56-a-dead-small-zone.md).
 - Repair and drains still give a sealed extent's slot to a zone at its limit, but they add fragments on spare slots until each block

@@ -2,7 +2,7 @@
 
 **Closed** by [epochs](epochs.md), which gave up the first of the two promises below. The rest of this entry is about the surveys that they replaced.
 
-Found by an independent tester, as a hole in the fix of [L20](bug-L20-restore-undoes-a-recovery.md).
+Found by independent testing, as a hole in the fix of [L20](bug-L20-restore-undoes-a-recovery.md).
 
 **How it showed.** A session is recovered by force, and written on nodes that joined after the snapshot. After the restore, its
 first nodes start before those. A resume in between gets the session as it was before the recovery.

@@ -1,6 +1,6 @@
 # L37: a late promotion passed over blocks that were demoted outside the window
 
-**How it showed.** A tester attacked the fix of L12 on real processes. Blocks were demoted outside the critical window, and a truncation
+**How it showed.** Independent testing attacked the fix of L12 on real processes. Blocks were demoted outside the critical window, and a truncation
 in a full cluster brought them into it. They stayed bulk after there was room, and three racks destroyed them.
 
 **The cause.** Every demotion by the caller was noted as a request to stay bulk inside the window.

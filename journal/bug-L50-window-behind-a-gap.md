@@ -1,7 +1,7 @@
 # L50: a window stayed bulk if its owner had resumed during the outage
 
 **How it showed.** A session was resumed while the nodes of its older blocks were out, and a truncation brought those blocks into the
-critical window. They stayed bulk after the nodes were back. An independent tester of the clients found it, as a remainder of
+critical window. They stayed bulk after the nodes were back. Independent testing of the clients found it, as a remainder of
 [L12](bug-L12-late-promotion.md).
 
 **The cause.** Such an owner has no headers for the blocks, and so does not know their classes. Its pass over the window skipped them,

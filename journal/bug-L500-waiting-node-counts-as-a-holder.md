@@ -1,6 +1,6 @@
 # L500: repair counted on a node that serves nothing
 
-**Closed.** Found by an independent tester, in [the cure of L461](bug-L461-forgotten-nodes-admit-each-other.md).
+**Closed.** Found by independent testing, in [the cure of L461](bug-L461-forgotten-nodes-admit-each-other.md).
 
 **How it showed.** Two holders of a bulk block restarted with a wrong address for etcd, on real processes. After 150 s nothing had been rebuilt,
 and `status` counted the block as able to lose two more racks. One more failure made it unreadable. The headline, the alarm and `ok-to-stop` were right.

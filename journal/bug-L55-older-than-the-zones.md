@@ -1,6 +1,6 @@
 # L55: blocks that are older than the zones were too wide for them
 
-Found by an independent tester, on real processes, at `514e66c`.
+Found by independent testing, on real processes, at `514e66c`.
 
 **How it showed.** Fourteen racks with sessions on them were given eight unequal zones. The loss of the largest lost old blocks, and
 new ones too, and `status` had raised no alarm.

@@ -2,7 +2,7 @@
 
 **How it showed.** The zones had 7, 1, 1, 1, 1, 1, 1 and 1 racks, and one small one was dead. Appends failed for good once the open
 extent had 32,768 records. If another node rebooted, its vote was never restored, and the loss of three racks long afterwards lost
-all 20 sessions. Found by an independent tester of [L30](bug-L30-unequal-zones.md), whose fix had caused it, on real processes.
+all 20 sessions. Found by independent testing of [L30](bug-L30-unequal-zones.md), whose fix had caused it, on real processes.
 
 **The cause.** That fix refused every roll that would crowd a zone, unless the session could not have lost a zone anyway. It kept the
 promise about zones at the expense of those about racks.
@@ -19,7 +19,7 @@ the cluster with blocks that depended on the large zone, and repair had no room 
 slots crowd a zone (`crowding_slots`), and the owner writes no block to them while another slot is full.
 
 **What the fix broke.** The search chose to crowd a zone as soon as it knew of the dead rack, and kept to that when other racks then said that
-they were full. Up to 7 of 9 slots went to the large zone, whose loss lost 7 of 12 sessions. Another tester found that on real processes, and
+they were full. Up to 7 of 9 slots went to the large zone, whose loss lost 7 of 12 sessions. Further testing found that on real processes, and
 saw none lost in three runs with the cure: the search now asks at every step whether full racks are the reason. The simulator had missed it
 because its nodes answered too quickly (`SmallZonesFullAndDownWithSeveralWriters.*`).
 

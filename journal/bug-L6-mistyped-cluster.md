@@ -17,7 +17,7 @@ nothing. A default name for clients fails when the stray node is the one that la
 
 **What is left** is [L65](bug-L65-move-or-mistake.md): mistakes that look exactly like a move that is meant.
 
-**What the fix broke.** An independent tester found these. The tests are in `Identity.*`.
+**What the fix broke.** Independent testing found these. The tests are in `Identity.*`.
 
 - A machine that was reinstalled in another rack overwrote the only record of its old one. The smallest clusters then called
   themselves new, and no new client could resume. Any session in etcd now proves otherwise. A node asks for one once a second,

@@ -1,6 +1,6 @@
 # L60: a firewall that spared one neighbour hid a node that was shut in
 
-**How it showed.** The entry for [L39](bug-L39-node-that-is-shut-in.md) left this case untested, and an independent tester of the servers found it. In the simulator, a node that only one of its pollers could call
+**How it showed.** The entry for [L39](bug-L39-node-that-is-shut-in.md) left this case untested, and independent testing of the servers found it. In the simulator, a node that only one of its pollers could call
 stayed a holder of 15 sessions of 20, and their steward. After two racks had failed, bulk blocks could not be read.
 
 **The cause.** A node took itself for shut in only if nobody polled it. All others announced broken links, so it ranked first.

@@ -2,7 +2,7 @@
 
 **How it showed.** Two racks of three rebooted, and the operator recovered a session from the third. `ok-to-stop` at once allowed the third to stop, and
 that reboot destroyed the blocks that had not been rebuilt yet. Ordinary faults did the same: two racks of 16 lost power, and etcd was away between the
-reservation and the seal of the steward's roll. The allowed reboot then destroyed 76 blocks of 100. An independent tester of the servers found both on real
+reservation and the seal of the steward's roll. The allowed reboot then destroyed 76 blocks of 100. Independent testing of the servers found both on real
 processes, with repair slowed down by its cap. This breaks the promise that a reboot which `ok-to-stop` allows loses nothing.
 
 **The cause.** A scan that cannot find the end of the log leaves out the open extent. It therefore found no work, and noted all failures so far as repaired.

@@ -2,7 +2,7 @@
 
 [Epochs](epochs.md) have since replaced this fix. The story is still tested.
 
-Found by an independent tester of the fixes of [L31](bug-L31-late-nodes-after-a-restore.md) and [H10](bug-H10-ghost-member.md), which caused it.
+Found by independent testing of the fixes of [L31](bug-L31-late-nodes-after-a-restore.md) and [H10](bug-H10-ghost-member.md), which caused it.
 
 **How it showed.** A session is recovered by force on nodes that joined after the snapshot. After the restore the older nodes remember
 those, and then they are forgotten. The operator may do that, or a node that has or once had their address. They start after all, and with
@@ -26,9 +26,9 @@ Once one survey is complete, the nodes that it left out are too few for a majori
 
 **What that left.** A new machine without `trust_catalog` still had its predecessor forgotten at once: see [L110](bug-L110-what-a-survey-missed.md).
 
-**A lead from the same tester.** For some seconds after nodes had raised the alarm of a restore, `status` still said that everything is
+**A lead from the same testing.** For some seconds after nodes had raised the alarm of a restore, `status` still said that everything is
 readable. A node with that alarm and any slot now answers that a session is unchecked (`RestoreAlarm.*`).
-At first it did so for good, and the next tester found that one such node kept `/readyz` and `ok-to-stop` from ever saying yes. It now does so for
+At first it did so for good, and further testing found that one such node kept `/readyz` and `ok-to-stop` from ever saying yes. It now does so for
 30 s from when it is first asked.
 
 **Tests.** `ForgottenRecovery.*WereForgotten*` and `ForgottenRecovery.*Addresses*`, of which one is the twin that opens the session, and `spec/surveying.pml`.

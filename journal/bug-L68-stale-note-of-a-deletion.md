@@ -2,7 +2,7 @@
 
 [Epochs](epochs.md) have since replaced this fix. The story is still tested.
 
-Found by an independent tester of the fix of [L66](bug-L66-restore-undoes-a-deletion.md), which caused it.
+Found by independent testing of the fix of [L66](bug-L66-restore-undoes-a-deletion.md), which caused it.
 
 **How it showed.** A restore brought back a session that had been deleted by force. A script recovered it in the first 0.3 s, and it worked.
 At the next restore, or the next start with `trust_catalog`, it answered *lost*.

@@ -1,6 +1,6 @@
 # L69: after a restore, a machine that had changed clusters could not rejoin
 
-Found by an independent tester of the fixes of [L6](bug-L6-mistyped-cluster.md) and [L31](bug-L31-late-nodes-after-a-restore.md), which together caused it.
+Found by independent testing of the fixes of [L6](bug-L6-mistyped-cluster.md) and [L31](bug-L31-late-nodes-after-a-restore.md), which together caused it.
 
 **How it showed.** Two clusters share an etcd, and machines move from one to the other after the snapshot. After the restore they refused
 to join their new cluster. That one waited for them, so its older sessions did not open.

@@ -1,7 +1,7 @@
 # L75: a turn by a graph without a `DeltaChannel` let a prune erase that channel
 
 **How it showed.** In a rolling deploy, a worker whose graph lacked a new `DeltaChannel` took one turn. A prune then erased the
-channel's history, and the new release's next run raised *not found*. Found by an independent tester of the connectors, on
+channel's history, and the new release's next run raised *not found*. Found by independent testing of the connectors, on
 `65c1063a`.
 
 **The cause.** The saver took the channels that are rebuilt from ancestors from the checkpoint's metadata, where a graph counts

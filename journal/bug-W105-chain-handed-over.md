@@ -2,7 +2,7 @@
 
 **How it showed.** A write fails. Another thread then makes a write of its own on the same handle. The application hands the first chain to a third thread, or
 to a callback of another handle, and the `pipelined` write that it makes there is stored. Without the unrelated write it fails, as it should. It is what
-[W50](bug-W50-chains-of-callbacks.md) leaves, and the developer who fixed that found it.
+[W50](bug-W50-chains-of-callbacks.md) leaves, and was found during that fix.
 
 **Why no fix existed** while `pipelined` was only a flag. Take the calls above: thread A's write fails, thread B's succeeds, and thread C makes a `pipelined`
 one. If C goes on with A's chain, its write must fail. If it goes on with B's, it must succeed, since a write that starts after a failure was reported is

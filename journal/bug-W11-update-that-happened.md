@@ -13,6 +13,6 @@ one after an update's first write.
 
 **The cost.** More failures are *in doubt*. No other attempt was made.
 
-**What a second tester found.** An update that was fenced halfway could have taken effect, so a second try applied it twice. It is
+**What further testing found.** An update that was fenced halfway could have taken effect, so a second try applied it twice. It is
 now *in doubt* if it had stored a checkpoint, or writes for a task that was waiting to run. Test:
 `test_an_update_that_is_fenced_has_not_happened`.

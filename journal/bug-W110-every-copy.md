@@ -12,7 +12,7 @@ Their entries named three ways around that, and a fourth turned up while those w
 
 **Why it is safe.** Calls only wait where they did not. The notices of the last row go out after etcd has confirmed that the session is gone, as all others do.
 
-**A regression.** At first the gateway waited for etcd's learners too, which never answer it. An independent tester of the fix found that. They are now left out, since no resume can read from them either
+**A regression.** At first the gateway waited for etcd's learners too, which never answer it. Independent testing of the fix found that. They are now left out, since no resume can read from them either
 (`test_a_forced_deletion_does_not_wait_for_a_learner_of_etcd`).
 
 **An option that lost.** Making every forced deletion of an absent name wait for all of etcd would stop scripts that clean up whenever one member is down.

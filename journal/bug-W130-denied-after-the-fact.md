@@ -1,7 +1,7 @@
 # W130: a deletion failed as *denied*, and had taken effect
 
 **How it showed.** Clients created and deleted sessions until their token expired. Of 60 deletions that were *denied*, 8 had destroyed
-their session. While etcd stalled, creates did the same. An independent tester of the operator's tools found it, on `69e8d8b`.
+their session. While etcd stalled, creates did the same. Independent testing of the operator's tools found it, on `69e8d8b`.
 
 **The cause.** These calls have several steps, and send a request again if its answer is late. The refusal of a later step, or of a
 later copy, was passed on as the outcome of the whole call. The campaign has no tokens, so it could not see that.

@@ -1,7 +1,7 @@
 # W132: a read beside `delete_for_runs` gave a state that had never existed
 
 **How it showed.** `get_state` returned the deleted run's checkpoint, with a `DeltaChannel` that lacked that run's writes. It did so in 25 to 45
-of 200 deletions, with no fault. An independent tester of the connectors found it, on `69e8d8b`.
+of 200 deletions, with no fault. Independent testing of the connectors found it, on `69e8d8b`.
 
 **The cause.** Since [W75](bug-W75-deleted-runs-writes.md), a deletion also erases the run's writes on the checkpoint where it began. A reader goes
 through the ancestors one by one, so it could read the run's checkpoint before the deletion, and that parent after it.

@@ -1,7 +1,7 @@
 # W168: a repeated `delete_for_runs` left writes on the erased checkpoints
 
 **How it showed.** The call was cut short, and repeated. What another run had written on an erased checkpoint stayed in the session, though no read showed it.
-An independent tester suspected it.
+Independent testing suspected it.
 
 **The cause.** Checkpoints are erased before their writes ([W133](bug-W133-half-deleted-run.md)), and the second call found writes only by their own run.
 

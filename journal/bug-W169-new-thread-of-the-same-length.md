@@ -1,7 +1,7 @@
 # W169: a run on a deleted thread wrote into the new thread of that name
 
 **How it showed.** While a run with `durability="exit"` was in its first node, another worker deleted the thread and took one turn on a new one. The old run's
-subgraph then stored its input there. An independent tester found it, on `8134435`.
+subgraph then stored its input there. Independent testing found it, on `8134435`.
 
 **The cause.** A run knew a deletion by a shorter session, or by a newer record. The same graph makes the same number of blocks in the same number of turns.
 

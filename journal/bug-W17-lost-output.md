@@ -10,5 +10,5 @@ one line of output is lost, and a failure would have it stored twice.
 **Tests.** `test_a_command_whose_output_is_lost_does_not_exit_with_0` and
 `test_a_put_that_has_stored_its_file_succeeds_although_its_output_is_lost`. The fix costs nothing, and no other attempt was made.
 
-**What a second tester found.** `put` still failed if its terminal or its pipe's reader had gone. It now ignores that too. Test:
+**What further testing found.** `put` still failed if its terminal or its pipe's reader had gone. It now ignores that too. Test:
 `test_a_put_that_has_stored_its_file_succeeds_although_its_reader_is_gone`.

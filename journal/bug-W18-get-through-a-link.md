@@ -11,5 +11,5 @@
 
 **The cost.** The user must be allowed to write in the folder that the link leads to. No other attempt was made.
 
-**What a second tester found.** By reading, following links by hand would get around `fs.protected_symlinks`. The kernel is now
+**What further testing found.** By reading, following links by hand would get around `fs.protected_symlinks`. The kernel is now
 asked to follow them first. No test shows that, since it needs a setting of the whole machine.

@@ -22,6 +22,6 @@ The trial that came with the review removed the exemptions one by one. That left
 fields in their header, which an older saver ignores. The rule relies on how LangGraph 1.3 passes its config around. If that
 changes, the earlier checks still apply, and the tests fail.
 
-**What a second tester found.** The first fix fenced a lone worker that answered an interrupt as soon as its stream showed it,
+**What further testing found.** The first fix fenced a lone worker that answered an interrupt as soon as its stream showed it,
 because LangGraph stores the interrupt afterwards. A write that only asks now fences nobody, and is dropped if the answer has
 begun. Test: `test_a_lone_worker_may_answer_an_interrupt_when_it_sees_it`. [H32](bug-H32-early-answer.md) was the rest.

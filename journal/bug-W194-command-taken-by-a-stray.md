@@ -1,8 +1,8 @@
 # W194: a stray founder answered and took commands
 
 **How it showed.** One seed had founded a cluster by mistake. If the real cluster's seeds were dead, or frozen for 5 s, or tied with another cluster's,
-`status` said that no session is stored, and `repair --pause` succeeded in the stray's cluster. `SHARDKEEP_CLUSTER` did not prevent it. An independent
-tester found it on real processes, on `aaa91a4`. The reproduction showed a second way: six foreign seeds outvoted 14 if they were listed first.
+`status` said that no session is stored, and `repair --pause` succeeded in the stray's cluster. `SHARDKEEP_CLUSTER` did not prevent it. Independent
+testing found it on real processes, on `aaa91a4`. The reproduction showed a second way: six foreign seeds outvoted 14 if they were listed first.
 
 **The cause.** A command took an undecided poll for a cluster that is being set up, and then believed its first reply.
 [W165](bug-W165-stray-founder-behind-silent-seeds.md) had only removed one reason for such a poll. Unlike the library, a command also polled up to 32 seeds in their given order.

@@ -14,6 +14,6 @@ on one saver are told apart.
 
 **The cost.** It is that of the rule. No other attempt was made.
 
-**What a second tester found.** The first fix missed a result of over 2 MiB that was half stored when the other run read the
+**What further testing found.** The first fix missed a result of over 2 MiB that was half stored when the other run read the
 thread. A record now counts from its last block. Test:
 `test_a_run_that_reads_while_a_large_result_is_half_stored_is_fenced_by_it`.

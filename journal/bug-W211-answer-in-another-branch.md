@@ -2,7 +2,7 @@
 
 A thread moves past a question, and somebody then answers it with the old checkpoint's config. The node's writes to a
 `DeltaChannel` appeared in the checkpoints of the first branch too. If the answering worker died before its checkpoint, the thread's latest
-state had them. An independent tester found it by giving each such channel a plain twin. LangGraph's `InMemorySaver` does the same.
+state had them. Independent testing found it by giving each such channel a plain twin. LangGraph's `InMemorySaver` does the same.
 
 **The cause.** LangGraph makes no fork for `Command(resume=...)`, so it stores the writes on the old checkpoint. Each child was rebuilt from
 all of its parent's writes, even from those that came after it.

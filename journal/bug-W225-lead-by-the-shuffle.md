@@ -1,7 +1,7 @@
 # W225: a command could go to the cluster with fewer seeds
 
 **How it showed.** Of 20 seeds, the first ten are the cluster's own, six belong to another and four are dead. The other cluster answered 17 of 200 calls of `status`,
-and none on `3f380b0`. An independent tester found it on real processes.
+and none on `3f380b0`. Independent testing found it on real processes.
 
 **The cause** was the fix of [W194](bug-W194-command-taken-by-a-stray.md). A command had the replies of all seeds, but gave them to the poll one by one in a shuffled order.
 The poll ends at the first lead of three.

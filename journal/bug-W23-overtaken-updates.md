@@ -1,7 +1,7 @@
 # W23: `update_state` rolled back another worker's steps
 
 **How it showed.** With two plain workers, `bulk_update_state` lost 163 of 845 acknowledged updates in 15 s. An update as
-`__input__` or `__copy__` also erased turns that had overtaken it. Found by an independent tester of the clients, on `0f9f5e8`.
+`__input__` or `__copy__` also erased turns that had overtaken it. Found by independent testing of the clients, on `0f9f5e8`.
 
 **The cause.** An update reads the parent of each later step by its id, which looked like a wish to go back. The other two kinds
 were exempt from the checks.

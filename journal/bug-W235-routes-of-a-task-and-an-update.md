@@ -2,7 +2,7 @@
 
 A task has finished while its neighbour asks a question, and `update_state` gives it a result with another route.
 Then the worker dies before the update's checkpoint, or somebody goes back to the question and skips it. The nodes of both routes ran.
-LangGraph's savers follow only the first. An independent tester found it on real processes.
+LangGraph's savers follow only the first. Independent testing found it on real processes.
 
 **The cause.** This is the rest of [W230](bug-W230-routes-of-two-tries.md). Since the fix of [L190](bug-L190-hidden-update.md), an update's
 record added the channels that its task's earlier writes lack, even to pending writes, and each route is a channel of its own.

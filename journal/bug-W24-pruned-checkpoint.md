@@ -1,7 +1,7 @@
 # W24: going back to a pruned checkpoint emptied the thread
 
 **How it showed.** `invoke` or `update_state` was given the config of a checkpoint that had been pruned since. It succeeded, and
-the thread then had only that call's input. Found by an independent tester of the clients, on `0f9f5e8`.
+the thread then had only that call's input. Found by independent testing of the clients, on `0f9f5e8`.
 
 **The cause.** LangGraph starts from nothing if it does not find the checkpoint. The config still said which head its reader had
 seen, and that excused the write.

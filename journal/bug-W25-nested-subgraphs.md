@@ -1,7 +1,7 @@
 # W25: an overtaken run went on in a subgraph of a subgraph
 
 **How it showed.** A stalled run woke up after another had finished its step, and stored all the steps of an inner agent again.
-Found by an independent tester of the clients, on `0f9f5e8`.
+Found by independent testing of the clients, on `0f9f5e8`.
 
 **The cause.** A write was checked against its own namespace and the top one, but not against those in between.
 

@@ -1,7 +1,7 @@
 # W26: in C++, a pipelined chain left a hole if another thread wrote
 
-**How it showed.** An append failed, and the next of its chain was stored in its place, in 20 chains of 20. Found by an
-independent tester of the clients, on `0f9f5e8`.
+**How it showed.** An append failed, and the next of its chain was stored in its place, in 20 chains of 20. Found by independent
+testing of the clients, on `0f9f5e8`.
 
 **The cause.** Any thread's write without `pipelined` began the handle's one pipeline anew.
 
@@ -11,5 +11,5 @@ independent tester of the clients, on `0f9f5e8`.
 
 **The cost.** See W22. No other attempt was made.
 
-**What a second tester found.** By reading, a chain that goes on in callbacks is not tied to the thread that began it, so it could
+**What further testing found.** By reading, a chain that goes on in callbacks is not tied to the thread that began it, so it could
 still join another thread's pipeline. That is [W50](bug-W50-chains-of-callbacks.md).

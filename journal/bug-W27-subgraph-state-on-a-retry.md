@@ -1,7 +1,7 @@
 # W27: a retry at a named checkpoint erased what a subgraph remembered
 
 **How it showed.** After a pruning, or after a failure on a worker whose clock was a minute behind, the retry succeeded and its
-subgraph started from nothing. Found by an independent tester of the clients, on `0f9f5e8`.
+subgraph started from nothing. Found by independent testing of the clients, on `0f9f5e8`.
 
 **The cause.** LangGraph asks for the subgraph's last checkpoint before the named one, and takes an empty answer for a subgraph
 that has never run. The listing compared ids, which come from clocks, and was silent about pruned checkpoints.
@@ -15,6 +15,6 @@ caller's. If the checkpoint that is wanted may have been pruned, the run raises 
 
 **The cost.** After a pruning, such a thread can be retried only without naming a checkpoint.
 
-**What a second tester found.** With `durability="exit"` the named checkpoint can be the run's own, which is not stored yet, and
+**What further testing found.** With `durability="exit"` the named checkpoint can be the run's own, which is not stored yet, and
 the clocks decided again. Such a checkpoint now follows all others. Test:
 `test_a_turn_at_the_latest_checkpoint_does_not_make_a_subgraph_forget`.

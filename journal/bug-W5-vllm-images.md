@@ -7,7 +7,7 @@ one. Found by the outside review of `0f9f5e8`.
 a prefix by vLLM's hashes, so each server's first image had the same one.
 
 **The fix.** The tier refuses to start in an engine without prefix caching, and names the setting. It never sees the image, so it
-cannot hash it itself. A first fix refused only the two settings together. A tester then pointed out that vLLM also turns prefix caching
+cannot hash it itself. A first fix refused only the two settings together. Independent testing then pointed out that vLLM also turns prefix caching
 off for models whose attention is not causal, whose chunks must not be shared either.
 
 **Tests.** `test_vllm_describes_the_image_that_it_was_given` on a real engine. On both releases,

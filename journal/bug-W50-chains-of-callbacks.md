@@ -1,7 +1,7 @@
 # W50: in C++, a chain of writes that went on in callbacks could leave a hole
 
 **How it showed.** An append failed, and a `pipelined` append that a callback made later was stored in its place. In other chains such an
-append failed for the old error of another chain. So did the first `pipelined` write of a new thread. An independent tester of the clients found
+append failed for the old error of another chain. So did the first `pipelined` write of a new thread. Independent testing of the clients found
 these, after [W26](bug-W26-pipelined-chain-beside-a-thread.md).
 
 **The cause.** A pipeline belonged to a thread's id. All callbacks run on the client's thread, and the system gives a new thread the id of one that has ended.

@@ -1,6 +1,6 @@
 # W501: a restore undid a truncation, and did not list the session
 
-**Closed.** Found by an independent tester, in [the census](census.md).
+**Closed.** Found by independent testing, in [the census](census.md).
 
 **How it showed.** A simulated session was written, truncated and drained at random, and restored from any of its earlier snapshots. In 2 of 2,059
 restores it came back longer than it was, with a lost block at its end, and the command listed nothing.

@@ -1,7 +1,7 @@
 # W51: a stale read of etcd made a create say *exists*
 
 **How it showed.** With the emulated stale reads of [W16](bug-W16-stale-not-found.md), the creation of a session that had been deleted failed
-as *exists*. An independent tester of the clients suspected it.
+as *exists*. Independent testing of the clients suspected it.
 
 **The cause.** W16's fix made a gateway prove *not found*, but it still believed a linearizable read that showed a session.
 

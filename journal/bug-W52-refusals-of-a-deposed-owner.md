@@ -2,7 +2,7 @@
 
 **How it showed.** Another handle had resumed the session, and replaced its blocks. The old owner was then told *exists* for a name that was
 free, and *not found* or *invalid* for a block that was there. Its empty batch succeeded. It could go on like that without ever learning that it
-was fenced. An independent tester of the clients found it, without any fault.
+was fenced. Independent testing of the clients found it, without any fault.
 
 **The cause.** A write that needs no record was answered from the handle's table, without a round to the slots. Reads have always been confirmed first (R10).
 

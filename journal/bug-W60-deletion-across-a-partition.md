@@ -2,7 +2,7 @@
 
 **How it showed.** Most of a session's nodes were cut off, together with a client and one member of etcd. A forced deletion on the other side
 returned. The client could still resume the session, and its writes were acknowledged. They were gone once the partition healed. But a deletion that has returned must be final.
-It is what [L11](bug-L11-forced-deletion.md) left over. A developer found it there, and reproduced it in the simulator. An ordinary deletion was not affected, because it refuses as *lost*.
+It is what [L11](bug-L11-forced-deletion.md) left over. It was found there, and reproduced in the simulator. An ordinary deletion was not affected, because it refuses as *lost*.
 
 **The cause.** Nobody could tell those nodes of the deletion, and their member of etcd still had the manifest. A resume needs nothing else.
 

@@ -1,7 +1,7 @@
 # W61: a session that was recovered by force could be resumed as it was behind a partition
 
 **How it showed.** Two of a session's three nodes and one member of etcd were cut off, and no handle was open. After `recover --force` had returned, a new client
-behind the partition resumed the old session. It read stale data, and its acknowledged write vanished when the partition healed. An independent tester of
+behind the partition resumed the old session. It read stale data, and its acknowledged write vanished when the partition healed. Independent testing of
 the servers found it on real processes, while trying to break the fix of [W60](bug-W60-deletion-across-a-partition.md). But a recovery must fence all older handles, and no acknowledged write may vanish after it.
 
 **The cause.** As for W60, nothing fences silent slots, and a resume needs the copy of only one member of etcd.

@@ -3,7 +3,7 @@
 **Closed by [the two errors](two-errors.md).** The rack is now told *lost for now*, which is true whether the others are dead or cut off. The test is `RackWithoutUplink.ReportsNoFinalLossThoughItHoldsEtcd`. The rest is the entry from when it was open.
 
 **How it shows.** One rack loses its uplink. It holds a node, a client, and a majority of etcd's members. All other racks are alive, yet
-that client's resumes end as *lost*, with `may_return`, where a client that is cut off should hear *unavailable*. An independent tester of the
+that client's resumes end as *lost*, with `may_return`, where a client that is cut off should hear *unavailable*. Independent testing of the
 verdicts saw it on real processes in 4 runs of 4, and never with etcd on the other side. The verdict frees nothing, but a forced deletion
 in that rack acts on it. The same goes for any minority of the racks that is cut off together with etcd's majority.
 

@@ -1,7 +1,7 @@
 # W76: a prune beside a run erased writes to a `DeltaChannel`
 
 **How it showed.** With no fault, 28 of 1,200 subgraph calls beside a `prune` lost their input from a `DeltaChannel` for good. So
-did the next step of 10 of 40 threads whose worker had a clock that was a minute behind. Found by an independent tester of the
+did the next step of 10 of 40 threads whose worker had a clock that was a minute behind. Found by independent testing of the
 connectors, on `514e66c`.
 
 **The cause.** A task's writes can be stored before their checkpoint. A prune kept those only if their namespace had a checkpoint

@@ -1,7 +1,7 @@
 # W77: an overtaken run returned a question that its thread no longer asked
 
 **How it showed.** Run A was in its node when run B, on the same saver, took the thread on to an interrupt of its own. A then
-returned normally with "pay 5?", and the user's approval went to "pay 5000?". Found by an independent tester of the connectors, on
+returned normally with "pay 5?", and the user's approval went to "pay 5000?". Found by independent testing of the connectors, on
 `514e66c`.
 
 **The cause.** The second fix of [W19](bug-W19-overtaken-runs.md) dropped a fenced write that only asks, so that an early answer

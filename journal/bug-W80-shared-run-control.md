@@ -1,7 +1,7 @@
 # W80: an overtaken run wrote into a subgraph if runs shared a `RunControl`
 
 **How it showed.** With a thread id that is no string, and one `RunControl` for all runs, an overtaken run was fenced, but its
-subgraph remembered its input. Found by an independent tester of the connectors, on `65c1063a`.
+subgraph remembered its input. Found by independent testing of the connectors, on `65c1063a`.
 
 **The cause.** For such an id, LangGraph reads with a copy of the config, so subgraphs found their run by its control. The later
 run had taken that entry.

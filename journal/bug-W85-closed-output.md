@@ -1,7 +1,7 @@
 # W85: `get` without a standard output succeeded
 
-**How it showed.** `shardkeep get NAME >&-` exited with 0 for a session of eight bytes, which it had delivered nowhere. An independent
-tester of the clients saw it once, and the test repeats it.
+**How it showed.** `shardkeep get NAME >&-` exited with 0 for a session of eight bytes, which it had delivered nowhere. Independent
+testing of the clients saw it once, and the test repeats it.
 
 **The cause.** The closed stream's number went to the first descriptor that the client opened, and the session's bytes were written there.
 

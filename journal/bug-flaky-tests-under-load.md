@@ -1,6 +1,6 @@
 # Four more tests failed now and then
 
-Runs of the suites on a busy machine found them. None of the causes seemed to be in the system, and a reviewer who had not written the changes accepted each.
+Runs of the suites on a busy machine found them. None of the causes seemed to be in the system, and an independent review accepted each change.
 That was wrong for the first: its longer wait hid [T303](bug-T303-margin-behind-a-handshake.md).
 
 | Test | Cause | Fix |

@@ -10,7 +10,7 @@ Each line says what went wrong, how it was cured, and which test now fails witho
 - storm-late.toml: calls failed as *unavailable*, because readers and its own host's writers buried a crawling node that some sessions could not do without ([crawling](reading.md#a-crawling-node)). Test: `test_no_call_fails_when_sessions_cannot_do_without_a_crawling_node`.
 - On five machines with a tolerance of 2, losing two racks made *critical* blocks read lost. A bulk record had two copies, so its header went with them, and the gap could have been an overwrite (R9). A bulk record now always has more fragments than the tolerance. Test: `FewRacks.KeepThePromiseOfTheirTolerance/5Tolerating2`.
 - A nearly full cluster never answered *full*: nodes with less room than a fragment still looked usable to the gateway, so the owner rolled until its deadline. The owner now names the nodes that refused the write. Test: `BadInput.AFullClusterRefusesAppendsKeepsItsDataAndCanBeEmptied`.
-- 4,000 nodes that started at once kept a real etcd saturated with their own scouts, hedges and scans, and never all signed in ([etcd client](etcd-client.md)). Test: `bench/catalog` of commit c66b8df, run by hand because it needs the whole machine.
+- 4,000 nodes that started at once kept a real etcd saturated with their own scouts, hedges and scans, and never all signed in ([etcd client](etcd-client.md)). Test: `bench/catalog` of commit c66b8df, run on its own because it needs the whole machine.
 - The rolls of a power event made four requests to etcd of each one, and look-ups waited 15 s behind them. Only partly cured ([etcd client](etcd-client.md)). Tests: `ACallThatWaitsInABusyEtcdIsNotSentAgain`, `ASlowEtcdGetsOneCallFromEachNodeOfALargeFleetUntilItHasBeenQuickAgain`.
 - A full cluster could not be truncated after many demotions or empty blocks, because every record without a payload could use the truncations' reserve. Refusing them sooner was not enough: each took the hole that the last vote had left, so the next vote extended the table, by the slivers that nobody counted. Tests: `Regression.AFullClusterCanBeTruncatedAfterItRefusedDemotionsAndEmptyBlocks`, `Store.TheVotesThatCommitRecordsDoNotPushTheTableIntoItsReserve`.
 - On [real machines](real-machines.md) the checker took headers that repair had copied, and fragments that it added once a paused holder was back, for a lost block's holders. Tests: `test_a_header_that_came_alone_is_no_freed_fragment`, `test_a_look_after_a_holder_has_returned_does_not_add_holders`.
@@ -95,7 +95,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Seed 789: a deletion sent its mark, lost its majority and answered *lost*, and the session was deleted when the nodes returned. It now ends *in doubt*. Test: `Regression.ADeletionThatLosesItsMajorityAfterSendingItsMarkIsInDoubt`.
 - Seed 4022626: a critical block stayed one fragment short for good. Its only other slot was on a node that answered *full* although half of it was free, and only sessions at rest were ever moved for room. A stuck one now leaves such a node. Test: `FullHolder.IsLeftByTheSession`.
 - Seed 5076709: the cure for 4022626 crashed a steward whose census lacked the open extent, because its end could not be found. It now waits. Test: `FullHolder.IsNotLeftWhileTheEndOfTheLogIsUnknown`.
-- Seed 5055494 was the referee's mistake. A node lost its memory, and the cluster was too full to rebuild the fragment. A drain then gave that node another fragment of the same block, and it lost power. That is two fragments, which the referee counted as one rack. It now counts a rack again for a fragment that reached it after it was last destroyed. A reviewer confirmed this from the trace, and narrowed the first form of the rule, which would also have excused two fragments that wrongly shared a rack. Of 259 verdicts of *lost* in 3,000 seeds from 5055000, the rule bears only on that seed's two.
+- Seed 5055494 was the referee's mistake. A node lost its memory, and the cluster was too full to rebuild the fragment. A drain then gave that node another fragment of the same block, and it lost power. That is two fragments, which the referee counted as one rack. It now counts a rack again for a fragment that reached it after it was last destroyed. An independent review confirmed this from the trace, and narrowed the first form of the rule, which would also have excused two fragments that wrongly shared a rack. Of 259 verdicts of *lost* in 3,000 seeds from 5055000, the rule bears only on that seed's two.
 - By reading: the cure for 4022626 weighed what the full holder has, and not what it lacks. If no node could take the missing fragment, but some looked emptier, the slot moved on at every visit: 126 moves and 127 rolls in a simulated hour ([repair](repair.md#leaving-a-full-node)). Test: `FullHolder.IsKeptIfNoOtherNodeCouldTakeWhatItLacks`.
 - From outside: a crash of every node lost all sessions although their memory was intact, and so did a clean restart during a pause of etcd ([witness](witness.md)). Tests: `test_restarts.py`, `Execution.ACrashOfEveryNodeWhileEtcdIsAwayLosesNothing`.
 - Seed 1802: a deletion said that a session's nodes were gone, and advised `force`, when they were only silent. Test: `Execution.ADeletionSaysThatSilentNodesMayReturn`.

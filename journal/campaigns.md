@@ -73,9 +73,9 @@ hours had no violation, no error and no degraded block: bb537fe, b37a619 and 92c
 |---|---|---|---|
 | 64fa65d | 253602936 | 71,051 | All 16 promises held |
 | 8a731a1, af75c42 | 1729643411, for the first | 136,605 | All 20 held |
-| 0402365 | 1900495846 | | A second auditor added five scenes, of which two failed |
+| 0402365 | 1900495846 | | A second audit added five scenes, of which two failed |
 | b37a619 | 1433513365 | 141,787 | All 22 held |
-| **92c0a66** | 376607204 | 164,533 | All 22 held, run by someone who wrote none of the last changes |
+| **92c0a66** | 376607204 | 164,533 | All 22 held, in an independent run |
 | 6a00fd2 | one for each scene | 195,820 | 28 of 29 held, and the machine was too busy to judge latency. Under a flood of reads, two more racks whose links had 0.1 Mbit/s counted as lost, in a scene that was not kept |
 | dd7c99b | one for each scene | 252,369 | 28 of 29 held. Latency failed, on a machine with more than twice as many runnable threads as cores |
 

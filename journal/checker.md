@@ -33,7 +33,7 @@ Each repair of those rules added a guess. So one process now reads all arenas' t
 core, and another notes every manifest. [The rule](../docs/testing/history.md#when-a-read-may-say-lost) reports none of 5,973 real
 *lost* answers. In doctored records of a harsh soak, it reported all 3,648 answers whose excuse had been struck out, 8,290 of 8,512
 after a wrong trim, and 19,843 of 20,000 good reads that were turned into *lost*. The misses that we read fell into or just after an
-outage beyond the tolerance. An independent reader got scripted records past it in seven ways, each now closed with a test.
+outage beyond the tolerance. An independent review got scripted records past it in seven ways, each now closed with a test.
 
 The old rule is that of 24634cb. These are good reads turned into *lost*, and then bugs planted in real runs:
 

@@ -55,7 +55,7 @@ share of a node, shared cores, the cost and the limit of connections, and a thre
 
 No one set of costs fits both a lab whose switches run on the senders' cores and machines behind a tunnel, and neither is the customer's fleet. So there are three.
 The usual ones, in `lab/fleet/costs.h`, come from [micro-benchmarks](#making-it-fit) and give each process its own cores. The two in `lab/fleet/costs/` were
-**fitted by hand**, in eight attempts for one and two for the other, to the runs marked *fitted* below. Only the other runs test them.
+**fitted by trial and error**, in eight attempts for one and two for the other, to the runs marked *fitted* below. Only the other runs test them.
 
 Each cell is measured / simulated, in ms unless it says otherwise, and is of one run. Bold is more than 25% off. The simulator ran the code of `a4cbb0d`.
 

@@ -3,7 +3,7 @@
 **Spin confirms the takeover, the roll and the token. It found a flaw in the rule for trimming, and one in recovery.** Many small searches, each aimed at one
 race, proved far cheaper than one large one.
 
-The code takes shortcuts that had only been argued by hand. [The models' page](../spec/README.md) says what is covered.
+The code takes shortcuts that had only been argued informally. [The models' page](../spec/README.md) says what is covered.
 
 - **Trimming.** A steward on an old manifest could count a retired holder and free a fragment, which left the record short with nobody
   knowing. The cure is a linearizable read of the manifest between confirming and freeing.

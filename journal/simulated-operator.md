@@ -1,7 +1,7 @@
 # An operator in the simulator
 
 The campaign now has [an operator](../docs/testing/simulator.md#the-operator), who obeys only the documented signals and
-whose acts excuse no loss. On the old code it finds all six defects of maintenance that had been found by hand, and it
+whose acts excuse no loss. On the old code it finds all six defects of maintenance that had been found before, and it
 has found more since. All figures are simulated.
 
 ## The problem

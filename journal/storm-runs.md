@@ -3,7 +3,7 @@
 **Small resumes are two to three times as quick, but the slowest resume is about as far from its wire time as in 0.2.0.** The aim of 1.25 is met in storm, storm-kv and
 storm-far, and missed in the others. In power-fast the working sessions still fare worse than before.
 
-These are measured with TLS on 32 virtual cores of an EPYC without AVX-512, in turn with `8134435`. Seeds 8401 to 8403 were planned, but the time ran out in the third round.
+These are measured with TLS on 32 virtual cores of an EPYC without AVX-512, in turn with `8134435`. Seeds 8401 to 8403 were planned, but the third round was not finished.
 These are all the runs. **None had a violation or a failed call.** A star marks a run in which the cores waited for their host for 10 s or more in all, and bold marks a missed bound.
 
 | Resume p99 over the wire's time | 0.2.0 | `9c4b3c99` | Bound | [Bare TCP](storm-traces.md#the-floor) |

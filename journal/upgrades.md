@@ -34,8 +34,8 @@ test therefore shows little. These runs are the evidence for mixed versions.
 | `514e66c` | Passed in its one run |
 
 That failure was real. `c119f7c` does not mark a demotion inside the critical window, so newer code takes the block for one that a truncation
-has left bulk. Beside new nodes it becomes critical again. Beside old ones, a new reader can call it critical just before they trim it, which an
-independent tester confirmed. The mark thus breaks the rule that a field's absence must mean what happened before.
+has left bulk. Beside new nodes it becomes critical again. Beside old ones, a new reader can call it critical just before they trim it, which independent
+testing confirmed. The mark thus breaks the rule that a field's absence must mean what happened before.
 
 We kept it, because no release has that build's protocol. Taking every unmarked demotion for a request was rejected. Compaction writes
 the same records, so old sessions would have kept [L12](bug-L12-late-promotion.md). The changelog tells users of unreleased builds to stop all nodes.

@@ -28,8 +28,8 @@ Only the README's example and the names of the alerts were checked against the c
 | How do pages link to code and to the journal? | A hook adds whatever they link to to the site | Links to a hosted repository cannot be checked offline. Plain relative links would be dead in the site |
 | Diagrams | SVG files | Mermaid needs a script, from the network or vendored, and the pages are also read as plain files |
 | The program's reference | Generated from `--help`, and committed | Generating it with the site would make `make docs` compile the program, and leave the page empty in a checkout |
-| Metrics and errors | Written by hand, and compared with the code by a test | The help strings are too short to say what to do |
-| Benchmarks | One data file, from which the page and the chart are written | Figures that were copied by hand had come to be of different commits |
+| Metrics and errors | Not generated, but compared with the code by a test | The help strings are too short to say what to do |
+| Benchmarks | One data file, from which the page and the chart are written | Figures that were copied into the prose had come to be of different commits |
 
 Nothing compares a number in the prose with its constant, and of the shell commands only the tutorial's are run.
 

@@ -42,7 +42,7 @@ its ticket and the offer refuses that offer, since it may have testified meanwhi
 
 ## What the model does not cover
 
-The proof for a hidden block is a listing. Two races in it were first only reasoned, and an independent tester then reproduced both in the simulator (W502).
+The proof for a hidden block is a listing. Two races in it were first only reasoned, and independent testing then reproduced both in the simulator (W502).
 
 | The race | The cure | Its test |
 |---|---|---|
