@@ -121,4 +121,19 @@ Nothing was fitted to a latency. Each cell is measured / simulated with the code
 | Repair ended, s | | **75 / 38** | 48 / 43 |
 
 The model's machines are all alike, and lose no time to a hypervisor, which is [what made the real tails](real-fleet.md#200-machines-again).
-With these costs the target misses bounds that it had met, as [the page on scaling](../docs/operating/scaling.md#what-was-simulated) shows.
+With these costs the target misses bounds that it had met. These are three simulated runs of fleet.toml, of which the second and
+third were cut to 35 s. Bold misses its bound.
+
+| | Seed 770211, `7fdf039` | Seed 318554, `7fdf039` | Seed 905127, `3e03646` | Bound |
+|---|--:|--:|--:|--:|
+| Resume p99, over its wire time of 0.43 s | **1.40** | **1.36** | **1.42** | 1.25 |
+| Slowest resume, s | 0.92 | 0.80 | 0.76 | 3 |
+| Full state p99, over its wire time of 2.8 s | 1.15 | 1.13 | 1.14 | 1.25 |
+| Failed calls, and critical blocks lost | 0 | 0 | 0 | 0 |
+| Sessions that lost no bulk block | 99.99% | 99.99% | 99.99% | 99.9% |
+| Other sessions' read p99 during repair, over the 8 ms before | **1.80** | **1.61** | **1.78** | 1.2 |
+| The same, in the worst 5 s | **3.01** | 2.96 | **3.05** | 3 |
+| Repair ends, having moved 23 TB, s | 22 | 22 | 22 | 25 |
+| Memory for each byte stored | 1.29 | 1.29 | 1.29 | 1.32 |
+
+An earlier run, which charged what messages and bytes cost in the clear, met every bound, with resumes at 1.21.
