@@ -10,12 +10,12 @@ FLAGS = ["--racks=16", "--memory=8MiB", "--disk=256MiB", "--etcd-members=3"]
 
 async def blackout(cluster: Cluster) -> None:
     """Every second cut comes while the sessions are being revived."""
-    for role in ["worker", "worker", "worker", "quitter", "churner"]:
+    for role in ["worker", "worker", "worker", "quitter", "churner", "replacer"]:
         cluster.start_worker(role)
     client_faults = asyncio.create_task(fail_clients_repeatedly(cluster))
     for _ in range(2):
         await asyncio.sleep(10)
-        damage = cluster.declare_damage(len(cluster.racks))
+        damage = cluster.declare_damage(len(cluster.racks), is_passing=True)
         for pause_s in (cluster.rng.uniform(1, 5), 0):
             cut = cluster.record.begin("blackout")
             cluster.stop(cluster.etcd)

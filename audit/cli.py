@@ -17,15 +17,17 @@ import time
 from collections import Counter
 from pathlib import Path
 
+from tests.cli import volatile_disk
+
 from .promises import PROMISES, Findings, judge
 from .record import load
 
 SCENES = ["storm", "beyond", "full", "catalog", "partition", "secure", "restored"]
 SCENES += ["interrupted", "outage", "stranded", "overtaken", "quota", "turns", "buffers"]
-SCENES += ["eviction", "reboots", "bystanders", "flood", "blackout"]
+SCENES += ["eviction", "reboots", "bystanders", "flood", "blackout", "havoc"]
 MODULES = ["storm", "limits", "network", "restore", "outage", "tenants", "turns", "eviction"]
-MODULES += ["reboots", "bystanders", "flood", "blackout"]
-UNDER_TLS = {"secure", "quota", "reboots", "blackout"}
+MODULES += ["reboots", "bystanders", "flood", "blackout", "havoc"]
+UNDER_TLS = {"secure", "quota", "reboots", "blackout", "havoc"}
 IN_OWN_NETWORK = {"flood"}
 VIOLATIONS_SHOWN = 4
 
@@ -72,7 +74,7 @@ def report(out: Path, is_complete: bool) -> int:
     for folder in sorted(path for path in out.iterdir() if path.is_dir()):
         calls = [dict(call, scene=folder.name) for call in load(folder)]
         judge(calls, findings)
-        outcomes = Counter(call["outcome"] for call in calls if "session" in call)
+        outcomes = Counter(call["outcome"] for call in calls if call.keys() & {"session", "target"})
         print(f"{folder.name}:", ", ".join(f"{n} {name}" for name, n in outcomes.most_common()))
     for measurement in findings.measurements:
         print(measurement)
@@ -93,7 +95,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="tools/audit", description=__doc__)
     parser.add_argument("--seed", type=int, default=secrets.randbits(31), help="default: a new one")
     parser.add_argument(
-        "--minutes", type=float, default=0, help="start new rounds, of about 15 each, for so long"
+        "--minutes", type=float, default=0, help="start new rounds, of about 20 each, for so long"
     )
     parser.add_argument("--scene", choices=SCENES, action="append", help="default: all")
     parser.add_argument("--out", type=Path, help="a new folder for the record")
@@ -101,7 +103,13 @@ def main() -> int:
     args = parser.parse_args()
     out = (args.judge or args.out or Path(tempfile.mkdtemp(prefix="shardkeep-audit-"))).resolve()
     if not args.judge:
+        scenes = args.scene or SCENES
+        if "havoc" in scenes and not volatile_disk.is_possible():
+            print("The scene havoc cannot run: it needs root, FUSE and loop devices.")
+            if args.scene:
+                return 1
+            scenes = [scene for scene in scenes if scene != "havoc"]
         print(f"seed {args.seed}; the record is in {out}", flush=True)
         signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is ended.
-        play_rounds(args.scene or SCENES, out, args.seed, args.minutes)
+        play_rounds(scenes, out, args.seed, args.minutes)
     return report(out, is_complete=not args.scene)

@@ -81,7 +81,7 @@ class Cluster:
             os.environ["SHARDKEEP_TOKEN"] = self.token("--admin")
         subprocess.run(up, check=True, stdout=subprocess.DEVNULL)
         described = json.loads((self.folder / "cluster.json").read_text())
-        self.seeds = described["seeds"]
+        self.seeds, self.data = described["seeds"], Path(described["data"])
         self.nodes = [Process(**node) for node in described["nodes"]]
         self.etcd = [Process(**member) for member in described["etcd"]]
         self.racks = sorted({node.rack for node in self.nodes})
@@ -170,6 +170,9 @@ class Cluster:
                 flipped = os.pread(arena.fileno(), 1, offset)[0] ^ 0x5A
                 os.pwrite(arena.fileno(), bytes([flipped]), offset)
 
-    def declare_damage(self, racks: int) -> str:
-        """Until the call is ended, up to this many racks may be failing, or awaiting repair."""
-        return self.record.begin("damage", racks=racks)
+    def declare_damage(self, racks: int, is_passing: bool = False) -> str:
+        """Until the call is ended, up to this many racks may be failing, or awaiting repair.
+
+        Damage that `is_passing` leaves enough of every block, and so excuses only *lost for now*.
+        """
+        return self.record.begin("damage", racks=racks, is_passing=is_passing)

@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
+from .editions import check_editions
 from .latency import judge_latency
 from .linearization import first_unexplained
 from .record import UNDECIDED, WRITES
@@ -16,6 +17,7 @@ PROMISES = {
     "versions": "A version stands for the same bytes for ever, and only a write changes it",
     "order": "Writes, creations and deletions take effect in one order",
     "pipeline": "A pipeline leaves no hole",
+    "replace": "An import or a replacement appears whole, and the name is never free",
     "fencing": "A deposed owner can neither write nor read, and nobody else is fenced",
     "tolerance": "Bulk blocks survive 2 racks, and critical blocks 3",
     "racks": "With too few racks, no write is acknowledged",
@@ -84,6 +86,10 @@ def judge(calls: list[dict], findings: Findings) -> None:
             during = [d for d in damage if d["start"] < call["end"] and call["start"] < d["end"]]
             racks = max((d["racks"] for d in during), default=0)
             sessions[call["session"]].append(dict(call, racks=racks))
+            if any(d.get("is_passing") for d in during):
+                findings.check("power-cut", call["outcome"] != "lost", call, "the disks have it")
+    for holds, call, complaint in check_editions(calls):
+        findings.check("replace", holds, call, complaint)
     judge_versions(calls, findings)
     judge_latency(calls, findings)
     min_idle_s = next((call["min_idle_s"] for call in calls if "min_idle_s" in call), 60)

@@ -11,6 +11,7 @@ import shardkeep
 
 from .record import Recorder
 from .recording_client import LARGEST_BLOCK_BYTES, Handle, RecordingClient
+from .replacer import Replacer
 
 SESSIONS = [f"contested-{number:02}" for number in range(20)]
 MOST_BLOCKS = 24
@@ -40,8 +41,11 @@ class Worker:
         acts = {self.own: 10, self.watch: 5, self.race: 2, self.use_old_handle: 6, self.delete: 0.5}
         while time.monotonic() < deadline:
             act = self.rng.choices(list(acts), list(acts.values()))[0]
-            await act(self.rng.choice(SESSIONS))
+            await act(self.choose_session())
             await asyncio.sleep(self.rng.uniform(0, 0.1))
+
+    def choose_session(self) -> str:
+        return self.rng.choice(SESSIONS)
 
     async def own(self, name: str) -> None:
         handle = await self.client.acquire("resume", name)
@@ -135,6 +139,13 @@ class Worker:
         self.old_handles.append(handle)
         if len(self.old_handles) > OLD_HANDLES_KEPT:
             self.old_handles.pop(0).session.close()
+
+
+class Regular(Worker):
+    """Comes back to a few sessions far more often than to the rest, by Zipf's law."""
+
+    def choose_session(self) -> str:
+        return self.rng.choices(SESSIONS, [1 / rank for rank, _ in enumerate(SESSIONS, 1)])[0]
 
 
 class Taker(Worker):
@@ -244,7 +255,9 @@ async def main(seeds: str, folder: str, name: str, seed: str) -> None:
     rng = random.Random(seed)
     if name.startswith("churner"):
         return await churn(client, rng, "churned")
-    roles = {"worker": Worker, "taker": Taker, "hauler": Hauler, "quitter": Quitter}
+    if name.startswith("replacer"):
+        return await Replacer(seeds, client.record, rng).run(time.monotonic() + RUN_TIME_LIMIT_S)
+    roles = {role.__name__.lower(): role for role in (Worker, Regular, Taker, Hauler, Quitter)}
     role = roles[name.split("-")[0]]
     await asyncio.gather(*(role(client, rng).run() for _ in range(1 if role is Hauler else 2)))
 

@@ -109,6 +109,7 @@ DOCTORED = {
     "the end lost to three": ("loss", {"lost": []}, "tolerance"),
     "the end lost for now to three": ("loss", {"outcome": "lost_for_now", "lost": []}, "tolerance"),
     "a lost block returns": ("kill", read("b", 0, digest="z"), "final"),
+    "lost for good in a power cut": ("disaster", {"is_passing": True}, "power-cut"),
     "bytes of a lost block": ("loss", {"left_bytes": True}, "lost"),
     "a quota is exceeded": ("scales", {"between": [0, 2]}, "quota"),
     "a quota bites early": ("scales", {"between": [4, 9]}, "quota"),

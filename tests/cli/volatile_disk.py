@@ -13,6 +13,7 @@ import sys
 import time
 
 PAGE = 4096
+SYSTEM_PYTHON = "/usr/bin/python3"  # It has fusepy, which the audit's virtual environment lacks.
 
 
 def is_possible():
@@ -38,7 +39,7 @@ class VolatileDisk:
         subprocess.run(make, check=True)
 
     def switch_on(self):
-        self.server = subprocess.Popen([sys.executable, __file__, self.image, self.fuse])
+        self.server = subprocess.Popen([SYSTEM_PYTHON, __file__, self.image, self.fuse])
         while not (self.fuse / "drive").exists():
             assert self.server.poll() is None
             time.sleep(0.02)
