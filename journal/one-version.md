@@ -59,3 +59,13 @@ handle had read an overwrite whose acknowledgement was still on its way to the o
 An owner whose last mark is not known to be chosen now chooses its blocks after the first confirmation, as a read-only handle does. By reasoning that costs
 such a stream one round trip. Any other owner's table is the latest, and its reads still start beside the confirmation.
 `OneVersion.IsNoOlderThanWhatAnotherHandleHasRead/Owner` failed before, as *unavailable*, since there the old version had been freed. The seed now passes.
+
+## An owner's stream that is opened just after a write (H508)
+
+An audit saw an owner's stream end as *unavailable* on a healthy cluster, 0.1 ms after the same handle had called `truncate`. The first
+guess was that the release had overtaken the hold, but both use one connection. The stream held when a write was *submitted*, and this
+write had been submitted before the stream existed. So it held only when the owner heard that the truncation was chosen, and the steward had freed the
+blocks by then. On real processes that happened in 4 of 573 tries.
+
+A stream now also holds if such a write is queued or in flight when it is opened. None of 1,767 tries failed.
+`Holds.AnOwnersStreamHoldsAgainstAWriteThatWasCalledJustBeforeIt` failed before.

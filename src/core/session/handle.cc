@@ -157,7 +157,7 @@ void Handle::run(Duration timeout, Callback<T> done, Start start) {
 void Handle::change(Change change, Duration timeout, Callback<uint32_t> done) {
   if (closed_) return outbox_.post(std::move(done), closed_error());
   if (!writer_) return outbox_.post(std::move(done), read_only_error());
-  if (change.kind == Change::Kind::kOverwrite || change.kind == Change::Kind::kTruncate) {
+  if (change.supersedes()) {
     for (const auto& [id, stream] : streams_) stream->expect_changes();
   }
   change.call = next_id_++;
@@ -310,6 +310,7 @@ StreamId Handle::open_stream(Blocks which, StreamOptions options,
     }
     streams_[id] = std::make_unique<Stream>(context_, reader_, which, std::move(options), table,
                                             std::move(on_version), std::move(skips));
+    if (writer_ && writer_->is_superseding()) streams_[id]->expect_changes();
   }
   return id;
 }

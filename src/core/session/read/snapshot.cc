@@ -64,8 +64,8 @@ bool Snapshot::hold_ahead() {
   return true;
 }
 
-void Snapshot::hold_if_taken() {
-  if (watcher_ && !std::exchange(wants_hold_, true)) keep_alive();
+void Snapshot::expect_changes() {
+  if (!std::exchange(wants_hold_, true) && log_end_) keep_alive();
 }
 
 void Snapshot::take() {
@@ -76,13 +76,13 @@ void Snapshot::take() {
   hidden_ = log.hidden_blocks();
   watcher_ = std::make_shared<Table::Watcher>(std::bind_front(&Snapshot::on_replacing, this));
   log.table().watch(watcher_);
-  if (hold_) hold_->narrow({}, *log_end_);
+  hold_ ? hold_->narrow({}, *log_end_) : keep_alive();
 }
 
 void Snapshot::keep_alive() {
   Clock& clock = context_.runtime.clock;
   used_at_ = clock.now();
-  if (!wants_hold_ || hold_) return;
+  if (!wants_hold_ || has_ended_ || hold_) return;
   hold_.emplace(context_, reader_.log(), LogPlace{}, log_end_.value_or(Hold::kNoEnd));
   end_hold_when_idle();
 }
@@ -96,7 +96,7 @@ void Snapshot::end_hold_when_idle() {
 }
 
 void Snapshot::end() {
-  wants_hold_ = false;
+  has_ended_ = true;
   watcher_ = nullptr;
   idle_ = nullptr;
   hold_.reset();
@@ -113,7 +113,7 @@ void Snapshot::on_replacing(const Version& old, std::optional<LogPlace> by) {
   const Log& log = reader_.log();
   superseded_.try_emplace(old.index,
                           Superseded{old, log.table().info(old.index), log.likely_holders(old)});
-  hold_if_taken();
+  expect_changes();
 }
 
 bool Snapshot::has_missed(uint32_t index) const {

@@ -18,8 +18,9 @@ class Snapshot {
   // that finds the version. It returns whether some nodes had not been told, and so whether that
   // round must be a new one. An owner needs no hold until it writes.
   bool hold_ahead();
-  // The owner is about to supersede something.
-  void hold_if_taken();
+  // The owner is about to supersede something. The hold must go out before that write's mark does,
+  // because the steward may free the old version before the owner knows that the mark is chosen.
+  void expect_changes();
   // The version is now that of the log as it is, which must have been confirmed.
   void take();
   // Its hold outlasts the latest such call by kLongestIdleHold.
@@ -59,6 +60,7 @@ class Snapshot {
   std::shared_ptr<Table::Watcher> watcher_;
   std::optional<Hold> hold_;
   bool wants_hold_ = false;
+  bool has_ended_ = false;
   Time used_at_{};
   Pending idle_;
 };

@@ -34,7 +34,7 @@ class Stream {
   void on_listing_ended(const Status& outcome);
 
   // Its owner is about to overwrite or to truncate.
-  void expect_changes() { snapshot_.hold_if_taken(); }
+  void expect_changes() { snapshot_.expect_changes(); }
 
   // Only one call may be in progress at a time. After `hurry_after`, its block goes ahead of what
   // the process's other streams are reading in advance. Cancelling it fails a stream that reads

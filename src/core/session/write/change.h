@@ -50,6 +50,8 @@ struct Change {
   std::shared_ptr<void> keep_alive;
   std::shared_ptr<void> announcement;  // Of a move: see Owner::announce_compaction().
   uint64_t call = 0;  // Its number among the handle's calls, or 0 for housekeeping.
+
+  bool supersedes() const { return kind == Kind::kOverwrite || kind == Kind::kTruncate; }
 };
 
 }  // namespace shardkeep

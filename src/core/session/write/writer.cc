@@ -128,6 +128,12 @@ void Writer::hold_callers(bool hold) {
   pump_soon();
 }
 
+bool Writer::is_superseding() const {
+  const auto supersedes = [](const Write& write) { return write.change.supersedes(); };
+  return std::ranges::any_of(records_, supersedes, &Record::write) ||
+         std::ranges::any_of(queue_, supersedes);
+}
+
 void Writer::arm(Write& write) {
   if (write.deadline || !write.timeout) return;
   const Duration timeout = *write.timeout;

@@ -32,6 +32,9 @@ class Writer : Owner::Listener {
   // While this is set, callers' writes stay in the queue and housekeeping goes ahead of them.
   void hold_callers(bool hold);
 
+  // Whether an overwrite or a truncation is queued or in flight.
+  bool is_superseding() const;
+
   Owner& owner() { return owner_; }
   Protection& protection() { return protection_; }
   // How many of the caller's writes have been acknowledged. Housekeeping does not count.
