@@ -105,8 +105,7 @@ class NewExtent : public Operation {
     } else {
       if (ctx_.notes) ctx_.notes->forget(NodeId{holder.node()});
       all_agreed_ = false;
-      (reply.status() == wire::Reply::FULL ? constraints_.full : constraints_.failed)
-          .insert(NodeId{holder.node()});
+      constraints_.exclude(NodeId{holder.node()}, reply);
     }
     calls_.erase(slot);
     if (!calls_.empty()) return;

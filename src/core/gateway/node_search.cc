@@ -11,6 +11,11 @@
 
 namespace shardkeep {
 
+void NodeSearch::Constraints::exclude(NodeId node, const wire::Reply& refusal) {
+  (refusal.status() == wire::Reply::FULL ? full : failed).insert(node);
+  if (refusal.at_quota()) quota_met = refusal.detail();
+}
+
 NodeSearch::NodeSearch(const PlacementContext& ctx, const wire::Manifest& manifest,
                        Constraints constraints, std::function<void(Outcome)> done)
     : ctx_(ctx),
@@ -258,8 +263,7 @@ void NodeSearch::on_reply(NodeId node, Probe& probe, uint64_t capacity_bytes,
   if (2 * ++answered_ >= first_wave_ && !half_answered_at_) half_answered_at_ = now();
   if (reply.status() == wire::Reply::FULL) {  // It is at a quota, and would not agree even to vote.
     probe.state = Probe::State::kFailed;
-    constraints_.full.insert(node);
-    why_full_ = reply.detail();
+    constraints_.exclude(node, reply);
   } else if (reply.status() != wire::Reply::OK) {
     probe.state = Probe::State::kFailed;
   } else {
@@ -332,8 +336,8 @@ wire::Reply NodeSearch::refusal(int usable_racks) const {
         "truncate sessions, or add nodes",
         needed, full_racks));
     if (usable_racks >= needed) *reply.mutable_detail() += fmt::format("; {}", kHowZonesCount);
-    if (!why_full_.empty()) reply.set_detail(why_full_);
-    reply.set_at_quota(!why_full_.empty());
+    reply.set_at_quota(!constraints_.quota_met.empty());
+    if (reply.at_quota()) reply.set_detail(constraints_.quota_met);
   } else if (usable_racks + full_racks >= needed) {
     reply.set_status(wire::Reply::TOO_FEW_RACKS);
     reply.set_detail(fmt::format(

@@ -30,9 +30,12 @@ class NodeSearch : public Operation {
     Duration probe_timeout{};  // How long a node may take, at least, before others are preferred.
     std::set<NodeId> avoid;    // Taken only if the extent could not be placed otherwise.
     std::set<NodeId> full;
+    std::string quota_met;  // What one of those said, if it refused for the tenant's quota.
     std::set<NodeId> failed;
     bool even_if_full = false;
     std::optional<wire::SlotLimit> slot_limit;
+
+    void exclude(NodeId node, const wire::Reply& refusal);
   };
   struct Outcome {
     wire::Code code;
@@ -102,7 +105,6 @@ class NodeSearch : public Operation {
   bool takes_drained_nodes_ = false;  // The other racks are too few, even with the full ones.
   bool is_desperate_ = false;   // The session needs this roll, and could not lose a zone as it is.
   bool crowds_a_zone_ = false;  // It is a roll, and the other zones are down, or it is desperate.
-  std::string why_full_;        // The message from a node that is at its slot limit.
   std::vector<RackProbes> probes_;
   Pending timer_;
 };

@@ -110,8 +110,9 @@ inline constexpr Duration kSilenceBeforeStuck = 150ms;
 // The most records that one release message names, because a node frees them all in one event.
 inline constexpr int kMaxRecordsPerRelease = 512;
 // Superseded records are released in batches, to save a message to every slot for each write. A
-// batch is sent once it has this many records, or this long after the previous batch.
+// batch is sent once it has this many records or bytes, or this long after the previous batch.
 inline constexpr size_t kReleaseBatchRecords = 8;
+inline constexpr size_t kReleaseBatchBytes = size_t{4} << 20;
 inline constexpr Duration kReleaseBatchDelay = 25ms;
 
 // Rolling to a new extent (roller.cc, successor.cc).

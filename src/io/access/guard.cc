@@ -28,6 +28,12 @@ Responder telling_clock_and_keys(uint64_t keys, Responder respond) {
   };
 }
 
+Reply at_quota(const std::string& why) {
+  Reply reply = reply_of(Reply::FULL, why);
+  reply.set_at_quota(true);
+  return reply;
+}
+
 }  // namespace
 
 class Guard::GuardedService final : public ConnectionService {
@@ -72,6 +78,7 @@ class Guard::GuardedService final : public ConnectionService {
     }
     if (request.has_prepare()) return prepare(request, std::move(respond));
     if (request.has_create()) return create(request, std::move(respond));
+    if (request.has_release() && has_quota()) return release(request, std::move(respond));
     if (has_quota() && !guard_.quotas_.charge(*claims_, request, payload.size())) {
       return blaming_the_quota(std::move(respond))(reply_of(Reply::FULL), {});
     }
@@ -152,15 +159,20 @@ class Guard::GuardedService final : public ConnectionService {
     respond(reply, {});
   }
 
+  void release(const Request& request, Responder respond) {
+    const wire::SlotRef& slot = request.release().slot();
+    guard_.quotas_.credit(claims_->tenant, {ExtentId{slot.extent()}, slot.slot()},
+                          [&] { guard_.node_.handle(request, {}, std::move(respond)); });
+  }
+
   // A Ping or an Agree that a gateway sends on a tenant's behalf.
   void place(const Request& request, Responder respond) {
     Quotas& quotas = guard_.quotas_;
     if (!quotas.has_slot_left(request.slot_limit())) {
-      return refuse(reply_of(Reply::FULL, quotas.why_no_slot(request.slot_limit())), respond);
+      return refuse(at_quota(quotas.why_no_slot(request.slot_limit())), respond);
     }
     if (!quotas.has_room_in_etcd(request.slot_limit())) {
-      return refuse(reply_of(Reply::FULL, quotas.why_no_room_in_etcd(request.slot_limit())),
-                    respond);
+      return refuse(at_quota(quotas.why_no_room_in_etcd(request.slot_limit())), respond);
     }
     if (request.has_agree()) quotas.charge_slot(request.slot_limit());
     guard_.node_.handle(request, {}, std::move(respond));

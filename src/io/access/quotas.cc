@@ -70,6 +70,19 @@ bool Quotas::charge(const Claims& claims, const wire::Request& request, uint64_t
   return true;
 }
 
+void Quotas::credit(const std::string& tenant, HoldingKey key, const std::function<void()>& free) {
+  const auto charged = [&] {
+    const HoldingView* holding = store_.find(key);
+    return holding ? charge_for(*holding) : 0;
+  };
+  Account& account = accounts_[tenant];
+  const uint64_t before = charged();
+  free();
+  const uint64_t freed = before - std::min(before, charged());
+  account.held_bytes -= std::min(account.held_bytes, freed);
+  account.overdraft -= std::min(account.overdraft, freed);
+}
+
 // New sessions get only half, so that those that exist can still roll.
 wire::SlotLimit Quotas::slot_limit(const Claims& claims, bool for_a_roll) const {
   const uint64_t slots = std::max(share_of(claims.quota_bytes) / kShareBytesPerSlot, kFewestSlots);

@@ -39,6 +39,9 @@ class Quotas {
   // beyond it, because they are how it gets back. Marks are never refused.
   [[nodiscard]] bool charge(const Claims& claims, const wire::Request& request,
                             uint64_t fragment_bytes);
+  // Takes off the sum what `free` removes from the holding before it returns. A count is too rare
+  // for this: between two of them, overwrites can add up to more than a whole share.
+  void credit(const std::string& tenant, HoldingKey key, const std::function<void()>& free);
 
   // Slots have a limit apart from bytes, so that a session can roll when the share is used up.
   wire::SlotLimit slot_limit(const Claims& claims, bool for_a_roll) const;

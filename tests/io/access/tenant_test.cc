@@ -210,6 +210,31 @@ TEST_F(TenantTest, EmptySessionsEndAtTheQuotaAndDeletingMakesRoom) {
   EXPECT_TRUE(create_another());
 }
 
+// A busy gateway sends no probes, so it hears of the quota only when it asks nodes to agree.
+TEST_F(TenantTest, EveryCreateOfABurstThatEndsAtTheQuotaIsToldSo) {
+  std::vector<Future<ScriptedSession>> creates;
+  creates.reserve(200);
+  for (int i = 0; i < 200; ++i) {
+    creates.push_back(ScriptedSession::create(cluster_.client("owner"), fmt::format("acme/{}", i)));
+  }
+  int refused = 0;
+  for (const auto& create : creates) {
+    if (create.ok()) continue;
+    ++refused;
+    ASSERT_THAT(create.wait().error().message, HasSubstr("quota"));
+  }
+  EXPECT_GT(refused, 0);
+}
+
+TEST_F(TenantTest, QuickOverwritesAreNotChargedForTheVersionsThatTheyFree) {
+  ScriptedSession owner = create();
+  const std::string block(512 * kKiB, 'x');
+  constexpr uint32_t kBlocks = 8;  // Two fifths of a share.
+  for (uint32_t i = 0; i < kBlocks; ++i) ASSERT_TRUE(owner.append(block).ok());
+  for (uint32_t i = 0; i < 100; ++i) ASSERT_TRUE(owner.write(i % kBlocks, block).ok()) << i;
+  EXPECT_EQ(cluster_.world().count("access.over_quota"), 0);
+}
+
 // The log's warning that a node lacks memory goes by the counter "holder.full".
 TEST_F(TenantTest, AWriteThatTheQuotaRefusesDoesNotCountAsALackOfMemory) {
   ScriptedSession owner = create();

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 import shardkeep
-from rig import PROGRAM, Site, holders, until, until_refused
+from rig import PROGRAM, Site, holders, until
 
 SIZE = 1 << 19
 BLOCKS = 200  # More than a stream fetches ahead.
@@ -43,7 +43,6 @@ def drain(site, node):
 
 @pytest.mark.parametrize("change", ["truncates", "overwrites"])
 @pytest.mark.takes(20)
-@pytest.mark.known_bug("H507", "assert not (True|until_refused)")
 def test_a_stream_does_not_keep_a_tenant_at_its_quota(change, tmp_path, monkeypatch):
     run("certs", tmp_path)
     monkeypatch.setenv("SHARDKEEP_TLS", str(tmp_path / "ca.pem"))
@@ -61,9 +60,12 @@ def test_a_stream_does_not_keep_a_tenant_at_its_quota(change, tmp_path, monkeypa
 
         if change == "truncates":
             session.truncate(0)
-            assert not until_refused(lambda _: session.append(bytes(SIZE)), BLOCKS)
+            for _ in range(BLOCKS):
+                session.append(bytes(SIZE))
         else:
-            assert not until_refused(lambda index: session.write(index, bytes(SIZE)), BLOCKS)
+            for index in range(BLOCKS):
+                session.write(index, bytes(SIZE))
+        assert session.read(BLOCKS - 1) == bytes(SIZE)
         expect_the_old_version_or_an_error(stream)
 
 

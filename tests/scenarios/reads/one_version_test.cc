@@ -129,6 +129,22 @@ TEST_P(OneVersion, IsNoOlderThanWhatAnotherHandleHasRead) {
   EXPECT_GT(streamed.size(), seen.size());
 }
 
+// The steward frees what the truncation cut off, while the owner has yet to hear that it is chosen.
+TEST(Holds, AnOwnersStreamHoldsAgainstAWriteThatWasCalledJustBeforeIt) {
+  Scenario s;
+  ScriptedSession owner = with_six_blocks(s);
+  s.wait(5s);
+  GatePtr late = s.hold(replies(Request::kAccept) & to(owner.host()));
+  const auto truncated = owner.truncate(1);
+  TextStream stream(s, owner);
+  ASSERT_TRUE(s.world().run_until([&] { return s.world().count("repair.releases") > 0; }));
+  s.wait(100ms);
+  late.reset();
+  ASSERT_TRUE(truncated.ok());
+  EXPECT_EQ(stream.next(), "0");
+  EXPECT_EQ(stream.rest(), kRest);
+}
+
 TEST_P(OneVersion, IsRefusedAndNotCalledLostIfNoNodeHasHeldIt) {
   Scenario s;
   ScriptedSession owner = with_six_blocks(s);

@@ -41,12 +41,16 @@ void release_superseded(Peers& peers, const Log& log, const std::vector<Version>
 
 void Releaser::release(const std::vector<Version>& versions) {
   waiting_.insert(waiting_.end(), versions.begin(), versions.end());
-  if (!pause_ || waiting_.size() >= kReleaseBatchRecords) flush();
+  for (const Version& version : versions) waiting_bytes_ += version.size;
+  if (!pause_ || waiting_.size() >= kReleaseBatchRecords || waiting_bytes_ >= kReleaseBatchBytes) {
+    flush();
+  }
 }
 
 void Releaser::flush() {
   pause_ = nullptr;
   if (waiting_.empty()) return;
+  waiting_bytes_ = 0;
   release_superseded(peers_, log_, std::exchange(waiting_, {}));
   pause_ = peers_.runtime().clock.after(kReleaseBatchDelay, [this] { flush(); });
 }

@@ -23,6 +23,7 @@ class Releaser {
   Peers& peers_;
   const Log& log_;
   std::vector<Version> waiting_;
+  size_t waiting_bytes_ = 0;
   Pending pause_;
 };
 
