@@ -301,6 +301,7 @@ These led to [one rule before every free](freeing.md).
 - [H49](bug-H49-full-after-a-reboot.md): after one reboot, a full cluster could not resume or delete some sessions.
 - [H130](bug-H130-truncation-beyond-the-share.md): a tenant at its quota could not truncate.
 - [H420, H421](bug-H420-holds-under-a-quota.md): a reader's hold kept its tenant full, and a drain from ending.
+- [H507, W530](bug-H507-overwrites-at-a-quota.md): quick overwrites met a quota, and a tenant at its quota was told to add nodes.
 
 ### Whether a node may stop
 
