@@ -167,10 +167,12 @@ void DiskStore::wake_waiters() {
   });
 }
 
+// A read that ends meanwhile may drop a damaged fragment, which takes another commit.
 void DiskStore::flush() {
-  if (begun_ == ended_ && needed_ > ended_) begin_commit();
-  disk_->drain();
-  check(has_ended(needed_), "a flush leaves nothing uncommitted");
+  do {
+    if (begun_ == ended_ && needed_ > ended_) begin_commit();
+    disk_->drain();
+  } while (!has_ended(needed_));
 }
 
 // From a timer, so that no caller's records go while it uses them.

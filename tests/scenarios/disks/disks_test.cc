@@ -1,4 +1,6 @@
 // Clusters whose nodes have disks (R16 to R18).
+#include "coding/checksum.h"
+#include "core/disk/disk_store.h"
 #include "core/repair/steward/safety.h"
 #include "core/store/storage.h"
 #include "io/monitor/cluster_report.h"
@@ -339,6 +341,27 @@ TEST(Disks, ThatRotBeneathTheCacheAreScrubbedAndRepaired) {
   EXPECT_GE(s.world().count("store.corrupt_fragments"), 8);
   power_cycle(all_of(s));
   EXPECT_EQ(revived_blocks(s), texts);
+}
+
+// A running node flushes when it gives up its votes, and its scrubber may be reading just then.
+TEST(Disks, AFlushCommitsTheLossOfAFragmentWhoseReadEndsDuringIt) {
+  World world;
+  Process& process = world.spawn("node");
+  Drive drive(world, kMiB);
+  std::vector<std::byte> memory(kMiB);
+  Witness witness;
+  const auto store = *disk::DiskStore::open(process.runtime(), drive.open(process, {}), memory,
+                                            witness, {NodeId{1}, "cluster"}, 0);
+  const HoldingKey key{ExtentId{1}, 0};
+  const Bytes bytes = store->receive_buffer(5000, Purpose::kNewData);
+  const uint64_t sum = fragment_checksum(key.extent, 0, {}, bytes.span);
+  ASSERT_TRUE(store->adopt(key, {}) && store->put(key, {}, bytes, sum, Purpose::kNewData));
+  store->flush();
+  drive.rot(100);
+  store->verify(key, {});
+  store->flush();
+  EXPECT_FALSE(store->has_fragment(key, {}));
+  EXPECT_TRUE(store->has_ended(store->commit_of_everything()));
 }
 
 TEST(Disks, HoldTenTimesTheMemory) {
