@@ -9,7 +9,7 @@ function(fuzzer name brief_runs)
 endfunction()
 
 add_custom_target(fuzzers)
-add_library(fuzz_parts STATIC samples.cc small_cluster.cc tamper.cc tape.cc)
+add_library(fuzz_parts STATIC samples.cc small_cluster.cc tamper.cc tape.cc used_disk.cc)
 target_link_libraries(fuzz_parts PUBLIC sim_cluster)
 
 # Tracing comparisons is slow, and helps only where the input is parsed as it is.
@@ -37,5 +37,7 @@ fuzzer(exports 100000)
 target_sources(fuzz-exports PRIVATE ${PROJECT_SOURCE_DIR}/src/app/client/export_format.cc)
 fuzzer(manifests 10000)
 fuzzer(arena 10000)
+fuzzer(index 3000)
+fuzzer(drive 100 sk_drive)
 fuzzer(requests 10000 sk_access)
 fuzzer(replies 10000)

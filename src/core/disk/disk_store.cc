@@ -238,12 +238,16 @@ DiskStore::Records& DiskStore::records_of(HoldingKey key) {
   holding.place_in_loaded = loaded_.insert(loaded_.end(), &holding);
   if (holding.sums.records == 0) return records;
   runtime_.counters.add("disk.holdings_loaded");
+  check(holding.sums.records <= disk_->index_bytes(), "a holding's records fit the index");
   records.reserve(holding.sums.records);
   disk_->scan(records_prefix(key), [&](std::string_view entry, std::string_view value) {
     records.emplace_hint(records.end(), record_in(entry), Record::parse(value));
   });
   check(records.size() == holding.sums.records, "the disk's index has all of a commit or none");
-  for (const auto& [id, record] : records) holding.loaded_bytes += record.header_bytes();
+  for (const auto& [id, record] : records) {
+    check(record.size <= disk_->file_bytes(), "a fragment fits its disk");
+    holding.loaded_bytes += record.header_bytes();
+  }
   loaded_bytes_ += holding.loaded_bytes;
   unload_records_soon();
   return records;

@@ -118,7 +118,7 @@ std::vector<DiskPiece> DiskStore::pieces_of(const Fragments& buffers) {
     for (const auto [start, end] : record.ranges) {
       pieces.push_back(
           {start, buffer.slice(offset, std::min(end - start, buffer.size() - offset))});
-      offset += end - start;
+      offset += pieces.back().bytes.size();
     }
     runtime_.counters.add("disk.read_bytes", buffer.size());
   }
