@@ -85,6 +85,9 @@ def test_nothing_is_served_without_a_good_token_and_no_secret_leaks(secure):
     assert "not signed" in secure.run("ls", code=DENIED)
     (secure.home / "token").write_text(token + "\n")
     secure.run("ls", "--token-file", "token")
+    secure.env["SHARDKEEP_TOKEN"] = token
+    (secure.home / "token").write_text("")
+    assert "token is empty" in secure.run("ls", "--token-file", "token", code=2)
     del secure.env["SHARDKEEP_TLS"]
     assert "in the clear" in secure.run("ls", code=2)
 

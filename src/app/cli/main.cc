@@ -124,6 +124,10 @@ CLI::App& add_client_command(CLI::App& app, Invocation& in, const char* name, co
   const auto read_token = [&in](const std::string& path) {
     const auto token = read_small_file(path);
     if (!token) throw CLI::ValidationError("--token-file", token.error().message);
+    // An empty token would mean that of the environment, which may be somebody else's.
+    if (token->find_first_not_of(" \t\r\n") == std::string::npos) {
+      throw CLI::ValidationError("--token-file", path + " is empty");
+    }
     in.client.token = *token;
   };
   command.add_option_function<std::string>("--token-file", read_token,
