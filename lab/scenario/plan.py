@@ -1,6 +1,5 @@
 """Draws what each session of a workload does. The load generator draws the single calls."""
 
-import csv
 import itertools
 import math
 from dataclasses import dataclass
@@ -9,6 +8,7 @@ from pathlib import Path
 from lab.errors import LabError
 
 from .layout import Host, rng_for, shuffled
+from .traces import read_trace
 from .workload import FLAT_OUT, Group
 
 PARETO_SHAPE = 1.2
@@ -125,18 +125,13 @@ def _recordings(trace, trace_dirs, draw):
     path = next((path for path in paths if path.is_file()), None)
     if not path:
         raise LabError(f"cannot find the trace {trace.file}: name its folder with --traces")
-    sessions = {}
-    try:
-        with open(path, newline="") as file:
-            for row in csv.DictReader(file):
-                kept, total = (
-                    round(int(row[column]) * trace.bytes_per_token)
-                    for column in ("kept_tokens", "context_tokens")
-                )
-                turn = (float(row["at_s"]) / trace.speed, min(kept, total), total)
-                sessions.setdefault(row["session"], []).append(turn)
-    except (KeyError, TypeError, ValueError):
-        sessions = {}
-    if not sessions:
-        raise LabError(f"{path} should have rows of session,at_s,kept_tokens,context_tokens")
-    return itertools.cycle(shuffled(sessions.values(), draw))
+    sessions = [
+        [_scaled_turn(turn, trace) for turn in turns] for turns in read_trace(path).values()
+    ]
+    return itertools.cycle(shuffled(sessions, draw))
+
+
+def _scaled_turn(turn, trace):
+    at_s, *tokens = turn
+    kept, total = (round(count * trace.bytes_per_token) for count in tokens)
+    return at_s / trace.speed, min(kept, total), total

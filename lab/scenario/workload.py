@@ -102,9 +102,9 @@ class Workload:
 def read_document(path, overrides=()) -> dict:
     """The file's TOML, changed by overrides such as `group.storm.sessions=8` or `event.0.at=5s`."""
     try:
-        with open(path, "rb") as file:
-            document = tomllib.load(file)
-    except (OSError, tomllib.TOMLDecodeError) as error:
+        with open(path, encoding="utf-8-sig") as file:
+            document = tomllib.loads(file.read())
+    except (OSError, UnicodeError, tomllib.TOMLDecodeError) as error:
         raise LabError(f"{path}: {error}") from None
     for override in overrides:
         _override(document, override)

@@ -7,7 +7,7 @@ import pytest
 from drafts import PROJECT, document, event, scenario
 
 from lab.errors import LabError
-from lab.scenario import soak, storms, workload
+from lab.scenario import soak, storms, traces, workload
 from lab.scenario.scenario import Scenario
 from lab.scenario.targets import Observed
 from lab.scenario.units import MiB
@@ -129,6 +129,25 @@ def test_a_trace_is_scaled_in_bytes_and_in_time(tmp_path):
     assert (plan.preload_bytes, plan.turns) == (1000, [(2, 900, 1200)])
     with pytest.raises(LabError, match="--traces"):
         Scenario(draft, 1)
+
+
+def test_a_workload_and_a_trace_may_be_saved_on_windows(tmp_path):
+    path, clean = tmp_path / "saved", WORKLOADS / "storm.toml"
+    path.write_text(clean.read_text(), encoding="utf-8-sig", newline="\r\n")
+    assert workload.read_document(path) == workload.read_document(clean)
+    rows = "Session, at_s, kept_tokens, context_tokens\n,,,\na, 1.5, 0, 100.0\n \n"
+    path.write_text(rows, encoding="utf-8-sig", newline="\r\n")
+    assert traces.read_trace(path) == {"a": [[1.5, 0, 100]]}
+
+
+@pytest.mark.parametrize(
+    ("row", "cause"),
+    [("a,NaN,0,1", "at_s: 'NaN'"), ("a,0,,1", "kept_tokens: ''"), ("a,0,0,1,200", "the row has")],
+)
+def test_a_bad_row_of_a_trace_is_named(tmp_path, row, cause):
+    (tmp_path / "t.csv").write_text(",".join(traces.COLUMNS) + "\n" + row)
+    with pytest.raises(LabError, match=f"t.csv:2: {cause}"):
+        traces.read_trace(tmp_path / "t.csv")
 
 
 @pytest.mark.parametrize("seed", range(5))
