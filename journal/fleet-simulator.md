@@ -13,7 +13,7 @@ around the same core.
 |---|---|
 | 170 TiB of fragments | buffers are sizes, and a checksum is a length: linked in place of `coding/` and the pool |
 | the index alone would be 28 GB | a store of its own, which works preloaded records out when asked. It implements `Storage`, as the real one does. (At first its header hid the real one by include order, so the store's users were compiled twice) |
-| some 60 nodes cache each manifest: 60 GB | they share one copy (`core/catalog/share.h`) |
+| some 60 nodes cache each manifest: 60 GB | they share one copy (`core/manifests/share.h`) |
 | hours of CPU | racks in shards, which run side by side for one network latency at a time. A seed gives the same result on any number of threads |
 | 8 million calls in the report | a sample of the reads and appends |
 

@@ -17,17 +17,21 @@ shardkeep_layer(core/flow sk_wire)
 
 shardkeep_layer(core/catalog sk_flow)
 
+shardkeep_layer(core/membership sk_catalog)
+
+shardkeep_layer(core/manifests sk_membership)
+
 shardkeep_layer(core/paxos sk_flow)
 
 shardkeep_layer(core/stripe sk_flow sk_coding)
 
-shardkeep_layer(core/placement sk_catalog)
+shardkeep_layer(core/placement sk_manifests)
 
 shardkeep_layer(core/gateway sk_placement sk_paxos)
 
 shardkeep_layer(core/session sk_paxos sk_stripe)
 
-shardkeep_layer(core/holder sk_store sk_paxos sk_catalog)
+shardkeep_layer(core/holder sk_store sk_paxos sk_manifests)
 
 shardkeep_layer(core/repair sk_holder sk_session sk_placement)
 

@@ -2,7 +2,7 @@
 // put straight into the nodes' memory.
 #pragma once
 
-#include "core/catalog/manifests.h"
+#include "core/manifests/manifests.h"
 #include "lab/fleet/cluster.h"
 #include "lab/loadgen/plan.h"
 

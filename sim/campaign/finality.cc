@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "coding/checksum.h"
-#include "core/catalog/member_list.h"
 #include "core/flow/slots.h"
+#include "core/membership/member_list.h"
 #include "core/store/format.h"
 #include "wire/extent.h"
 

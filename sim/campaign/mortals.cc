@@ -1,6 +1,6 @@
 #include "sim/campaign/mortals.h"
 
-#include "core/catalog/announcer.h"
+#include "core/manifests/announcer.h"
 #include "core/store/store.h"
 #include "sim/world/random.h"
 

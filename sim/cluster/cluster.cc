@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "core/catalog/epoch_record.h"
-#include "core/catalog/registrar.h"
+#include "core/membership/registrar.h"
 #include "core/store/format.h"
 #include "wire/cluster.pb.h"
 #include "wire/packed.h"

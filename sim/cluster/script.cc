@@ -1,6 +1,6 @@
 #include "sim/cluster/script.h"
 
-#include "core/catalog/member_list.h"
+#include "core/membership/member_list.h"
 #include "wire/extent.h"
 #include "wire/packed.h"
 

@@ -72,7 +72,7 @@ plant(AVoteOutlivesARestore RecoversASessionWithTheWritesAfterTheSnapshotAndRest
   core/server/server.cc [[roles_.reset();
   renew_incarnation();]] [[roles_.reset();]])
 plant(AManifestFromASnapshotIsServed NamesTheNodesForWhichASessionWaitsAndGoesOnOnceTheyStartOrAreForgotten
-  core/catalog/manifests.cc
+  core/manifests/manifests.cc
   [[ || epoch_of(*read->manifest) != stamp.epoch]] [[]])
 plant(ASessionIsRetracedWithoutItsSilentNodes WaitsForSilentMembersThatTheManifestDoesNotName core/epoch/census.cc
   [[if (failure_) return *failure_;]] [[]])
@@ -196,7 +196,7 @@ plant(ADeletionWithoutAMarkFencesNobody FencesAnOwnerInASuccessorThatEtcdHasOnly
   core/session/delete.cc [[return end_votes();]] [[return erase();]])
 plant(ARecoveryDoesNotWaitForSilentSlots DecidesARecovery core/paxos/testimony.cc
   [[if ((open.silent | open.unchecked).any()) return {Kind::kAwait, 0};]] [[]])
-plant(AForgottenNodeKeepsItsVotes JoinAgainButNeverVoteInTheirOldSlots core/catalog/membership.cc
+plant(AForgottenNodeKeepsItsVotes JoinAgainButNeverVoteInTheirOldSlots core/membership/membership.cc
   [[if (renew_) own_]] [[if (false) own_]])
 plant(ANodeVotesBeforeItKnowsThatItWasNotForgotten AreNotVouchedForByMembersThatHaveOnlyHailedThem
   core/server/admission.cc [[return (!is_waiting() || is_admitted_through_a_member_) &&]] [[return]])
@@ -204,7 +204,7 @@ plant(ASilentEtcdAdmitsANode DoNotAdmitEachOther core/server/admission.cc
   [[admits && *admits]] [[!admits || *admits]])
 plant(ANodeThatDoesNotVoteCountsAsSafe HoldUpARollingRestart core/server/server.cc
   [[has_stopping() && roles_->admission.is_waiting()]] [[has_stopping() && false]])
-plant(ANodeThatOnlyEtcdHearsIsForgotten DoNotIncludeOneThatOnlyEtcdHears core/catalog/forget.cc
+plant(ANodeThatOnlyEtcdHearsIsForgotten DoNotIncludeOneThatOnlyEtcdHears core/membership/forget.cc
   [[if (items && items->front().value)]] [[if (false)]])
 
 # R9
@@ -289,11 +289,11 @@ plant(AHoldersSilencesAddUp AHolderThatAnswersNowAndThenIsNotGivenUpThoughTheOth
 plant(FailedRoundsMeanALostEnd AResumerThatIsPausedAgainAndAgainDoesNotCallTheSessionLost
   core/session/log/log_end.cc [[!may_still_answer(context_.peers, view_, source, last_answered_)]] [[true]])
 plant(FalseAlarmsTeachNothing NoSilentHolderIsGivenUpEarlyWhileSuspicionsOfOthersKeepProvingWrong
-  core/catalog/member_list.cc [[last_false_alarm_ = clock_.now();]] [[{}]])
+  core/membership/member_list.cc [[last_false_alarm_ = clock_.now();]] [[{}]])
 plant(AVouchCountsForNothing AHolderThatAnswersOnlyAnotherClientIsGivenItsTenSeconds
-  core/catalog/member_list.cc [[if (rumour.vouches() > 0) peer.vouched_at = clock_.now();]] [[]])
+  core/membership/member_list.cc [[if (rumour.vouches() > 0) peer.vouched_at = clock_.now();]] [[]])
 plant(AVouchBeforeTheSuspicionIsDropped BytesThatCameJustBeforeTheSuspicionCountToo
-  core/catalog/membership.cc [[if (rumour.accused()) repeat_early_vouch(rumour.member());]] [[]])
+  core/membership/membership.cc [[if (rumour.accused()) repeat_early_vouch(rumour.member());]] [[]])
 plant(VouchingNeedsTheBudget AClientWhoseBudgetIsSpentStillVouches
   core/flow/peers.cc [[if (!listener) return;]] [[if (!listener || !peers_.may_react(1, {})) return;]])
 plant(AFreedVersionReadsLost campaign core/session/read/reader.cc
@@ -516,6 +516,6 @@ plant(CompactionChangesVersions campaign core/session/records/table.cc
 
 # R20
 plant(AReplacedSessionLeavesItsNameFree ReplacesOneSessionAfterAnotherAndLeavesNothingOnceItIsDeleted
-  core/catalog/manifests.cc [[if (manifest.heir() == 0) return change;]] [[if (manifest.id() != 0) return change;]])
-plant(APublishedDraftIsDiscarded IsSeenOnlyOnceItIsPublishedWithAllTheWritesBefore core/catalog/links.cc
+  core/manifests/manifests.cc [[if (manifest.heir() == 0) return change;]] [[if (manifest.id() != 0) return change;]])
+plant(APublishedDraftIsDiscarded IsSeenOnlyOnceItIsPublishedWithAllTheWritesBefore core/manifests/links.cc
   [[is_unpublished(manifest) ?]] [[manifest.id() != 0 ?]])

@@ -11,6 +11,8 @@ LAYERS = [
     {"coding", "wire"},
     {"core/flow", "core/store"},
     {"core/catalog", "core/disk"},
+    {"core/membership"},
+    {"core/manifests"},
     {"core/paxos", "core/stripe", "core/placement"},
     {"core/session", "core/holder", "core/gateway"},
     {"core/repair", "core/epoch"},

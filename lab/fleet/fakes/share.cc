@@ -1,6 +1,6 @@
-// In place of src/core/catalog/share.cc. Some sixty nodes cache each manifest, which is little to
+// In place of src/core/manifests/share.cc. Some sixty nodes cache each manifest, which is little to
 // each of them, and 60 GB to a process that is the whole fleet.
-#include "core/catalog/share.h"
+#include "core/manifests/share.h"
 
 #include <array>
 #include <mutex>

@@ -8,7 +8,7 @@
 #include "app/cli/commands.h"
 #include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
-#include "core/catalog/tuning.h"
+#include "core/membership/tuning.h"
 #include "core/placement/code.h"
 #include "core/placement/topology.h"
 #include "core/repair/steward/safety.h"

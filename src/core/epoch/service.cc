@@ -1,9 +1,9 @@
 #include "core/epoch/service.h"
 
 #include "base/printable.h"
-#include "core/catalog/registrar.h"
 #include "core/epoch/holdings.h"
 #include "core/epoch/tuning.h"
+#include "core/membership/registrar.h"
 #include "wire/extent.h"
 #include "wire/packed.h"
 

@@ -3,7 +3,7 @@
 
 #include <list>
 
-#include "core/catalog/manifests.h"
+#include "core/manifests/manifests.h"
 #include "core/store/storage.h"
 
 namespace shardkeep::epoch {

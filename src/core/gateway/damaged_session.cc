@@ -5,7 +5,8 @@
 #include <list>
 #include <set>
 
-#include "core/catalog/tuning.h"
+#include "core/gateway/tuning.h"
+#include "core/membership/tuning.h"
 #include "core/placement/code.h"
 #include "wire/reply.h"
 

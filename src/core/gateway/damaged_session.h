@@ -2,7 +2,7 @@
 // cannot say where the slots are, so every member is asked for its own.
 #pragma once
 
-#include "core/catalog/manifests.h"
+#include "core/manifests/manifests.h"
 
 namespace shardkeep {
 

@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "base/ids.h"
-#include "core/catalog/tuning.h"
+#include "core/gateway/tuning.h"
 #include "wire/log.pb.h"
 
 namespace shardkeep {

@@ -3,11 +3,12 @@
 #include <algorithm>
 
 #include "base/printable.h"
-#include "core/catalog/registrar.h"
 #include "core/catalog/tuning.h"
 #include "core/gateway/damaged_session.h"
 #include "core/gateway/new_extent.h"
 #include "core/gateway/requests.h"
+#include "core/gateway/tuning.h"
+#include "core/membership/registrar.h"
 #include "core/paxos/roll.h"
 #include "core/paxos/rounds.h"
 #include "core/paxos/ttl.h"

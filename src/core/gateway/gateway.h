@@ -5,10 +5,10 @@
 #include <map>
 #include <set>
 
-#include "core/catalog/manifests.h"
-#include "core/catalog/membership.h"
 #include "core/flow/slots.h"
 #include "core/gateway/free_memory_notes.h"
+#include "core/manifests/manifests.h"
+#include "core/membership/membership.h"
 #include "core/placement/placement.h"
 #include "wire/transport.h"
 

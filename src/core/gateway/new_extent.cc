@@ -1,6 +1,6 @@
 #include "core/gateway/new_extent.h"
 
-#include "core/catalog/tuning.h"
+#include "core/gateway/tuning.h"
 #include "wire/extent.h"
 #include "wire/reply.h"
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "core/catalog/tuning.h"
+#include "core/gateway/tuning.h"
 #include "core/placement/code.h"
 #include "core/placement/room.h"
 #include "wire/extent.h"

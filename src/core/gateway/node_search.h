@@ -8,8 +8,8 @@
 #include <optional>
 #include <set>
 
-#include "core/catalog/membership.h"
 #include "core/gateway/free_memory_notes.h"
+#include "core/membership/membership.h"
 #include "core/placement/placement.h"
 
 namespace shardkeep {

@@ -3,7 +3,7 @@
 #include <limits>
 
 #include "core/catalog/kv.h"
-#include "core/catalog/tuning.h"
+#include "core/gateway/tuning.h"
 #include "shardkeep/types.h"
 #include "wire/draft.h"
 #include "wire/extent.h"

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "core/catalog/share.h"
 #include "core/holder/tuning.h"
+#include "core/manifests/share.h"
 #include "wire/extent.h"
 #include "wire/packed.h"
 

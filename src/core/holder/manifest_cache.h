@@ -10,9 +10,9 @@
 #include <string>
 #include <vector>
 
-#include "core/catalog/manifests.h"
-#include "core/catalog/subscribers.h"
+#include "base/subscribers.h"
 #include "core/holder/manifest_shelf.h"
+#include "core/manifests/manifests.h"
 #include "core/store/storage.h"
 
 namespace shardkeep {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "core/catalog/membership.h"
+#include "core/membership/membership.h"
 #include "core/placement/code.h"
 
 namespace shardkeep {

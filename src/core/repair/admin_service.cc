@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "core/catalog/forget.h"
+#include "core/membership/forget.h"
 #include "core/repair/steward/safety.h"
 #include "core/repair/tuning.h"
 #include "wire/reply.h"

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "core/catalog/membership.h"
+#include "core/membership/membership.h"
 
 namespace shardkeep::repair {
 

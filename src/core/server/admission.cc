@@ -1,7 +1,7 @@
 #include "core/server/admission.h"
 
-#include "core/catalog/forget.h"
-#include "core/catalog/tuning.h"
+#include "core/membership/forget.h"
+#include "core/server/tuning.h"
 #include "wire/reply.h"
 
 namespace shardkeep {

@@ -6,7 +6,7 @@
 
 #include <list>
 
-#include "core/catalog/membership.h"
+#include "core/membership/membership.h"
 
 namespace shardkeep {
 

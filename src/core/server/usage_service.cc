@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "core/catalog/tuning.h"
+#include "core/server/tuning.h"
 #include "core/store/charge.h"
 #include "wire/extent.h"
 #include "wire/reply.h"

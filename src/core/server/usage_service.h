@@ -5,7 +5,7 @@
 #include <functional>
 #include <list>
 
-#include "core/catalog/membership.h"
+#include "core/membership/membership.h"
 #include "core/store/storage.h"
 #include "wire/transport.h"
 

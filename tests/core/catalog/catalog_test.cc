@@ -1,5 +1,5 @@
-#include "core/catalog/registrar.h"
 #include "core/catalog/tuning.h"
+#include "core/membership/registrar.h"
 #include "tests/core/catalog/rig.h"
 
 namespace shardkeep {

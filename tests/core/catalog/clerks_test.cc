@@ -1,6 +1,6 @@
 // Changes that go through a clerk apply once, whatever becomes of that clerk.
-#include "core/catalog/registrar.h"
 #include "core/catalog/tuning.h"
+#include "core/membership/registrar.h"
 #include "tests/core/catalog/rig.h"
 
 namespace shardkeep {

@@ -1,7 +1,7 @@
 // What a listing costs etcd, which walks every key of each range that it is asked for.
 #include "base/hash.h"
-#include "core/catalog/name_lister.h"
-#include "core/catalog/tuning.h"
+#include "core/manifests/name_lister.h"
+#include "core/manifests/tuning.h"
 #include "tests/core/catalog/rig.h"
 
 namespace shardkeep {

@@ -4,9 +4,9 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "core/catalog/clerks.h"
-#include "core/catalog/manifests.h"
 #include "core/gateway/gateway.h"
+#include "core/manifests/clerks.h"
+#include "core/manifests/manifests.h"
 #include "sim/etcd/etcd.h"
 #include "sim/world/match.h"
 

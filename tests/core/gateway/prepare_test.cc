@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "core/catalog/tuning.h"
 #include "core/gateway/node_search.h"
+#include "core/gateway/tuning.h"
 #include "tests/core/gateway/rig.h"
 
 namespace shardkeep {

@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "core/catalog/fleet_pace.h"
-#include "core/catalog/registrar.h"
+#include "core/membership/registrar.h"
 #include "core/session/tuning.h"
 #include "core/store/storage.h"
 #include "tests/core/repair/rig.h"

@@ -1,5 +1,5 @@
 // Nodes that come and go: grace periods, flaps, restarts, drains and new nodes.
-#include "core/catalog/announcer.h"
+#include "core/manifests/announcer.h"
 #include "tests/core/repair/rig.h"
 
 namespace shardkeep::sim {

@@ -1,6 +1,6 @@
 #include "tests/core/repair/rig.h"
 
-#include "core/catalog/announcer.h"
+#include "core/manifests/announcer.h"
 #include "core/paxos/mark.h"
 #include "tests/rig/arena.h"
 

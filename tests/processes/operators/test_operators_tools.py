@@ -26,7 +26,7 @@ def run(site, *words):
 
 # values.yaml: "A second release on the same machines needs other ports." But the chart names each
 # node after its machine, and sets no `--cluster`. So with the same etcd, each new pod takes the
-# name of a node that is up and serves (core/catalog/registrar.cc, register_self). Those count as
+# name of a node that is up and serves (core/membership/registrar.cc, register_self). Those count as
 # gone for good (core/repair/detect/total_loss.cc), so no session can be resumed, and those with a
 # time to live are deleted while their owners write. Any second cluster with the same names does so.
 

@@ -1,5 +1,5 @@
 // Answers that come from another node or cluster than the one that was meant, or from the past.
-#include "core/catalog/registrar.h"
+#include "core/membership/registrar.h"
 #include "sim/etcd/exchange.h"
 #include "tests/scenarios/scenario.h"
 

@@ -2,7 +2,7 @@
 // bulk block that has lost two holders, so that it needs all eight of the others.
 #include <deque>
 
-#include "core/catalog/announcer.h"
+#include "core/manifests/announcer.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {

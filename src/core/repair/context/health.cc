@@ -5,7 +5,7 @@
 #include <numeric>
 
 #include "core/catalog/fleet_pace.h"
-#include "core/catalog/registrar.h"
+#include "core/membership/registrar.h"
 #include "core/placement/code.h"
 #include "core/repair/tuning.h"
 

@@ -8,7 +8,7 @@
 #include <optional>
 #include <set>
 
-#include "core/catalog/membership.h"
+#include "core/membership/membership.h"
 #include "core/placement/placement.h"
 
 namespace shardkeep::repair {

@@ -1,6 +1,6 @@
 #include "core/repair/context/repair_context.h"
 
-#include "core/catalog/share.h"
+#include "core/manifests/share.h"
 #include "core/repair/context/stewardship.h"
 #include "wire/extent.h"
 

@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
-#include "core/catalog/departures.h"
 #include "core/holder/manifest_cache.h"
+#include "core/membership/departures.h"
 #include "core/repair/context/catalog_backlog.h"
 #include "core/repair/context/health.h"
 #include "core/session/context/context.h"

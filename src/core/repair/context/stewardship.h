@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "core/catalog/membership.h"
+#include "core/membership/membership.h"
 #include "wire/extent.h"
 
 namespace shardkeep::repair {

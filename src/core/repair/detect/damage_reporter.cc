@@ -1,6 +1,6 @@
 #include "core/repair/detect/damage_reporter.h"
 
-#include "core/catalog/manifests.h"
+#include "core/manifests/manifests.h"
 #include "core/paxos/mark.h"
 #include "core/repair/context/stewardship.h"
 #include "core/repair/tuning.h"

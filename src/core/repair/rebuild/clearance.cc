@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/catalog/announcer.h"
+#include "core/manifests/announcer.h"
 #include "core/paxos/mark.h"
 #include "core/repair/context/questions.h"
 #include "core/repair/context/steps.h"

@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "core/catalog/membership.h"
+#include "core/membership/membership.h"
 
 namespace shardkeep::repair {
 

@@ -19,7 +19,7 @@
 #include <set>
 #include <string>
 
-#include "core/catalog/membership.h"
+#include "core/membership/membership.h"
 #include "core/repair/steward/session_repair_state.h"
 #include "wire/transport.h"
 

@@ -13,7 +13,7 @@
 #include <set>
 #include <vector>
 
-#include "core/catalog/subscribers.h"
+#include "base/subscribers.h"
 #include "core/session/context/context.h"
 #include "core/session/records/log.h"
 #include "core/stripe/sources.h"

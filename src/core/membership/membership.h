@@ -10,12 +10,12 @@
 #include <optional>
 #include <set>
 
+#include "base/subscribers.h"
 #include "core/catalog/catalog.h"
-#include "core/catalog/gossip_poller.h"
-#include "core/catalog/member_list.h"
-#include "core/catalog/registrar.h"
-#include "core/catalog/subscribers.h"
 #include "core/flow/peers.h"
+#include "core/membership/gossip_poller.h"
+#include "core/membership/member_list.h"
+#include "core/membership/registrar.h"
 
 namespace shardkeep {
 

@@ -1,8 +1,8 @@
-#include "core/catalog/announcer.h"
+#include "core/manifests/announcer.h"
 
 #include <algorithm>
 
-#include "core/catalog/tuning.h"
+#include "core/manifests/tuning.h"
 
 namespace shardkeep {
 

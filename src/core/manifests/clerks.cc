@@ -1,8 +1,9 @@
-#include "core/catalog/clerks.h"
+#include "core/manifests/clerks.h"
 
 #include "base/hash.h"
-#include "core/catalog/manifests.h"
 #include "core/catalog/tuning.h"
+#include "core/manifests/manifests.h"
+#include "core/manifests/tuning.h"
 
 namespace shardkeep {
 namespace {

@@ -9,7 +9,7 @@
 #include <set>
 #include <string>
 
-#include "core/catalog/membership.h"
+#include "core/membership/membership.h"
 
 namespace shardkeep {
 

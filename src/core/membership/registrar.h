@@ -4,7 +4,7 @@
 
 #include "base/ids.h"
 #include "core/catalog/catalog.h"
-#include "core/catalog/member_list.h"
+#include "core/membership/member_list.h"
 
 namespace shardkeep {
 

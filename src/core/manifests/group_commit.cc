@@ -1,9 +1,9 @@
-#include "core/catalog/group_commit.h"
+#include "core/manifests/group_commit.h"
 
 #include <set>
 
 #include "base/bytes.h"
-#include "core/catalog/tuning.h"
+#include "core/manifests/tuning.h"
 
 namespace shardkeep {
 namespace {

@@ -1,9 +1,10 @@
-#include "core/catalog/membership.h"
+#include "core/membership/membership.h"
 
 #include <fmt/format.h>
 
 #include "base/check.h"
 #include "core/catalog/tuning.h"
+#include "core/membership/tuning.h"
 #include "wire/reply.h"
 
 namespace shardkeep {

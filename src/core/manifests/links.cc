@@ -1,8 +1,8 @@
 // The calls of Manifests that give a draft its name, and that find it by that name (R20).
 // spec/drafts.pml models them.
-#include "core/catalog/manifest_keys.h"
-#include "core/catalog/manifests.h"
 #include "core/catalog/tuning.h"
+#include "core/manifests/manifest_keys.h"
+#include "core/manifests/manifests.h"
 #include "wire/draft.h"
 
 namespace shardkeep {

@@ -14,8 +14,8 @@
 #include <map>
 #include <set>
 
-#include "core/catalog/member_list.h"
 #include "core/flow/peers.h"
+#include "core/membership/member_list.h"
 
 namespace shardkeep {
 

@@ -1,10 +1,10 @@
-#include "core/catalog/member_list.h"
+#include "core/membership/member_list.h"
 
 #include <algorithm>
 #include <tuple>
 
 #include "base/hash.h"
-#include "core/catalog/tuning.h"
+#include "core/membership/tuning.h"
 #include "shardkeep/types.h"
 
 namespace shardkeep {

@@ -1,4 +1,4 @@
-#include "core/catalog/manifest_keys.h"
+#include "core/manifests/manifest_keys.h"
 
 #include <fmt/format.h>
 

@@ -1,8 +1,8 @@
-#include "core/catalog/forget.h"
+#include "core/membership/forget.h"
 
 #include <fmt/format.h>
 
-#include "core/catalog/tuning.h"
+#include "core/membership/tuning.h"
 #include "wire/reply.h"
 
 namespace shardkeep {

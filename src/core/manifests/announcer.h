@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "core/catalog/membership.h"
+#include "core/membership/membership.h"
 #include "wire/transport.h"
 
 namespace shardkeep {

@@ -1,8 +1,8 @@
-#include "core/catalog/name_lister.h"
+#include "core/manifests/name_lister.h"
 
 #include <algorithm>
 
-#include "core/catalog/tuning.h"
+#include "core/manifests/tuning.h"
 
 namespace shardkeep {
 

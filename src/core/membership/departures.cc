@@ -1,8 +1,8 @@
-#include "core/catalog/departures.h"
+#include "core/membership/departures.h"
 
 #include <algorithm>
 
-#include "core/catalog/tuning.h"
+#include "core/membership/tuning.h"
 
 namespace shardkeep {
 

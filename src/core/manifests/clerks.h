@@ -6,8 +6,8 @@
 #include <list>
 
 #include "core/catalog/catalog.h"
-#include "core/catalog/group_commit.h"
-#include "core/catalog/membership.h"
+#include "core/manifests/group_commit.h"
+#include "core/membership/membership.h"
 
 namespace shardkeep {
 

@@ -2,11 +2,11 @@
 // written, and announced to the old and the new holders afterwards.
 #pragma once
 
-#include "core/catalog/announcer.h"
 #include "core/catalog/catalog.h"
-#include "core/catalog/departures.h"
-#include "core/catalog/membership.h"
-#include "core/catalog/name_lister.h"
+#include "core/manifests/announcer.h"
+#include "core/manifests/name_lister.h"
+#include "core/membership/departures.h"
+#include "core/membership/membership.h"
 
 namespace shardkeep {
 

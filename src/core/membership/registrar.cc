@@ -1,4 +1,4 @@
-#include "core/catalog/registrar.h"
+#include "core/membership/registrar.h"
 
 #include <fmt/format.h>
 
@@ -6,7 +6,7 @@
 
 #include "base/backoff.h"
 #include "base/hash.h"
-#include "core/catalog/tuning.h"
+#include "core/membership/tuning.h"
 
 namespace shardkeep {
 namespace {

@@ -1,4 +1,4 @@
-#include "core/catalog/share.h"
+#include "core/manifests/share.h"
 
 #include <google/protobuf/arena.h>
 

@@ -1,12 +1,11 @@
-#include "core/catalog/manifests.h"
+#include "core/manifests/manifests.h"
 
 #include <fmt/format.h>
 #include <google/protobuf/arena.h>
 
 #include "base/check.h"
-#include "core/catalog/manifest_keys.h"
-#include "core/catalog/share.h"
-#include "core/catalog/tuning.h"
+#include "core/manifests/manifest_keys.h"
+#include "core/manifests/share.h"
 #include "wire/draft.h"
 #include "wire/extent.h"
 #include "wire/packed.h"

@@ -1,9 +1,9 @@
-#include "core/catalog/gossip_poller.h"
+#include "core/membership/gossip_poller.h"
 
 #include <algorithm>
 
 #include "base/hash.h"
-#include "core/catalog/tuning.h"
+#include "core/membership/tuning.h"
 
 namespace shardkeep {
 
