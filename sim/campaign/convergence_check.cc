@@ -240,7 +240,7 @@ bool ConvergenceCheck::forget_the_dead() {
   std::vector<Node*> dead;
   for (Node& node : cluster_.nodes()) {
     const std::optional<wire::Member> member = cluster_.member(node.name());
-    if (!node.is_up() && member && !member->forgotten()) dead.push_back(&node);
+    if (!node.is_up() && member && !member->departed()) dead.push_back(&node);
   }
   if (dead.empty()) return false;
   cluster_.world().counters().add("audit.forgets");

@@ -66,7 +66,7 @@ bool EvictionWatch::has_lost_its_majority(const Session& session) {
   std::set<uint32_t> slots = lost_votes_[ExtentId{session.open.id()}];
   for (int slot = 0; slot < session.open.slots_size(); ++slot) {
     const Node* node = cluster_.find_node(NodeId{session.open.slots(slot).holder().node()});
-    if (!node || cluster_.member(node->name()).value_or(wire::Member()).forgotten())
+    if (!node || cluster_.member(node->name()).value_or(wire::Member()).departed())
       slots.insert(slot);
   }
   const auto lost = std::ssize(slots);

@@ -13,7 +13,7 @@ namespace shardkeep::sim {
 bool is_given_up(Cluster& cluster, const Node& node) {
   const std::optional<wire::Member> member = cluster.member(node.name());
   return member && (member->node() != raw(node.id()) ||
-                    (member->forgotten() && !keeps_its_fragments(*member, cluster.epoch())));
+                    (member->departed() && !keeps_its_fragments(*member, cluster.epoch())));
 }
 
 std::string find_way_back(Cluster& cluster, const Log& log, uint32_t index, Duration since) {

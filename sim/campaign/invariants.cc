@@ -269,7 +269,7 @@ void Oracle::check_timeout(const Call& call) {
   const FaultLedger& ledger = ctx_.ledger;
   if (ctx_.cluster.world().now() - call.since < kAmpleTime || ledger.was_disrupted(call.since))
     return;
-  // A session whose deletion has been decided answers nobody until etcd has forgotten it.
+  // A session whose deletion has been decided answers nobody until etcd has deleted it.
   if (ledger.was_etcd_full(call.since) && ledger.was_being_deleted(name_, call.since)) return;
   Racks racks = ledger.without_votes(name_, call.client.host(), call.since);
   racks.insert(ledger.destroyed().begin(), ledger.destroyed().end());

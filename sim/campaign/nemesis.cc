@@ -19,7 +19,7 @@ constexpr std::array kFilteredKinds{Request::kAccept,  Request::kAccept,  Reques
                                     Request::kPeek,    Request::kGet,     Request::kList,
                                     Request::kRelease, Request::kAgree,   Request::kSeal,
                                     Request::kPrepare, Request::kLookup,  Request::kManifestChanged,
-                                    Request::kAdopt,   Request::kRestore, Request::kAlert};
+                                    Request::kAdopt,   Request::kRebuild, Request::kAlert};
 
 // The steps of the protocol at which a fault is most likely to expose a bug.
 bool is_critical_step(const Packet& packet) {
@@ -27,7 +27,7 @@ bool is_critical_step(const Packet& packet) {
   const Request& request = *packet.request;
   return request.has_promise() || request.has_prepare() || request.has_seal() ||
          request.has_drop() || request.has_remove() || request.has_create() ||
-         request.has_restore() || (request.has_accept() && request.accept().mark().closed());
+         request.has_rebuild() || (request.has_accept() && request.accept().mark().closed());
 }
 
 bool is_disruptive(Fault fault) { return fault >= Fault::kSlowHost; }
@@ -184,7 +184,7 @@ void Nemesis::crash(Node& node, Fault how) {
   keep_down(node, draw_length(), [this, &node] { node.start(draw_skew()); });
 }
 
-// Like machines that are restored from snapshots: one, or as many as the allowance covers.
+// Like machines that are put back from snapshots: one, or as many as the allowance covers.
 void Nemesis::roll_back(Node& one) {
   std::vector<Node*> nodes{&one};
   if (chance(random_, 0.4)) {

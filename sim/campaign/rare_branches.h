@@ -91,7 +91,7 @@ inline constexpr std::array kRareBranches{
     "store.corrupt_headers",
     "survivor.late_edits",
     "survivor.lives_with_lost_blocks",
-    "survivor.restores",
+    "survivor.rollbacks",
     "table.gaps_confirmed",
     "table.gaps_left",
     "table.later_steps",

@@ -57,7 +57,7 @@ class Survivor {
     work(between(random_, 1, 6));
     for (int i = 0; i < kDisasters && !failed(); ++i) {
       (this->*one_of(random_, {&Survivor::cut_power, &Survivor::cut_power, &Survivor::roll_back,
-                               &Survivor::forget_recover_and_restore_etcd}))();
+                               &Survivor::forget_recover_and_roll_back_etcd}))();
       if (!failed()) live_on();
     }
     for (const auto& [name, count] : world().counters().values()) {
@@ -86,7 +86,7 @@ class Survivor {
   void resume() {
     close();
     if (failed()) return;
-    if (chance(random_, 0.2)) client().restart();  // It forgets the logs that it has closed.
+    if (chance(random_, 0.2)) client().restart();  // It drops the logs that it has closed.
     const Duration began = world().now();
     const Future<ScriptedSession> resumed = ScriptedSession::resume(client(), kName);
     if (!require(resumed.ok(), "a resume ends " + resumed.outcome())) return;
@@ -202,7 +202,7 @@ class Survivor {
     if (recover_if_lost() || chance(random_, 0.5)) resume();
   }
 
-  // The nodes forget the last writes. What those were to free arrives only after the recovery.
+  // The nodes lose the last writes. What those were to free arrives only after the recovery.
   void roll_back() {
     std::vector<Memory> copies;
     for (Node& node : cluster_.nodes()) copies.push_back(node.copy_memory());
@@ -227,7 +227,7 @@ class Survivor {
     resume();
   }
 
-  void forget_recover_and_restore_etcd() {
+  void forget_recover_and_roll_back_etcd() {
     close();
     world().run_for(kTimeToSettle);
     const Revision backup = cluster_.etcd().commit({}).revision;
@@ -243,17 +243,18 @@ class Survivor {
     write(size());
     close();
 
-    world().trace().say("FAULT etcd is restored");
-    world().counters().add("survivor.restores");
+    world().trace().say("FAULT etcd is rolled back");
+    world().counters().add("survivor.rollbacks");
     for (Node& node : cluster_.nodes()) node.crash();
     world().run_for(1min);
-    cluster_.etcd().restore_backup(backup);
+    cluster_.etcd().roll_back_to(backup);
     for (Node& node : cluster_.nodes()) node.start();
     Future<epoch::Acceptance> accepted(world());
     cluster_.client("operator").restart();
     cluster_.client("operator")
-        .accept_restore({.cluster = cluster_.id(), .even_if_unnoticed = true}, accepted.callback());
-    if (!require(accepted.ok() && (*accepted).left.empty(), "the restore is not finished")) return;
+        .accept_rollback({.cluster = cluster_.id(), .even_if_unnoticed = true},
+                         accepted.callback());
+    if (!require(accepted.ok() && (*accepted).left.empty(), "the rollback is not finished")) return;
     if (!(*accepted).lost.empty()) recover();
     may_lack_writes_ = !cluster_.manifest(kName)->recoveries_were_exact();
     take_stock();

@@ -55,9 +55,9 @@ void Client::recover(const std::string& name, const RecoverOptions& /*options*/,
   run(std::move(done), [&](auto end) { return recover_session(*context_, name, timeout, end); });
 }
 
-void Client::accept_restore(epoch::AcceptOptions options, Callback<epoch::Acceptance> done) {
+void Client::accept_rollback(epoch::AcceptOptions options, Callback<epoch::Acceptance> done) {
   if (options.seeds.empty()) options.seeds = seeds_;
-  run(std::move(done), [&](auto end) { return epoch::accept_restore(*context_, options, end); });
+  run(std::move(done), [&](auto end) { return epoch::accept_rollback(*context_, options, end); });
 }
 
 void Client::close(const HandlePtr& handle) {

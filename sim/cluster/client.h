@@ -29,7 +29,7 @@ class Client {
   void recover(const std::string& name, const RecoverOptions& options, Duration timeout,
                Callback<Recovery> done);
   // At its own seeds.
-  void accept_restore(epoch::AcceptOptions options, Callback<epoch::Acceptance> done);
+  void accept_rollback(epoch::AcceptOptions options, Callback<epoch::Acceptance> done);
   void close(const HandlePtr& handle);
 
   // Callbacks that are owed never run.

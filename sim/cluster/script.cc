@@ -121,7 +121,7 @@ bool forget(Cluster& cluster, const std::vector<Node*>& nodes) {
   wire::Request request;
   for (Node* node : nodes) {
     const wire::Member member = cluster.member(node->name()).value_or(wire::Member());
-    if (member.forgotten() && !keeps_its_fragments(member, cluster.epoch())) continue;
+    if (member.departed() && !keeps_its_fragments(member, cluster.epoch())) continue;
     wire::Steer& steer = *request.mutable_steer();
     steer.has_forget() ? steer.add_forget_too(node->name()) : steer.set_forget(node->name());
   }

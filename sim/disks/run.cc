@@ -88,7 +88,7 @@ class Run {
         trigger_ =
             one_of(random_, {Request::kPut, Request::kAccept, Request::kRelease, Request::kAgree,
                              Request::kSeal, Request::kEnd, Request::kPrepare, Request::kDrop,
-                             Request::kRestore, Request::kRemove});
+                             Request::kRebuild, Request::kRemove});
         return;
       case 4:
         for (Node* one : some_nodes()) take_down(*one, length, [=] { one->crash(); });

@@ -52,7 +52,7 @@ class Etcd::Connection final : public Kv {
     return EtcdExchange::start(client_, etcd_.host(member_), txn, serve, std::move(done));
   }
 
-  // Nothing in kv.h can read the history, so there is no need to forget it.
+  // Nothing in kv.h can read the history, so there is no need to discard it.
   Pending compact(Revision before, Callback<Ok> done) override {
     return txn({}, [before, done = std::move(done)](Result<KvReply> reply) {
       if (!reply) return done(reply.error());
@@ -102,13 +102,13 @@ Pending Etcd::hold_back_copy(int member) {
   return std::make_unique<CopyHold>(members_[member]);
 }
 
-void Etcd::restore_backup(Revision revision) {
+void Etcd::roll_back_to(Revision revision) {
   keys_.rewind(revision);
   for (Member& member : members_) member.copy = revision;
 }
 
 void Etcd::replace_with_empty_cluster() {
-  restore_backup(1);
+  roll_back_to(1);
   renew_id();
 }
 

@@ -54,7 +54,7 @@ class Etcd {
   [[nodiscard]] Pending hold_back_copy(int member);
 
   // These simulate operators' mistakes (R13).
-  void restore_backup(Revision revision);
+  void roll_back_to(Revision revision);
   void renew_id() { cluster_id_ = random_.next() | 1; }
   void replace_with_empty_cluster();
 

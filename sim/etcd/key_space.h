@@ -24,7 +24,7 @@ class KeySpace {
 
   KvPage range(const KvRange& range, Revision revision) const;
 
-  // Forgets all that happened after `revision`, as restoring a backup does.
+  // Undoes all that happened after `revision`, as going back to a snapshot does.
   void rewind(Revision revision);
 
  private:

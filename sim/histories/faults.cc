@@ -134,7 +134,7 @@ void History::disturb_messages(int kind, const std::vector<Node*>& nodes, Durati
     }
     case kFilter: {  // Messages of one kind arrive very late.
       const auto held = one_of(
-          random_, {Request::kRelease, Request::kAdopt, Request::kRestore, Request::kSeal,
+          random_, {Request::kRelease, Request::kAdopt, Request::kRebuild, Request::kSeal,
                     Request::kDrop, Request::kPrepare, Request::kManifestChanged, Request::kAlert,
                     Request::kAccept, Request::kPut, Request::kAgree, Request::kList});
       const Match match =
@@ -223,7 +223,7 @@ void History::take_down(Node& node, int kind, Duration length) {
     disturb({&node.host()}, length, [this, &state, &node] {
       state.is_taken_down = false;
       node.crash();
-      if (state.is_dead || restoring_) return;
+      if (state.is_dead || rolling_back_) return;
       say("{} starts", node.name());
       node.start();
     });

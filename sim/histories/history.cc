@@ -18,7 +18,7 @@ std::string History::run() {
     if (now() - last_change_ > 6s) check_status();
     if (chance(random_, 0.3)) check_ok_to_stop();
     if (chance(random_, 0.1)) check_salvage(one_of(random_, sessions_));
-    if (restores_ && backup_ > 0 && chance(random_, 0.1)) restore_etcd();
+    if (rolls_back_ && backup_ > 0 && chance(random_, 0.1)) roll_back_etcd();
     inject();
   }
   wait(chance(random_, 0.5) ? 90s : spread(random_, 1s, longest_gap_));
@@ -86,7 +86,7 @@ void History::begin() {
   cluster_.etcd().tap([this](const KvTxn& txn) {
     for (const KvWrite& write : txn.writes) {
       if (write.key.find("/members/") != std::string::npos) {
-        cluster_.world().scheduler().post(0s, [this] { excuse_the_forgotten(); });
+        cluster_.world().scheduler().post(0s, [this] { excuse_the_departed(); });
       }
       for (Session& session : sessions_) {
         if (!write.value && write.key.ends_with("/sessions/" + session.name)) on_deleted(session);

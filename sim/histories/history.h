@@ -44,10 +44,10 @@ class History {
     bool may_be_deleted = false, end_called_lost = false, recovered = false, end_excused = false,
          end_called_lost_for_good = false;
     bool knows_only_its_seeds = false;    // Its client has restarted, and has had no answer since.
-    bool is_restored = false;             // It has come from a snapshot, and is not recovered yet.
+    bool is_rolled_back = false;          // It has come from a snapshot, and is not recovered yet.
     bool must_be_whole = false;           // Its slots have every write for that recovery to find.
     bool is_intact = false;               // No node has lost anything since the snapshot either.
-    bool is_whole_unless_listed = false;  // Its last state before the restore is known.
+    bool is_whole_unless_listed = false;  // Its last state before the rollback is known.
     Duration recovered_at = -1h;
     int life = 0;  // Rises when it expires or is recovered.
     int calls_left = 0;
@@ -99,7 +99,7 @@ class History {
 
   // Just after a destructive fault. Whatever can still be read must stay so.
   void excuse(Session& session);
-  void excuse_the_forgotten();  // After a member's record has changed.
+  void excuse_the_departed();  // After a member's record has changed.
   void check_that_nothing_is_destroyed();
   void judge_error(Session& session, const char* call, const Error& error, Duration began,
                    std::optional<uint32_t> index);
@@ -170,16 +170,16 @@ class History {
   void steer(std::function<void(wire::Steer&)> fill);
   void wait(Duration span);
 
-  // Restores of etcd.
+  // Rollbacks of etcd.
 
   void consider_a_backup();
   // As incidents.md says, but applications go on. Nodes that are down stay so for a while.
-  void restore_etcd();
+  void roll_back_etcd();
   void calm_once_it_has_entered(Node& node, uint64_t epoch_of_the_snapshot);
   void find_in_the_snapshot(Session& session);
   // Runs the operator's command until it has recovered every session, beside all other faults.
-  void accept_restore(int era, uint64_t epoch_of_the_snapshot, Duration taken_at);
-  void on_restored_manifest(Session& session, const wire::Manifest& manifest);
+  void accept_rollback(int era, uint64_t epoch_of_the_snapshot, Duration taken_at);
+  void on_rolled_back_manifest(Session& session, const wire::Manifest& manifest);
 
   template <typename T>
   static std::string outcome(const Result<T>& result) {
@@ -224,7 +224,7 @@ class History {
   const double strikes_at_changes_ = one_of(random_, {0.0, 0.05, 0.3});
   bool overwrites_ = chance(random_, 0.6), empty_blocks_ = chance(random_, 0.2),
        recovers_ = chance(random_, 0.7);
-  const bool deletes_ = chance(random_, 0.2), restores_ = chance(random_, 0.25);
+  const bool deletes_ = chance(random_, 0.2), rolls_back_ = chance(random_, 0.25);
   const bool gives_up_ = chance(random_, 0.5), forgets_the_living_ = chance(random_, 0.3),
              has_readers_ = chance(random_, 0.5);
   std::vector<int> faults_;
@@ -236,11 +236,11 @@ class History {
   std::map<int, std::pair<std::function<void()>, Pending>> active_;
   Duration think_ = 50ms, last_change_{}, last_destruction_ = -1s, last_corruption_ = -1h;
   int faults_made_ = 0, texts_made_ = 0, deaths_ = 0, partial_cuts_ = 0, strikes_left_ = 20;
-  ptrdiff_t forgotten_ = 0;
-  int era_ = 0;  // Rises when etcd is restored.
-  bool restoring_ = false, working_ = true, injecting_ = true;
+  ptrdiff_t departed_ = 0;
+  int era_ = 0;  // Rises when etcd is rolled back.
+  bool rolling_back_ = false, working_ = true, injecting_ = true;
   Revision backup_ = 0;
-  Duration backup_at_{}, restored_at_ = -1h;
+  Duration backup_at_{}, rolled_back_at_ = -1h;
   std::string violation_;
 };
 

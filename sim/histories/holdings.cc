@@ -21,7 +21,7 @@ Holdings::Holdings(Cluster& cluster, const wire::Manifest& manifest,
   std::map<uint64_t, int> voters;
   for (Node& node : cluster.nodes()) {
     if (!counts(node) || is_given_up(cluster, node) || !check_label(node.memory())) continue;
-    const bool is_forgotten = cluster.member(node.name()).value_or(wire::Member()).forgotten();
+    const bool has_departed = cluster.member(node.name()).value_or(wire::Member()).departed();
     scan_entries(node.memory(), [&](auto, const wire::StoredEntry& entry) {
       if (!extents.contains(entry.extent())) return;
       const wire::Extent& extent = *extents[entry.extent()];
@@ -36,7 +36,7 @@ Holdings::Holdings(Cluster& cluster, const wire::Manifest& manifest,
       };
       if (entry.has_holding()) {
         voters[extent.id()] += slot.holder().incarnation() == raw(node.incarnation()) &&
-                               !is_forgotten && !entry.holding().vote().testifies();
+                               !has_departed && !entry.holding().vote().testifies();
         const wire::Mark& mark = entry.holding().vote().mark();
         if (length_of(mark) > length_of(marks[extent.id()])) marks[extent.id()] = mark;
       } else if (entry.has_header()) {

@@ -46,17 +46,17 @@ int History::margin_of(const Holdings& held, const Session& session, uint32_t in
 void History::excuse(Session& session) {
   if (!session.manifest) return;
   const Holdings held = on_all_nodes(session);
-  session.end_excused = held.least_spare_votes < 0 || session.is_restored;
+  session.end_excused = held.least_spare_votes < 0 || session.is_rolled_back;
   for (uint32_t i = 0; i < session.blocks.size(); ++i)
     session.blocks[i].excused = margin_of(held, session, i) < 0;
 }
 
-void History::excuse_the_forgotten() {
-  const auto is_forgotten = [&](const Node& node) {
-    return cluster_.member(node.name()).value_or(wire::Member()).forgotten();
+void History::excuse_the_departed() {
+  const auto has_departed = [&](const Node& node) {
+    return cluster_.member(node.name()).value_or(wire::Member()).departed();
   };
-  const auto forgotten = std::ranges::count_if(cluster_.nodes(), is_forgotten);
-  if (std::exchange(forgotten_, forgotten) >= forgotten) return;
+  const auto departed = std::ranges::count_if(cluster_.nodes(), has_departed);
+  if (std::exchange(departed_, departed) >= departed) return;
   for (Session& session : sessions_) {
     if (!session.manifest) continue;
     const Holdings held = on_all_nodes(session);
@@ -85,7 +85,7 @@ void History::judge_error(Session& session, const char* call, const Error& error
   const bool is_lost = error.is_loss(), is_end = error.lost_blocks.empty();
   const bool is_final = error.code == ErrorCode::kLost;
   const std::string what = fmt::format("{} of {} says {}", call, session.name, error.message);
-  if (session.is_restored) {
+  if (session.is_rolled_back) {
     if (is_final || (error.code == ErrorCode::kNotFound && !session.may_be_deleted))
       fail("lost", "{}, before its recovery", what);
     return;
@@ -159,7 +159,7 @@ bool History::has_a_calm_seed(Duration since) {
 bool History::is_a_hang(Session& session, const Error& error, Duration began, bool needs_room) {
   const Duration since = began - 30s;
   if (error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kInDoubt) return false;
-  if (session.is_restored || last_change_ > since || partial_cuts_ > 0 ||
+  if (session.is_rolled_back || last_change_ > since || partial_cuts_ > 0 ||
       !is_calm(session.client->host(), since))
     return false;
   for (int member = 0; member < cluster_.etcd().size(); ++member) {
@@ -211,9 +211,10 @@ void History::check_at_the_end(Session& session) {
     start([&] { done = true; });
     if (!cluster_.world().run_until([&] { return done; }, 2min)) std::abort();
   };
-  if (session.is_restored && std::ssize(calm_racks(now())) >= fewest_racks(cluster_.settings()) &&
-      !fills_up_ && !cluster_.world().run_until([&] { return !session.is_restored; }, 5min)) {
-    fail("hang", "{} is never recovered after the restore", session.name);
+  if (session.is_rolled_back &&
+      std::ssize(calm_racks(now())) >= fewest_racks(cluster_.settings()) && !fills_up_ &&
+      !cluster_.world().run_until([&] { return !session.is_rolled_back; }, 5min)) {
+    fail("hang", "{} is never recovered after the rollback", session.name);
   }
   if (!session.manifest || !violation_.empty()) return;
   // First through the old handles, which may have been idle through all the faults.

@@ -27,7 +27,7 @@ void History::check_ok_to_stop() {
   if (!asked || now() - last_corruption_ < 2min || partial_cuts_ > 0) return;
   const auto weakness = [&]() -> std::string {
     for (Session& session : sessions_) {
-      if (!session.manifest || session.is_restored) continue;
+      if (!session.manifest || session.is_rolled_back) continue;
       const Holdings held = on_reachable_nodes(session);
       const Holdings without(cluster_, *session.manifest, [&](Node& node) {
         return &node != stopping && node.is_answering() && health_[&node.host()].cuts == 0;
@@ -84,8 +84,8 @@ std::string History::false_claim() {
   const int claimed = report->safety.unreachable_sessions() > 0 ? 0 : report->safety.margin();
   bool is_anything_lost = false;
   for (Session& session : sessions_) {
-    is_anything_lost |= session.is_restored;
-    if (!session.manifest || session.is_restored) continue;
+    is_anything_lost |= session.is_rolled_back;
+    if (!session.manifest || session.is_rolled_back) continue;
     const Holdings held = on_reachable_nodes(session);
     const auto but = [&](std::string truth) {
       return fmt::format("'{}', but {} {}", headline, session.name, truth);

@@ -99,7 +99,7 @@ void History::resume(Session& session, std::function<void()> then) {
     if (life == session.life && !status)
       judge_error(session, "a resume", status.error(), began, {});
     if (life != session.life || !status) return drop_handle(session), then();
-    if (session.is_restored) fail("wrong", "{} opens before its recovery", session.name);
+    if (session.is_rolled_back) fail("wrong", "{} opens before its recovery", session.name);
     if (session.end_called_lost_for_good)
       fail("returned", "{}'s end was lost for good, and is back", session.name);
     const size_t size = session.handle.lock()->log().table().size();
@@ -191,9 +191,9 @@ void History::read(Session& session, uint32_t index, std::function<void()> then,
     say("{} read {}{}: {}", session.name, index, elsewhere ? " elsewhere" : "", outcome(got));
     if (life != session.life) return drop_handle(session), then();
     const auto handle = (elsewhere ? session.reader : session.handle).lock();
-    // A restored etcd names holders that may have been replaced since.
+    // A rolled-back etcd names holders that may have been replaced since.
     if (got.is(ErrorCode::kLost) && !got.error().lost_blocks.empty() && handle &&
-        !session.is_restored) {
+        !session.is_rolled_back) {
       const std::string way_back = find_way_back(cluster_, handle->log(), index, began);
       if (!way_back.empty()) fail("returned", "{}: {}", session.name, way_back);
     }
@@ -222,13 +222,13 @@ void History::read(Session& session, uint32_t index, std::function<void()> then,
 
 void History::on_manifest(const wire::Manifest& manifest) {
   Session& session = *std::ranges::find(sessions_, manifest.name(), &Session::name);
-  if (session.is_restored) return on_restored_manifest(session, manifest);
+  if (session.is_rolled_back) return on_rolled_back_manifest(session, manifest);
   if (session.manifest && session.manifest->recoveries() != manifest.recoveries()) {
     session.recovered_at = now();
     if (!session.end_excused && !session.recovered)
       fail("lost", "{} is recovered without need", session.name);
     const size_t kept = manifest.recovered_blocks();
-    if (manifest.recoveries_were_exact() && !session.recovered && !session.is_restored &&
+    if (manifest.recoveries_were_exact() && !session.recovered && !session.is_rolled_back &&
         (kept < session.shortest || kept > session.blocks.size()))
       fail("wrong", "an exact recovery of {} keeps {} blocks", session.name, kept);
     reset(session), session.recovered = true;
@@ -251,7 +251,7 @@ void History::on_manifest(const wire::Manifest& manifest) {
 
 void History::on_deleted(Session& session) {
   say("{} is deleted", session.name);
-  if (session.is_restored && !session.may_be_deleted)
+  if (session.is_rolled_back && !session.may_be_deleted)
     fail("wrong", "{} is discarded before its recovery", session.name);
   if (!std::exchange(session.may_be_deleted, false) && session.manifest &&
       (session.options.ttl == 0s || now() < session.used_at + session.options.ttl))
@@ -265,7 +265,7 @@ void History::reset(Session& session) {
   ++session.life;
   session.blocks.clear();
   session.shortest = 0;
-  session.end_excused = session.is_restored = session.end_called_lost_for_good = false;
+  session.end_excused = session.is_rolled_back = session.end_called_lost_for_good = false;
   cluster_.world().scheduler().post(0s, [this, &session] { drop_handle(session); });
 }
 

@@ -21,7 +21,7 @@ bool Model::Linearization::shows(CallNumber call, const Test& test) const {
 // Drops past steps that only changed the owner. Such a step looks like the one before it, except to
 // that owner's own calls, which began in it. Without this, each of many racing resumes would double
 // the number of linearizations.
-void Model::Linearization::forget_idle_owners(const std::set<CallNumber>& in_progress) {
+void Model::Linearization::drop_idle_owners(const std::set<CallNumber>& in_progress) {
   for (size_t next = steps.size() - 1; next >= 2; --next) {
     const Step& step = steps[next - 1];
     const State& before = *steps[next - 2].state;
@@ -218,7 +218,7 @@ void Model::prune_history() {
     const auto past = static_cast<ptrdiff_t>(linearization.step_at_start_of(oldest));
     linearization.steps.erase(linearization.steps.begin(), linearization.steps.begin() + past);
     linearization.steps.front().latest_call = 0;
-    linearization.forget_idle_owners(in_progress_);
+    linearization.drop_idle_owners(in_progress_);
   }
   keep(std::move(linearizations_));
 }

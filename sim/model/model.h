@@ -60,7 +60,7 @@ class Model {
     const State& now() const { return *steps.back().state; }
     size_t step_at_start_of(CallNumber call) const;
     bool shows(CallNumber call, const Test& test) const;
-    void forget_idle_owners(const std::set<CallNumber>& in_progress);
+    void drop_idle_owners(const std::set<CallNumber>& in_progress);
     size_t fingerprint() const;
     bool operator==(const Linearization&) const = default;
   };

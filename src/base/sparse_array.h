@@ -48,7 +48,7 @@ class SparseArray {
   }
 
  private:
-  // Most callers go through the indexes in order. This is forgotten by a copy and by a move.
+  // Most callers go through the indexes in order. This is reset by a copy and by a move.
   struct LastPage {
     LastPage() = default;
     LastPage(const LastPage& other) noexcept { other.page = nullptr; }

@@ -81,18 +81,18 @@ const Address& address_of(const wire::SessionView& view, NodeId node) {
 
 bool may_be_alive(const wire::SessionView& view, NodeId node) {
   return std::ranges::any_of(view.contacts(), [&](const wire::Contact& contact) {
-    return !contact.presumed_dead() && !contact.forgotten() && contact.node() == raw(node);
+    return !contact.presumed_dead() && !contact.departed() && contact.node() == raw(node);
   });
 }
 
-bool was_forgotten(const wire::SessionView& view, NodeId node) {
+bool has_departed(const wire::SessionView& view, NodeId node) {
   const auto found = std::ranges::find(view.contacts(), raw(node), &wire::Contact::node);
-  return found != view.contacts().end() && found->forgotten();
+  return found != view.contacts().end() && found->departed();
 }
 
 bool has_no_fragments(const wire::SessionView& view, NodeId node) {
   const auto found = std::ranges::find(view.contacts(), raw(node), &wire::Contact::node);
-  return found != view.contacts().end() && found->forgotten() && !found->keeps_fragments();
+  return found != view.contacts().end() && found->departed() && !found->keeps_fragments();
 }
 
 wire::Lineage lineage_in(const wire::Manifest& manifest, const wire::Code& code) {

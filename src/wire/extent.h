@@ -77,7 +77,7 @@ inline const wire::Extent& open_extent(const wire::Manifest& manifest) {
 inline uint64_t epoch_of(const wire::Manifest& manifest) {
   return std::max(manifest.retraced_in(), open_extent(manifest).epoch());
 }
-// Whether a restore of etcd has ended the session's votes, and its recovery is still to come (R8).
+// Whether a rollback of etcd has ended the session's votes, and its recovery is still to come (R8).
 // Until then no caller is told that it is lost, and nothing of it expires, is evicted or is freed.
 inline bool awaits_recovery(const wire::Manifest& manifest) {
   return open_extent(manifest).epoch() < manifest.retraced_in();
@@ -97,9 +97,9 @@ bool may_be_alive(const wire::SessionView& view, NodeId node);
 // Whether an operator has forgotten the node, or a new machine has replaced it, so that its slots
 // are gone (R8). Only a view that was read linearizably is sure to say so. A missing address proves
 // nothing, since the gateway may not have heard of the node yet.
-bool was_forgotten(const wire::SessionView& view, NodeId node);
+bool has_departed(const wire::SessionView& view, NodeId node);
 
-// Whether it was forgotten in a way that ends its fragments too, and not only its votes (R11).
+// Whether it has departed in a way that ends its fragments too, and not only its votes (R11).
 bool has_no_fragments(const wire::SessionView& view, NodeId node);
 
 // For a slot of an extent with that code, which is placed or copied under this manifest.

@@ -17,7 +17,7 @@ std::set<std::string> obstacles_to_a_restore(size_t block_bytes) {
     (*created).close();
   }
   roll_etcd_back(s, s.etcd().keys().revision());
-  const epoch::Acceptance acceptance = *accept_restore(s);
+  const epoch::Acceptance acceptance = *accept_rollback(s);
   EXPECT_GT(acceptance.recovered, 0);
   std::set<std::string> obstacles;
   for (const auto& [name, why] : acceptance.left) obstacles.insert(why);

@@ -18,7 +18,7 @@ class FloodedBystander : public testing::Test {
     const std::vector<Node*> holders = s.holders();
     std::vector<ScriptedSession> crowd;
     for (int i = 0; i < flooders; ++i) crowd.push_back(*s.open("flooder" + std::to_string(i)));
-    const GatePtr no_repair = s.hold(requests(Request::kRestore));
+    const GatePtr no_repair = s.hold(requests(Request::kRebuild));
     for (const int slot : {0, 1}) holders[slot]->power_off();
     s.wait(20s);
 

@@ -37,7 +37,7 @@ std::vector<std::vector<Sample>> sample_requests() {
     leave_a_session(cluster);
     repair_and_delete(cluster);
   }
-  check(by_kind.contains(wire::Request::kRestore), "the samples include a repair");
+  check(by_kind.contains(wire::Request::kRebuild), "the samples include a repair");
   check(by_kind.contains(wire::Request::kBatch), "the samples include a batch");
 
   std::vector<std::vector<Sample>> samples;

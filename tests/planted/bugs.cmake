@@ -264,7 +264,7 @@ plant(ARebuildHidesItsHeader KeepsABlockWithoutOtherHeadersFromBeingCalledLost c
 plant(OneListingIsProof ThatBeginsInTheMiddleOfAListingIsNotOverlooked core/session/log/catch_up.cc
   [[std::max(since, lister_.last_newcomer_at())]] [[since]])
 plant(AnOfferNeedsNoTicket StaysLostIfThoseWhoKnewOfTheOffersHaveRestarted
-  core/repair/rebuild/rebuilder.cc [[!announced_.admits(job.restore)]] [[false]])
+  core/repair/rebuild/rebuilder.cc [[!announced_.admits(job.rebuild)]] [[false]])
 plant(ACompactionIsOverlooked IsNotCalledLostWhileItsOwnerMayWriteItAnew
   core/session/records/log.cc [[return mark_.compacting().from() <= position &&]] [[return false &&]])
 plant(AMoveReadsBeforeItIsAnnounced IsNotReadBeforeAMajorityKnowOfIt
@@ -284,7 +284,7 @@ plant(OnlyGossipEndsAWait AHolderThatOnlyThisClientCannotReachIsGivenUpAfterTenS
 plant(AGatherGivesUpAHolderByItsOwnClock AHolderThatHasJustAnsweredIsNotCountedAsSilent core/stripe/sources.cc
   [[holder.peer->has_failed(*searching_since_, clock_.now())]] [[holder.has != Has::kYes && clock_.now() - *searching_since_ >= 2s]])
 plant(AHoldersSilencesAddUp AHolderThatAnswersNowAndThenIsNotGivenUpThoughTheOthersPresumeItDead
-  core/flow/peers.cc [[forget_silence();
+  core/flow/peers.cc [[clear_silence();
   waiting_since_ =]] [[waiting_since_ =]])
 plant(FailedRoundsMeanALostEnd AResumerThatIsPausedAgainAndAgainDoesNotCallTheSessionLost
   core/session/log/log_end.cc [[!may_still_answer(context_.peers, view_, source, last_answered_)]] [[true]])
@@ -488,7 +488,7 @@ plant(APutIsAnsweredBeforeItsCommit disks core/disk/gate.cc
 plant(AMarkIsAcceptedBeforeItsCommit disks core/disk/gate.cc
   [[{Scope::kVote, request.accept().slot()}]] [[{}]])
 plant(AnOldDiskTestifies ThatAreOldProveNothing core/disk/commits.cc
-  [[if (!is_ours) forget_all_but(witness_->incarnation());]] [[]])
+  [[if (!is_ours) erase_all_but(witness_->incarnation());]] [[]])
 plant(AForgottenNodeRegistersBeforeItsDiskIsErased AreErasedBeforeAForgottenNodeRegisters core/server/server.cc
   [[disk_store_->flush();]] [[]])
 plant(ARevivalLeavesAnUnsealedSuccessorOut KeepsTheWritesInASuccessorThatWasNotSealed core/session/log/revival.cc

@@ -7,7 +7,7 @@ namespace shardkeep::sim {
 
 // Under a new token. Nodes and clients are left as they are.
 inline void roll_etcd_back(Scenario& s, Revision backup) {
-  s.etcd().restore_backup(backup);
+  s.etcd().roll_back_to(backup);
   s.etcd().renew_id();
 }
 
@@ -18,7 +18,7 @@ inline void start_all_that_are_down(Scenario& s) {
 }
 
 // `shardkeep accept-restore`, in a new process that has every node as a seed.
-inline Future<epoch::Acceptance> accept_restore(Scenario& s, epoch::AcceptOptions options = {}) {
+inline Future<epoch::Acceptance> accept_rollback(Scenario& s, epoch::AcceptOptions options = {}) {
   if (options.cluster == ClusterId{}) options.cluster = s.id();
   if (options.seeds.empty()) {
     for (Node& node : s.nodes()) options.seeds.push_back(node.host().address);
@@ -26,7 +26,7 @@ inline Future<epoch::Acceptance> accept_restore(Scenario& s, epoch::AcceptOption
   const Future<epoch::Acceptance> future(s.world());
   Client& client = s.client("restorer");
   client.restart();
-  client.accept_restore(std::move(options), future.callback());
+  client.accept_rollback(std::move(options), future.callback());
   return future;
 }
 
@@ -38,8 +38,9 @@ inline epoch::Acceptance restore_etcd(Scenario& s, Revision backup) {
   roll_etcd_back(s, backup);
   start_all_that_are_down(s);
   s.wait(5s);
-  epoch::Acceptance acceptance = *accept_restore(s);
-  if (acceptance.awaits_newer_nodes) acceptance = *accept_restore(s, {.without_newer_nodes = true});
+  epoch::Acceptance acceptance = *accept_rollback(s);
+  if (acceptance.awaits_newer_nodes)
+    acceptance = *accept_rollback(s, {.without_newer_nodes = true});
   EXPECT_THAT(acceptance.left, testing::IsEmpty());
   return acceptance;
 }

@@ -141,14 +141,11 @@ def test_files_stay_short():
     assert [path for path in files if path.read_text().count("\n") > MAX_FILE_LINES] == []
 
 
-def test_no_two_headers_define_the_same_class_because_that_links_and_then_crashes():
+def test_no_two_classes_share_a_name():
+    """It misleads a reader. Within one namespace it also links, and then crashes."""
     definition = re.compile(r"^(?:class|struct|enum class) (\w+)(?: final)? (?::|\{)", re.MULTILINE)
-    namespace = re.compile(r"^namespace ([\w:]+) \{", re.MULTILINE)
-    names = [
-        (namespace.findall(text)[-1], name)
-        for text in (path.read_text() for path in sources("include", "src") if path.suffix == ".h")
-        for name in definition.findall(text)
-    ]
+    files = sources("include", "src")
+    names = [name for path in files for name in definition.findall(path.read_text())]
     assert {name for name in names if names.count(name) > 1} == set()
 
 

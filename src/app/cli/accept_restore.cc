@@ -72,7 +72,7 @@ void run_accept_restore(const ClientOptions& cluster, AcceptFlags flags) {
                                      .on_waiting = telling_of_waits()};
   Context context(loop.runtime(), loop.transport(), options.seeds);
   std::optional<Result<epoch::Acceptance>> result;
-  const Pending accepting = epoch::accept_restore(context, options, [&](auto ended) {
+  const Pending accepting = epoch::accept_rollback(context, options, [&](auto ended) {
     result = std::move(ended);
     loop.stop();
   });
@@ -80,10 +80,10 @@ void run_accept_restore(const ClientOptions& cluster, AcceptFlags flags) {
   const epoch::Acceptance outcome = or_throw(*std::move(result));
   if (outcome.epoch == 0) {
     throw FatalError(ErrorCode::kInvalid,
-                     "no seed has noticed a restore of etcd, so nothing was changed. If it was "
-                     "restored under its old --initial-cluster-token, add --even-if-unnoticed");
+                     "no seed has noticed a rollback of etcd, so nothing was changed. If it has "
+                     "kept its old --initial-cluster-token, add --even-if-unnoticed");
   }
-  if (!outcome.has_begun_it) fmt::print("No seed has noticed a restore since the last one.\n");
+  if (!outcome.has_begun_it) fmt::print("No seed has noticed a rollback since the last one.\n");
   print_outcome(outcome);
   if (!outcome.left.empty())
     throw FatalError(ErrorCode::kUnavailable, advice_for(outcome) + "Running it again is harmless");

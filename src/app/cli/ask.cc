@@ -97,14 +97,14 @@ std::vector<wire::Reply> ask_seeds(EventLoop& loop, const std::vector<Address>& 
   return replies;
 }
 
-struct Tally {
+struct SeedVotes {
   const wire::Reply* leader = nullptr;  // From the cluster that has more seeds than any other.
   size_t votes = 0;
 };
 
-Tally count_votes(const std::vector<wire::Reply>& replies, const WantedCluster& wanted) {
+SeedVotes count_votes(const std::vector<wire::Reply>& replies, const WantedCluster& wanted) {
   std::map<uint64_t, size_t> counts;
-  Tally tally;
+  SeedVotes tally;
   for (const wire::Reply& reply : replies) {
     if (!is_ok(reply) || !wanted.matches(reply.cluster())) continue;
     const size_t votes = ++counts[reply.cluster().id()];
@@ -161,7 +161,7 @@ wire::Members list_members(EventLoop& loop, const ClientOptions& cluster) {
   request.mutable_list_members();
   const Seeds seeds = or_throw(find_seeds(cluster));
   const auto is_enough = [&](const std::vector<wire::Reply>& replies, bool have_had_their_say) {
-    const Tally tally = count_votes(replies, seeds.cluster);
+    const SeedVotes tally = count_votes(replies, seeds.cluster);
     return tally.leader && (have_had_their_say || seeds.cluster.id != ClusterId{} ||
                             2 * tally.votes > replies.size());
   };

@@ -421,9 +421,9 @@ void add_commands_about_nodes(CLI::App& app, Invocation& in) {
 void add_accept_restore(CLI::App& app, Invocation& in) {
   CLI::App& accept = add_client_command(
       app, in, "accept-restore",
-      "After etcd was restored: take it as it is, and recover every session that it names");
+      "After etcd was rolled back: take it as it is, and recover every session that it names");
   accept.add_flag("--even-if-unnoticed", in.accept.even_if_unnoticed,
-                  "Begin a new epoch even if no seed has noticed a restore");
+                  "Begin a new epoch even if no seed has noticed a rollback");
   accept.add_flag(
       "--without-newer-nodes", in.accept.without_newer_nodes,
       "Give up what no member has, although nodes that joined after the snapshot might");
@@ -462,7 +462,7 @@ void add_repair(CLI::App& app, Invocation& in) {
       "Off: repair has no priorities, and does not yield to sessions");
   add_switch(
       "--grace", [&steer](bool off) { steer.set_eager(off); },
-      "Off: repair waits for no node, and forgets that it has flapped");
+      "Off: repair waits for no node, and clears its record of flaps");
   repair.require_option();
   repair.callback([&in] { run_admin(in.client, in.steer); });
 }

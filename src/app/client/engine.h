@@ -68,7 +68,7 @@ struct Client::Impl {
   uint64_t quota_bytes() const { return quota_bytes_; }  // The token's. 0 is none.
   // Set as soon as `Client::close` is called, whereas the client's thread gets to it in its turn.
   std::atomic<bool> is_closing = false;
-  void release(std::shared_ptr<Handle> handle);  // Closes an adopted handle, and forgets it.
+  void release(std::shared_ptr<Handle> handle);  // Closes an adopted handle, and drops it.
   uint64_t new_call_id() { return next_call_++; }
   Duration timeout_or_default(Timeout timeout) const;
   bool is_own_thread() const { return std::this_thread::get_id() == thread_.get_id(); }

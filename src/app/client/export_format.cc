@@ -22,7 +22,7 @@ constexpr char kHeader = 'H';
 constexpr char kBlock = 'B';
 constexpr char kEnd = 'E';
 
-struct Frame {
+struct ExportFrame {
   char kind;
   uint8_t flags;  // A header's format, or whether a block is pinned.
   uint8_t name_bytes;
@@ -31,7 +31,7 @@ struct Frame {
   little_uint64_t data_checksum;
   little_uint64_t chain;
 };
-static_assert(sizeof(Frame) == kFrameBytes && kMaxNameBytes <= UINT8_MAX);
+static_assert(sizeof(ExportFrame) == kFrameBytes && kMaxNameBytes <= UINT8_MAX);
 
 struct Options {
   little_uint32_t critical_first;
@@ -58,8 +58,8 @@ std::string_view text_of(ByteView bytes) {
 }
 
 // Each frame's checksum goes on from the last one's, so none can be left out, repeated or moved.
-uint64_t chained(uint64_t chain, const Frame& frame, ByteView name) {
-  chain = checksum(bytes_of(frame).first(offsetof(Frame, chain)), chain);
+uint64_t chained(uint64_t chain, const ExportFrame& frame, ByteView name) {
+  chain = checksum(bytes_of(frame).first(offsetof(ExportFrame, chain)), chain);
   return name.empty() ? chain : checksum(name, chain);
 }
 
@@ -98,7 +98,7 @@ void Encoder::end() { add_frame(kEnd, 0, 0, 0, {}); }
 
 void Encoder::add_frame(char kind, uint8_t flags, uint32_t size, uint64_t data_checksum,
                         ByteView name) {
-  Frame frame{kind, flags, static_cast<uint8_t>(name.size()), 0, size, data_checksum, 0};
+  ExportFrame frame{kind, flags, static_cast<uint8_t>(name.size()), 0, size, data_checksum, 0};
   frame.chain = chain_ = chained(chain_, frame, name);
   add(bytes_of(frame));
   add(name);
@@ -129,7 +129,7 @@ Result<std::optional<Entry>> Decoder::next(ByteView& input) {
 size_t Decoder::part_bytes() const {
   if (part_ == Part::kSignature) return kSignature.size();
   if (part_ == Part::kFrame) return kFrameBytes;
-  const auto frame = read_as<Frame>(frame_);
+  const auto frame = read_as<ExportFrame>(frame_);
   return part_ == Part::kName ? frame.name_bytes : frame.data_bytes.value();
 }
 
@@ -145,7 +145,7 @@ Result<std::optional<Entry>> Decoder::take(ByteView part, std::shared_ptr<void> 
     if (const Status sound = check_frame(); !sound) return sound.error();
     part_ = Part::kData;
   } else {
-    const auto frame = read_as<Frame>(frame_);
+    const auto frame = read_as<ExportFrame>(frame_);
     if (checksum(part) != frame.data_checksum) return damaged();
     part_ = frame.kind == kEnd ? Part::kNothing : Part::kFrame;
     if (frame.kind == kHeader && !take_options(part)) return damaged();
@@ -158,7 +158,7 @@ Result<std::optional<Entry>> Decoder::take(ByteView part, std::shared_ptr<void> 
 }
 
 Status Decoder::check_frame() {
-  const auto frame = read_as<Frame>(frame_);
+  const auto frame = read_as<ExportFrame>(frame_);
   chain_ = chained(chain_, frame, std::as_bytes(std::span(name_)));
   if (chain_ != frame.chain) return damaged();
   if (!options_ && frame.kind == kHeader && frame.flags > kFormat) {

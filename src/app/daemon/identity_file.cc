@@ -36,10 +36,11 @@ IdentityRecord read_record(const std::filesystem::path& path) {
   record.node = NodeId{node};
   record.cluster_id = ClusterId{cluster_id};
   if (node != 0 && text_of(record) == text.str()) return record;
-  throw FatalError(ErrorCode::kInvalid,
-                   fmt::format("{} is damaged or has been edited: restore it, or delete it and the "
-                               "arena to join as a new, empty node",
-                               path.string()));
+  throw FatalError(
+      ErrorCode::kInvalid,
+      fmt::format("{} is damaged or has been edited: put it back, or delete it and the "
+                  "arena to join as a new, empty node",
+                  path.string()));
 }
 
 std::string text_of_id(uint64_t id) { return fmt::format("{:016x}\n", id); }

@@ -99,7 +99,7 @@ class Node {
       return loss("the arena's file has been removed",
                   config_.disk_bytes > 0 ? "its votes" : "its data");
     }
-    const Status kept = segment_ ? segment_->restore_if_removed() : segment_.error();
+    const Status kept = segment_ ? segment_->recreate_if_removed() : segment_.error();
     return kept ? "" : loss(kept.error().message, "its votes");
   }
 

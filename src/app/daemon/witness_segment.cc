@@ -150,7 +150,7 @@ Result<WitnessSegment> WitnessSegment::open(const fs::path& path, int descriptor
 Witness& WitnessSegment::witness() const { return segment_->witness; }
 
 // The node has one thread, so the witness does not change between the copy and the exchange.
-Status WitnessSegment::restore_if_removed() {
+Status WitnessSegment::recreate_if_removed() {
   shmid_ds about{};
   if (shmctl(id_, IPC_STAT, &about) == 0 && (about.shm_perm.mode & SHM_DEST) == 0) return Ok{};
   const fs::path path = segment_->path.data();

@@ -1,5 +1,5 @@
 // Keeps an arena's witness (R4) in a System V shared memory segment. A segment outlives the process
-// and has no name in any file system, so no backup copies it and no restore puts it back. It lasts
+// and has no name in any file system, so no backup copies it and nothing puts it back. It lasts
 // as long as the IPC namespace, which in Docker and Kubernetes is as long as /dev/shm lasts.
 #pragma once
 
@@ -24,7 +24,7 @@ class WitnessSegment {
 
   // `ipcrm` can remove a segment that is in use, which then lasts only as long as this process. If
   // that has happened, this moves the witness into a new segment, at the same address.
-  Status restore_if_removed();
+  Status recreate_if_removed();
 
  private:
   WitnessSegment(int id, std::shared_ptr<Segment> segment)

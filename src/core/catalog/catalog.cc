@@ -117,7 +117,7 @@ class Catalog::Opening : public Operation {
 
 class Catalog::Accepting : public Operation {
  public:
-  Accepting(Catalog& catalog, wire::AcceptRestore request, Callback<wire::Accepted> done)
+  Accepting(Catalog& catalog, wire::AcceptRollback request, Callback<wire::Accepted> done)
       : catalog_(catalog), request_(std::move(request)), done_(std::move(done)) {
     // A proven read raises the alarm if anything can.
     step_ = catalog_.get({}, Consistency::kProven, [this](const auto&) { ask({}); });
@@ -152,16 +152,16 @@ class Catalog::Accepting : public Operation {
          .writes = {{key, id_value(own.cluster, {next, reply.cluster_id})}}});
   }
 
-  // Whether etcd has been restored since that epoch began. An alarm from an earlier epoch is about
-  // a restore that has been accepted already.
+  // Whether etcd has been rolled back since that epoch began. An alarm from an earlier epoch is
+  // about a rollback that has been accepted already.
   bool is_over(EpochRecord epoch, uint64_t etcd_id) const {
     return (epoch.number != 0 && !epoch.is_of(etcd_id)) ||
            (!catalog_.alarm_.empty() && catalog_.stamp_.epoch >= epoch.number) ||
-           (request_.has_restored_in() && request_.restored_in() == epoch.number);
+           (request_.has_rolled_back_in() && request_.rolled_back_in() == epoch.number);
   }
 
   Catalog& catalog_;
-  const wire::AcceptRestore request_;
+  const wire::AcceptRollback request_;
   Callback<wire::Accepted> done_;
   bool has_found_it_over_ = false;
   Pending step_;
@@ -229,7 +229,7 @@ class Catalog::Update : public Operation {
     deleting_ = !change.value;
     KvTxn txn{.conditions = std::move(change.also_if), .writes = std::move(change.also_write)};
     txn.conditions.push_back({.key = key_, .revision = compared_});
-    // Compare the value's head too, because a restored etcd reuses revisions for other values.
+    // Compare the value's head too, because a rolled-back etcd reuses revisions for other values.
     compared_head_ = head_;
     if (!head_.empty()) {
       txn.conditions.push_back({.key = key_, .is = Is::kValueAbove, .value = head_});
@@ -505,10 +505,10 @@ Status Catalog::check_reply(const KvReply& reply, bool wrote, Revision floor) {
   if (epoch.is_of(reply.cluster_id) && epoch.number > stamp_.epoch) {
     later_ = {stamp_.cluster, reply.revision, /*went_back=*/false, reply.cluster_id, epoch.number};
     on_later_epoch_();
-    return unavailable("this node is starting again after a restore of etcd");
+    return unavailable("this node is starting again after a rollback of etcd");
   }
   if (epoch.number != 0 && epoch.number >= stamp_.epoch) stamp_.etcd = epoch.etcd;
-  // This shows a restore even to a node that has seen no revision beyond the snapshot.
+  // This shows a rollback even to a node that has seen no revision beyond the snapshot.
   if (ours && stamp_.etcd == 0) stamp_.etcd = reply.cluster_id;
   if (ours && stamp_.etcd != reply.cluster_id && !stamp_.went_back) {
     return went_back("etcd went back: it has a new id");
@@ -532,7 +532,8 @@ Status Catalog::check_reply(const KvReply& reply, bool wrote, Revision floor) {
   return unavailable("etcd answered from a state older than this node has seen");
 }
 
-Pending Catalog::accept_restore(const wire::AcceptRestore& request, Callback<wire::Accepted> done) {
+Pending Catalog::accept_rollback(const wire::AcceptRollback& request,
+                                 Callback<wire::Accepted> done) {
   return std::make_unique<Accepting>(*this, request, std::move(done));
 }
 

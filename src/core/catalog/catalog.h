@@ -20,11 +20,11 @@ namespace shardkeep {
 struct CatalogStamp {
   ClusterId cluster{};  // Zero if the node has never seen one.
   Revision revision = 0;
-  // etcd was rolled back. This outlives a restart, because a restored etcd's revision catches up
+  // etcd was rolled back. This outlives a restart, because a rolled-back etcd's revision catches up
   // while its contents do not.
   bool went_back = false;
-  uint64_t etcd = 0;   // etcd's own cluster id, which a restore under a new token changes.
-  uint64_t epoch = 0;  // Rises whenever an operator accepts a restore (R8).
+  uint64_t etcd = 0;   // etcd's own cluster id, which a rollback under a new token changes.
+  uint64_t epoch = 0;  // Rises whenever an operator accepts a rollback (R8).
   bool operator==(const CatalogStamp&) const = default;
 };
 
@@ -110,9 +110,9 @@ class Catalog {
   // call fails so until `enter_later_epoch`, before which all operations must have been cancelled.
   void on_later_epoch(std::function<void()> seen) { on_later_epoch_ = std::move(seen); }
   void enter_later_epoch();
-  // See wire::AcceptRestore. It works in spite of the alarm.
-  [[nodiscard]] Pending accept_restore(const wire::AcceptRestore& request,
-                                       Callback<wire::Accepted> done);
+  // See wire::AcceptRollback. It works in spite of the alarm.
+  [[nodiscard]] Pending accept_rollback(const wire::AcceptRollback& request,
+                                        Callback<wire::Accepted> done);
 
   [[nodiscard]] Pending get(std::vector<std::string> keys, Consistency consistency,
                             Callback<std::vector<Item>> done);

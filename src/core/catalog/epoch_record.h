@@ -1,4 +1,4 @@
-// The cluster's epoch, which rises whenever an operator accepts a restore of etcd (R8). It follows
+// The cluster's epoch, which rises whenever an operator accepts a rollback of etcd (R8). It follows
 // the cluster's id in the value that every transaction reads, so every reply shows it.
 #pragma once
 
@@ -8,7 +8,7 @@
 namespace shardkeep {
 
 struct EpochRecord {
-  uint64_t number = 0;  // 0 until the first restore.
+  uint64_t number = 0;  // 0 until the first rollback.
   // The id of the etcd in which it began. In any other, the record has come from a snapshot.
   uint64_t etcd = 0;
 
@@ -18,7 +18,7 @@ struct EpochRecord {
 EpochRecord epoch_in(const KvPage& id_page);
 std::string id_value(ClusterId cluster, EpochRecord epoch);
 
-// A restored etcd may have forgotten epochs, so the next is not counted from its own. Its upper
+// A rolled-back etcd may lack later epochs, so the next is not counted from its own. Its upper
 // half is the time in seconds, unless that is not well above `known`. Its lower half is random.
 uint64_t epoch_after(uint64_t known, Duration wall_time, Random& random);
 

@@ -1,7 +1,7 @@
 // How a cluster comes to be (R15). Only `shardkeep found` does this, and never a node.
 //
 // The keys, under shardkeep/<cluster name>/:
-//   id         the cluster's id, and after a restore its epoch (epoch_record.h)
+//   id         the cluster's id, and after a rollback its epoch (epoch_record.h)
 //   <id>/...   everything else, so a node that is pointed at the wrong etcd can harm nothing there
 #pragma once
 

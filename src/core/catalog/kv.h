@@ -95,7 +95,7 @@ class Kv {
 
   [[nodiscard]] virtual Pending txn(const KvTxn& txn, Callback<KvReply> done) = 0;
 
-  // Forgets the history before a revision. Succeeds if that is gone already.
+  // Discards the history before a revision. Succeeds if that is gone already.
   [[nodiscard]] virtual Pending compact(Revision before, Callback<Ok> done) = 0;
 };
 

@@ -293,7 +293,7 @@ void KvClient::measure(int reads_left) {
   measuring_ = std::make_unique<LocalRead>(*this, cheap_read(), preferred_, on_end);
 }
 
-// It halves every second, so that even a node that makes no more calls forgets a slow period. The
+// It halves every second, so that even a node that makes no more calls gets over a slow period. The
 // nodes of a large fleet each make few calls, and remember for as long as they rest.
 Duration KvClient::slowest_read() const {
   const Duration half_life = 1s * std::max<int64_t>(1, fleet_size_ / kFleetChangesInFlight);

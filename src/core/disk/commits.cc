@@ -207,7 +207,7 @@ Duration DiskStore::stalled_for() const {
   return now - std::min(begun_ > ended_ ? commit_began_at_ : now, of_loads);
 }
 
-// A stub has no vote, and release 0.2.0 left closed ones that a restore of etcd has made void.
+// A stub has no vote, and release 0.2.0 left closed ones that a rollback of etcd has made void.
 wire::Reply::VoteOnDisk DiskStore::vote_on_disk(const wire::SlotRef& slot) const {
   const HoldingView* holding = find({ExtentId{slot.extent()}, slot.slot()});
   if (!holding || holding->state.incarnation() != slot.incarnation() ||
@@ -215,8 +215,9 @@ wire::Reply::VoteOnDisk DiskStore::vote_on_disk(const wire::SlotRef& slot) const
     return wire::Reply::NOT_ON_DISK;
   }
   const wire::Vote vote = holding->state.parse_vote();
-  const bool is_void = vote.mark().closed() && (vote.closed_before_restore() ||
-                                                vote.restores_when_closed() != anchor().restores());
+  const bool is_void =
+      vote.mark().closed() &&
+      (vote.closed_before_rollback() || vote.rollbacks_when_closed() != anchor().rollbacks());
   if (is_void || (vote.ended() && !vote.testifies())) return wire::Reply::NOT_ON_DISK;
   // Such an extent has been opened, so only an etcd that went back could revive this one again.
   const auto has_revived_it = [&](HoldingKey key) {
@@ -232,7 +233,7 @@ wire::Reply::VoteOnDisk DiskStore::vote_on_disk(const wire::SlotRef& slot) const
   return is_proved ? wire::Reply::ON_DISK : wire::Reply::DISK_UNCHECKED;
 }
 
-void DiskStore::forget_all_but(Incarnation present) {
+void DiskStore::erase_all_but(Incarnation present) {
   label_.clear_incarnations();
   label_.add_incarnations(raw(present));
   note_change();
@@ -248,7 +249,7 @@ void DiskStore::draw_next_disk_stamp() {
 bool DiskStore::compare_disk_stamp(uint64_t in_etcd) {
   const bool is_ours = in_etcd == label_.next_stamp();
   if (!is_ours && label_.incarnations_size() > 1) runtime_.counters.add("disk.doubted");
-  if (!is_ours) forget_all_but(witness_->incarnation());
+  if (!is_ours) erase_all_but(witness_->incarnation());
   label_.set_stamp(in_etcd);
   label_.set_next_stamp(in_etcd);
   is_stamp_checked_ = true;

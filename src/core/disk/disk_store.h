@@ -92,7 +92,7 @@ class DiskStore final : public Storage {
   // R17.
   wire::Reply::VoteOnDisk vote_on_disk(const wire::SlotRef& slot) const;
   // From now on the disk speaks only for this incarnation's votes.
-  void forget_all_but(Incarnation present);
+  void erase_all_but(Incarnation present);
   uint64_t disk_stamp() const { return label_.stamp(); }
   uint64_t next_disk_stamp() const { return label_.next_stamp(); }
   void draw_next_disk_stamp();

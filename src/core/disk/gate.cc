@@ -44,7 +44,7 @@ Scope scope_of(const Request& request) {
     case Request::kAgree:
     case Request::kAdopt:
     case Request::kNoteDrops:
-    case Request::kRestore:
+    case Request::kRebuild:
     case Request::kListHoldings:
     case Request::kFindSlots:
       return {Scope::kEverything};
@@ -72,7 +72,7 @@ bool Gate::is_stalled() const { return store_.stalled_for() >= kStalledAfter; }
 // Placement pings a node first, so a stalled one gets no new slot.
 void Gate::handle(const Request& request, const Bytes& payload, Responder respond) {
   const bool is_write = request.has_put() || request.has_batch();
-  if ((request.has_ping() || is_write || request.has_restore()) && is_stalled()) {
+  if ((request.has_ping() || is_write || request.has_rebuild()) && is_stalled()) {
     runtime_.counters.add("disk.refusals");
     return respond(stalled(), {});
   }

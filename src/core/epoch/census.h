@@ -1,4 +1,4 @@
-// Has every member list what it holds after a restore of etcd (R8). The listings are in the order
+// Has every member list what it holds after a rollback of etcd (R8). The listings are in the order
 // of the sessions' names, and are merged as they are needed, so about one page of each is in
 // memory.
 //

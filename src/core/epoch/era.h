@@ -1,4 +1,4 @@
-// Nodes that disagree about a restore of etcd do not talk to each other. Their revisions, settings
+// Nodes that disagree about a rollback of etcd do not talk to each other. Their revisions, settings
 // and hints belong to different histories, so each takes the other for switched off.
 #pragma once
 
@@ -7,12 +7,12 @@
 
 namespace shardkeep::epoch {
 
-// The node's epoch, and whether it has noticed a restore since that began.
+// The node's epoch, and whether it has noticed a rollback since that began.
 inline uint64_t era_of(const CatalogStamp& stamp) {
   return stamp.went_back ? ~stamp.epoch : stamp.epoch;
 }
 
-// A request without an era is a client's, or that of a node which has never met a restore. Such a
+// A request without an era is a client's, or that of a node which has never met a rollback. Such a
 // node may ask what any client may. But its revisions must not pass into a later era.
 inline bool is_from_another_era(const wire::Request& request, const CatalogStamp& own) {
   const bool counts = request.from_era() != 0 || request.has_gossip() || request.has_admit() ||

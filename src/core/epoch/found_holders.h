@@ -1,4 +1,4 @@
-// Makes an extent name the nodes on which its slots were found after a restore of etcd (R8).
+// Makes an extent name the nodes on which its slots were found after a rollback of etcd (R8).
 #pragma once
 
 #include <set>

@@ -1,4 +1,4 @@
-// A node's answer to the census after a restore of etcd.
+// A node's answer to the census after a rollback of etcd.
 #pragma once
 
 #include "core/store/storage.h"

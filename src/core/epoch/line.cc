@@ -24,7 +24,7 @@ bool is_certain(const Link& link) {
 bool is_surely_closed(const Link& link) { return link.trace.mark().closed() && is_certain(link); }
 
 // The extent of that trace, if it comes after `last` in the same history. Histories part only at a
-// recovery or a restore, and both change the count of recoveries.
+// recovery or a rollback, and both change the count of recoveries.
 std::optional<wire::Extent> sequel_of(const Trace& last, const Trace& trace,
                                       const wire::Manifest& snapshot) {
   const bool is_next = trace.position == last.position + 1;

@@ -23,15 +23,15 @@ class RetraceCall : public MultiStepCall<wire::SessionView> {
   }
 };
 
-// Asks all seeds, since any one of them may have missed the restore. It ends once one has answered,
-// and the others have had their time.
+// Asks all seeds, since any one of them may have missed the rollback. It ends once one has
+// answered, and the others have had their time.
 class BeginEpoch : public MultiStepCall<wire::Accepted> {
  public:
-  BeginEpoch(Context& context, const AcceptOptions& options, std::optional<uint64_t> restored_in,
+  BeginEpoch(Context& context, const AcceptOptions& options, std::optional<uint64_t> rolled_back_in,
              Callback<wire::Accepted> done)
       : MultiStepCall(context, options.patience, std::move(done)), options_(options) {
-    request_.mutable_accept_restore();
-    if (restored_in) request_.mutable_accept_restore()->set_restored_in(*restored_in);
+    request_.mutable_accept_rollback();
+    if (rolled_back_in) request_.mutable_accept_rollback()->set_rolled_back_in(*rolled_back_in);
     ask();
   }
 
@@ -83,10 +83,10 @@ class Procedure : public Operation {
  private:
   Clock& clock() { return context_.runtime.clock; }
 
-  void begin_epoch(std::optional<uint64_t> restored_in) {
+  void begin_epoch(std::optional<uint64_t> rolled_back_in) {
     const auto on_accepted = [=, this](const Result<wire::Accepted>& accepted) {
       if (!accepted) return finish(done_, accepted.error());
-      if (options_.even_if_unnoticed && !accepted->has_begun_it() && !restored_in) {
+      if (options_.even_if_unnoticed && !accepted->has_begun_it() && !rolled_back_in) {
         return begin_epoch(accepted->epoch());
       }
       result_.epoch = accepted->epoch();
@@ -94,7 +94,7 @@ class Procedure : public Operation {
       if (result_.epoch == 0) return finish(done_, std::move(result_));
       step_ = clock().after(kTimeToEnter, [this] { list(); });
     };
-    step_ = std::make_unique<BeginEpoch>(context_, options_, restored_in, on_accepted);
+    step_ = std::make_unique<BeginEpoch>(context_, options_, rolled_back_in, on_accepted);
   }
 
   void list() {
@@ -245,7 +245,7 @@ class Procedure : public Operation {
 
 }  // namespace
 
-Pending accept_restore(Context& context, AcceptOptions options, Callback<Acceptance> done) {
+Pending accept_rollback(Context& context, AcceptOptions options, Callback<Acceptance> done) {
   return std::make_unique<Procedure>(context, std::move(options), std::move(done));
 }
 

@@ -31,7 +31,7 @@ struct AcceptOptions {
   ClusterId cluster{};
   // For each step, and for how long sessions that are left are tried again while none gets further.
   Duration patience = 30s;
-  bool even_if_unnoticed = false;  // Begins an epoch even if no seed has noticed a restore.
+  bool even_if_unnoticed = false;  // Begins an epoch even if no seed has noticed a rollback.
   // Gives up what no member has, although nodes that joined after the snapshot might.
   bool without_newer_nodes = false;
   bool waits_for_nodes = false;  // For those it waits without limit, whatever its patience.
@@ -39,7 +39,7 @@ struct AcceptOptions {
   std::function<void(const Acceptance&)> on_waiting = [](const Acceptance&) {};
 };
 
-[[nodiscard]] Pending accept_restore(Context& context, AcceptOptions options,
-                                     Callback<Acceptance> done);
+[[nodiscard]] Pending accept_rollback(Context& context, AcceptOptions options,
+                                      Callback<Acceptance> done);
 
 }  // namespace shardkeep::epoch

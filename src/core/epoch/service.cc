@@ -27,12 +27,12 @@ Reply with_manifest(const ManifestRead& read) {
 
 }  // namespace
 
-bool Service::serves(const wire::Request& request) {
-  return request.has_accept_restore() || request.has_read_members() ||
+bool RollbackService::serves(const wire::Request& request) {
+  return request.has_accept_rollback() || request.has_read_members() ||
          request.has_list_holdings() || request.has_retrace();
 }
 
-void Service::handle(const wire::Request& request, Responder respond) {
+void RollbackService::handle(const wire::Request& request, Responder respond) {
   if (request.has_list_holdings()) {
     Reply reply;
     *reply.mutable_holdings() = list_holdings(store_, request.list_holdings());
@@ -43,15 +43,15 @@ void Service::handle(const wire::Request& request, Responder respond) {
   }
   const auto job = jobs_.insert(jobs_.end(), {.respond = std::move(respond)});
   if (request.has_retrace()) return retrace(job, request.retrace());
-  request.has_read_members() ? read_members(job) : accept_restore(job, request);
+  request.has_read_members() ? read_members(job) : accept_rollback(job, request);
 }
 
-void Service::accept_restore(JobRef job, const wire::Request& request) {
+void RollbackService::accept_rollback(JobRef job, const wire::Request& request) {
   if (request.to_cluster() == 0) {
     return answer(
-        job, reply_of(Reply::INVALID, "a restore is accepted only for a cluster that is named"));
+        job, reply_of(Reply::INVALID, "a rollback is accepted only for a cluster that is named"));
   }
-  job->step = catalog_.accept_restore(request.accept_restore(), [=, this](const auto& accepted) {
+  job->step = catalog_.accept_rollback(request.accept_rollback(), [=, this](const auto& accepted) {
     if (!accepted) return answer(job, refusal_for(accepted.error()));
     Reply reply;
     *reply.mutable_accepted() = *accepted;
@@ -59,18 +59,18 @@ void Service::accept_restore(JobRef job, const wire::Request& request) {
   });
 }
 
-void Service::read_members(JobRef job) {
+void RollbackService::read_members(JobRef job) {
   job->step = read_member_records(catalog_, [=, this](const Result<MemberRecords>& records) {
     if (!records) return answer(job, refusal_for(records.error()));
     Reply reply;
     for (const wire::Member& member : records->members) {
-      if (!member.forgotten()) *reply.mutable_members()->add_entries()->mutable_member() = member;
+      if (!member.departed()) *reply.mutable_members()->add_entries()->mutable_member() = member;
     }
     answer(job, reply);
   });
 }
 
-void Service::retrace(JobRef job, const wire::Retrace& request) {
+void RollbackService::retrace(JobRef job, const wire::Retrace& request) {
   if (!fits_session_name(request.session()))
     return answer(job, reply_of(Reply::INVALID, "a name has 1 to 255 bytes"));
   const auto on_swapped = [=, this](const Result<ManifestOutcome>& outcome) {
@@ -93,7 +93,7 @@ void Service::retrace(JobRef job, const wire::Retrace& request) {
   });
 }
 
-void Service::answer(JobRef job, const Reply& reply) {
+void RollbackService::answer(JobRef job, const Reply& reply) {
   const Job ended = std::move(*job);
   jobs_.erase(job);
   ended.respond(reply, {});

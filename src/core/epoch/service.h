@@ -8,9 +8,9 @@
 
 namespace shardkeep::epoch {
 
-class Service {
+class RollbackService {
  public:
-  Service(Catalog& catalog, Manifests& manifests, const Storage& store)
+  RollbackService(Catalog& catalog, Manifests& manifests, const Storage& store)
       : catalog_(catalog), manifests_(manifests), store_(store) {}
 
   static bool serves(const wire::Request& request);
@@ -23,7 +23,7 @@ class Service {
   };
   using JobRef = std::list<Job>::iterator;
 
-  void accept_restore(JobRef job, const wire::Request& request);
+  void accept_rollback(JobRef job, const wire::Request& request);
   void read_members(JobRef job);
   void retrace(JobRef job, const wire::Retrace& request);
   void answer(JobRef job, const wire::Reply& reply);

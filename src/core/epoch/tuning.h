@@ -1,4 +1,4 @@
-// The pace of the procedure after a restore of etcd.
+// The pace of the procedure after a rollback of etcd.
 #pragma once
 
 #include "base/runtime.h"

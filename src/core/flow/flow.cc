@@ -210,7 +210,7 @@ void Flow::pause_for(Duration time) {
 }
 
 // A path that has become longer passes for a queue, and shrinks the window, until its old delay is
-// forgotten. Reads that are backing up cannot wait for that. The flow's own queue must drain first,
+// cleared. Reads that are backing up cannot wait for that. The flow's own queue must drain first,
 // and it does this only once in a period, so that a real queue does not grow each time.
 void Flow::remeasure_if_held_back(Duration queueing, Time now) {
   usual_queueing_ += (queueing - usual_queueing_) / 16;
@@ -218,7 +218,7 @@ void Flow::remeasure_if_held_back(Duration queueing, Time now) {
       backlog_.size() > 1 && usual_queueing_ >= kMostJitter && now - empty_at_ >= kLongestQueueing;
   if (!is_held_back || remeasured_at_ > now - kBaseDelayPeriod) return;
   remeasured_at_ = now;
-  peers_.forget_paths();
+  peers_.clear_paths();
   empty_at_ = now - kBaseDelayPeriod;  // That begins the drain.
 }
 

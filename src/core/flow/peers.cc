@@ -244,7 +244,7 @@ void Peer::on_reply(const wire::Reply& reply, Time sent) {
   if (now - sent <= kLongestQueueing) {
     peers_.newest_prompt_ = std::max(peers_.newest_prompt_, sent);
   }
-  forget_silence();
+  clear_silence();
   waiting_since_ = prompt_calls_ > 0 ? std::optional(now) : std::nullopt;
   // Even if this answer was quick, as that to a ping may be that had to wait for the budget.
   if (was_silent >= kVouchAfter) vouch(now);
@@ -264,7 +264,7 @@ void Peer::note_partial_reply(Time now) {
   const Time arrived = peers_.transport_.last_arrival(address_);
   if (std::exchange(last_arrival_, arrived) >= arrived || arrived <= last_heard_) return;
   if (unreachable_ || now - arrived > kPingPeriod) return;
-  forget_silence();
+  clear_silence();
   if (silence(now) < kVouchAfter) return;
   peers_.note_slow_bytes(now);
   vouch(now);
@@ -352,7 +352,7 @@ void Peer::start_watching() {
 // so. Silence is counted in ticks, so that a pause of this process is not taken for the peer's.
 bool Peer::watch(Time now) {
   if (ordered_calls_.empty() && (!waiting_since_ || now - last_wanted_ > kWatchedAfterLastUse)) {
-    forget_silence();
+    clear_silence();
     lost_after_ = kSilenceBeforeLost;
     return false;
   }
@@ -442,7 +442,7 @@ bool Peers::spend(int messages, double keep) {
   return true;
 }
 
-void Peers::forget_paths() {
+void Peers::clear_paths() {
   for (auto& [address, nodes] : peers_) {
     for (auto& [node, peer] : nodes) peer.inbound_ = {};
   }

@@ -95,7 +95,7 @@ class Peer {
   void on_reply(const wire::Reply& reply, Time sent);
   void on_prompt_reply(Time sent);
   void note_partial_reply(Time now);
-  void forget_silence() { unheard_ = ignored_ = ignored_while_others_answered_ = {}; }
+  void clear_silence() { unheard_ = ignored_ = ignored_while_others_answered_ = {}; }
   void vouch(Time now);
   void keep(Pending call);
   void send_ping(wire::Priority priority);
@@ -178,7 +178,7 @@ class Peers {
   bool may_speculate(int messages);
 
   // The delay of the way from every peer is measured anew, from the next replies.
-  void forget_paths();
+  void clear_paths();
 
   // Nodes fail together, by rack or by power feed. So when one has gone quiet, the others are asked
   // at once, and later calls need not find them dead one by one.

@@ -29,7 +29,7 @@ Slots::Slots(Peers& peers, const wire::SessionView& view, wire::Extent extent)
 
 void Slots::note(const wire::SessionView& view) {
   for (int slot = 0; slot < size(); ++slot) {
-    forgotten_[slot] = was_forgotten(view, NodeId{extent_.slots(slot).holder().node()});
+    departed_[slot] = has_departed(view, NodeId{extent_.slots(slot).holder().node()});
   }
 }
 

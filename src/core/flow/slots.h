@@ -30,12 +30,12 @@ class Slots {
   // Learns from a reply to a Promise, an Accept, a Peek, an End or a Put.
   void note(int slot, const wire::Reply& reply);
 
-  // Learns from a later view of the same session which nodes were forgotten.
+  // Learns from a later view of the same session which nodes have departed.
   void note(const wire::SessionView& view);
 
   // The one meaning of *gone* (R8): the slot will never vote again, because its node has said so
   // or was forgotten. Silence never makes a slot gone, however long it lasts.
-  SlotMask gone() const { return gone_ | forgotten_; }
+  SlotMask gone() const { return gone_ | departed_; }
   bool is_gone(int slot) const { return gone()[slot]; }
   // Whether a slot that is gone has said that a disk has its vote, or may have it (R17).
   bool may_be_revived() const { return may_be_revived_; }
@@ -57,7 +57,7 @@ class Slots {
   size_t bytes_that_fit(size_t bytes) const {
     return std::min(bytes, std::min(bytes, least_free_bytes_) * extent_.code().k());
   }
-  void forget_who_is_full() { full_until_.assign(size(), Time::min()); }
+  void clear_who_is_full() { full_until_.assign(size(), Time::min()); }
 
   bool is_any_late();
   // The slots that are gone, refuse our token, or have been silent for at least `silence`.
@@ -73,7 +73,7 @@ class Slots {
   uint32_t recoveries_;
   std::vector<Peer*> slot_peers_;
   SlotMask gone_;  // By their own word.
-  SlotMask forgotten_;
+  SlotMask departed_;
   SlotMask denied_;
   bool may_be_revived_ = false;
   std::vector<Time> full_until_;

@@ -27,7 +27,7 @@ class FreeMemoryNotes {
   }
 
   void note(NodeId node, uint64_t free_bytes, Time now) { notes_[node] = {free_bytes, now}; }
-  void forget(NodeId node) { notes_.erase(node); }
+  void drop(NodeId node) { notes_.erase(node); }
 
   std::optional<uint64_t> free_bytes_of(const wire::Member& member, Time now) const {
     const auto found = notes_.find(NodeId{member.node()});

@@ -368,7 +368,7 @@ void Gateway::create_if_counted(Job& job) {
 
 void Gateway::create(Job& job) {
   const wire::Create& create = job.request.create();
-  // Its slots have agreed before a restore of etcd, so they have no votes.
+  // Its slots have agreed before a rollback of etcd, so they have no votes.
   if (open_extent(create.manifest()).epoch() != membership_.epoch()) {
     // An answer ends the job, which must outlast the start of its turn.
     job.step = runtime_.clock.after({}, [this, &job] { answer(job, reply_of(Reply::CONFLICT)); });
@@ -527,7 +527,7 @@ wire::SessionView Gateway::view_of(const wire::Manifest& manifest,
     if (!peer && !has_left) continue;
     wire::Contact& contact = *view.add_contacts();
     contact.set_node(raw(node));
-    contact.set_forgotten(has_left);
+    contact.set_departed(has_left);
     if (const std::string* name = manifests_.departures().name_if_it_keeps(node); name && !peer) {
       contact.set_keeps_fragments(true);
       contact.set_name_if_down(*name);

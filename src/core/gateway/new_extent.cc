@@ -103,7 +103,7 @@ class NewExtent : public Operation {
       holder.set_incarnation(reply.agreed().incarnation());
       if (ctx_.notes) ctx_.notes->note(NodeId{holder.node()}, reply.free_bytes(), asked_);
     } else {
-      if (ctx_.notes) ctx_.notes->forget(NodeId{holder.node()});
+      if (ctx_.notes) ctx_.notes->drop(NodeId{holder.node()});
       all_agreed_ = false;
       constraints_.exclude(NodeId{holder.node()}, reply);
     }

@@ -68,7 +68,7 @@ void DropNotes::hand_over(const std::string& session) {
   if (!timer_) go_on_after({});
 }
 
-// A stub stays if a restored etcd names its extent again.
+// A stub stays if a rolled-back etcd names its extent again.
 std::vector<HoldingKey> DropNotes::stubs_to_hand_over(const std::string& session) const {
   std::vector<HoldingKey> stubs;
   const ManifestRead* read = cache_.find(session);
@@ -99,7 +99,7 @@ void DropNotes::send_next() {
     return go_on_after({});
   }
 
-  // A stub may be from a history that a restore of etcd has undone, with other extents in those
+  // A stub may be from a history that a rollback of etcd has undone, with other extents in those
   // positions. So only what this manifest lacks is passed on.
   const wire::Manifest& manifest = *cache_.find(current_)->manifest;
   const RangeSet missing = missing_positions(manifest);
@@ -135,7 +135,7 @@ void DropNotes::on_noted(const std::vector<HoldingKey>& stubs) {
     store_.erase(key);
     peers_.runtime().counters.add("collector.holdings_freed");
   }
-  cache_.forget_unless_held(current_);
+  cache_.drop_unless_held(current_);
   timer_ = peers_.runtime().clock.after({}, [this] { go_on_after({}); });
 }
 

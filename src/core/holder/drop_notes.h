@@ -1,6 +1,6 @@
-// Only etcd knows that an extent has been dropped, and a restored one may name it again. It would
-// be a gap, and hide every older block that it might have replaced (R9). So nodes note each drop,
-// and it is repeated when the session is retraced after a restore (core/epoch/retrace.h).
+// Only etcd knows that an extent has been dropped, and a rolled-back one may name it again. It
+// would be a gap, and hide every older block that it might have replaced (R9). So nodes note each
+// drop, and it is repeated when the session is retraced after a rollback (core/epoch/retrace.h).
 //
 // A node that frees a dropped extent's headers first turns its slot into a *stub*, which has the
 // note in place of the vote, and so needs no memory. The stub goes once a majority of the open

@@ -26,10 +26,10 @@ bool names(const wire::Extent& extent, uint32_t slot, NodeId node) {
          shardkeep::names(extent.slots(static_cast<int>(slot)), node);
 }
 
-// Whether a restore of etcd has lost the extent, which the manifest does not have in its log. It
+// Whether a rollback of etcd has undone the extent, which the manifest does not have in its log. It
 // was reserved before its first use, so if it is not reserved now, it never will be. It is kept
 // until the session has been recovered since, because a salvage may read it.
-bool is_forgotten(ExtentId extent, const HoldingState& state, const wire::Manifest& manifest) {
+bool is_undone(ExtentId extent, const HoldingState& state, const wire::Manifest& manifest) {
   return manifest.recoveries() > state.parse_vote().recoveries() &&
          std::ranges::count(manifest.successors(), raw(extent), &wire::Extent::id) == 0;
 }
@@ -202,7 +202,7 @@ bool GarbageCollector::has_a_vote_to_complete(const std::string& session) const 
 }
 
 // A successor is reserved before any mark names it, and the proof was read after that. If it is not
-// reserved any more, the extent has been sealed, or etcd was restored, or the mark was forged.
+// reserved any more, the extent has been sealed, or etcd was rolled back, or the mark was forged.
 void GarbageCollector::complete_vote(HoldingKey key, const wire::Manifest& proven) {
   const HoldingView* holding = store_.find(key);
   if (!holding || !holding->lacks_its_successor() || !membership_.ready()) return;
@@ -298,7 +298,7 @@ void GarbageCollector::collect(const std::string& session,
     const HoldingView* holding = store_.find(snapshot.key);
     if (!holding || !is_garbage(snapshot, proof)) continue;
     check_that_it_may_go(snapshot.key, holding->state, proof);
-    // The drop is noted before any header goes, so that no restore of etcd finds a bare gap.
+    // The drop is noted before any header goes, so that no rollback of etcd finds a bare gap.
     if (const auto stub = proof.manifest ? stub_for(*holding, *proof.manifest) : std::nullopt) {
       if (!store_.set_vote(snapshot.key, *stub)) continue;
       snapshot.leaves_stub = true;
@@ -314,7 +314,7 @@ void GarbageCollector::check_that_it_may_go(HoldingKey key, const HoldingState& 
         "a proof is no older than any change that the node knows of");
   if (!proof.manifest || proof.manifest->id() != state.session_id()) return;
   check(epoch_of(*proof.manifest) == membership_.epoch() && !awaits_recovery(*proof.manifest),
-        "nothing of a session is freed between a restore of etcd and its recovery");
+        "nothing of a session is freed between a rollback of etcd and its recovery");
   const wire::Extent* extent = find_extent(*proof.manifest, key.extent, state.position());
   check(!extent || !names(*extent, key.slot, self_), "no slot is freed that the log names");
 }
@@ -346,7 +346,7 @@ void GarbageCollector::free_some() {
     }
     store_.erase(snapshot.key);
     runtime_.counters.add("collector.holdings_freed");
-    cache_.forget_unless_held(session);
+    cache_.drop_unless_held(session);
   }
   freeing_ = proven_.empty() ? nullptr : runtime_.clock.after({}, [this] { free_some(); });
   if (proven_.empty() && !last_proven_.empty()) end_round();
@@ -402,7 +402,7 @@ bool GarbageCollector::is_garbage(const HoldingSnapshot& snapshot, const Manifes
   // A drain would have moved the extent if it had stayed, which no older snapshot survives either.
   if (is_stub_in(*store_.find(snapshot.key), *read.manifest)) return membership_.is_drained(self_);
   if (is_given_up_for_a_drain(snapshot, *read.manifest)) return true;
-  if (snapshot.used && is_forgotten(snapshot.key.extent, state, *read.manifest)) return true;
+  if (snapshot.used && is_undone(snapshot.key.extent, state, *read.manifest)) return true;
   // The extent was dropped, or another took its position. While the position is free, the extent
   // may still be published, however late, and without its slots the end of the log would be
   // unknown. No drain waits for a reader.

@@ -50,12 +50,12 @@ wire::StoredHolding state_of(const wire::Agree& slot) {
   return state;
 }
 
-// Release 0.2.0 kept its votes over a restore of etcd, and only marked those that were closed then.
-// They may lead into an extent that etcd has forgotten.
+// Release 0.2.0 kept its votes over a rollback of etcd, and only marked those that were closed
+// then. They may lead into an extent that the rollback has undone.
 bool has_ended(const wire::Vote& vote, const wire::CatalogAnchor& anchor) {
   return vote.ended() ||
          (vote.mark().closed() &&
-          (vote.closed_before_restore() || vote.restores_when_closed() != anchor.restores()));
+          (vote.closed_before_rollback() || vote.rollbacks_when_closed() != anchor.rollbacks()));
 }
 
 Answer plain(Reply::Status status, const char* detail = "") { return {reply_of(status, detail)}; }
@@ -198,7 +198,7 @@ Answer Holder::accept(const wire::Accept& request) {
   const bool was_closed = vote.mark().closed();
   if (!try_accept(vote, request.mark())) return with_vote(Reply::REFUSED, request.slot());
   if (!was_closed && vote.mark().closed())
-    vote.set_restores_when_closed(store_.anchor().restores());
+    vote.set_rollbacks_when_closed(store_.anchor().rollbacks());
   vote.set_recoveries(std::max(vote.recoveries(), request.recoveries()));
   return set_vote(request.slot(), vote) ? plain(Reply::OK) : full();
 }
@@ -480,8 +480,8 @@ bool Holder::note_recoveries(const wire::SlotRef& slot, uint32_t recoveries) {
 Answer Holder::with_vote(Reply::Status status, const wire::SlotRef& slot) const {
   Answer answer = plain(status);
   wire::Vote& vote = *answer.reply.mutable_vote() = vote_of(slot);
-  vote.clear_closed_before_restore();
-  vote.clear_restores_when_closed();
+  vote.clear_closed_before_rollback();
+  vote.clear_rollbacks_when_closed();
   vote.clear_testifies();
   vote.clear_dropped();
   vote.clear_dropped_in();

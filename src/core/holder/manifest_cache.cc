@@ -41,7 +41,7 @@ const ManifestRead* ManifestCache::find(const std::string& session) const {
     runtime_.counters.add("manifest_cache.unshelved");
     google::protobuf::Arena arena;
     auto& manifest = *google::protobuf::Arena::CreateMessage<wire::Manifest>(&arena);
-    shelf_.restore(entry.manifest, manifest);
+    shelf_.unpack(entry.manifest, manifest);
     read.manifest = share(manifest, entry.changed_at);
   }
   return &keep_parsed(session, read).read;
@@ -125,8 +125,8 @@ void ManifestCache::learn(const std::string& session, const ManifestRead& read) 
   if (!store_.sessions().contains(session)) return;
   if (read.manifest && shardkeep::awaits_recovery(*read.manifest)) return;
   if (awaits_recovery(session)) unreadable_.erase(session);
-  // A manifest that is older than a known change means that etcd was restored. A steward that used
-  // it would roll an extent a second time.
+  // A manifest that is older than a known change means that etcd was rolled back. A steward that
+  // used it would roll an extent a second time.
   const Revision latest = latest_change(session);
   if (read.manifest && read.changed_at < latest && latest <= read.as_of) {
     std::ignore = manifests_.lost_change(latest);
@@ -254,7 +254,7 @@ void ManifestCache::refresh(std::vector<std::string> sessions) {
   });
 }
 
-void ManifestCache::forget_unless_held(const std::string& session) {
+void ManifestCache::drop_unless_held(const std::string& session) {
   if (store_.sessions().contains(session)) return;
   unsettled_.erase(session);
   unreadable_.erase(session);
@@ -335,7 +335,7 @@ std::vector<std::string> ManifestCache::unknown_sessions() {
     const std::string session = *next++;
     if (known_.contains(session)) continue;
     if (!store_.sessions().contains(session)) {
-      forget_unless_held(session);
+      drop_unless_held(session);
       continue;
     }
     if (may_get_a_hint(session)) continue;
@@ -351,7 +351,7 @@ std::vector<std::string> ManifestCache::next_sessions() {
   auto at = known_.upper_bound(swept_up_to_);
   for (; at != known_.end() && next.size() < kManifestsPerRefresh; ++at) next.push_back(at->first);
   swept_up_to_ = next.empty() ? "" : next.back();
-  for (const auto& session : next) forget_unless_held(session);
+  for (const auto& session : next) drop_unless_held(session);
   return next;
 }
 

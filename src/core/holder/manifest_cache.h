@@ -50,7 +50,7 @@ class ManifestCache {
 
   // Whether etcd's copy of the manifest was damaged when it was last read.
   bool is_damaged(const std::string& session) const;
-  // Whether it then awaited its recovery after a restore of etcd. Such a manifest is not kept.
+  // Whether it then awaited its recovery after a rollback of etcd. Such a manifest is not kept.
   bool awaits_recovery(const std::string& session) const;
   bool does_any_await_recovery() const;
 
@@ -68,7 +68,7 @@ class ManifestCache {
   void add_later_manifest(const wire::Peek& peek, wire::Reply& reply) const;
   // Reads some of these sessions ahead of the sweep, unless such a read is in flight already.
   void refresh(std::vector<std::string> sessions);
-  void forget_unless_held(const std::string& session);
+  void drop_unless_held(const std::string& session);
 
   size_t index_bytes() const { return index_bytes_; }
 

@@ -69,11 +69,11 @@ void ManifestShelf::remove(const Item& item) {
   }
 }
 
-void ManifestShelf::restore(const Item& item, wire::Manifest& manifest) const {
+void ManifestShelf::unpack(const Item& item, wire::Manifest& manifest) const {
   wire::ShelvedManifest shelved;
   parse(item, shelved);
   check(!shelved.rest().empty() && manifest.ParseFromString(shelved.rest()),
-        "a manifest that is restored is not a long one");
+        "a manifest that is unpacked is not a long one");
   auto number = shelved.holders().begin();
   for (int i = 0; i < manifest.extents_size(); ++i) {
     wire::Extent& extent = *manifest.mutable_extents(i);

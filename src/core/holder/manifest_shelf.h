@@ -23,14 +23,14 @@ class ManifestShelf {
   using HolderTest = std::function<bool(NodeId, uint64_t incarnation)>;
   using ItemTest = std::function<bool(const Item&)>;
 
-  // A long manifest cannot be restored from its item. Its session's data dwarfs it, and parsing it
+  // A long manifest cannot be unpacked from its item. Its session's data dwarfs it, and parsing it
   // would delay reads, so keep it parsed.
   static bool is_long(const wire::Manifest& manifest);
 
   // The manifest must be well formed.
   Item add(const wire::Manifest& manifest);
   void remove(const Item& item);
-  void restore(const Item& item, wire::Manifest& manifest) const;
+  void unpack(const Item& item, wire::Manifest& manifest) const;
 
   // These are cheap enough to be asked of every item. Use a test only until the next `add`.
   static std::vector<ExtentSize> extents_of(const Item& item);

@@ -30,7 +30,7 @@ class PartialFragments {
   PartialFragments(Clock& clock, Storage& store) : clock_(clock), store_(store) {}
 
   // The holding must exist, and the piece must lie within the fragment. Unless the fragment stays
-  // partial, it is forgotten.
+  // partial, it is dropped.
   Progress add(const Name& name, size_t fragment_bytes, size_t offset, Bytes piece);
 
  private:

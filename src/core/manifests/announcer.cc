@@ -77,10 +77,10 @@ void Announcer::send_all_waiting() {
 
 void Announcer::send(uint64_t number, const Address& address, NodeId node,
                      const wire::Request& request) {
-  const auto forget = [this, number](auto&&...) { calls_.erase(uint64_t{number}); };
+  const auto end = [this, number](auto&&...) { calls_.erase(uint64_t{number}); };
   Call& call = calls_.at(number);
-  call.call = transport_.call_node(address, node, membership_.cluster(), request, {}, forget);
-  call.timer = runtime_.clock.after(kHintTimeout, forget);
+  call.call = transport_.call_node(address, node, membership_.cluster(), request, {}, end);
+  call.timer = runtime_.clock.after(kHintTimeout, end);
 }
 
 }  // namespace shardkeep

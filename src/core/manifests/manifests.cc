@@ -40,10 +40,10 @@ Result<ManifestRead> parse_any(const Catalog::Item& item, ErrorCode if_damaged) 
 
 Error not_recovered_yet() {
   return {ErrorCode::kLostForNow,
-          "etcd was restored, and `shardkeep accept-restore` has yet to recover the session"};
+          "etcd was rolled back, and `shardkeep accept-restore` has yet to recover the session"};
 }
 
-// A read that was under way when the restore was noticed must not return the snapshot either.
+// A read that was under way when the rollback was noticed must not return the snapshot either.
 Result<ManifestRead> parse(const Catalog::Item& item, const CatalogStamp& stamp,
                            ErrorCode if_damaged = ErrorCode::kUnavailable) {
   Result<ManifestRead> read = parse_any(item, if_damaged);

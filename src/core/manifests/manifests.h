@@ -63,8 +63,8 @@ class Manifests {
 
   // At most Catalog::kMaxKeysPerGet, in one transaction. The answers are in the same order. A
   // manifest that cannot be read fails only its own answer: as kLost if it is damaged, and as
-  // kUnavailable if it is in a later release's format. One that awaits its recovery after a restore
-  // fails as kLostForNow, so that no work in the background touches it.
+  // kUnavailable if it is in a later release's format. One that awaits its recovery after a
+  // rollback fails as kLostForNow, so that no work in the background touches it.
   [[nodiscard]] Pending get_many(const std::vector<std::string>& names, Consistency consistency,
                                  Callback<ManifestReads> done);
 

@@ -51,7 +51,7 @@ void Departures::read() {
         registered_.clear();
         keepers_.clear();
         for (const wire::Member& member : all->members) {
-          if (!member.forgotten()) registered_.insert(NodeId{member.node()});
+          if (!member.departed()) registered_.insert(NodeId{member.node()});
           if (keeps_its_fragments(member, membership_.epoch()))
             keepers_.emplace(NodeId{member.node()}, member.name());
         }

@@ -1,4 +1,4 @@
-// The proof that a node has left the cluster: etcd has no record of it, or one that says forgotten.
+// The proof that a node has left the cluster: etcd has no record of it, or one that says departed.
 // Every incarnation that it had until then has ended for good (R8).
 //
 // Absence from the member list proves nothing, because gossip may lag behind a node that has just
@@ -38,7 +38,7 @@ class Departures {
   Clock& clock_;
   Catalog& catalog_;
   const Membership& membership_;
-  std::set<NodeId> registered_;  // Without those that are forgotten.
+  std::set<NodeId> registered_;  // Without those that have departed.
   std::map<NodeId, std::string> keepers_;
   Revision as_of_ = 0;
   uint64_t members_version_ = 0;  // Of the member list, before that read.

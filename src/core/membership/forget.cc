@@ -80,7 +80,7 @@ class Forget : public Operation {
       const std::string& name = records_[index].member().name();
       const KnownMember& now = *membership_.member_list().find_name(name);
       const bool is_given_up =
-          now.member().forgotten() && !keeps_its_fragments(now.member(), membership_.epoch());
+          now.member().departed() && !keeps_its_fragments(now.member(), membership_.epoch());
       if (status || is_given_up) return mark(index + 1);
       now.rumour.registered_at() > summoned_at_ ? refuse(name, "it has just registered in etcd")
                                                 : end(status);

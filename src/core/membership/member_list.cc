@@ -29,7 +29,7 @@ bool is_same_run(const wire::Rumour& a, const wire::Rumour& b) {
   return a.registered_at() == b.registered_at() &&
          a.member().incarnation() == b.member().incarnation() &&
          a.member().address() == b.member().address() && a.moved() == b.moved() &&
-         a.member().forgotten() == b.member().forgotten();
+         a.member().departed() == b.member().departed();
 }
 
 // Both have the same address.
@@ -45,12 +45,12 @@ bool is_well_formed(const wire::Member& member) {
 }
 
 bool keeps_its_fragments(const wire::Member& member, uint64_t epoch) {
-  return member.forgotten() && !(member.has_given_up_in() && member.given_up_in() == epoch);
+  return member.departed() && !(member.has_given_up_in() && member.given_up_in() == epoch);
 }
 
 bool supersedes(const wire::Rumour& a, const wire::Rumour& b) { return rank_of(a) > rank_of(b); }
 
-// A record that a node remembers from before a restore of etcd may name a later revision.
+// A record that a node remembers from before a rollback of etcd may name a later revision.
 int64_t replaces_before(const wire::Member& member, int64_t registered_at) {
   return member.has_replaces_before() ? std::min(member.replaces_before(), registered_at)
                                       : registered_at;
@@ -161,7 +161,7 @@ uint64_t MemberList::collect(uint64_t sequence, int limit, wire::News& news) con
 
 void MemberList::take_over(KnownMember& peer, const wire::Rumour& rumour) {
   if (find(peer.id()) == &peer) {
-    const bool stays = peer.id() == NodeId{rumour.member().node()} && !rumour.member().forgotten();
+    const bool stays = peer.id() == NodeId{rumour.member().node()} && !rumour.member().departed();
     stays ? unindex(peer) : retire(peer);
   }
   ++members_version_;
@@ -169,7 +169,7 @@ void MemberList::take_over(KnownMember& peer, const wire::Rumour& rumour) {
   if (before != 0 && before != rumour.member().incarnation()) peer.emptied_at = clock_.now();
   peer.rumour = rumour;
   peer.rumour.mutable_member()->clear_vacated();  // Only that member needs them.
-  peer.replaced = rumour.member().forgotten();
+  peer.replaced = rumour.member().departed();
   peer.up = false;
   peer.presumed_dead = false;
   if (peer.replaced) return;  // Its address may be another's by now.

@@ -19,7 +19,7 @@ struct KnownMember {
   wire::Rumour rumour;
   bool up = true;                 // A hint. Confirm it with a probe before acting on it.
   bool presumed_dead = false;     // It is down, and no refutation can be expected any more.
-  bool replaced = false;          // It is forgotten, or a new member has its address, id or name.
+  bool replaced = false;          // It has departed, or a new member has its address, id or name.
   uint64_t sequence = 0;          // When this copy last changed it.
   Time emptied_at = Time::min();  // When this copy saw its incarnation change.
   Time accused_at = Time::min();  // When this copy heard of the present suspicion.
@@ -31,7 +31,7 @@ struct KnownMember {
 
 bool is_well_formed(const wire::Member& member);
 
-// Whether it is forgotten, but would return with its fragments (R11). An operator's word holds only
+// Whether it has departed, but would return with its fragments (R11). An operator's word holds only
 // in its own epoch: one from a snapshot may have been carried out, and new data stored since.
 bool keeps_its_fragments(const wire::Member& member, uint64_t epoch);
 bool supersedes(const wire::Rumour& a, const wire::Rumour& b);

@@ -48,7 +48,7 @@ void Membership::hear(const wire::Rumour& rumour) {
   const bool about_us =
       rumour.member().node() == self().node() && rumour.member().name() == self().name();
   if (excludes_us(rumour.member())) excluded_at_ = std::max(excluded_at_, rumour.registered_at());
-  if (about_us && rumour.member().forgotten()) return register_after(rumour.registered_at());
+  if (about_us && rumour.member().departed()) return register_after(rumour.registered_at());
   if (!about_us) {
     if (!member_list_.merge(rumour)) return;
     const Address& address = rumour.member().address();
@@ -65,7 +65,7 @@ void Membership::hear(const wire::Rumour& rumour) {
     // has a copy of its folder, and the two are refuting each other.
     if (own_.registered_at() > 0 && rumour.member().address() != self().address()) {
       twin_ = rumour.member().address();
-      forgetting_twin_ = runtime_.clock.after(kTwinAlarmDuration, [this] { twin_.clear(); });
+      twin_alarm_ = runtime_.clock.after(kTwinAlarmDuration, [this] { twin_.clear(); });
     }
     own_.set_moved(rumour.moved() || rumour.member().address() != self().address());
     announce_self(rumour.registered_at(), rumour.epoch() + 1,
@@ -74,7 +74,7 @@ void Membership::hear(const wire::Rumour& rumour) {
 }
 
 bool Membership::excludes_us(const wire::Member& record) const {
-  return record.name() == self().name() && (record.forgotten() || record.node() != self().node());
+  return record.name() == self().name() && (record.departed() || record.node() != self().node());
 }
 
 void Membership::register_after(Revision revision) {
@@ -112,7 +112,7 @@ void Membership::handle(const wire::Gossip& gossip, Responder respond) {
   // Its refutation may be far behind this poll in the queue of a flooded link.
   vouch_for(gossip.sender().member().address());
   if (gossip.has_about_you()) hear(gossip.about_you());
-  forget_a_predecessor();
+  displace_a_predecessor();
   accuse_the_displaced();
 
   const uint64_t number = ++requests_;
@@ -203,16 +203,16 @@ void Membership::accuse_the_displaced() {
 }
 
 // That a member was replaced at its address follows only from its successor's record. Once that had
-// moved on, a node that restarts would take the old member for a present one. So the successor has
-// it forgotten, when a poll has just proved whose address it is. If it has moved on before etcd
-// took that write, it makes up for it, unless the old member has registered since.
-void Membership::forget_a_predecessor() {
-  if (!may_have_predecessor_ || forgetting_predecessor_ || !find(NodeId{self().node()})) return;
+// moved on, a node that restarts would take the old member for a present one. So the successor
+// marks it as departed, when a poll has just proved whose address it is. If it has moved on before
+// etcd took that write, it makes up for it, unless the old member has registered since.
+void Membership::displace_a_predecessor() {
+  if (!may_have_predecessor_ || displacing_predecessor_ || !find(NodeId{self().node()})) return;
   for (const auto& [name, known] : member_list_.by_name()) {
     const wire::Member& member = known.member();
     const bool is_here = known.replaced && member.address() == self().address();
     const Revision taken_at = vacated_at(member.address());
-    if ((!is_here && known.rumour.registered_at() >= taken_at) || member.forgotten() ||
+    if ((!is_here && known.rumour.registered_at() >= taken_at) || member.departed() ||
         member.node() == self().node() || predecessors_tried_.contains(known.sequence)) {
       continue;
     }
@@ -224,11 +224,11 @@ void Membership::forget_a_predecessor() {
     const auto on_done = [this, tried = known.sequence](const Status& status) {
       const bool is_settled = status || status.is(ErrorCode::kFenced);
       if (!is_settled) predecessors_tried_.erase(tried);
-      forgetting_predecessor_ = runtime_.clock.after(is_settled ? 0s : kEtcdDeadline,
-                                                     [this] { forgetting_predecessor_ = nullptr; });
+      displacing_predecessor_ = runtime_.clock.after(is_settled ? 0s : kEtcdDeadline,
+                                                     [this] { displacing_predecessor_ = nullptr; });
     };
-    forgetting_predecessor_ = forget_if(member, /*is_displaced=*/true, has_stayed, on_done,
-                                        is_here ? std::nullopt : std::optional(taken_at));
+    displacing_predecessor_ = mark_departed_if(member, /*is_displaced=*/true, has_stayed, on_done,
+                                               is_here ? std::nullopt : std::optional(taken_at));
     return;
   }
   may_have_predecessor_ = false;
@@ -368,14 +368,15 @@ Pending Membership::change_settings(std::function<void(wire::ClusterSettings&)> 
 
 Pending Membership::forget(const wire::Member& member, Callback<Ok> done,
                            std::optional<Revision> unless_changed_after) {
-  return forget_if(
+  return mark_departed_if(
       member, /*is_displaced=*/false, [](const wire::Member&) { return true; }, std::move(done),
       unless_changed_after);
 }
 
-Pending Membership::forget_if(const wire::Member& member, bool is_displaced,
-                              std::function<bool(const wire::Member&)> still_applies,
-                              Callback<Ok> done, std::optional<Revision> unless_changed_after) {
+Pending Membership::mark_departed_if(const wire::Member& member, bool is_displaced,
+                                     std::function<bool(const wire::Member&)> still_applies,
+                                     Callback<Ok> done,
+                                     std::optional<Revision> unless_changed_after) {
   auto mark = [member, is_displaced, epoch = epoch(), still_applies = std::move(still_applies),
                unless_changed_after](const Catalog::Item& item) -> std::optional<Catalog::Change> {
     if (is_newer(item, unless_changed_after)) return std::nullopt;
@@ -385,8 +386,8 @@ Pending Membership::forget_if(const wire::Member& member, bool is_displaced,
       return std::nullopt;  // A new node has taken the name, which has the same effect.
     }
     if (!still_applies(registered)) return std::nullopt;
-    if (registered.forgotten() && is_displaced) return std::nullopt;
-    registered.set_forgotten(true);
+    if (registered.departed() && is_displaced) return std::nullopt;
+    registered.set_departed(true);
     if (!is_displaced) registered.set_given_up_in(epoch);
     // If it returns, it must not pass for a machine that was new at this write.
     registered.set_replaces_before(replaces_before(registered, item.changed_at));

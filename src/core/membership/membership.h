@@ -65,7 +65,7 @@ class Membership : LocalMember {
                                         std::optional<Revision> unless_changed_after = {});
 
   bool has_registered() const { return registrar_ && registrar_->has_registered(); }
-  // Whether it has heard that it was forgotten, or that another node has its name, and has not
+  // Whether it has heard that it has departed, or that another node has its name, and has not
   // registered since.
   bool is_excluded() const { return excluded_at_ > own_.registered_at(); }
   // Runs when etcd has confirmed that. It must end this node's votes, and return its new
@@ -76,7 +76,7 @@ class Membership : LocalMember {
   // Registers again, unless this node's record is later than that revision.
   void register_after(Revision revision);
 
-  // Takes a member off every list. Its record stays in etcd, marked as forgotten, so that old
+  // Takes a member off every list. Its record stays in etcd, marked as departed, so that old
   // gossip cannot bring it back. Only a new incarnation can, by registering. See forget.h.
   [[nodiscard]] Pending forget(const wire::Member& member, Callback<Ok> done,
                                std::optional<Revision> unless_changed_after = {});
@@ -108,12 +108,12 @@ class Membership : LocalMember {
   void reclaim_address_from(NodeId rival);
   bool has_its_address() const;  // It is a member, and no other has registered there since.
   void accuse_the_displaced();
-  void forget_a_predecessor();
+  void displace_a_predecessor();
   Revision vacated_at(const Address& address) const;
   void on_change(const KnownMember& peer);
-  Pending forget_if(const wire::Member& member, bool is_displaced,
-                    std::function<bool(const wire::Member&)> still_applies, Callback<Ok> done,
-                    std::optional<Revision> unless_changed_after = {});
+  Pending mark_departed_if(const wire::Member& member, bool is_displaced,
+                           std::function<bool(const wire::Member&)> still_applies,
+                           Callback<Ok> done, std::optional<Revision> unless_changed_after = {});
   bool has_updates_for(const Waiting& waiting) const;
   void send_updates();
   void answer(uint64_t number);
@@ -138,10 +138,10 @@ class Membership : LocalMember {
   Pending spreading_;
   std::map<NodeId, Time> early_vouches_;  // For members that were not suspected at the time.
   Address twin_;  // Empty, or where another process lately claimed to be this node.
-  Pending forgetting_twin_;
+  Pending twin_alarm_;
   bool may_have_predecessor_ = true;       // A member whose record has this node's address.
   std::set<uint64_t> predecessors_tried_;  // By their records' sequence.
-  Pending forgetting_predecessor_;
+  Pending displacing_predecessor_;
   std::set<NodeId> displaced_accused_;  // Once each, since one that is running refutes it.
 };
 

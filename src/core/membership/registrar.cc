@@ -19,11 +19,11 @@ std::string key_at(uint64_t hash) { return fmt::format("{}{:016x}/", kPrefix, ha
 std::string key_of(NodeId node) { return fmt::format("stops/{:016x}", raw(node)); }
 
 // A member that was replaced at an address is known to be so only from its successor's record. So
-// a record that moves keeps the address, until that member has been forgotten.
+// a record that moves keeps the address, until that member is marked as departed.
 void keep_addresses_of(const wire::Rumour& last, wire::Member& record) {
   auto& vacated = *record.mutable_vacated() = last.member().vacated();
   const Revision taken_at = replaces_before(last.member(), last.registered_at());
-  if (last.member().address() == record.address() || last.member().forgotten() || taken_at == 0)
+  if (last.member().address() == record.address() || last.member().departed() || taken_at == 0)
     return;
   if (vacated.size() >= kMaxVacatedAddresses) vacated.DeleteSubrange(0, 1);
   wire::Member::Vacated& entry = *vacated.Add();
@@ -80,7 +80,7 @@ void Registrar::register_self() {
       predecessor_.emplace().set_registered_at(item.changed_at);
       std::ignore = predecessor_->mutable_member()->ParseFromString(*item.value);
       const wire::Member& other = predecessor_->member();
-      const bool may_be_running = other.node() != node_.self().node() && !other.forgotten() &&
+      const bool may_be_running = other.node() != node_.self().node() && !other.departed() &&
                                   other.address() != node_.self().address();
       const bool is_silent =
           other.node() == silent_namesake_.node() && other.address() == silent_namesake_.address();

@@ -94,9 +94,9 @@ Pending hear_slots(Peers& peers, const wire::SessionView& view, Asking asking,
   return std::make_unique<Hearing>(peers, view, asking, std::move(is_enough), std::move(done));
 }
 
-bool shows_more_forgotten(const wire::SessionView& later, const wire::SessionView& earlier) {
+bool shows_more_departures(const wire::SessionView& later, const wire::SessionView& earlier) {
   return std::ranges::any_of(later.contacts(), [&](const wire::Contact& contact) {
-    return contact.forgotten() && !was_forgotten(earlier, NodeId{contact.node()});
+    return contact.departed() && !has_departed(earlier, NodeId{contact.node()});
   });
 }
 

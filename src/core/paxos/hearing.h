@@ -12,13 +12,13 @@ enum class Asking : uint8_t {
 };
 
 // Ends once `is_enough`, or every slot has answered, or the others have been waited for. The view
-// must have been read linearizably, to show which nodes were forgotten.
+// must have been read linearizably, to show which nodes have departed.
 [[nodiscard]] Pending hear_slots(Peers& peers, const wire::SessionView& view, Asking asking,
                                  std::function<bool(const Testimonies&)> is_enough,
                                  std::function<void(const Testimonies&)> done);
 
-// Whether the later view shows a node as forgotten that the earlier one does not.
-bool shows_more_forgotten(const wire::SessionView& later, const wire::SessionView& earlier);
+// Whether the later view shows a node as departed that the earlier one does not.
+bool shows_more_departures(const wire::SessionView& later, const wire::SessionView& earlier);
 
 // The error for Ruling::Kind::kAwait, which names the nodes to start or to forget.
 Error awaited_error(const wire::SessionView& view, const Testimony& testimony);

@@ -65,7 +65,7 @@ wire::SessionView rolled(wire::SessionView view, const wire::Mark& closed) {
   apply_roll(*view.mutable_manifest(), view.unsealed().final_mark(), closed.successor().extent());
   for (const wire::Contact& contact : closed.successor().contacts()) {
     if (contact.address().empty() || !address_of(view, NodeId{contact.node()}).empty()) continue;
-    // A node that the view has as forgotten may have returned before it got this slot.
+    // A node that the view has as departed may have returned before it got this slot.
     auto& contacts = *view.mutable_contacts();
     const auto known = std::ranges::find(contacts, contact.node(), &wire::Contact::node);
     (known == contacts.end() ? *contacts.Add() : *known) = contact;

@@ -28,7 +28,7 @@ uint32_t min_k_of(const wire::ClusterSettings& settings) {
 }
 
 // Two data fragments take one slot less than three, and the majority of the slots is the same. It
-// must not shrink, because a restore of etcd relies on it (R8).
+// must not shrink, because a rollback of etcd relies on it (R8).
 wire::ClusterSettings with_narrowest_code(wire::ClusterSettings settings) {
   if (min_k_of(settings) == 3) settings.set_max_k(2);
   return settings;

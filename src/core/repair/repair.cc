@@ -56,7 +56,7 @@ void Repair::on_health(const std::set<NodeId>& nodes) {
   orphans_.on_health();
   stand_in_.on_health();
   evictor_.on_health(has_one_lost_its_votes);
-  rebuilder_.forget_rate();
+  rebuilder_.clear_rate();
   for (const NodeId node : nodes) {
     if (ctx_.membership.is_up(node)) notify_its_rack(*ctx_.membership.find(node));
   }
@@ -97,7 +97,7 @@ wire::Safety Repair::judge(const std::string& stopping) {
   steward_.judge(nodes, safety);
   for (const std::string& session : orphans_.awaiting_nodes(nodes)) add_orphan(session, safety);
   safety.set_unreachable_sessions(safety.unreachable_sessions() + orphans_.damaged_manifests());
-  // Nothing of this node can be used until the restore has been accepted.
+  // Nothing of this node can be used until the rollback has been accepted.
   if (ctx_.membership.has_etcd_gone_back() && !ctx_.store.sessions().empty()) {
     add_unchecked(ctx_.store.sessions().begin()->first, safety);
   }
@@ -165,7 +165,7 @@ void Repair::tell_steward(const ManifestRead& read) {
 
 bool Repair::handle(const wire::Request& request, Responder& respond) {
   if (request.has_gossip()) handicap_.on_poll();
-  if (request.has_restore()) {
+  if (request.has_rebuild()) {
     rebuilder_.handle(request, std::move(respond));
   } else if (request.has_help()) {
     help_.handle(request.help(), std::move(respond));

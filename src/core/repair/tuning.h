@@ -29,8 +29,8 @@ inline constexpr Duration kWaitForSuccessor = 3min;
 inline constexpr size_t kRacksInPowerFailure = 2;
 // Membership changes are collected for at least this long, so that one event is handled once.
 inline constexpr Duration kHealthBatchDelay = 100ms;
-// The outage of a node that has left the member list is forgotten after this long, to bound memory.
-inline constexpr Duration kForgetReplacedNodeAfter = 1h;
+// The outage of a node that has left the member list is dropped after this long, to bound memory.
+inline constexpr Duration kDepartedNodeRememberedFor = 1h;
 
 // Unreliable nodes (health.cc, repair.cc). Each sudden outage adds 1 to a node's penalty.
 
@@ -54,7 +54,7 @@ inline constexpr Duration kBannedFor = 20s;
 inline constexpr Duration kAskAgainAfter = 20s;
 // After this long it is reported, and holds up no drain. A silence after a long pause is a new one.
 inline constexpr Duration kWaitForSilentMember = 1min;
-inline constexpr Duration kForgetSilenceAfter = 5min;
+inline constexpr Duration kSilenceRememberedFor = 5min;
 
 // When a steward runs a repair pass (steward.cc, repair_pass.cc, session_scan.cc).
 
@@ -190,7 +190,7 @@ inline constexpr Duration kRebuildWaitTimeout = 60s;
 inline constexpr Duration kLeastWaitForFetch = 2s;
 inline constexpr int kSlowFetchFactor = 4;
 // A steward waits a little longer than that, so that it normally hears how the job ended.
-inline constexpr Duration kRestoreTimeout = kRebuildWaitTimeout + 5s;
+inline constexpr Duration kRebuildTaskTimeout = kRebuildWaitTimeout + 5s;
 // Long enough to fetch the largest block at the smallest flow-control window. The steward gives up
 // sooner, and then asks again.
 inline constexpr Duration kRebuildFetchTimeout = 5min;

@@ -33,7 +33,8 @@ struct IdentityRecord {
   std::string cluster;
   // Zero until etcd has confirmed it, so that a mistyped id can simply be mended.
   ClusterId cluster_id{};
-  // etcd's own id, so that even a node that has rebooted notices a restore. Zero until it is known.
+  // etcd's own id, so that even a node that has rebooted notices a rollback. Zero until it is
+  // known.
   uint64_t etcd_id = 0;
 
   bool is_blank() const { return name.empty(); }

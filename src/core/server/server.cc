@@ -33,7 +33,7 @@
 namespace shardkeep {
 namespace {
 
-constexpr const char* kOfAnotherEra = "only one of the two nodes has met a restore of etcd";
+constexpr const char* kOfAnotherEra = "only one of the two nodes has met a rollback of etcd";
 constexpr const char* kDiskIsStalled = "this node's disk has not answered for seconds";
 
 wire::Holder as_holder(const wire::Member& member) {
@@ -145,7 +145,7 @@ struct Server::Roles {
   ManifestCache cache;
   Admission admission;
   SignsOfLife signs_of_life;
-  epoch::Service epoch_service;
+  epoch::RollbackService epoch_service;
   GarbageCollector collector;
   repair::Repair repair;
   repair::Readiness readiness;
@@ -246,12 +246,12 @@ void Server::renew_incarnation() {
   witness_.renew(runtime_.random.id<Incarnation>());
   self_.set_incarnation(raw(witness_.incarnation()));
   if (!disk_store_) return;
-  disk_store_->forget_all_but(witness_.incarnation());
+  disk_store_->erase_all_but(witness_.incarnation());
   disk_store_->flush();
 }
 
-// No vote outlives a restore of etcd (R8). The roles start again too, since all that they have
-// learned is from the history that etcd has forgotten. The anchor takes the epoch only after the
+// No vote outlives a rollback of etcd (R8). The roles start again too, since all that they have
+// learned is from the history that has been undone. The anchor takes the epoch only after the
 // incarnation has changed, so a crash in between repeats this.
 void Server::enter_later_epoch() {
   look_ = nullptr;
@@ -259,7 +259,7 @@ void Server::enter_later_epoch() {
   renew_incarnation();
   catalog_.enter_later_epoch();
   runtime_.counters.add("server.epochs_entered");
-  spdlog::info("entering the epoch that began after a restore of etcd");
+  spdlog::info("entering the epoch that began after a rollback of etcd");
   serve();
 }
 
@@ -364,7 +364,7 @@ wire::NodeReport Server::report() const {
     if (std::string alarm = roles_->repair.alarm(); !alarm.empty())
       report.add_alarms(std::move(alarm));
     if (roles_->cache.does_any_await_recovery()) {
-      report.add_alarms("etcd was restored, and sessions wait for `shardkeep accept-restore`");
+      report.add_alarms("etcd was rolled back, and sessions wait for `shardkeep accept-restore`");
     }
     report.set_etcd_out_of_reach(roles_->write_probe.is_out_of_reach());
     report.set_etcd_is_silent(catalog_.is_silent());
@@ -386,13 +386,13 @@ Bytes Server::receive_buffer_for(const wire::Request& request, size_t size) {
   return serving() ? roles_->holder.receive_buffer_for(request, size) : Bytes{};
 }
 
-// A node that has noticed a restore counts as switched off, except for those who need to see why.
+// A node that has noticed a rollback counts as switched off, except for those who need to see why.
 bool Server::is_off_for(const wire::Request& request) const {
   if (epoch::is_from_another_era(request, catalog_.stamp())) return true;
   if (!catalog_.stamp().went_back) return false;
   if (request.has_ping()) return request.to_node() != 0 && request.from_era() == 0;
   return !request.has_gossip() && !request.has_node_status() && !request.has_list_members() &&
-         !request.has_ok_to_stop() && !request.has_accept_restore();
+         !request.has_ok_to_stop() && !request.has_accept_rollback();
 }
 
 void Server::handle(const wire::Request& request, Bytes payload, Responder respond) {
@@ -467,7 +467,7 @@ void Server::dispatch(const wire::Request& request, const Bytes& payload, Respon
       roles_->cache.add_later_manifest(request.peek(), answer->reply);
     return respond(answer->reply, std::move(answer->payload));
   }
-  if (epoch::Service::serves(request))
+  if (epoch::RollbackService::serves(request))
     return roles_->epoch_service.handle(request, std::move(respond));
   if (request.has_gossip()) return roles_->membership.handle(request.gossip(), std::move(respond));
   if (request.has_admit()) return roles_->admission.handle(request.admit(), std::move(respond));

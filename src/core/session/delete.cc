@@ -12,9 +12,9 @@
 namespace shardkeep {
 namespace {
 
-class Delete : public MultiStepCall<Ok> {
+class DeleteSession : public MultiStepCall<Ok> {
  public:
-  Delete(Context& context, const std::string& name, Duration timeout, Callback<Ok> done)
+  DeleteSession(Context& context, const std::string& name, Duration timeout, Callback<Ok> done)
       : MultiStepCall(context, timeout, std::move(done)) {
     if (!accepts_name(name)) return;
     wire::Request request;
@@ -31,7 +31,8 @@ class Delete : public MultiStepCall<Ok> {
     });
   }
 
-  Delete(Context& context, const wire::SessionView& view, Duration timeout, Callback<Ok> done)
+  DeleteSession(Context& context, const wire::SessionView& view, Duration timeout,
+                Callback<Ok> done)
       : MultiStepCall(context, timeout, std::move(done)) {
     close(view);
   }
@@ -40,7 +41,7 @@ class Delete : public MultiStepCall<Ok> {
     const std::string& name;
   };
   // Ends with kExists if the session's end can be found, and then has not disturbed its owner.
-  Delete(Context& context, IfLost only, Duration timeout, Callback<Ok> done)
+  DeleteSession(Context& context, IfLost only, Duration timeout, Callback<Ok> done)
       : MultiStepCall(context, timeout, std::move(done)), is_only_for_a_loss_(true) {
     step_ = context.catalog_client.lookup(only.name, Freshness::kMaybeStale, [this](auto view) {
       view ? close(*std::move(view)) : end(view.error());
@@ -85,7 +86,7 @@ class Delete : public MultiStepCall<Ok> {
         error = {ErrorCode::kInDoubt, "it may yet be deleted: " + error.message};
       // The gateway may have heard of a forget only meanwhile.
       read_again([=, this, asked = view_] {
-        shows_more_forgotten(view_, asked) ? look_for_proof(is_stuck) : end(error);
+        shows_more_departures(view_, asked) ? look_for_proof(is_stuck) : end(error);
       });
     });
   }
@@ -172,9 +173,9 @@ class DeleteLost : public Operation {
   void go_on() {
     for (; !left_.empty() && working_.size() < kSessionsCheckedAtOnce; left_.pop_back()) {
       const std::string& name = left_.back();
-      working_[name] =
-          std::make_unique<Delete>(context_, Delete::IfLost{name}, timeout_,
-                                   [this, name](const Status& outcome) { take(name, outcome); });
+      working_[name] = std::make_unique<DeleteSession>(
+          context_, DeleteSession::IfLost{name}, timeout_,
+          [this, name](const Status& outcome) { take(name, outcome); });
     }
     if (!working_.empty()) return;
     std::ranges::sort(result_.removed);
@@ -210,12 +211,12 @@ Pending delete_lost_sessions(Context& context, const std::string& prefix, Durati
 
 Pending delete_session(Context& context, const wire::SessionView& view, Duration timeout,
                        Callback<Ok> done) {
-  return std::make_unique<Delete>(context, view, timeout, std::move(done));
+  return std::make_unique<DeleteSession>(context, view, timeout, std::move(done));
 }
 
 Pending delete_session(Context& context, const std::string& name, Duration timeout,
                        Callback<Ok> done) {
-  return std::make_unique<Delete>(context, name, timeout, std::move(done));
+  return std::make_unique<DeleteSession>(context, name, timeout, std::move(done));
 }
 
 }  // namespace shardkeep

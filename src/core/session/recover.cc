@@ -86,7 +86,7 @@ class Recover : public MultiStepCall<Recovery> {
   void await(const Testimony& testimony) {
     const auto on_read = [this, testimony](Result<wire::SessionView> now) {
       if (!now) return end(now.error());
-      if (context_.runtime.clock.now() >= give_up_at_ && !shows_more_forgotten(*now, view_)) {
+      if (context_.runtime.clock.now() >= give_up_at_ && !shows_more_departures(*now, view_)) {
         return end(awaited_error(view_, testimony));
       }
       after_a_pause([this, view = *std::move(now)] { look_for_the_end(view); });

@@ -1,6 +1,6 @@
 // The proof that a node's memory is intact and current (R4). A witness is a few words outside the
 // arena that hold a digest of all of the arena's entries. It outlives the process, as the arena
-// does, but is not copied or restored with it. So an arena that is old, empty or damaged does not
+// does, but is not copied or put back with it. So an arena that is old, empty or damaged does not
 // match it. spec/witness.pml checks the order of the stores.
 #pragma once
 

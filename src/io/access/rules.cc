@@ -70,7 +70,7 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kListMembers:
     case Request::kOkToStop:
     case Request::kSteer:
-    case Request::kAcceptRestore:
+    case Request::kAcceptRollback:
     case Request::kReadMembers:
     case Request::kListHoldings:
     case Request::kRetrace:
@@ -82,7 +82,7 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kGossip:
     case Request::kCommit:
     case Request::kAdopt:
-    case Request::kRestore:
+    case Request::kRebuild:
     case Request::kAlert:
     case Request::kLoss:
     case Request::kEvict:

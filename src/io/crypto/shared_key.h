@@ -24,7 +24,7 @@ struct SharedKey {
   TrafficSecret secret;
 };
 
-// It belongs to an SSL_CTX, so a ticket is forgotten when the authorities are loaded again. Use it
+// It belongs to an SSL_CTX, so a ticket is dropped when the authorities are loaded again. Use it
 // under an OpenSslUse. This class is thread-safe.
 class Keyring {
  public:

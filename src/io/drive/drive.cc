@@ -32,7 +32,7 @@ constexpr uint64_t kIndexExtraBytes = 2 * kMiB;
 constexpr const char* kFile = "fragments";
 constexpr const char* kIndex = "fragments.index";
 
-// RocksDB takes damage at the end of its own manifest for a torn write, and may then forget some
+// RocksDB takes damage at the end of its own manifest for a torn write, and may then lose some
 // commits but keep later ones. So each commit adds a link and deletes the one before, except for
 // link 0, which the first commit adds too. A gap leaves a link too many, or takes that one away.
 constexpr std::string_view kLinkPrefix = "C";

@@ -25,9 +25,9 @@ size_t direct_bytes(const DiskPiece& piece) {
 }
 
 // Consecutive pages of the file, and the memory that they come from or go to.
-class Transfer {
+class PageTransfer {
  public:
-  explicit Transfer(uint64_t start) : start_(start), end_(start) {}
+  explicit PageTransfer(uint64_t start) : start_(start), end_(start) {}
 
   uint64_t end() const { return end_; }
   bool is_full() const { return parts_.size() + 2 > IOV_MAX; }
@@ -88,7 +88,7 @@ std::error_code PageFile::open(const std::filesystem::path& path, uint64_t bytes
 
 std::error_code PageFile::write_and_flush(std::span<const DiskPiece> pieces) const {
   for (auto piece = pieces.begin(); piece != pieces.end();) {
-    Transfer transfer(piece->offset);
+    PageTransfer transfer(piece->offset);
     for (; piece != pieces.end() && piece->offset == transfer.end() && !transfer.is_full();
          ++piece) {
       const ByteSpan rest = piece->bytes.span.subspan(direct_bytes(*piece));
@@ -119,7 +119,7 @@ std::error_code PageFile::read(std::span<const DiskPiece> pieces) const {
 
 std::error_code PageFile::read_neighbours(std::span<const DiskPiece> pieces) const {
   const DiskPiece& first = pieces.front();
-  Transfer transfer(first.offset / kDiskPageBytes * kDiskPageBytes);
+  PageTransfer transfer(first.offset / kDiskPageBytes * kDiskPageBytes);
   transfer.add(first.bytes.span.first(direct_bytes(first)));
   const uint64_t own_start = transfer.end();
   const ByteView own =

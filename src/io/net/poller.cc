@@ -31,7 +31,7 @@ bool Poller::expect(int socket, uint64_t key) const {
          (errno == ENOENT && epoll_ctl(epoll_, EPOLL_CTL_ADD, socket, &event) == 0);
 }
 
-void Poller::forget(int socket) const { epoll_ctl(epoll_, EPOLL_CTL_DEL, socket, nullptr); }
+void Poller::remove(int socket) const { epoll_ctl(epoll_, EPOLL_CTL_DEL, socket, nullptr); }
 
 void Poller::wake() const { eventfd_write(bell_, 1); }
 

@@ -21,7 +21,7 @@ class Poller {
 
   // `next` gives `key` once, when the socket is readable. Returns false if the system refuses.
   [[nodiscard]] bool expect(int socket, uint64_t key) const;
-  void forget(int socket) const;
+  void remove(int socket) const;
   // Calls that come before `next` has given kWoken count as one.
   void wake() const;
   Keys next(bool may_sleep) const;

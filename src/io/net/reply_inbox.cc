@@ -17,7 +17,7 @@ void ReplyInbox::expect(uint64_t call_id, CallBuffers buffers) {
   expected_.emplace_hint(expected_.end(), call_id, std::move(buffers));
 }
 
-bool ReplyInbox::try_to_forget(uint64_t call_id) {
+bool ReplyInbox::try_to_abandon(uint64_t call_id) {
   const std::lock_guard lock(mutex_);
   const auto found = expected_.find(call_id);
   if (found != expected_.end() && &found->second == landing_) return false;
@@ -25,8 +25,8 @@ bool ReplyInbox::try_to_forget(uint64_t call_id) {
   return true;
 }
 
-void ReplyInbox::forget(uint64_t call_id, FrameReader& reader) {
-  if (try_to_forget(call_id)) return;
+void ReplyInbox::abandon(uint64_t call_id, FrameReader& reader) {
+  if (try_to_abandon(call_id)) return;
   reader.skip_rest_of_payload();
   const std::lock_guard lock(mutex_);
   landing_ = nullptr;

@@ -22,9 +22,9 @@ class ReplyInbox {
   // These are for the loop. A payload lands only if its reply is OK, and it fills the buffer.
   void expect(uint64_t call_id, CallBuffers buffers);
   // Does nothing and returns false if the call's payload is landing right now.
-  [[nodiscard]] bool try_to_forget(uint64_t call_id);
+  [[nodiscard]] bool try_to_abandon(uint64_t call_id);
   // No other thread may be using the reader.
-  void forget(uint64_t call_id, FrameReader& reader);
+  void abandon(uint64_t call_id, FrameReader& reader);
   std::optional<Arrival> take();
 
   // These are for the thread that has the reader. The first returns whether the header is well

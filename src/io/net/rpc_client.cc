@@ -228,9 +228,9 @@ class RpcClient::ClientConnection final : public Connection {
   // After this, the transport no longer touches the caller's buffers.
   void detach(Call& call) {
     withdraw(call.ticket);
-    if (!inbox_.try_to_forget(call.id)) {
+    if (!inbox_.try_to_abandon(call.id)) {
       take_back_reader();
-      inbox_.forget(call.id, reader());
+      inbox_.abandon(call.id, reader());
     }
     calls_.erase(call.id);
     call.run->end_call(runtime().clock.now());

@@ -297,7 +297,7 @@ class RpcServer final : public Listening {
     const uint64_t number = ++last_number_;
     auto connection = std::make_shared<ServerConnection>(
         io_, runtime_, scheduler_, options_, [this](ServerConnection& used) { on_used(used); },
-        [this, number] { forget(number); });
+        [this, number] { drop(number); });
     auto stream = make_tcp_stream(Socket(io_, descriptor), options_.mapped);
     if (options_.tls)
       stream = make_tls_stream(io_, runtime_.counters, std::move(stream), *options_.tls,
@@ -314,7 +314,7 @@ class RpcServer final : public Listening {
     by_last_use_.pop_front();
   }
 
-  void forget(uint64_t number) {
+  void drop(uint64_t number) {
     ServerConnection& connection = *connections_.at(number);
     if (connection.is_linked()) by_last_use_.erase(by_last_use_.iterator_to(connection));
     connections_.erase(number);

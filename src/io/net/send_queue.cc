@@ -16,14 +16,14 @@ SendQueue::Ticket SendQueue::push(wire::Priority priority, Frame frame) {
 
 void SendQueue::withdraw(Ticket ticket, BufferPool& buffers) {
   if (const auto waiting = lanes_[ticket.lane].frames.extract(ticket.number)) {
-    forget(waiting.mapped());
+    uncount(waiting.mapped());
     return;
   }
   const auto batched = std::ranges::find(batch_, ticket.number, &Batch::value_type::first);
   if (batched == batch_.end()) return;
   Frame& frame = batched->second;
   if (batched != batch_.begin() || sent_bytes_ == 0) {
-    forget(frame);
+    uncount(frame);
     batch_.erase(batched);
     return;
   }
@@ -65,7 +65,7 @@ void SendQueue::advance(size_t bytes) {
   sent_bytes_ += bytes;
   while (!batch_.empty() && sent_bytes_ >= batch_.front().second.size()) {
     sent_bytes_ -= batch_.front().second.size();
-    forget(batch_.front().second);
+    uncount(batch_.front().second);
     batch_.pop_front();
   }
 }
@@ -99,7 +99,7 @@ void SendQueue::move_to_batch(Lane& lane) {
   batch_.emplace_back(first.key(), std::move(first.mapped()));
 }
 
-void SendQueue::forget(const Frame& frame) {
+void SendQueue::uncount(const Frame& frame) {
   --frames_;
   bytes_ -= frame.size();
 }

@@ -60,7 +60,7 @@ class SendQueue {
 
   Lane* next_lane();
   void move_to_batch(Lane& lane);
-  void forget(const Frame& frame);
+  void uncount(const Frame& frame);
 
   std::array<Lane, wire::Priority_ARRAYSIZE> lanes_;
   Batch batch_;            // Frames that can no longer be overtaken.

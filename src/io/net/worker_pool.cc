@@ -78,7 +78,7 @@ struct WorkerPool::Watch final : Task, Executor {
       pool.find_a_thread(lock);
     }
     lock.unlock();
-    if (has_waited) pool.poller_->forget(watcher.socket);
+    if (has_waited) pool.poller_->remove(watcher.socket);
   }
 
   Pending run(size_t bytes, std::function<void()> body, std::function<void()> done) override {

@@ -236,7 +236,7 @@ TEST_F(CatalogTest, AnotherEtcdIsAnAlarmAndNeverSaysThatAKeyIsGone) {
 TEST_F(CatalogTest, ARevisionThatWentBackIsAnAlarmThatOutlastsCatchingUp) {
   const Revision backup = etcd.keys().revision();
   ASSERT_TRUE(append());
-  etcd.restore_backup(backup);
+  etcd.roll_back_to(backup);
   EXPECT_FALSE(get(Consistency::kProven));
   EXPECT_NE(catalog().alarm(), "");
   for (int i = 0; i < 10; ++i) etcd.commit({.writes = {{"other", "1"}}});
@@ -252,7 +252,7 @@ TEST_F(CatalogTest, ASwapDoesNotOverwriteAnotherValueThatARestoredEtcdGaveTheSam
   };
   const Revision backup = etcd.keys().revision();
   const Revision forgotten = put(0, std::string(1000, 'x') + "a")->item.changed_at;
-  etcd.restore_backup(backup);
+  etcd.roll_back_to(backup);
   const std::string confirmed = std::string(1000, 'x') + "b";
   ASSERT_EQ(put(1, confirmed)->item.changed_at, forgotten);
 
@@ -269,7 +269,7 @@ TEST_F(CatalogTest, AnUrgentSwapThatComesSecondsAfterItsReadLeavesARestoredEtcdA
   ASSERT_TRUE(get(Consistency::kLinearizable));
   ASSERT_TRUE(append(1));
   world.run_for(kEtcdDeadline + 1s);
-  etcd.restore_backup(backup);
+  etcd.roll_back_to(backup);
 
   EXPECT_FALSE(append(0));
   EXPECT_EQ(get(Consistency::kAnyCopy)->front().value, "x");
@@ -280,7 +280,7 @@ TEST_F(CatalogTest, ANodeThatSawNothingBeyondTheSnapshotKnowsARestoreByEtcdsNewI
   const Revision backup = etcd.keys().revision();
   etcd.commit({.writes = {{"unheard of", "1"}}});
   world.run_for(kEtcdDeadline + 1s);
-  etcd.restore_backup(backup);
+  etcd.roll_back_to(backup);
   etcd.renew_id();
 
   EXPECT_FALSE(append(0));

@@ -336,7 +336,7 @@ TEST_F(GarbageCollectorTest, AnEtcdThatWentBackFreesNothing) {
   hold(101, 1);
   create(manifest_of("s", {101}));
   world_.run_for(10s);
-  etcd_.restore_backup(backup);
+  etcd_.roll_back_to(backup);
   world_.run_for(1h);
   EXPECT_TRUE(holds(101));
   EXPECT_NE(node_.catalog.alarm(), "");

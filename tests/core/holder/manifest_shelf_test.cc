@@ -30,7 +30,7 @@ wire::Manifest manifest_on(uint64_t first_node, int extents) {
 
 std::string restored(const ManifestShelf& shelf, const ManifestShelf::Item& item) {
   wire::Manifest manifest;
-  shelf.restore(item, manifest);
+  shelf.unpack(item, manifest);
   return manifest.SerializeAsString();
 }
 

@@ -33,13 +33,13 @@ class SpareFragment : public RepairTest {
     Request request;
     *request.mutable_list()->mutable_slot() = slot_ref(extent, 0);
     const wire::RecordHeader header = ask(*old[0], request).listing().entries(0).header();
-    wire::Restore& restore = *request.mutable_restore();
-    restore.set_extent(extent.id());
-    restore.set_slot(std::ranges::find(old, &node) - old.begin());
-    restore.set_k(extent.code().k());
-    *restore.mutable_header() = header;
+    wire::Rebuild& rebuild = *request.mutable_rebuild();
+    rebuild.set_extent(extent.id());
+    rebuild.set_slot(std::ranges::find(old, &node) - old.begin());
+    rebuild.set_k(extent.code().k());
+    *rebuild.mutable_header() = header;
     for (int slot = 0; slot < 8; ++slot) {
-      wire::Restore::Site& source = *restore.add_sources();
+      wire::Rebuild::Site& source = *rebuild.add_sources();
       source.set_slot(slot);
       source.set_node(raw(old[slot]->id()));
     }
@@ -86,7 +86,7 @@ TEST_F(SpareFragment, OrBecomeCorruptMeanwhile) {
 
 // Two racks fail together, so both slots move in one pass, which reads and checks the block.
 TEST_F(SpareFragment, OrBecomeCorruptAfterThePassHasRebuiltTheBlock) {
-  GatePtr rebuilt = cluster().network().hold(replies(Request::kRestore));
+  GatePtr rebuilt = cluster().network().hold(replies(Request::kRebuild));
   steer([](wire::Steer& s) { s.set_paused(true); });
   usual[0]->power_off();
   run_for(10s);
@@ -115,7 +115,7 @@ TEST_F(RepairTest, ASwapThatHasWaitedDoesNotRetireAHolderForOneThatHasDiedSince)
   });
   const int slot = holders("s")[0] == &steward("s") ? 1 : 0;
   Node& old = *holders("s")[slot];
-  GatePtr copied = cluster().network().hold(replies(Request::kRestore));
+  GatePtr copied = cluster().network().hold(replies(Request::kRebuild));
   steer([&](wire::Steer& s) { s.set_drain(old.name()); });
   ASSERT_TRUE(within(10s, [&] { return !copied->held().empty(); }));
   Node& incoming =
@@ -139,8 +139,8 @@ TEST_F(RepairTest, ASlotWithAFullListOfParkedNodesDropsNoFurtherSilentOne) {
   run_for(1min);
   std::vector<Node*> old = holders("s");
   const auto first_slot = [&] { return manifest("s").extents(0).slots(0); };
-  GatePtr restores = cluster().network().hold(requests(Request::kRestore));
-  GatePtr answers = cluster().network().hold(replies(Request::kRestore));
+  GatePtr restores = cluster().network().hold(requests(Request::kRebuild));
+  GatePtr answers = cluster().network().hold(replies(Request::kRebuild));
   old[0]->power_off();
   Node* last = nullptr;
   for (int parked = 0; parked <= kMaxParked; ++parked) {
@@ -201,8 +201,8 @@ TEST_F(RepairTest, AMoveThatIsHeldOpenForAZoneEndsIfALostBlockNeedsAParkedNode) 
     ASSERT_EQ(ask(*now[slot], release).status(), wire::Reply::OK);
   }
   // As on full nodes, the first block gets no further fragment outside that zone.
-  const GatePtr no_room = cluster().network().hold(requests(Request::kRestore) & [](auto& packet) {
-    return packet.request->restore().header().number() == 0 && packet.request->restore().slot() > 0;
+  const GatePtr no_room = cluster().network().hold(requests(Request::kRebuild) & [](auto& packet) {
+    return packet.request->rebuild().header().number() == 0 && packet.request->rebuild().slot() > 0;
   });
   wire::Slot& slot = *edited.mutable_extents(0)->mutable_slots(0);
   *slot.add_parked() = placed.slots(0).holder();

@@ -32,7 +32,7 @@ class Crowd : public RepairTest {
       member.set_name(fmt::format("absent-{}", number));
       member.set_address(member.name());
       member.set_rack("absent");
-      member.set_forgotten(true);
+      member.set_departed(true);
       wire::Stored stored;
       stored.set_value(member.SerializeAsString());
       txn.writes.push_back({prefix + member_key(member.name()), stored.SerializeAsString()});

@@ -96,7 +96,7 @@ TEST_F(Evidence, TheRepairOfASessionThatHasLostItsMajorityHoldsUpAStopUntilItIsD
   const std::vector<Node*> old = holders_of(cluster(), manifest("s").extents(0));
   for (int slot = 7; slot < 14; ++slot) restart_without_witness(*old[slot]);
   ASSERT_TRUE(within(2min, [&] { return status().lost_blocks() > 0 && may_stop(""); }));
-  GatePtr rebuilds = cluster().network().hold(requests(wire::Request::kRestore));
+  GatePtr rebuilds = cluster().network().hold(requests(wire::Request::kRebuild));
   power_cycle({old[0]});
   ASSERT_TRUE(within(1min, [&] { return !rebuilds->held().empty(); }));
   EXPECT_THAT(refusal_to_stop(old[1]->name()), HasSubstr("s: it is being repaired"));

@@ -63,7 +63,7 @@ TEST_F(Fleet, AHolderThatReturnsBeforeItIsRetiredKeepsItsSlot) {
   start();
   leave("s", 2, 2);
   const auto old = holders("s");
-  GatePtr gate = cluster().network().hold(requests(Request::kRestore));
+  GatePtr gate = cluster().network().hold(requests(Request::kRebuild));
   for (int i = 0; i < 2; ++i) old[i]->crash();
   ASSERT_TRUE(within(10s, [&] { return !gate->held().empty(); }));
   for (int i = 0; i < 2; ++i) old[i]->start();
@@ -187,7 +187,7 @@ TEST_F(Fleet, ASplitInWhichAFewNodesSeeAllOthersAsDownStartsNothingOnTheirSide) 
   size_t orders = 0;
   cluster().network().tap([&](const Packet& packet) {
     const Match ordering =
-        requests(Request::kRestore) | requests(Request::kPromise) | requests(Request::kPrepare);
+        requests(Request::kRebuild) | requests(Request::kPromise) | requests(Request::kPrepare);
     if ((ordering & from(few) & ~to(many))(packet)) ++orders;
   });
   {

@@ -17,8 +17,8 @@ class LateTask : public RepairTest {
     old = holders("s");
     // Under a cap, a node is not given up for being slow.
     steer([](wire::Steer& s) { s.set_cap_bytes_per_s(1 << 30); });
-    copy = cluster().network().hold(requests(Request::kRestore) & [](const Packet& packet) {
-      return packet.request->restore().sources_size() == 1;
+    copy = cluster().network().hold(requests(Request::kRebuild) & [](const Packet& packet) {
+      return packet.request->rebuild().sources_size() == 1;
     });
     power_cycle({old[0], old[1]});
     ASSERT_TRUE(within(10s, [&] { return !copy->held().empty(); }));

@@ -43,9 +43,9 @@ TEST_F(Order, NoMarginThenResumedThenCriticalThenBulkAcrossSessionsAndStewards) 
   std::vector<std::string> order;
   int records = 0;
   cluster().network().tap([&](const Packet& packet) {
-    if (!(replies(Request::kRestore) & from(newcomer.host()))(packet)) return;
+    if (!(replies(Request::kRebuild) & from(newcomer.host()))(packet)) return;
     if (packet.reply->status() != wire::Reply::OK) return;
-    const wire::Restore& done = packet.request->restore();
+    const wire::Rebuild& done = packet.request->rebuild();
     const std::string& kind = kind_of_extent.at(done.extent());
     // A block that has got one of its two missing fragments from another node has a margin again.
     records += 1 + done.further_size();

@@ -82,7 +82,7 @@ TEST_F(Readiness, NothingMayStopBetweenTheEndOfAGraceAndTheEndOfTheRepair) {
   start();
   leave("s", 1, 1);
   holders("s")[0]->stop_cleanly();
-  GatePtr slow = cluster().network().hold(requests(wire::Request::kRestore));
+  GatePtr slow = cluster().network().hold(requests(wire::Request::kRebuild));
   ASSERT_TRUE(cluster().world().run_until([&] { return !slow->held().empty(); }, 5min));
   EXPECT_FALSE(may_stop(""));
   slow.reset();
@@ -96,7 +96,7 @@ TEST_F(Readiness, NorWhileARepairThatHadNoRacksIsCatchingUp) {
   for (int slot = 0; slot < 3; ++slot) first[slot]->power_off();
   run_for(10min);
   steer([](wire::Steer& s) { s.set_cap_bytes_per_s(10 * kBlockBytes); });  // A task is one block.
-  GatePtr slow = cluster().network().hold(requests(wire::Request::kRestore));
+  GatePtr slow = cluster().network().hold(requests(wire::Request::kRebuild));
   for (int slot = 0; slot < 3; ++slot) cluster().add_node(first[slot]->rack());
   ASSERT_TRUE(cluster().world().run_until([&] { return !slow->held().empty(); }, 5min));
   // One block is rebuilt, so that repair no longer counts as stuck.
@@ -249,7 +249,7 @@ TEST_F(Readiness, NoHolderMayStopWhileAShortWriteCannotBeCompleted) {
   run_for(1min);
   const std::vector<Node*> all = holders("s");
   ASSERT_TRUE(may_stop(all[0]->name()));
-  const GatePtr no_repair = cluster().network().hold(requests(wire::Request::kRestore));
+  const GatePtr no_repair = cluster().network().hold(requests(wire::Request::kRebuild));
   GatePtr puts = cluster().network().hold(requests(wire::Request::kPut) & to(hosts_of(all, 11)));
   ASSERT_TRUE(owner.append(text_of("x"), {.critical = true}).ok());
   puts->drop();

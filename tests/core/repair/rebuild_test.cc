@@ -221,7 +221,7 @@ TEST_F(Rebuild, OnceItsLostBlocksAreWrittenAgainASessionLetsGoOfItsDeadHolders) 
 TEST_F(Rebuild, GoesOnWhenTheStewardAndAnIncomingHolderDieHalfWay) {
   start();
   leave("s", 6, 0);
-  GatePtr gate = cluster().network().hold(requests(Request::kRestore));
+  GatePtr gate = cluster().network().hold(requests(Request::kRebuild));
   power_off(holders("s"), 0, 2);
   ASSERT_TRUE(within(10s, [&] { return !gate->held().empty(); }));
   steward("s").power_off();
@@ -448,12 +448,12 @@ TEST_F(Rebuild, IsNotNeededAfterHoldersRestartBetweenThePiecesOfAWrite) {
 TEST_F(Rebuild, MalformedOrdersAreInvalid) {
   start();
   Request request;
-  request.mutable_restore()->set_k(0);
+  request.mutable_rebuild()->set_k(0);
   EXPECT_EQ(ask(cluster().nodes()[0], request).status(), wire::Reply::INVALID);
-  request.mutable_restore()->set_k(8);
-  request.mutable_restore()->add_others()->set_slot(4000);
+  request.mutable_rebuild()->set_k(8);
+  request.mutable_rebuild()->add_others()->set_slot(4000);
   EXPECT_EQ(ask(cluster().nodes()[0], request).status(), wire::Reply::INVALID);
-  request.mutable_restore()->clear_others();
+  request.mutable_rebuild()->clear_others();
   EXPECT_EQ(ask(cluster().nodes()[0], request).status(), wire::Reply::NO_SLOT);
   request.mutable_adopt();
   EXPECT_EQ(ask(cluster().nodes()[0], request).status(), wire::Reply::INVALID);

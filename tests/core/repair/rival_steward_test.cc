@@ -72,7 +72,7 @@ class RivalSteward : public RepairTest {
     ASSERT_EQ(*truncation(*owner, 4), "protected");
     EXPECT_TRUE(reaches_etcd || moves() > 0) << "the swap is still on its way";
 
-    GatePtr no_repair = hold(requests(Request::kRestore));
+    GatePtr no_repair = hold(requests(Request::kRebuild));
     slow_etcd.reset();
     run_for(500ms);
     EXPECT_GE(racks_of_the_window(), 11) << "after the swap";
@@ -145,7 +145,7 @@ TEST_F(RivalSteward, NorIfItHearsOfTheMovesOnlyOnceThoseHaveTheParity) {
   });
   const Future<std::string> outcome = truncation(*owner, 4);
   ASSERT_TRUE(within(6s, [&] { return racks_of_the_window() == 12; }));
-  GatePtr no_repair = hold(requests(Request::kRestore));
+  GatePtr no_repair = hold(requests(Request::kRebuild));
   notices.reset();
   EXPECT_EQ(*outcome, "unprotected");
 
@@ -172,7 +172,7 @@ TEST_F(RivalSteward, ASwapDoesNotOutlastTheManifestOfItsNotice) {
 
 TEST_F(RivalSteward, AClearanceIsRefusedIfTheSessionBecameShorterBeforeItsNotice) {
   GatePtr notice = drain_until_the_notice();
-  const GatePtr no_repair = hold(requests(Request::kRestore));
+  const GatePtr no_repair = hold(requests(Request::kRebuild));
   const ptrdiff_t begun = moves();
   Future<std::string> outcome = truncation(*owner, 4);
   run_for(50ms);

@@ -16,7 +16,7 @@ class RepairRuns : public RepairTest {
     run_for(5s);
     old = holders("s");
     cluster().network().tap([this](const Packet& packet) {
-      messages += requests(Request::kGet)(packet) || requests(Request::kRestore)(packet);
+      messages += requests(Request::kGet)(packet) || requests(Request::kRebuild)(packet);
     });
   }
 
@@ -57,10 +57,10 @@ TEST_F(RepairRuns, AreSplitSoThatABlockWhichCannotBeReadHoldsUpNoOther) {
 TEST_F(RepairRuns, ThatAreMalformedAreRefused) {
   const auto status_of = [&](uint32_t number, uint64_t ballot, uint32_t size) {
     Request request;
-    wire::Restore& restore = *request.mutable_restore();
-    restore.set_k(8);
-    restore.mutable_header()->mutable_block()->set_size(10);
-    wire::RecordHeader& second = *restore.add_further();
+    wire::Rebuild& rebuild = *request.mutable_rebuild();
+    rebuild.set_k(8);
+    rebuild.mutable_header()->mutable_block()->set_size(10);
+    wire::RecordHeader& second = *rebuild.add_further();
     second.set_number(number);
     second.set_ballot(ballot);
     second.mutable_block()->set_size(size);

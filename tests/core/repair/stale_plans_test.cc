@@ -20,7 +20,7 @@ class DelayedRetirement : public RepairTest {
     old = holders("s");
     Node& stewarding = steward("s");
     std::erase(old, &stewarding);
-    GatePtr copied = cluster().network().hold(replies(Request::kRestore));
+    GatePtr copied = cluster().network().hold(replies(Request::kRebuild));
     steer([&](wire::Steer& s) { s.set_drain(old[0]->name()); });
     ASSERT_TRUE(within(10s, [&] { return !copied->held().empty(); }));
     const wire::Extent extent = manifest("s").extents(0);
@@ -131,7 +131,7 @@ class LongMove : public RepairTest {
     owner.emplace(fill("s", 0, blocks));
     run_for(1min);
     old = holders("s")[holders("s")[0] == &steward("s") ? 1 : 0];
-    copied = cluster().network().hold(replies(Request::kRestore));
+    copied = cluster().network().hold(replies(Request::kRebuild));
     steer([&](wire::Steer& s) { s.set_drain(old->name()); });
     ASSERT_TRUE(within(10s, [&] { return !copied->held().empty(); }));
     const wire::Extent extent = manifest("s").extents(0);
@@ -186,7 +186,7 @@ TEST_F(RepairTest, AMoveOffAFullNodeDoesNotRetireAHolderForOneThatHasDied) {
   for (const auto& fragment : *fragments) {
     if (fragment.size > kFragmentBytes) old.memory()[fragment.offset] ^= std::byte{1};
   }
-  GatePtr answers = cluster().network().hold(replies(Request::kRestore));
+  GatePtr answers = cluster().network().hold(replies(Request::kRebuild));
   steer([&](wire::Steer& s) { s.set_drain(old.name()); });
   ASSERT_TRUE(within(10s, [&] { return answers->held().size() == 2; }));
   cluster().add_node("new");

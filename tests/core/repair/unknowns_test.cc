@@ -94,7 +94,7 @@ TEST_F(Unknowns, NoNodeMayStopFromWhenCorruptionIsFoundUntilItIsRepaired) {
   Node& damaged = *holders("s")[holders("s")[0] == &asked ? 1 : 0];
   ASSERT_TRUE(any_may_stop(asked));
   GatePtr no_alerts = cluster().network().hold(requests(Request::kAlert));
-  GatePtr no_repair = cluster().network().hold(requests(Request::kRestore));
+  GatePtr no_repair = cluster().network().hold(requests(Request::kRebuild));
   corrupt(damaged);
   ASSERT_TRUE(within(1min, [&] { return fragment_bytes(damaged) == 0; }));
   EXPECT_FALSE(within(5s, [&] { return any_may_stop(asked); })) << "only the holder knows";

@@ -262,7 +262,7 @@ TEST_F(ServerTest, RemembersThatEtcdWentBackUntilThatIsAccepted) {
   const Revision backup = etcd_.commit({}).revision;
   create_session();
   world_.run_for(10s);
-  etcd_.restore_backup(backup);
+  etcd_.roll_back_to(backup);
   world_.run_for(10s);
   for (int i = 0; i < 100; ++i) etcd_.commit({.writes = {{"filler", "1"}}});
   crash();
@@ -273,7 +273,7 @@ TEST_F(ServerTest, RemembersThatEtcdWentBackUntilThatIsAccepted) {
               testing::Contains(testing::HasSubstr("went back")));
 
   Request request;
-  request.mutable_accept_restore();
+  request.mutable_accept_rollback();
   EXPECT_EQ(ask(request).status(), Reply::INVALID) << "it names no cluster";
   request.set_to_cluster(raw(first().disk.record().cluster_id));
   const uint64_t before = incarnation();
@@ -293,7 +293,7 @@ TEST_F(ServerTest, DoesNotVoteFromTheMomentThatItKnowsThatEtcdWentBack) {
   mark.mutable_last_run()->set_end(1);
   mark.set_closed(true);
   ASSERT_EQ(ask(request).status(), Reply::OK);
-  etcd_.restore_backup(backup);
+  etcd_.roll_back_to(backup);
   request.mutable_lookup()->set_session("s");
   request.mutable_lookup()->set_linearizable(true);
   ask(request);
@@ -306,7 +306,7 @@ TEST_F(ServerTest, FreesNothingWhenEtcdLosesAChangeThatTheNodeOnlyHeardOf) {
   const Revision backup = etcd_.commit({}).revision;
   create_session();
   world_.run_for(1ms);
-  etcd_.restore_backup(backup);
+  etcd_.roll_back_to(backup);
   Request request;
   request.mutable_manifest_changed()->set_session("s");
   for (Machine& machine : machines_) machine.server->handle(request, {}, [](auto&&...) {});
@@ -379,7 +379,7 @@ TEST_F(ServerTest, ARebootedNodeFoundsNoClusterInTheWrongEtcd) {
 
   found();
   Request request;
-  request.mutable_accept_restore();
+  request.mutable_accept_rollback();
   request.set_to_cluster(raw(first().disk.record().cluster_id));
   ASSERT_TRUE(ask(request).accepted().has_begun_it());
   for (const bool reboots : {false, true}) {

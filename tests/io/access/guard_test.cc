@@ -192,7 +192,7 @@ TEST_F(GuardTest, LetsTheNodeTellATenantThatItDoesNotKnowARequest) {
 TEST_F(GuardTest, LetsNoTokenDoWhatOnlyNodesDo) {
   Kinds expected = kOwnersKinds;
   expected.insert(expected.end(), {"node_status", "list_members", "steer", "ok_to_stop",
-                                   "accept_restore", "read_members", "list_holdings", "retrace"});
+                                   "accept_rollback", "read_members", "list_holdings", "retrace"});
   EXPECT_THAT(kinds_let_in(*as({}), "bob/s", kBobsExtent), UnorderedElementsAreArray(expected));
 
   Request list;

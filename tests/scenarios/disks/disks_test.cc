@@ -303,7 +303,7 @@ TEST(Disks, AreErasedBeforeAForgottenNodeRegisters) {
   ASSERT_TRUE(forget(s, {&node}));
   node.drive().set_latency(1s);
   node.power_on();
-  ASSERT_TRUE(s.world().run_until([&] { return !s.member(node.name())->forgotten(); }));
+  ASSERT_TRUE(s.world().run_until([&] { return !s.member(node.name())->departed(); }));
   const DiskImage image = node.drive().image();
   node.power_off();
   node.drive().set_image(image);

@@ -277,11 +277,11 @@ TEST(Regression, NoStewardRollsAgainWhenARestoredEtcdsRevisionHasCaughtUpUnseen)
   s.wait(10s);
   a.client().process().pause();
 
-  s.etcd().restore_backup(backup);
+  s.etcd().roll_back_to(backup);
   for (int i = 0; i < 100; ++i) s.etcd().commit({.writes = {{"filler", "1"}}});
   s.wait(1min);
   EXPECT_EQ(s.position(), 0);
-  ASSERT_EQ((*accept_restore(s)).recovered, 1);
+  ASSERT_EQ((*accept_rollback(s)).recovered, 1);
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "a1", "a2"));
 }
 

@@ -11,7 +11,7 @@ class ForgottenNodes : public testing::Test {
  protected:
   explicit ForgottenNodes(Shape shape = {.racks = 28}) : s(std::move(shape)) {}
 
-  wire::Reply try_to_forget(Node& node, Node& asked) {
+  wire::Reply try_to_abandon(Node& node, Node& asked) {
     Request request;
     request.mutable_steer()->set_forget(node.name());
     return ask(s.client("operator"), asked, request);
@@ -45,7 +45,7 @@ TEST_F(ForgottenNodes, JoinAgainButNeverVoteInTheirOldSlots) {
   EXPECT_EQ(s.resume("b").outcome(), "lost");
   for (Node* node : holders) {
     EXPECT_TRUE(node->server().ready());
-    EXPECT_FALSE(s.member(node->name())->forgotten());
+    EXPECT_FALSE(s.member(node->name())->departed());
     EXPECT_EQ(s.member(node->name())->incarnation(), raw(node->incarnation()));
   }
 }
@@ -72,7 +72,7 @@ TEST_F(ForgottenNodes, AreNotGoneForAGatewayThatHasMissedTheirReturn) {
   Request lookup;
   lookup.mutable_lookup()->set_session(kName);
   lookup.mutable_lookup()->set_linearizable(true);
-  ASSERT_TRUE(was_forgotten(ask(s.client("b"), gateway, lookup).view(), holders[0]->id()));
+  ASSERT_TRUE(has_departed(ask(s.client("b"), gateway, lookup).view(), holders[0]->id()));
 
   const GatePtr no_gossip =
       s.hold((requests(Request::kGossip) | replies(Request::kGossip)) & to(gateway.host()));
@@ -80,7 +80,7 @@ TEST_F(ForgottenNodes, AreNotGoneForAGatewayThatHasMissedTheirReturn) {
   s.wait(1s);
   ASSERT_TRUE(recover(s).ok());
   const wire::SessionView view = ask(s.client("b"), gateway, lookup).view();
-  for (Node* node : s.holders()) EXPECT_FALSE(was_forgotten(view, node->id()));
+  for (Node* node : s.holders()) EXPECT_FALSE(has_departed(view, node->id()));
 }
 
 // It counts as down, because its refutations reach nobody.
@@ -93,10 +93,10 @@ TEST_F(ForgottenNodes, DoNotIncludeOneThatASingleMemberHears) {
   const GatePtr no_gossip =
       s.hold((requests(Request::kGossip) | replies(Request::kGossip)) & from(node.host()));
   s.wait(30s);
-  const wire::Reply refusal = try_to_forget(node, s.nodes()[2]);
+  const wire::Reply refusal = try_to_abandon(node, s.nodes()[2]);
   EXPECT_EQ(refusal.status(), wire::Reply::INVALID);
   EXPECT_THAT(refusal.detail(), HasSubstr(s.nodes()[1].name() + " hears it"));
-  EXPECT_FALSE(s.member(node.name())->forgotten());
+  EXPECT_FALSE(s.member(node.name())->departed());
 }
 
 TEST_F(ForgottenNodes, DoNotIncludeOneThatOnlyEtcdHears) {
@@ -106,7 +106,7 @@ TEST_F(ForgottenNodes, DoNotIncludeOneThatOnlyEtcdHears) {
   const GatePtr out = s.network().cut({&node.host()}, others);
   const GatePtr in = s.network().cut(others, {&node.host()});
   for (int second = 0; second < 60; ++second, s.wait(1s)) {
-    ASSERT_NE(try_to_forget(node, s.nodes()[2]).status(), wire::Reply::OK) << second;
+    ASSERT_NE(try_to_abandon(node, s.nodes()[2]).status(), wire::Reply::OK) << second;
   }
 }
 
@@ -116,7 +116,7 @@ TEST_F(ForgottenNodes, DoNotIncludeOneThatStartsMeanwhile) {
   holders[0]->crash();
   s.wait(30s);
   const Pending start = s.world().scheduler().after(2900ms, [&] { holders[0]->start(); });
-  EXPECT_NE(try_to_forget(*holders[0], *holders[1]).status(), wire::Reply::OK);
+  EXPECT_NE(try_to_abandon(*holders[0], *holders[1]).status(), wire::Reply::OK);
   s.wait(10s);
   EXPECT_EQ(holders[0]->incarnation(), before);
 }
@@ -129,7 +129,7 @@ TEST_F(ForgottenNodes, AreNotVouchedForByMembersThatHaveOnlyHailedThem) {
   s.wait(30s);
   const GatePtr no_news = s.hold(replies(Request::kGossip) & [](const Packet& packet) {
     return std::ranges::any_of(packet.reply->news().rumours(),
-                               [](const auto& rumour) { return rumour.member().forgotten(); });
+                               [](const auto& rumour) { return rumour.member().departed(); });
   });
   ASSERT_TRUE(forget(s, half));
   for (int member = 1; member < s.etcd().size(); ++member) s.etcd().freeze(member);

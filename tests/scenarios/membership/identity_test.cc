@@ -245,7 +245,7 @@ TEST(RestoredEtcd, IsNoticedByANodeThatHasRebootedUntilItIsAccepted) {
   node.power_on();
   s.wait(10s);
   EXPECT_THAT(node.server().report().alarms(), testing::Contains(testing::HasSubstr("new id")));
-  ASSERT_TRUE(accept_restore(s).ok());
+  ASSERT_TRUE(accept_rollback(s).ok());
   EXPECT_THAT(node.server().report().alarms(), testing::IsEmpty());
   power_cycle({&node});
   s.wait(10s);
@@ -265,7 +265,7 @@ TEST(RestoredEtcd, IsNotRepairedFromUntilItIsAccepted) {
   s.wait(5min);
   EXPECT_EQ(passes(), before);
 
-  ASSERT_EQ((*accept_restore(s)).recovered, 1);
+  ASSERT_EQ((*accept_rollback(s)).recovered, 1);
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0"));
 }
 

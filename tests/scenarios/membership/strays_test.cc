@@ -255,7 +255,7 @@ void add_former_members(Scenario& s, int count) {
   gossip.mutable_cursor()->set_sequence(UINT64_MAX);  // It wants no news in return.
   wire::Member& member = *gossip.mutable_sender()->mutable_member();
   member.set_rack("rack-0");
-  member.set_forgotten(true);
+  member.set_departed(true);
   for (int i = 1; i <= count; ++i) {
     member.set_node(i);
     member.set_name("former-" + std::to_string(i));

@@ -126,7 +126,7 @@ class TwoCopies : public testing::Test {
     // One holder is away for so long that its fragment is rebuilt elsewhere. The write to etcd that
     // would retire it is late.
     first[0]->crash();
-    const GatePtr rebuilding = s.hold(replies(Request::kRestore));
+    const GatePtr rebuilding = s.hold(replies(Request::kRebuild));
     EXPECT_TRUE(s.world().run_until([&] { return !rebuilding->held().empty(); }, 5min));
     s.stop_etcd();
     // Two racks are lost, which a bulk block tolerates, and the first holder returns.

@@ -61,7 +61,7 @@ class Census : public testing::Test {
   std::vector<std::string> blocks_after_a_restore() {
     for (Client& client : s.clients()) client.restart();
     roll_etcd_back(s, backup);
-    const epoch::Acceptance acceptance = *accept_restore(s);
+    const epoch::Acceptance acceptance = *accept_rollback(s);
     EXPECT_THAT(acceptance.left, IsEmpty());
     EXPECT_THAT(acceptance.cut_short, IsEmpty());
     return recovered_blocks(s);
@@ -121,7 +121,7 @@ TEST_F(Census, WaitsForSilentMembersThatTheManifestDoesNotName) {
   back_up();
   other.crash();
   roll_etcd_back(s, backup);
-  EXPECT_THAT((*accept_restore(s, {.without_newer_nodes = true})).silent_members,
+  EXPECT_THAT((*accept_rollback(s, {.without_newer_nodes = true})).silent_members,
               ElementsAre(other.name()));
   EXPECT_TRUE(is_put_off(s.resume("b")));
 }
@@ -195,7 +195,7 @@ TEST_F(Census, WaitsForANodeThatStartsMuchLaterWhichThenGetsReady) {
   late.crash();
   roll_etcd_back(s, backup);
   std::set<std::string> named;
-  const Future<epoch::Acceptance> accepted = accept_restore(
+  const Future<epoch::Acceptance> accepted = accept_rollback(
       s, {.waits_for_nodes = true,
           .on_waiting = [&](const epoch::Acceptance& so_far) { named = so_far.silent_members; }});
   s.wait(10min);
@@ -236,14 +236,14 @@ TEST_F(CensusOfManySessions, AsksEachMemberForEachOfItsPagesOnce) {
     page = epoch::list_holdings(store, page.next());
   ASSERT_GE(pages, 3);
   const GatePtr asked = s.hold(requests(Request::kListHoldings) & to(s.nodes()[0].host()));
-  const Future<epoch::Acceptance> accepted = accept_restore(s);
+  const Future<epoch::Acceptance> accepted = accept_rollback(s);
   for (; pages > 0; --pages, asked->release()) ASSERT_TRUE(s.until_held(asked));
   expect_all_whole(*accepted);
 }
 
 TEST_F(CensusOfManySessions, GoesOnAfterAMemberHasFailedBetweenTwoPages) {
   GatePtr asked = s.hold(requests(Request::kListHoldings) & to(s.nodes()[0].host()));
-  const Future<epoch::Acceptance> accepted = accept_restore(s);
+  const Future<epoch::Acceptance> accepted = accept_rollback(s);
   ASSERT_TRUE(s.until_held(asked));
   asked->release();
   ASSERT_TRUE(s.until_held(asked));

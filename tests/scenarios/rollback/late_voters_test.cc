@@ -22,7 +22,7 @@ class LateVoters : public testing::Test {
     late.resize(count);
     const GatePtr no_etcd = s.hold(from_these_to_etcd(late));
     roll_etcd_back(s, s.etcd().keys().revision());
-    ASSERT_EQ((*accept_restore(s)).silent_members.size(), count);
+    ASSERT_EQ((*accept_rollback(s)).silent_members.size(), count);
     ASSERT_TRUE(is_put_off(s.resume("b")));
     EXPECT_FALSE(repair::is_safe(status(s).safety));
     no_etcd->break_off();
@@ -34,7 +34,7 @@ class LateVoters : public testing::Test {
 
 TEST_F(LateVoters, HoldUpNoWriteOnceTheSessionOpens) {
   restore_with_late_voters(6);
-  ASSERT_EQ((*accept_restore(s)).recovered, 1);
+  ASSERT_EQ((*accept_rollback(s)).recovered, 1);
   ScriptedSession b = *s.resume("b");
   const Duration began = s.world().now();
   EXPECT_EQ(b.append("b1").outcome(), "ok");
@@ -45,7 +45,7 @@ TEST_F(LateVoters, HoldUpNoWriteOnceTheSessionOpens) {
 
 TEST_F(LateVoters, CauseNoRollAfterTheRecovery) {
   restore_with_late_voters(3);
-  ASSERT_EQ((*accept_restore(s)).recovered, 1);
+  ASSERT_EQ((*accept_rollback(s)).recovered, 1);
   const uint64_t position = s.position();
   ScriptedSession b = *s.resume("b");
   for (int i = 0; i < 10; ++i, s.wait(1s)) ASSERT_TRUE(b.append("b", kCritical).ok());
@@ -134,11 +134,11 @@ TEST(NodeThatMissedARestore, EntersTheEpochAndGivesTheFullTolerance) {
   Node& late = *s.holders()[s.holders()[0] == &s.nodes().front() ? 1 : 0];
   late.crash();
   roll_etcd_back(s, s.etcd().keys().revision());
-  ASSERT_THAT((*accept_restore(s)).silent_members, ElementsAre(late.name()));
+  ASSERT_THAT((*accept_rollback(s)).silent_members, ElementsAre(late.name()));
   Request request;
   request.mutable_steer()->set_forget(late.name());
   ASSERT_EQ(ask(s.client("operator"), s.nodes().front(), request).status(), wire::Reply::OK);
-  ASSERT_EQ((*accept_restore(s)).recovered, 1);
+  ASSERT_EQ((*accept_rollback(s)).recovered, 1);
   late.start();
   s.wait(2min);
   EXPECT_TRUE(repair::is_safe(status(s).safety));

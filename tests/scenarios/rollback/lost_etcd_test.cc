@@ -10,7 +10,7 @@ void lose_etcd(Scenario& s) {
   s.etcd().replace_with_empty_cluster();
   s.found();
   start_all_that_are_down(s);
-  ASSERT_TRUE((*accept_restore(s)).has_begun_it);
+  ASSERT_TRUE((*accept_rollback(s)).has_begun_it);
 }
 
 std::string create_after_etcd_was_lost(const std::string& client) {
@@ -70,7 +70,7 @@ class MoveToAnotherEtcd : public testing::Test {
   void move(int from, int to) {
     for (int i = from; i < to; ++i) s.nodes()[i].start();
     s.wait(5s);
-    std::ignore = accept_restore(s).ok();
+    std::ignore = accept_rollback(s).ok();
     s.wait(1min);
   }
 
@@ -90,7 +90,7 @@ TEST_F(MoveToAnotherEtcd, DrawsNoClientUntilTheClusterIsFoundedThere) {
   move(0, 18);
   EXPECT_EQ(outcome(), "unavailable");
   s.found();
-  ASSERT_TRUE(accept_restore(s).ok());
+  ASSERT_TRUE(accept_rollback(s).ok());
   EXPECT_EQ(outcome(), "not_found");
 }
 

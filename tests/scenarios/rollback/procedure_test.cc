@@ -53,7 +53,7 @@ TEST_F(Restore, RecoversASessionWithTheWritesAfterTheSnapshotAndRestartsNoProces
   std::vector<Incarnation> before;
   for (Node& node : s.nodes()) before.push_back(node.incarnation());
   roll_etcd_back(s, backup);
-  const epoch::Acceptance acceptance = *accept_restore(s);
+  const epoch::Acceptance acceptance = *accept_rollback(s);
   EXPECT_TRUE(acceptance.has_begun_it);
   EXPECT_EQ(acceptance.recovered, 1);
   EXPECT_THAT(acceptance.cut_short, IsEmpty());
@@ -69,7 +69,7 @@ TEST_F(Restore, RecoversASessionWithTheWritesAfterTheSnapshotAndRestartsNoProces
 
 TEST_F(Restore, ChangesNothingIfNoneTookPlace) {
   ScriptedSession a = create_and_back_up();
-  EXPECT_EQ((*accept_restore(s)).epoch, 0);
+  EXPECT_EQ((*accept_rollback(s)).epoch, 0);
   EXPECT_TRUE(a.append("more").ok());
 }
 
@@ -78,7 +78,7 @@ TEST_F(Restore, FencesNobodyWhenItIsAcceptedAgainOrWhenNodesRestart) {
   const uint64_t epoch = restore_etcd(s, backup).epoch;
   ScriptedSession b = *s.resume("b");
   for (Node& node : s.nodes()) node.crash(), node.start();
-  const epoch::Acceptance again = *accept_restore(s);
+  const epoch::Acceptance again = *accept_rollback(s);
   EXPECT_EQ(again.epoch, epoch);
   EXPECT_EQ(again.recovered, 0);
   EXPECT_TRUE(b.append("more").ok());
@@ -88,9 +88,9 @@ TEST_F(Restore, FencesNobodyWhenItIsAcceptedAgainOrWhenNodesRestart) {
 TEST_F(Restore, ThatNobodyCanNoticeIsAcceptedOnTheOperatorsWord) {
   create_and_back_up();
   for (Node& node : s.nodes()) node.crash();
-  s.etcd().restore_backup(s.etcd().keys().revision());
+  s.etcd().roll_back_to(s.etcd().keys().revision());
   start_all_that_are_down(s);
-  EXPECT_EQ((*accept_restore(s, {.even_if_unnoticed = true})).recovered, 1);
+  EXPECT_EQ((*accept_rollback(s, {.even_if_unnoticed = true})).recovered, 1);
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
@@ -108,7 +108,7 @@ TEST_F(Restore, ServesAndFreesNothingUntilItIsAcceptedSoThatANewerSnapshotCanFol
     put_back.writes.push_back({entry.key, entry.value});
   s.etcd().commit(put_back);
   s.etcd().renew_id();
-  EXPECT_EQ((*accept_restore(s)).recovered, 1);
+  EXPECT_EQ((*accept_rollback(s)).recovered, 1);
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
@@ -146,7 +146,7 @@ TEST_F(Restore, LeavesASessionLostOfWhichNothingIsLeft) {
   s.wait(1min);
   EXPECT_THAT(restore_etcd(s, backup).lost, ElementsAre(kName));
   EXPECT_TRUE(s.resume("b").wait().is(ErrorCode::kLost));
-  EXPECT_THAT((*accept_restore(s)).lost, ElementsAre(kName));
+  EXPECT_THAT((*accept_rollback(s)).lost, ElementsAre(kName));
 }
 
 TEST_F(Restore, NamesTheNodesForWhichASessionWaitsAndGoesOnOnceTheyStartOrAreForgotten) {
@@ -154,7 +154,7 @@ TEST_F(Restore, NamesTheNodesForWhichASessionWaitsAndGoesOnOnceTheyStartOrAreFor
   const std::vector<Node*> holders = s.holders();
   for (const int slot : {3, 4}) holders[slot]->crash();
   roll_etcd_back(s, backup);
-  const epoch::Acceptance first = *accept_restore(s);
+  const epoch::Acceptance first = *accept_rollback(s);
   EXPECT_EQ(first.left.size(), 1);
   EXPECT_EQ(first.silent_members, (std::set{holders[3]->name(), holders[4]->name()}));
   EXPECT_TRUE(is_put_off(s.resume("b")));
@@ -162,7 +162,7 @@ TEST_F(Restore, NamesTheNodesForWhichASessionWaitsAndGoesOnOnceTheyStartOrAreFor
   EXPECT_TRUE((*ScriptedSession::create(s.client("b"), "other")).append("new").ok());
   holders[3]->start();
   forget(*holders[4]);
-  const epoch::Acceptance second = *accept_restore(s);
+  const epoch::Acceptance second = *accept_rollback(s);
   EXPECT_EQ(second.epoch, first.epoch);
   EXPECT_THAT(second.left, IsEmpty());
   EXPECT_EQ(recovered_blocks(s), written);
@@ -175,11 +175,11 @@ TEST_F(Restore, RecoversNoSessionWhoseNodesHaveYetToHearOfTheEpoch) {
   ScriptedSession a = create_and_back_up();
   GatePtr no_etcd = s.hold(from(s.slots(0, 12)) & [](const Packet& p) { return !p.request; });
   roll_etcd_back(s, backup);
-  EXPECT_EQ((*accept_restore(s)).left.size(), 1);
+  EXPECT_EQ((*accept_rollback(s)).left.size(), 1);
   append(a, 1);
   no_etcd->break_off();
   no_etcd.reset();
-  EXPECT_EQ((*accept_restore(s)).recovered, 1);
+  EXPECT_EQ((*accept_rollback(s)).recovered, 1);
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
@@ -190,7 +190,7 @@ class InterruptedRestore : public Restore, public testing::WithParamInterface<Re
     s.client("a").crash();
     roll_etcd_back(s, backup);
     const GatePtr step = s.hold(requests(GetParam()) & from(s.client("restorer").host()));
-    accept_restore(s);
+    accept_rollback(s);
     ASSERT_TRUE(s.until_held(step));
     s.client("restorer").crash();
     step->drop();
@@ -202,7 +202,7 @@ TEST_P(InterruptedRestore, TellsNoApplicationThatTheSessionIsLost) {
   interrupt();
   EXPECT_TRUE(is_put_off(s.resume("b")));
   EXPECT_TRUE(is_put_off(s.open("b")));
-  EXPECT_EQ((*accept_restore(s)).recovered, 1);
+  EXPECT_EQ((*accept_rollback(s)).recovered, 1);
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
@@ -217,7 +217,7 @@ TEST_P(InterruptedRestore, LetsTheSessionNeitherExpireNorBeEvictedNorBeFreed) {
   s.wait(20min);
   EXPECT_FALSE(filler.append(std::string(32 * kKiB, 'x')).ok());
   ASSERT_TRUE(ScriptedSession::remove(s.client("b"), "filler").ok());
-  EXPECT_EQ((*accept_restore(s)).recovered, 1);
+  EXPECT_EQ((*accept_rollback(s)).recovered, 1);
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
@@ -249,7 +249,7 @@ TEST_F(Restore, CreatesNoSessionOnSlotsThatAgreedBeforeIt) {
   const Future<ScriptedSession> created = ScriptedSession::create(s.client("a"), kName);
   ASSERT_TRUE(s.until_held(creates));
   roll_etcd_back(s, backup);
-  ASSERT_TRUE(accept_restore(s).ok());
+  ASSERT_TRUE(accept_rollback(s).ok());
   creates.reset();
   EXPECT_TRUE(!created.ok() || (*created).append("a0").ok());
   EXPECT_EQ(s.resume("b").outcome(), created.ok() ? "ok" : "not_found");
@@ -305,7 +305,7 @@ TEST_F(RestoreAfterRolls, FindsTheExtentsBehindThoseThatWereDropped) {
   s.wait(1min);
   ASSERT_FALSE(find_extent(*s.manifest(kName), open));
   roll_etcd_back(s, backup);
-  EXPECT_THAT((*accept_restore(s)).cut_short, IsEmpty());
+  EXPECT_THAT((*accept_rollback(s)).cut_short, IsEmpty());
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "a1", "11"));
 }
 
@@ -327,7 +327,7 @@ TEST_F(RestoreAfterRolls, FencesHandlesThatAreFurtherOnThanWhatWasFound) {
       if (store.find(*key)->state.position() > 0) store.erase(*key);
     }
   }
-  ASSERT_THAT((*accept_restore(s, {.without_newer_nodes = true})).cut_short, ElementsAre(kName));
+  ASSERT_THAT((*accept_rollback(s, {.without_newer_nodes = true})).cut_short, ElementsAre(kName));
   ASSERT_LT(s.position(), position);
   EXPECT_EQ(a.append("late").outcome(), "fenced");
   EXPECT_THAT(reader.blocks(), ElementsAre("<fenced>"));
@@ -365,7 +365,7 @@ class RestoreWithoutNewerNodes : public Restore {
     append(a, 1);
     for (Node* node : newer) node->crash();
     roll_etcd_back(s, backup);
-    const epoch::Acceptance first = *accept_restore(s);
+    const epoch::Acceptance first = *accept_rollback(s);
     EXPECT_TRUE(first.awaits_newer_nodes);
     EXPECT_TRUE(is_put_off(s.resume("b")));
   }
@@ -381,14 +381,14 @@ class RestoreWithoutNewerNodes : public Restore {
 
 TEST_F(RestoreWithoutNewerNodes, FindsTheirWritesOnceTheyHaveStarted) {
   start_all_that_are_down(s);
-  EXPECT_THAT((*accept_restore(s)).cut_short, IsEmpty());
+  EXPECT_THAT((*accept_rollback(s)).cut_short, IsEmpty());
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
 TEST_F(RestoreWithoutNewerNodes, GivesThoseUpOnlyOnTheOperatorsWordAndSaysSo) {
-  EXPECT_THAT((*accept_restore(s, {.without_newer_nodes = true})).cut_short, ElementsAre(kName));
+  EXPECT_THAT((*accept_rollback(s, {.without_newer_nodes = true})).cut_short, ElementsAre(kName));
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0"));
-  EXPECT_THAT((*accept_restore(s)).cut_short, ElementsAre(kName)) << "a later run lists it too";
+  EXPECT_THAT((*accept_rollback(s)).cut_short, ElementsAre(kName)) << "a later run lists it too";
 }
 
 // What release 0.2.0 left in the arenas when it was told to trust a restored etcd.
@@ -400,12 +400,12 @@ class RestoredByTheLastRelease : public RestoreAfterRolls {
       auto& store = const_cast<Storage&>(node.server().store());  // NOLINT: no request sets these.
       wire::CatalogAnchor anchor;
       anchor.set_cluster(store.anchor().cluster());
-      anchor.set_restores(1);
+      anchor.set_rollbacks(1);
       anchor.set_unchecked(!has_checked_its_slots);
       ASSERT_TRUE(store.set_anchor(anchor));
       node.crash();
     }
-    s.etcd().restore_backup(backup);
+    s.etcd().roll_back_to(backup);
     start_all_that_are_down(s);
     s.wait(5s);
   }
@@ -431,7 +431,7 @@ TEST_F(RestoredByTheLastRelease, IsFinishedByTheNewProcedureIfItWasUnderWay) {
   create_and_back_up();
   upgrade(false);
   EXPECT_TRUE(is_put_off(s.resume("b")));
-  EXPECT_EQ((*accept_restore(s)).recovered, 1);
+  EXPECT_EQ((*accept_rollback(s)).recovered, 1);
   EXPECT_EQ(recovered_blocks(s), written);
 }
 

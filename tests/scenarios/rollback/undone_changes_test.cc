@@ -44,11 +44,11 @@ class ForgottenRecovery : public testing::Test {
 
   // The operator does as the command says, and forgets the nodes that it waits for.
   void finish_the_procedure() {
-    for (const std::string& name : (*accept_restore(s)).silent_members) {
+    for (const std::string& name : (*accept_rollback(s)).silent_members) {
       EXPECT_TRUE(is_put_off(s.resume("c")));
       forget(*std::ranges::find(s.nodes(), name, &Node::name));
     }
-    EXPECT_THAT((*accept_restore(s)).left, testing::IsEmpty());
+    EXPECT_THAT((*accept_rollback(s)).left, testing::IsEmpty());
   }
 
   void expect_that_it_opens_only_as_recovered(const std::string& block = "before") {
@@ -95,7 +95,7 @@ class ForgottenRecovery : public testing::Test {
       wire::Member member;
       if (entry.key.ends_with("/" + node.name()) && stored.ParseFromString(entry.value) &&
           member.ParseFromString(stored.value())) {
-        return member.forgotten();
+        return member.departed();
       }
     }
     return false;
@@ -121,7 +121,7 @@ TEST_F(ForgottenRecovery, NorByNodesThatHaveNotNoticedTheRestore) {
   start(later);
   GatePtr no_etcd = s.hold(from(hosts_of(first)) & [](const Packet& p) { return !p.request; });
   start(first);
-  EXPECT_EQ((*accept_restore(s)).left.size(), 1);
+  EXPECT_EQ((*accept_rollback(s)).left.size(), 1);
   EXPECT_TRUE(is_put_off(s.resume("newcomer")));
   no_etcd->break_off();
   no_etcd.reset();
@@ -387,7 +387,7 @@ TEST(RestoreAlarm, NorDoesItSaySoOnceTheEpochHasBegunWhileASessionIsLeft) {
   s.client("a").crash();
   roll_etcd_back(s, s.etcd().keys().revision());
   const GatePtr recoveries = s.hold(requests(Request::kPrepare));
-  ASSERT_EQ((*accept_restore(s)).left.size(), 1);
+  ASSERT_EQ((*accept_rollback(s)).left.size(), 1);
   for (int i = 0; i < 10; ++i, s.wait(10s))
     ASSERT_THAT(headline_of(status(s)), testing::StartsWith("It is not known"));
 }
@@ -415,7 +415,7 @@ TEST(MoveBetweenClusters, IsNotUndoneByARestore) {
   s.wait(1min);
   ASSERT_TRUE(machine.is_caught_up());
   restore_etcd(s, backup);
-  ASSERT_TRUE(accept_restore(s, {.cluster = other}).ok());
+  ASSERT_TRUE(accept_rollback(s, {.cluster = other}).ok());
   s.wait(1min);
   EXPECT_TRUE(machine.is_caught_up());
 }

@@ -159,18 +159,18 @@ class LateStubs : public testing::Test {
 
 TEST_F(LateStubs, PutTheSessionOffWithTheReasonAndLeaveNoGap) {
   restore({});
-  EXPECT_EQ((*accept_restore(*s)).silent_members.size(), with_stubs.size());
+  EXPECT_EQ((*accept_rollback(*s)).silent_members.size(), with_stubs.size());
   const Future<ScriptedSession> resumed = s->resume("c");
   ASSERT_TRUE(is_put_off(resumed));
-  EXPECT_THAT(resumed.wait().error().message, testing::HasSubstr("etcd was restored"));
+  EXPECT_THAT(resumed.wait().error().message, testing::HasSubstr("etcd was rolled back"));
   start_all_that_are_down(*s);
-  ASSERT_EQ((*accept_restore(*s)).recovered, 1);
+  ASSERT_EQ((*accept_rollback(*s)).recovered, 1);
   EXPECT_THAT(recovered_blocks(*s), ElementsAre("state 2", "history"));
 }
 
 TEST_F(LateStubs, ControlThatAreWaitedForIfTheyStartSoon) {
   restore({.records_listed_at_once = 0});
-  const Future<epoch::Acceptance> accepted = accept_restore(*s);
+  const Future<epoch::Acceptance> accepted = accept_rollback(*s);
   s->wait(15s);
   const Future<ScriptedSession> resumed = s->resume("c");
   s->wait(1s);
@@ -255,9 +255,9 @@ TEST_F(RollAfterARestore, EvenIfAnEtcdWithTheSameIdHasForgottenTheSuccessor) {
   die_before_the_seal(a);
   s.wait(1s);
   for (Node& node : s.nodes()) node.crash();
-  s.etcd().restore_backup(backup);
+  s.etcd().roll_back_to(backup);
   start_all_that_are_down(s);
-  ASSERT_EQ((*accept_restore(s, {.even_if_unnoticed = true})).recovered, 1);
+  ASSERT_EQ((*accept_rollback(s, {.even_if_unnoticed = true})).recovered, 1);
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "a1", "a2"));
 }
 
@@ -274,10 +274,10 @@ TEST(ForgottenRoll, IsFoundIfOnlyAMinorityMissedIt) {
   missed->drop();
   for (const int slot : {12, 13}) first[slot]->crash();
   roll_etcd_back(s, backup);
-  ASSERT_EQ((*accept_restore(s)).left.size(), 1);
+  ASSERT_EQ((*accept_rollback(s)).left.size(), 1);
   EXPECT_TRUE(is_put_off(s.resume("b")));
   start_all_that_are_down(s);
-  ASSERT_EQ((*accept_restore(s)).recovered, 1);
+  ASSERT_EQ((*accept_rollback(s)).recovered, 1);
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "a1", "a2"));
 }
 

@@ -76,7 +76,7 @@ class TruncationOnFullNodes : public testing::Test {
   bool is_critical(uint32_t index) { return a.handle().log().table().info(index).critical; }
   // Runs until the truncation is in the log, and keeps the steward from adding parity.
   GatePtr until_cut() {
-    GatePtr no_parity = s.hold(requests(Request::kRestore));
+    GatePtr no_parity = s.hold(requests(Request::kRebuild));
     EXPECT_TRUE(s.world().run_until([&] { return a.handle().log().table().size() < 6; }));
     return no_parity;
   }

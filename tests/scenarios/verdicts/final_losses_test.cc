@@ -65,13 +65,13 @@ TEST_F(FinalLoss, ASilentNodeSpoilsTheProofThoughItsSlotWouldNotHelp) {
 // One node has decoded the block, and the others have yet to fetch their fragments from it.
 TEST_F(FinalLoss, ARebuildThatHasReadTheBlockKeepsItFromBeingCalledLost) {
   write();
-  GatePtr forwards = s.hold(requests(Request::kRestore) & [](const Packet& packet) {
-    return packet.request->restore().sources_size() == 1;
+  GatePtr forwards = s.hold(requests(Request::kRebuild) & [](const Packet& packet) {
+    return packet.request->rebuild().sources_size() == 1;
   });
   power_cycle({holders[0], holders[1]});
   ASSERT_TRUE(s.until_held(forwards));
-  const GatePtr no_more = s.hold(requests(Request::kRestore) & [](const Packet& packet) {
-    return packet.request->restore().sources_size() > 1;
+  const GatePtr no_more = s.hold(requests(Request::kRebuild) & [](const Packet& packet) {
+    return packet.request->rebuild().sources_size() > 1;
   });
   std::vector<Node*> others;
   for (int slot = 2; slot < 9; ++slot) {
@@ -140,7 +140,7 @@ class DisplacedHolders : public FinalLoss {
       fresh.start();
     }
     s.wait(1min);
-    for (Node* node : three) ASSERT_TRUE(s.member(node->name())->forgotten());
+    for (Node* node : three) ASSERT_TRUE(s.member(node->name())->departed());
     ASSERT_EQ(read(), "lost_for_now");
   }
 

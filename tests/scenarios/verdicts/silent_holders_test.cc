@@ -218,7 +218,7 @@ TEST_F(FloodedLink, AHolderThatThenDiesIsGivenUpInTime) {
 }
 
 TEST_F(FloodedLink, AnEarlierFloodDoesNotDelayAVerdict) {
-  no_repair = s.hold(requests(Request::kRestore));
+  no_repair = s.hold(requests(Request::kRebuild));
   serve_the_other_client_for(6s);
   serve_the_other_client_after(14s);
   queue.reset();
@@ -230,7 +230,7 @@ TEST_F(FloodedLink, AnEarlierFloodDoesNotDelayAVerdict) {
 }
 
 TEST_F(FloodedLink, BytesThatCameJustBeforeTheSuspicionCountToo) {
-  no_repair = s.hold(requests(Request::kRestore));
+  no_repair = s.hold(requests(Request::kRebuild));
   queue = s.hold(from(holders[2]->host()) & (to(a.host()) | to(other.host())));
   const Future<std::string> read = a.read(0);
   serve_the_other_client_after(1100ms);

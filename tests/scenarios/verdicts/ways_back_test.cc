@@ -150,18 +150,18 @@ TEST_F(CompactedBlock, IsLostIfItsOwnerHasComeTooLate) {
 void start_rebuild(Scenario& s, const ScriptedSession& owner, Node& node, uint32_t its_slot,
                    const std::vector<int>& sources, const std::vector<int>& others) {
   const wire::Extent extent = s.manifest(kName)->extents(0);
-  const auto name = [&](wire::Restore::Site& site, int slot) {
+  const auto name = [&](wire::Rebuild::Site& site, int slot) {
     site.set_slot(slot);
     site.set_node(extent.slots(slot).holder().node());
   };
   Request request;
-  wire::Restore& restore = *request.mutable_restore();
-  restore.set_extent(extent.id());
-  restore.set_slot(its_slot);
-  restore.set_k(extent.code().k());
-  *restore.mutable_header() = owner.handle().log().table().version(0)->header();
-  for (const int slot : sources) name(*restore.add_sources(), slot);
-  for (const int slot : others) name(*restore.add_others(), slot);
+  wire::Rebuild& rebuild = *request.mutable_rebuild();
+  rebuild.set_extent(extent.id());
+  rebuild.set_slot(its_slot);
+  rebuild.set_k(extent.code().k());
+  *rebuild.mutable_header() = owner.handle().log().table().version(0)->header();
+  for (const int slot : sources) name(*rebuild.add_sources(), slot);
+  for (const int slot : others) name(*rebuild.add_others(), slot);
   node.server().handle(request, {}, [](auto&&...) {});
 }
 
@@ -202,7 +202,7 @@ TEST(RebuildOnSpares, ThatBeginsInTheMiddleOfAListingIsNotOverlooked) {
     GatePtr to_spares = s.hold(listings & to(s.slots(5, 4)));
     start_rebuild(s, owner, *s.holders()[5], 5, {0, 1, 2}, {6, 7});
     s.wait(20ms);
-    const GatePtr no_repair = s.hold(requests(Request::kRestore) | requests(Request::kAdopt));
+    const GatePtr no_repair = s.hold(requests(Request::kRebuild) | requests(Request::kAdopt));
     for (int slot = 0; slot < 5; ++slot)
       drop_first_record(s, s.manifest(kName)->extents(0), slot, /*with_header=*/true);
     to_holders.reset();
@@ -231,7 +231,7 @@ class RebuiltBlock : public testing::Test {
     GatePtr reads = s.hold(requests(Request::kGet) & from(outsider->host()));
     rebuild_on(*outsider, kMaxSlots);
     EXPECT_TRUE(s.until_held(reads));
-    GatePtr offers = s.hold(requests(Request::kRestore) & from(outsider->host()));
+    GatePtr offers = s.hold(requests(Request::kRebuild) & from(outsider->host()));
     reads.reset();
     EXPECT_TRUE(s.until_held(offers));
     drop_first_record(s, extent, 2);
@@ -242,8 +242,8 @@ class RebuiltBlock : public testing::Test {
   ScriptedSession owner = s.create("owner");
   const wire::Extent extent = s.manifest(kName)->extents(0);
   const std::vector<Node*> holders = s.holders();
-  const GatePtr no_other_tasks = s.hold(requests(Request::kRestore) & [](const Packet& packet) {
-    return packet.request->restore().sources_size() > 1;
+  const GatePtr no_other_tasks = s.hold(requests(Request::kRebuild) & [](const Packet& packet) {
+    return packet.request->rebuild().sources_size() > 1;
   });
   Node* outsider = nullptr;
 };
@@ -267,7 +267,7 @@ TEST_F(RebuiltBlock, StaysLostIfThoseWhoKnewOfTheOffersHaveRestarted) {
   s.wait(5s);
   ASSERT_EQ(read_block(s), "lost");
   const GatePtr fetches = s.hold(requests(Request::kGet) & to(outsider->host()));
-  EXPECT_NE(ask(s.client("late"), *holders[offer.restore().slot()], offer).status(),
+  EXPECT_NE(ask(s.client("late"), *holders[offer.rebuild().slot()], offer).status(),
             wire::Reply::OK);
   EXPECT_TRUE(fetches->held().empty());
 }
@@ -302,7 +302,7 @@ TEST_F(RebuiltBlock, IsNotCalledLostIfAWholeRebuildFallsBetweenTwoAnswers) {
                                    sources_of(log.view(), extent), {}, peers.runtime().clock.now(),
                                    [&](Finding found) { finding = found; });
   s.wait(10ms);
-  GatePtr offers = s.hold(requests(Request::kRestore) & from(holders[9]->host()));
+  GatePtr offers = s.hold(requests(Request::kRebuild) & from(holders[9]->host()));
   rebuild_on(*holders[9], 9);
   ASSERT_TRUE(s.until_held(offers));
   drop_first_record(s, extent, 2);

@@ -156,7 +156,7 @@ TEST_F(TruncatedWindow, CanBeWaitedForByTheNextOwner) {
 
 TEST_F(TruncatedWindow, IsNotAnsweredWithTheVerdictOnAnEarlierOne) {
   ASSERT_EQ(*truncation(a, 4), "protected");
-  const GatePtr no_parity = s.hold(requests(Request::kRestore));
+  const GatePtr no_parity = s.hold(requests(Request::kRebuild));
   EXPECT_EQ(*truncation(a, 2), "unprotected");
 }
 

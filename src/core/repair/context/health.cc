@@ -90,7 +90,8 @@ void Health::find_causes() {
 void Health::settle() {
   step_ = nullptr;
   std::erase_if(outages_, [&](const auto& entry) {
-    return !membership_.find(entry.first) && now() - entry.second.since > kForgetReplacedNodeAfter;
+    return !membership_.find(entry.first) &&
+           now() - entry.second.since > kDepartedNodeRememberedFor;
   });
   std::erase_if(penalties_, [&](const auto& entry) { return penalty_of(entry.first) < 0.1; });
   many_flap_ = do_many_flap();
@@ -270,7 +271,7 @@ bool Health::is_banned(NodeId node) const {
 void Health::note_silent(NodeId node) {
   if (!membership_.is_up(node)) return;
   Silence& silence = silences_.try_emplace(node, Silence{now(), now()}).first->second;
-  if (now() - silence.last > kForgetSilenceAfter) silence.first = now();
+  if (now() - silence.last > kSilenceRememberedFor) silence.first = now();
   silence.last = now();
 }
 

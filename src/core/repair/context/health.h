@@ -30,7 +30,7 @@ class Health {
   // Whether some change has not been passed to `on_change` yet.
   bool has_unreported_changes() const { return !changed_.empty(); }
   // As far as the member list can tell. Only `Departures` can prove it.
-  bool is_forgotten(NodeId node) const { return membership_.find(node) == nullptr; }
+  bool has_departed(NodeId node) const { return membership_.find(node) == nullptr; }
   bool is_drained(NodeId node) const;
   // Whether it is drained, and a rack that was to take its place has had the time to start.
   bool has_waited_for_a_successor(NodeId node) const;

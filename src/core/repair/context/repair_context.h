@@ -12,7 +12,7 @@
 
 namespace shardkeep::repair {
 
-// In a Restore, the slot of a node that only reads the block for others.
+// In a Rebuild, the slot of a node that only reads the block for others.
 inline constexpr uint32_t kNoSlotOfItsOwn = kMaxSlots;
 
 // A member that reaches some holders which do not answer this node (rebuild/helpers.h).

@@ -19,7 +19,7 @@ std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membershi
 // up and have the least handicap. Null if none is up.
 const KnownMember* first_able_member(const Membership& membership);
 
-// Whether the manifest names a member that is down. Forgotten and replaced nodes do not count.
+// Whether the manifest names a member that is down. Nodes that have departed do not count.
 bool has_a_holder_down(const wire::Manifest& manifest, const Membership& membership);
 
 // How many of the extent's holders are up, and still have their vote.

@@ -186,7 +186,7 @@ void OrphanSweeper::take_as_suspect() {
   find_steward();
 }
 
-// Asks the expected steward, because that node may have forgotten the session.
+// Asks the expected steward, because that node may not know of the session.
 void OrphanSweeper::find_steward() {
   const std::optional<NodeId> steward = steward_of(manifest(), ctx_.membership);
   if (!steward) return on_steward(false);

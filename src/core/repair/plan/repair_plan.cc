@@ -16,9 +16,9 @@ constexpr const char* kNoSlots =
     "bring nodes back";
 
 // Finds what the targets of one extent lack, for the records of one step.
-class RestorePlanner : Planning {
+class RebuildPlanner : Planning {
  public:
-  explicit RestorePlanner(const Planning& planning) : Planning(planning) {
+  explicit RebuildPlanner(const Planning& planning) : Planning(planning) {
     const auto found = plan.shortages.find(state.id);
     if (found != plan.shortages.end()) shortage_ = &found->second;
   }
@@ -164,13 +164,13 @@ class RestorePlanner : Planning {
       const NodeInventory* target = assignment_.targets[slot];
       if (!target || !slots[slot] || target->has_fragment(record)) continue;
       plan.bytes_left += size_of(record);
-      add_restore(index, slot, wire::MAINTENANCE);
+      add_rebuild(index, slot, wire::MAINTENANCE);
     }
   }
 
   // Returns how many of the fragments have found no slot.
   int plan_rebuild(const LiveRecord& record, size_t index, int count, SlotMask left_out) {
-    RestoreTask* task = nullptr;
+    RebuildTask* task = nullptr;
     for (const int slot : slots_to_fill()) {
       if (count <= 0) break;
       if (record.held[slot] || left_out[slot]) continue;
@@ -182,7 +182,7 @@ class RestorePlanner : Planning {
       if (task) {
         task->others.set(slot);
       } else {
-        task = &add_restore(index, slot, priority_of(record));
+        task = &add_rebuild(index, slot, priority_of(record));
       }
     }
     return count;
@@ -211,9 +211,9 @@ class RestorePlanner : Planning {
     return resumed ? wire::REPAIR_RESUMED : wire::REPAIR_CRITICAL;
   }
 
-  RestoreTask& add_restore(size_t index, int slot, wire::Priority priority) {
-    return task_list.restores[ctx.settings().unpaced() ? wire::REPAIR_BULK : priority].emplace_back(
-        RestoreTask{&assignment_, slot, static_cast<uint32_t>(index)});
+  RebuildTask& add_rebuild(size_t index, int slot, wire::Priority priority) {
+    return task_list.rebuilds[ctx.settings().unpaced() ? wire::REPAIR_BULK : priority].emplace_back(
+        RebuildTask{&assignment_, slot, static_cast<uint32_t>(index)});
   }
 
   uint64_t size_of(const ListedRecord& record) const {
@@ -257,7 +257,7 @@ Pending plan_batch(RepairContext& ctx, const ScanResult& scan, RepairPlan& plan,
       plan.is_on_last_hope |= planning.state.is_on_last_hope;
     }
     plan_gc(planning, step);
-    RestorePlanner(planning).run(step);
+    RebuildPlanner(planning).run(step);
     plan.has_work |=
         plan.roll || !plan.changes.empty() || !plan.last_changes.empty() || task_list.has_tasks();
   };

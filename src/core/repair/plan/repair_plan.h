@@ -103,7 +103,7 @@ struct ScanResult {
   const std::vector<ExtentState>& extents;
   // At that mark or a later one. It says which records are live, and their classes.
   BlockTable& blocks;
-  // Without the catalog, redundancy can still be restored on the extents' spare slots.
+  // Without the catalog, fragments can still be rebuilt on the extents' spare slots.
   bool may_swap = true;
   bool may_free = true;
   bool may_roll = true;

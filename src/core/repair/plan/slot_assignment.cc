@@ -312,7 +312,7 @@ class SlotAssigner : Planning {
   bool keeps_for_a_zone(int slot, const NodeInventory& holder,
                         const NodeInventory& incoming) const {
     if (state.needs_silent_nodes() && returned_to(slot)) return false;
-    return state.held_back[slot] && !ctx.health.is_forgotten(holder.node) &&
+    return state.held_back[slot] && !ctx.health.has_departed(holder.node) &&
            !ctx.health.is_drained(holder.node) && !ctx.health.is_drained(incoming.node);
   }
 
@@ -337,7 +337,7 @@ class SlotAssigner : Planning {
     if (!state.is_whole_inventory()) return false;
     std::optional<int> recalled;
     if (!may_park(slot) && !(recalled = returned_to(slot))) {
-      const auto gone = find_parked(slot, [&](NodeId n) { return ctx.health.is_forgotten(n); });
+      const auto gone = find_parked(slot, [&](NodeId n) { return ctx.health.has_departed(n); });
       if (gone) return change({.kind = Kind::kUnpark, .slot = slot, .parked = gone});
       plan.blocked_reason = kTooManyParked;
       return false;

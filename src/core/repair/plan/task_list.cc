@@ -14,7 +14,7 @@ NodeId node_of(const Planned& planned) {
   return planned.assignment->targets[planned.slot]->node;
 }
 
-void set_site(wire::Restore::Site& site, const NodeInventory& contents) {
+void set_site(wire::Rebuild::Site& site, const NodeInventory& contents) {
   site.set_slot(contents.slot);
   site.set_node(raw(contents.node));
 }
@@ -30,18 +30,18 @@ RepairTask task_for(const AdoptTask& planned, const wire::Manifest& manifest) {
   return task;
 }
 
-RepairTask task_for(const RestoreTask& planned, wire::Priority priority, bool wants_help) {
+RepairTask task_for(const RebuildTask& planned, wire::Priority priority, bool wants_help) {
   const ExtentState& state = planned.assignment->state;
   const ListedRecord record = state.contents.at(planned.record);
   RepairTask task{.node = node_of(planned), .wants_help = wants_help};
   task.request.set_priority(priority);
-  wire::Restore& restore = *task.request.mutable_restore();
-  restore.set_extent(raw(state.id));
-  restore.set_slot(planned.slot);
-  restore.set_k(state.k());
-  record.copy_header_to(*restore.mutable_header());
+  wire::Rebuild& rebuild = *task.request.mutable_rebuild();
+  rebuild.set_extent(raw(state.id));
+  rebuild.set_slot(planned.slot);
+  rebuild.set_k(state.k());
+  record.copy_header_to(*rebuild.mutable_header());
   if (record.fragments()[planned.slot]) {
-    set_site(*restore.add_sources(), state.contents.slots[planned.slot].holder);
+    set_site(*rebuild.add_sources(), state.contents.slots[planned.slot].holder);
     return task;
   }
   const bool needs_helper = std::cmp_less(record.fragments().count(), state.k()) &&
@@ -50,35 +50,35 @@ RepairTask task_for(const RestoreTask& planned, wire::Priority priority, bool wa
   for (int slot = 0; slot < state.width(); ++slot) {
     const NodeInventory* target = planned.assignment->targets[slot];
     const auto& [holder, incoming] = state.contents.slots[slot];
-    if (planned.others[slot]) set_site(*restore.add_others(), *target);
+    if (planned.others[slot]) set_site(*rebuild.add_others(), *target);
     if (!record.fragments()[slot]) {
       if (needs_helper && planned.assignment->through_helper[slot]) {
         const bool is_holder =
             holder.is_silent() && planned.assignment->helper->reaches.contains(holder.node);
-        set_site(*restore.add_sources(), is_holder ? holder : *incoming);
+        set_site(*rebuild.add_sources(), is_holder ? holder : *incoming);
       }
       if (state.staying[slot] && target && slot != planned.slot && !planned.others[slot])
         set_site(task.spares.emplace_back(), *target);
       continue;
     }
-    set_site(*restore.add_sources(), holder.has_fragment(record) ? holder : *incoming);
+    set_site(*rebuild.add_sources(), holder.has_fragment(record) ? holder : *incoming);
     task.helpers[slot] = state.staying[slot] && target;
   }
   return task;
 }
 
 // Adds the small records that follow and need just the same. Returns the places of their tasks.
-std::vector<size_t> lengthen(wire::Restore& restore, const std::vector<RestoreTask>& tasks,
+std::vector<size_t> lengthen(wire::Rebuild& rebuild, const std::vector<RebuildTask>& tasks,
                              size_t first, uint64_t cap_bytes_per_s) {
   const uint64_t most_bytes =
       cap_bytes_per_s == 0 ? UINT64_MAX : cap_bytes_per_s / (1s / kLongestCappedRun);
-  const RestoreTask& model = tasks[first];
+  const RebuildTask& model = tasks[first];
   const ExtentState& state = model.assignment->state;
   const ListedRecord leader = state.contents.at(model.record);
   std::vector<size_t> joined;
   size_t bytes = 0;
   for (size_t at = first, last = first; at < tasks.size() && at <= last + state.width(); ++at) {
-    const RestoreTask& task = tasks[at];
+    const RebuildTask& task = tasks[at];
     if (task.assignment != model.assignment) break;
     const ListedRecord record = state.contents.at(task.record);
     const size_t size = fragment_size(record.header->block().size(), state.k());
@@ -93,7 +93,7 @@ std::vector<size_t> lengthen(wire::Restore& restore, const std::vector<RestoreTa
     bytes += size;
     if (bytes * state.k() > most_bytes) break;
     if (at == first) continue;
-    record.copy_header_to(*restore.add_further());
+    record.copy_header_to(*rebuild.add_further());
     joined.push_back(last = at);
   }
   return joined;
@@ -112,17 +112,17 @@ TaskSource adoptions_of(const TaskList& task_list, const wire::Manifest& manifes
       };
 }
 
-TaskSource restores_of(const TaskList& task_list, const RepairContext& ctx) {
-  return [&task_list, &ctx, queue = task_list.restores.begin(), next = size_t{0},
+TaskSource rebuilds_of(const TaskList& task_list, const RepairContext& ctx) {
+  return [&task_list, &ctx, queue = task_list.rebuilds.begin(), next = size_t{0},
           joined = std::set<size_t>()](
              const std::set<NodeId>& failing) mutable -> std::optional<RepairTask> {
-    for (; queue != task_list.restores.end(); ++queue, next = 0) {
+    for (; queue != task_list.rebuilds.end(); ++queue, next = 0) {
       while (next < queue->second.size()) {
-        const RestoreTask& planned = queue->second[next++];
+        const RebuildTask& planned = queue->second[next++];
         if (joined.erase(next - 1) > 0 || failing.contains(node_of(planned))) continue;
         RepairTask task =
             task_for(planned, queue->first, task_list.live_bytes > kMostBytesWithoutHelp);
-        for (const size_t at : lengthen(*task.request.mutable_restore(), queue->second, next - 1,
+        for (const size_t at : lengthen(*task.request.mutable_rebuild(), queue->second, next - 1,
                                         ctx.settings().cap_bytes_per_s()))
           joined.insert(at);
         return task;

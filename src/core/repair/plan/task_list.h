@@ -16,10 +16,10 @@ namespace shardkeep::repair {
 struct RepairTask {
   NodeId node{};
   wire::Request request;
-  SlotMask helpers;  // Those of a Restore's sources that may do the work in the node's place.
+  SlotMask helpers;  // Those of a Rebuild's sources that may do the work in the node's place.
   bool wants_help = false;  // Otherwise they do it only if the node may not reach the sources.
   // The extent's other holders. They do it only if the node cannot, because each keeps a fragment.
-  std::vector<wire::Restore::Site> spares;
+  std::vector<wire::Rebuild::Site> spares;
   std::optional<NodeId>
       reader;  // It must do the work, because only it is known to reach the sources.
 };
@@ -48,8 +48,8 @@ struct AdoptTask {
 };
 
 // A slot's target is to get its fragment of a record: from the slot's holder if that has it, and
-// otherwise by a rebuild, which serves the `others` too.
-struct RestoreTask {
+// otherwise by decoding the block, which serves the `others` too.
+struct RebuildTask {
   const SlotAssignment* assignment = nullptr;
   int slot = 0;
   uint32_t record = 0;  // Its index in the extent's inventory.
@@ -69,14 +69,14 @@ struct TaskList {
   std::deque<SlotAssignment> assignments;
   std::vector<Surplus> surpluses;
   std::vector<AdoptTask> adoptions;
-  std::map<wire::Priority, std::vector<RestoreTask>> restores;
+  std::map<wire::Priority, std::vector<RebuildTask>> rebuilds;
   uint64_t live_bytes = 0;  // Of the batch's blocks, damaged or not.
 
-  bool has_tasks() const { return !adoptions.empty() || !restores.empty(); }
+  bool has_tasks() const { return !adoptions.empty() || !rebuilds.empty(); }
 };
 
-// The arguments must outlive the result. Restores come with the most urgent first.
+// The arguments must outlive the result. Rebuilds come with the most urgent first.
 TaskSource adoptions_of(const TaskList& task_list, const wire::Manifest& manifest);
-TaskSource restores_of(const TaskList& task_list, const RepairContext& ctx);
+TaskSource rebuilds_of(const TaskList& task_list, const RepairContext& ctx);
 
 }  // namespace shardkeep::repair

@@ -5,11 +5,11 @@
 
 namespace shardkeep::repair {
 
-AnnouncedReads::Key AnnouncedReads::key_of(const wire::Restore& restore) {
-  return {ExtentId{restore.extent()}, id_of(restore.header()), NodeId{restore.sources(0).node()}};
+AnnouncedReads::Key AnnouncedReads::key_of(const wire::Rebuild& rebuild) {
+  return {ExtentId{rebuild.extent()}, id_of(rebuild.header()), NodeId{rebuild.sources(0).node()}};
 }
 
-wire::Reply AnnouncedReads::answer(const wire::Restore& notice) {
+wire::Reply AnnouncedReads::answer(const wire::Rebuild& notice) {
   const Key key = key_of(notice);
   if (notice.withdraws()) {
     if (admits(notice)) reads_.erase(key);
@@ -27,11 +27,11 @@ wire::Reply AnnouncedReads::answer(const wire::Restore& notice) {
   read.expiry = ctx_.runtime.clock.after(kRebuildFetchTimeout + kRebuildWaitTimeout,
                                          [this, key] { reads_.erase(Key(key)); });
   wire::Reply reply;
-  reply.mutable_restored()->set_ticket(read.ticket);
+  reply.mutable_rebuilt()->set_ticket(read.ticket);
   return reply;
 }
 
-bool AnnouncedReads::admits(const wire::Restore& offer) const {
+bool AnnouncedReads::admits(const wire::Rebuild& offer) const {
   const auto read = reads_.find(key_of(offer));
   return read != reads_.end() && read->second.ticket == offer.ticket();
 }

@@ -14,9 +14,9 @@ class AnnouncedReads {
  public:
   explicit AnnouncedReads(RepairContext& ctx) : ctx_(ctx) {}
 
-  // Each Restore has the reading node as its only source. This one announces or withdraws.
-  wire::Reply answer(const wire::Restore& notice);
-  bool admits(const wire::Restore& offer) const;
+  // Each Rebuild has the reading node as its only source. This one announces or withdraws.
+  wire::Reply answer(const wire::Rebuild& notice);
+  bool admits(const wire::Rebuild& offer) const;
 
   bool has_any_of(ExtentId extent, RecordId record) const;
 
@@ -27,7 +27,7 @@ class AnnouncedReads {
     Pending expiry;
   };
 
-  static Key key_of(const wire::Restore& restore);
+  static Key key_of(const wire::Rebuild& rebuild);
 
   RepairContext& ctx_;
   std::map<Key, Read> reads_;

@@ -31,12 +31,12 @@ struct Proof {
 };
 
 // A listing on which a proof counts.
-struct Witness {
+struct ProofListing {
   ExtentId extent{};
   int slot = 0;
   NodeId node{};
   uint64_t integrity = 0;
-  auto operator<=>(const Witness&) const = default;
+  auto operator<=>(const ProofListing&) const = default;
 };
 
 class GetClearance : public Operation {
@@ -193,7 +193,7 @@ class GetClearance : public Operation {
 
   void confirm(bool verifies) {
     verifies_ = verifies;
-    for (const Witness& witness : witnesses_) {
+    for (const ProofListing& witness : witnesses_) {
       const Proof& proof = proofs_.at(witness.extent);
       if (proof.refused != proof.leaving.slots()) waiting_.push_back(witness);
     }
@@ -208,7 +208,7 @@ class GetClearance : public Operation {
       step_ = ctx_.runtime.clock.after({}, [this] { verifies_ ? confirm(false) : end(); });
   }
 
-  void ask_witness(const Witness& witness, uint32_t from) {
+  void ask_witness(const ProofListing& witness, uint32_t from) {
     wire::Request request;
     request.set_priority(wire::PACED);
     wire::List& list = *request.mutable_list();
@@ -221,7 +221,7 @@ class GetClearance : public Operation {
                           [=, this](const wire::Reply& reply) { on_page(witness, from, reply); });
   }
 
-  void on_page(Witness witness, uint32_t from, const wire::Reply& reply) {
+  void on_page(ProofListing witness, uint32_t from, const wire::Reply& reply) {
     const Pending finished = std::move(calls_.extract(witness).mapped());
     const auto refuse = [](Proof& proof) { proof.refused = proof.leaving.slots(); };
     if (reply.status() != wire::Reply::OK) {
@@ -267,7 +267,7 @@ class GetClearance : public Operation {
   const uint64_t stamp_ = ctx_.runtime.random.next() | 1;  // It voids every trim that is under way.
   std::map<ExtentId, Proof> proofs_;
   std::map<ExtentId, Proof>::iterator next_;
-  std::set<Witness> witnesses_;
+  std::set<ProofListing> witnesses_;
 
   // For steps 1 and 2.
   std::set<NodeId> unasked_;
@@ -278,8 +278,8 @@ class GetClearance : public Operation {
 
   // For steps 3 and 4.
   bool verifies_ = false;
-  std::vector<Witness> waiting_;
-  std::map<Witness, Pending> calls_;
+  std::vector<ProofListing> waiting_;
+  std::map<ProofListing, Pending> calls_;
   Pending step_;
 };
 

@@ -148,10 +148,10 @@ class ChangeSlots : public Operation {
   Pending step_;
 };
 
-class Roll : public Operation {
+class StewardsRoll : public Operation {
  public:
-  Roll(RepairContext& ctx, wire::SessionView view, const std::vector<NodeId>& avoid,
-       std::vector<SlotChange> changes, Callback<Ok> done)
+  StewardsRoll(RepairContext& ctx, wire::SessionView view, const std::vector<NodeId>& avoid,
+               std::vector<SlotChange> changes, Callback<Ok> done)
       : ctx_(ctx), view_(std::move(view)), changes_(std::move(changes)), done_(std::move(done)) {
     std::erase_if(changes_, [](const SlotChange& change) { return change.takes_out_a_node(); });
     const BannedNodes banned{.avoid = avoid, .even_if_full = true};
@@ -317,7 +317,8 @@ void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random)
 
 Pending roll(RepairContext& ctx, wire::SessionView view, const std::vector<NodeId>& avoid,
              std::vector<SlotChange> changes, Callback<Ok> done) {
-  return std::make_unique<Roll>(ctx, std::move(view), avoid, std::move(changes), std::move(done));
+  return std::make_unique<StewardsRoll>(ctx, std::move(view), avoid, std::move(changes),
+                                        std::move(done));
 }
 
 Pending delete_if_idle(RepairContext& ctx, wire::SessionView view, wire::Mark idle,

@@ -14,22 +14,22 @@ namespace {
 
 using wire::Reply;
 
-bool is_copy(const wire::Restore& restore) {
-  return restore.sources_size() == 1 && restore.sources(0).slot() == restore.slot() &&
-         restore.others().empty();
+bool is_copy(const wire::Rebuild& rebuild) {
+  return rebuild.sources_size() == 1 && rebuild.sources(0).slot() == rebuild.slot() &&
+         rebuild.others().empty();
 }
 
-size_t fragment_bytes(const wire::Restore& restore, const wire::RecordHeader& header) {
-  return fragment_size(header.block().size(), static_cast<int>(restore.k()));
+size_t fragment_bytes(const wire::Rebuild& rebuild, const wire::RecordHeader& header) {
+  return fragment_size(header.block().size(), static_cast<int>(rebuild.k()));
 }
 
-bool is_sound_run(const wire::Restore& restore) {
-  if (restore.slot() == kNoSlotOfItsOwn || restore.header().block().size() == 0) return false;
-  size_t bytes = fragment_bytes(restore, restore.header());
+bool is_sound_run(const wire::Rebuild& rebuild) {
+  if (rebuild.slot() == kNoSlotOfItsOwn || rebuild.header().block().size() == 0) return false;
+  size_t bytes = fragment_bytes(rebuild, rebuild.header());
   size_t records = 1;
-  RecordId last = id_of(restore.header());
-  for (const wire::RecordHeader& header : restore.further()) {
-    const size_t size = fragment_bytes(restore, header);
+  RecordId last = id_of(rebuild.header());
+  for (const wire::RecordHeader& header : rebuild.further()) {
+    const size_t size = fragment_bytes(rebuild, header);
     const RecordId id = id_of(header);
     if (!is_storable(header) || size == 0 || !fits_into_a_get(size, records++, bytes) ||
         id.ballot != last.ballot || id.number <= last.number) {
@@ -41,20 +41,20 @@ bool is_sound_run(const wire::Restore& restore) {
   return true;
 }
 
-bool is_sound(const wire::Restore& restore) {
+bool is_sound(const wire::Rebuild& rebuild) {
   SlotMask slots;
   const auto is_new = [&](uint32_t slot) {
     return slot < kMaxSlots && !slots[slot] && slots.set(slot).any();
   };
-  if (restore.k() < 1 || restore.k() > kMaxSlots || !is_storable(restore.header())) return false;
+  if (rebuild.k() < 1 || rebuild.k() > kMaxSlots || !is_storable(rebuild.header())) return false;
   const bool concerns_a_ticket =
-      restore.announces() || restore.withdraws() || restore.ticket() != 0;
-  if (concerns_a_ticket && !is_copy(restore)) return false;
-  if (!restore.further().empty() && (concerns_a_ticket || !is_sound_run(restore))) return false;
-  if (!std::ranges::all_of(restore.sources(), is_new, &wire::Restore::Site::slot)) return false;
+      rebuild.announces() || rebuild.withdraws() || rebuild.ticket() != 0;
+  if (concerns_a_ticket && !is_copy(rebuild)) return false;
+  if (!rebuild.further().empty() && (concerns_a_ticket || !is_sound_run(rebuild))) return false;
+  if (!std::ranges::all_of(rebuild.sources(), is_new, &wire::Rebuild::Site::slot)) return false;
   slots.reset();
-  return (restore.slot() == kNoSlotOfItsOwn ? !restore.others().empty() : is_new(restore.slot())) &&
-         std::ranges::all_of(restore.others(), is_new, &wire::Restore::Site::slot);
+  return (rebuild.slot() == kNoSlotOfItsOwn ? !rebuild.others().empty() : is_new(rebuild.slot())) &&
+         std::ranges::all_of(rebuild.others(), is_new, &wire::Rebuild::Site::slot);
 }
 
 }  // namespace
@@ -66,7 +66,7 @@ Rebuilder::Rebuilder(RepairContext& ctx, DamageReporter& reporter)
 
 void Rebuilder::on_settings() {
   next_start_ = Time::min();
-  forget_rate();
+  clear_rate();
   while (ctx_.settings().paused() && !jobs_.empty()) {
     end(jobs_.begin()->second, Reply::UNAVAILABLE);
   }
@@ -74,17 +74,17 @@ void Rebuilder::on_settings() {
 }
 
 void Rebuilder::handle(const wire::Request& request, Responder respond) {
-  const wire::Restore& restore = request.restore();
-  if (!is_sound(restore)) return respond(reply_of(Reply::INVALID), {});
-  if (restore.announces() || restore.withdraws()) return respond(announced_.answer(restore), {});
+  const wire::Rebuild& rebuild = request.rebuild();
+  if (!is_sound(rebuild)) return respond(reply_of(Reply::INVALID), {});
+  if (rebuild.announces() || rebuild.withdraws()) return respond(announced_.answer(rebuild), {});
   if (ctx_.settings().paused() || jobs_.size() >= kMaxRebuildJobs) {
     return respond(reply_of(Reply::UNAVAILABLE), {});
   }
   const auto priority = std::clamp(request.priority(), wire::REPAIR_NO_MARGIN, wire::MAINTENANCE);
-  Job job{{priority, !is_copy(restore), ++jobs_taken_}, restore, std::move(respond)};
+  Job job{{priority, !is_copy(rebuild), ++jobs_taken_}, rebuild, std::move(respond)};
   job.stamp = stamp_of(job);
-  job.records.push_back({restore.header()});
-  for (const auto& header : restore.further()) job.records.push_back({header});
+  job.records.push_back({rebuild.header()});
+  for (const auto& header : rebuild.further()) job.records.push_back({header});
   if (!settle_with_twins(job)) return;
   const QueueKey queue_key = job.queue_key;
   Job& queued = jobs_[queue_key] = std::move(job);
@@ -157,15 +157,15 @@ void Rebuilder::start(Job& job) {
   for (Record& record : job.records) {
     record.lacks_own = !only_reads && !ctx_.store.verify(key, id_of(record.header));
   }
-  if (std::ranges::none_of(job.records, &Record::lacks_own) && job.restore.others().empty())
+  if (std::ranges::none_of(job.records, &Record::lacks_own) && job.rebuild.others().empty())
     return end(job, Reply::OK);
-  if (job.restore.ticket() != 0 && !announced_.admits(job.restore)) {
+  if (job.rebuild.ticket() != 0 && !announced_.admits(job.rebuild)) {
     return end(job, Reply::UNAVAILABLE);
   }
   size_t bytes = 0;
   for (Record& record : job.records) {
-    const size_t size = fragment_bytes(job.restore, record.header);
-    bytes += job.decodes() ? size * job.restore.k() : size;
+    const size_t size = fragment_bytes(job.rebuild, record.header);
+    bytes += job.decodes() ? size * job.rebuild.k() : size;
     if (!record.lacks_own || size == 0) continue;
     record.fragment = ctx_.store.receive_buffer(size, Purpose::kRepair);
     if (record.fragment.size() < size) return end(job, Reply::FULL);
@@ -180,7 +180,7 @@ void Rebuilder::start(Job& job) {
   job.began = ctx_.now();
   enter(job, Stage::kFetching);
   if (only_reads) return announce(job);
-  job.decodes() ? rebuild(job) : copy(job);
+  job.decodes() ? decode(job) : copy(job);
 }
 
 // The source first verifies its fragment and returns the checksum. The rest is an ordinary read.
@@ -188,58 +188,58 @@ void Rebuilder::copy(Job& job) {
   wire::Request request;
   request.set_priority(job.priority());
   wire::Get& get = *request.mutable_get();
-  get.mutable_slot()->set_extent(job.restore.extent());
-  get.mutable_slot()->set_slot(job.restore.slot());
-  get.set_number(job.restore.header().number());
-  get.set_ballot(job.restore.header().ballot());
-  for (const auto& header : job.restore.further()) get.add_further(header.number());
+  get.mutable_slot()->set_extent(job.rebuild.extent());
+  get.mutable_slot()->set_slot(job.rebuild.slot());
+  get.set_number(job.rebuild.header().number());
+  get.set_ballot(job.rebuild.header().ballot());
+  for (const auto& header : job.rebuild.further()) get.add_further(header.number());
   get.set_verify(true);
-  const NodeId source{job.restore.sources(0).node()};
+  const NodeId source{job.rebuild.sources(0).node()};
   const auto on_reply = [this, &job, source](const Reply& reply) {
     if (reply.status() != Reply::OK || reply.checksums_size() != std::ssize(job.records)) {
       return end(job, Reply::NO_FRAGMENT);
     }
-    GatherPlan plan{.route = {.k = 1, .first_slot = static_cast<int>(job.restore.slot())}};
+    GatherPlan plan{.route = {.k = 1, .first_slot = static_cast<int>(job.rebuild.slot())}};
     for (int i = 0; const Record& record : job.records) {
       plan.blocks.push_back({record.header.number(), reply.checksums(i++), record.fragment.span});
     }
     fetch(job, std::move(plan), {{0, ctx_.address_of(source), source}},
           [this, &job] { end(job, keep(job)); });
   };
-  job.steps[job.restore.slot()] = ask(ctx_, source, request, flow::kSilenceBeforeLost, on_reply);
+  job.steps[job.rebuild.slot()] = ask(ctx_, source, request, flow::kSilenceBeforeLost, on_reply);
 }
 
 // Those that give no ticket are left to a later pass.
 void Rebuilder::announce(Job& job) {
   Questions questions;
-  for (const auto& site : job.restore.others()) {
+  for (const auto& site : job.rebuild.others()) {
     questions.emplace_back(NodeId{site.node()}, offer_to(job, site));
-    questions.back().second.mutable_restore()->set_announces(true);
+    questions.back().second.mutable_rebuild()->set_announces(true);
   }
   const auto on_replies = [this, &job](const Replies& replies) {
-    auto& others = *job.restore.mutable_others();
+    auto& others = *job.rebuild.mutable_others();
     for (int i = others.size() - 1; i >= 0; --i) {
-      if (const uint64_t ticket = replies[i].restored().ticket(); ticket != 0) {
+      if (const uint64_t ticket = replies[i].rebuilt().ticket(); ticket != 0) {
         job.tickets[others[i].slot()] = ticket;
         continue;
       }
       if (replies[i].status() == Reply::FULL) job.result.add_full(others[i].node());
-      if (replies[i].status() == Reply::UNREACHABLE && job.restore.skips_slow()) {
+      if (replies[i].status() == Reply::UNREACHABLE && job.rebuild.skips_slow()) {
         job.result.add_slow(others[i].node());
       }
       job.has_served_all = false;
       others.DeleteSubrange(i, 1);
     }
-    others.empty() ? end(job, Reply::NO_FRAGMENT) : rebuild(job);
+    others.empty() ? end(job, Reply::NO_FRAGMENT) : decode(job);
   };
-  job.steps[job.restore.slot()] = ask_all(ctx_, questions, flow::kSilenceBeforeLost, on_replies);
+  job.steps[job.rebuild.slot()] = ask_all(ctx_, questions, flow::kSilenceBeforeLost, on_replies);
 }
 
-void Rebuilder::rebuild(Job& job) {
+void Rebuilder::decode(Job& job) {
   size_t bytes = 0;
   for (const Record& record : job.records) bytes += record.header.block().size();
   job.blocks = ctx_.runtime.buffers.take(bytes);
-  GatherPlan plan{.route = {.k = static_cast<int>(job.restore.k())}};
+  GatherPlan plan{.route = {.k = static_cast<int>(job.rebuild.k())}};
   ByteSpan rest = job.blocks.span;
   for (Record& record : job.records) {
     record.block = rest.first(record.header.block().size());
@@ -247,7 +247,7 @@ void Rebuilder::rebuild(Job& job) {
     plan.blocks.push_back({record.header.number(), record.header.block().checksum(), record.block});
   }
   std::vector<Source> sources;
-  for (const auto& site : job.restore.sources()) {
+  for (const auto& site : job.rebuild.sources()) {
     const NodeId node{site.node()};
     sources.push_back({static_cast<int>(site.slot()), ctx_.address_of(node), node});
     if (node == ctx_.self()) plan.route.own_slot = static_cast<int>(site.slot());
@@ -256,19 +256,19 @@ void Rebuilder::rebuild(Job& job) {
     ctx_.runtime.counters.add("repair.bytes_decoded", job.blocks.size());
     encode(job);
     const Reply::Status status = keep(job);
-    if (status != Reply::OK || job.restore.others().empty()) return end(job, status);
+    if (status != Reply::OK || job.rebuild.others().empty()) return end(job, status);
     enter(job, Stage::kForwarding);
     job.steps.clear();
-    for (const auto& site : job.restore.others()) forward_fragment(job, site);
-    if (job.restore.skips_slow()) limit_wait_for_others(job);
+    for (const auto& site : job.rebuild.others()) forward_fragment(job, site);
+    if (job.rebuild.skips_slow()) limit_wait_for_others(job);
     pump_after({});
   });
 }
 
 void Rebuilder::fetch(Job& job, GatherPlan plan, std::vector<Source> sources,
                       std::function<void()> then) {
-  plan.route.extent = ExtentId{job.restore.extent()};
-  plan.route.ballot = Ballot{job.restore.header().ballot()};
+  plan.route.extent = ExtentId{job.rebuild.extent()};
+  plan.route.ballot = Ballot{job.rebuild.header().ballot()};
   plan.route.sources = std::make_shared<std::vector<Source>>(std::move(sources));
   plan.route.priority = job.priority();
   plan.route.likely.set();
@@ -284,25 +284,25 @@ void Rebuilder::fetch(Job& job, GatherPlan plan, std::vector<Source> sources,
       if (++job.records_fetched == job.records.size()) on_fetched(Ok{});
     };
   }
-  job.steps[job.restore.slot()] = std::make_unique<Gather>(flow, std::move(plan), on_fetched);
+  job.steps[job.rebuild.slot()] = std::make_unique<Gather>(flow, std::move(plan), on_fetched);
 }
 
 // The blocks have passed their checksums, so the fragments encoded here equal the writer's.
 void Rebuilder::encode(Job& job) {
   const Bytes blocks = std::move(job.blocks);
   std::vector<WantedPiece> wanted;
-  std::vector<uint64_t> unused(1 + job.restore.others_size());
+  std::vector<uint64_t> unused(1 + job.rebuild.others_size());
   for (Record& record : job.records) {
     wanted.clear();
     if (record.lacks_own)
-      wanted.push_back({static_cast<int>(job.restore.slot()), record.fragment.span});
-    for (const auto& site : job.restore.others()) {
-      const Bytes offer = ctx_.runtime.buffers.take(fragment_bytes(job.restore, record.header));
+      wanted.push_back({static_cast<int>(job.rebuild.slot()), record.fragment.span});
+    for (const auto& site : job.rebuild.others()) {
+      const Bytes offer = ctx_.runtime.buffers.take(fragment_bytes(job.rebuild, record.header));
       record.offers[site.slot()] = offer;
       wanted.push_back({static_cast<int>(site.slot()), offer.span});
     }
     if (!record.block.empty())
-      write_fragments(record.block, static_cast<int>(job.restore.k()), wanted, unused);
+      write_fragments(record.block, static_cast<int>(job.rebuild.k()), wanted, unused);
   }
 }
 
@@ -321,20 +321,20 @@ Reply::Status Rebuilder::keep(Job& job) {
   return Reply::OK;
 }
 
-wire::Request Rebuilder::offer_to(const Job& job, const wire::Restore::Site& site) const {
+wire::Request Rebuilder::offer_to(const Job& job, const wire::Rebuild::Site& site) const {
   wire::Request request;
   request.set_priority(job.priority());
-  wire::Restore& restore = *request.mutable_restore() = job.restore;
-  restore.set_slot(site.slot());
-  restore.clear_others();
-  restore.clear_sources();
-  restore.add_sources()->set_slot(site.slot());
-  restore.mutable_sources(0)->set_node(raw(ctx_.self()));
-  if (job.tickets.contains(site.slot())) restore.set_ticket(job.tickets.at(site.slot()));
+  wire::Rebuild& rebuild = *request.mutable_rebuild() = job.rebuild;
+  rebuild.set_slot(site.slot());
+  rebuild.clear_others();
+  rebuild.clear_sources();
+  rebuild.add_sources()->set_slot(site.slot());
+  rebuild.mutable_sources(0)->set_node(raw(ctx_.self()));
+  if (job.tickets.contains(site.slot())) rebuild.set_ticket(job.tickets.at(site.slot()));
   return request;
 }
 
-void Rebuilder::forward_fragment(Job& job, const wire::Restore::Site& site) {
+void Rebuilder::forward_fragment(Job& job, const wire::Rebuild::Site& site) {
   const wire::Request request = offer_to(job, site);
   job.steps[site.slot()] =
       ctx_.peer(NodeId{site.node()}).call(request, [this, &job, &site](const Reply& reply) {
@@ -350,7 +350,7 @@ void Rebuilder::forward_fragment(Job& job, const wire::Restore::Site& site) {
 void Rebuilder::limit_wait_for_others(Job& job) {
   const Duration wait = std::max(kLeastWaitForFetch, kSlowFetchFactor * (ctx_.now() - job.began));
   job.deadline = ctx_.runtime.clock.after(std::min(wait, kRebuildWaitTimeout), [this, &job] {
-    for (const auto& site : job.restore.others()) {
+    for (const auto& site : job.rebuild.others()) {
       if (job.offers(site.slot())) job.result.add_slow(site.node());
     }
     end(job, Reply::NO_FRAGMENT);
@@ -410,19 +410,19 @@ void Rebuilder::end(Job& job, Reply::Status status) {
     reporter_.on_late_task(ctx_.store.find(job.key())->state.session());
   }
   for (const Record& record : job.records) {
-    const uint64_t key = job.restore.extent() + record.header.number();
+    const uint64_t key = job.rebuild.extent() + record.header.number();
     if (job.has_fetched) ++jobs_that_fetched_[key % jobs_that_fetched_.size()];
     by_name_.erase({id_of(record.header), job.key()});
   }
-  for (const auto& site : job.restore.others()) {
+  for (const auto& site : job.rebuild.others()) {
     if (!job.tickets.contains(site.slot())) continue;
     wire::Request request = offer_to(job, site);
-    request.mutable_restore()->set_withdraws(true);
+    request.mutable_rebuild()->set_withdraws(true);
     ctx_.peer(NodeId{site.node()}).tell(request);
   }
   const auto ended = jobs_.extract(job.queue_key);
   Reply reply = reply_of(status);
-  *reply.mutable_restored() = job.result;
+  *reply.mutable_rebuilt() = job.result;
   job.respond(reply, {});
   pump_after({});
 }

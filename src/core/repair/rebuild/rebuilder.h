@@ -30,7 +30,7 @@ class Rebuilder {
   uint64_t rebuilds_of(const wire::Get& get) const;
 
   // A node that fails or returns starts another repair, of which the earlier rate says nothing.
-  void forget_rate() { recent_ = {}; }
+  void clear_rate() { recent_ = {}; }
   void report(wire::RepairReport& report) const { recent_.report(ctx_.now(), report); }
 
  private:
@@ -50,7 +50,7 @@ class Rebuilder {
 
   struct Job {
     QueueKey queue_key;
-    wire::Restore restore;
+    wire::Rebuild rebuild;
     Responder respond;
     Stage stage = Stage::kQueued;
     Time began{};        // When it left the queue.
@@ -61,14 +61,14 @@ class Rebuilder {
     size_t records_fetched = 0;
     Bytes blocks;
     std::map<uint32_t, uint64_t> tickets;  // By slot, if this node has none.
-    wire::Restored result;
+    wire::Rebuilt result;
     std::unique_ptr<Flows> own_flows;
     std::map<uint32_t, Pending> steps;  // By slot.
     Pending deadline;
 
     wire::Priority priority() const { return std::get<0>(queue_key); }
     bool decodes() const { return std::get<1>(queue_key); }
-    HoldingKey key() const { return {ExtentId{restore.extent()}, restore.slot()}; }
+    HoldingKey key() const { return {ExtentId{rebuild.extent()}, rebuild.slot()}; }
     bool offers(uint32_t slot) const { return records.front().offers.contains(slot); }
   };
 
@@ -81,12 +81,12 @@ class Rebuilder {
   void start(Job& job);
   void copy(Job& job);
   void announce(Job& job);
-  void rebuild(Job& job);
+  void decode(Job& job);
   void fetch(Job& job, GatherPlan plan, std::vector<Source> sources, std::function<void()> then);
   void encode(Job& job);
   wire::Reply::Status keep(Job& job);
-  wire::Request offer_to(const Job& job, const wire::Restore::Site& site) const;
-  void forward_fragment(Job& job, const wire::Restore::Site& site);
+  wire::Request offer_to(const Job& job, const wire::Rebuild::Site& site) const;
+  void forward_fragment(Job& job, const wire::Rebuild::Site& site);
   void limit_wait_for_others(Job& job);
   uint64_t stamp_of(const Job& job) const;
   void end(Job& job, wire::Reply::Status status);

@@ -10,38 +10,38 @@
 namespace shardkeep::repair {
 namespace {
 
-using Site = wire::Restore::Site;
+using Site = wire::Rebuild::Site;
 
 // Of one fragment of each block, if they are cut into k.
-size_t bytes_of(const wire::Restore& restore, int k) {
-  size_t bytes = fragment_size(restore.header().block().size(), k);
-  for (const auto& header : restore.further()) bytes += fragment_size(header.block().size(), k);
+size_t bytes_of(const wire::Rebuild& rebuild, int k) {
+  size_t bytes = fragment_size(rebuild.header().block().size(), k);
+  for (const auto& header : rebuild.further()) bytes += fragment_size(header.block().size(), k);
   return bytes;
 }
 
-size_t bytes_to_read(const RepairTask& task) { return bytes_of(task.request.restore(), 1); }
+size_t bytes_to_read(const RepairTask& task) { return bytes_of(task.request.rebuild(), 1); }
 
 uint64_t bytes_to_write(const RepairTask& task) {
-  if (!task.request.has_restore()) return 0;
-  const wire::Restore& restore = task.request.restore();
-  return bytes_of(restore, static_cast<int>(restore.k())) * (1 + restore.others_size());
+  if (!task.request.has_rebuild()) return 0;
+  const wire::Rebuild& rebuild = task.request.rebuild();
+  return bytes_of(rebuild, static_cast<int>(rebuild.k())) * (1 + rebuild.others_size());
 }
 
 // Whether some of a run's records might succeed by themselves.
 bool blames_a_record(const wire::Reply& reply) {
   return (reply.status() == wire::Reply::NO_FRAGMENT || reply.status() == wire::Reply::FULL) &&
-         reply.restored().slow().empty();
+         reply.rebuilt().slow().empty();
 }
 
 // The node that had the task still lacks its fragment, and will fetch it from `reader`.
 void pass_on(RepairTask& task, Site reader) {
-  wire::Restore& restore = *task.request.mutable_restore();
-  auto& others = *restore.mutable_others();
+  wire::Rebuild& rebuild = *task.request.mutable_rebuild();
+  auto& others = *rebuild.mutable_others();
   const auto own = std::ranges::find(others, reader.slot(), &Site::slot);
   Site& former = own == others.end() ? *others.Add() : *own;
-  former.set_slot(restore.slot());
+  former.set_slot(rebuild.slot());
   former.set_node(raw(task.node));
-  restore.set_slot(reader.slot());
+  rebuild.set_slot(reader.slot());
   task.node = NodeId{reader.node()};
 }
 
@@ -77,11 +77,11 @@ class RunTasks : public Operation {
       const size_t number = next_++;
       RepairTask& task = *next;
       std::shared_ptr<RepairTask> run;
-      if (!task.request.restore().further().empty()) run = std::make_shared<RepairTask>(task);
-      if (task.request.has_restore()) spare_slow_holders(task);
+      if (!task.request.rebuild().further().empty()) run = std::make_shared<RepairTask>(task);
+      if (task.request.has_rebuild()) spare_slow_holders(task);
       const uint64_t bytes = bytes_to_write(task);  // A helper that takes it over writes nothing.
       choose_reader(task);
-      if (run && task.request.restore().slot() == kNoSlotOfItsOwn) {
+      if (run && task.request.rebuild().slot() == kNoSlotOfItsOwn) {
         split(*run);
         continue;
       }
@@ -93,8 +93,8 @@ class RunTasks : public Operation {
         split(*run);
         start_more();
       };
-      const Duration timeout = task.request.has_restore() ? kRestoreTimeout : kAdoptTimeout;
-      calls_[number] = {task.node, ctx_.now(), task.request.restore().skips_slow(),
+      const Duration timeout = task.request.has_rebuild() ? kRebuildTaskTimeout : kAdoptTimeout;
+      calls_[number] = {task.node, ctx_.now(), task.request.rebuild().skips_slow(),
                         ask(ctx_, task.node, task.request, timeout, on_answer)};
     }
     calls_.empty() ? end() : watch_oldest_task();
@@ -102,11 +102,11 @@ class RunTasks : public Operation {
 
   void split(RepairTask& run) {
     ctx_.runtime.counters.add("repair.runs_split");
-    wire::Restore& restore = *run.request.mutable_restore();
-    const auto further = std::exchange(*restore.mutable_further(), {});
+    wire::Rebuild& rebuild = *run.request.mutable_rebuild();
+    const auto further = std::exchange(*rebuild.mutable_further(), {});
     split_.push_back(run);
     for (const wire::RecordHeader& header : further) {
-      *restore.mutable_header() = header;
+      *rebuild.mutable_header() = header;
       split_.push_back(run);
     }
   }
@@ -124,7 +124,7 @@ class RunTasks : public Operation {
   std::optional<RepairTask> next_task() {
     while (std::optional<RepairTask> task = next_planned_task()) {
       if (task->reader && failing_.contains(*task->reader)) continue;
-      if (!task->request.has_restore() || !ctx_.health.is_slow(task->node)) return task;
+      if (!task->request.has_rebuild() || !ctx_.health.is_slow(task->node)) return task;
       if (put_off_.size() < kMaxTasksPutOff) {
         put_off_.push_back(*std::move(task));
       } else {
@@ -142,9 +142,9 @@ class RunTasks : public Operation {
   // they stay slow meanwhile. An operator's cap makes every node wait, so then none is judged.
   void spare_slow_holders(RepairTask& task) {
     if (ctx_.health.is_slow(task.node)) return ctx_.health.note_slow(task.node);
-    wire::Restore& restore = *task.request.mutable_restore();
-    restore.set_skips_slow(ctx_.settings().cap_bytes_per_s() == 0);
-    auto& others = *restore.mutable_others();
+    wire::Rebuild& rebuild = *task.request.mutable_rebuild();
+    rebuild.set_skips_slow(ctx_.settings().cap_bytes_per_s() == 0);
+    auto& others = *rebuild.mutable_others();
     for (int i = others.size() - 1; i >= 0; --i) {
       if (!ctx_.health.is_slow(NodeId{others[i].node()})) continue;
       others.DeleteSubrange(i, 1);
@@ -184,9 +184,9 @@ class RunTasks : public Operation {
     std::optional<NodeId> outsider = task.reader;
     if (!outsider) {
       const Site* reader = idler_reader(task);
-      const wire::Restore& restore = task.request.restore();
+      const wire::Rebuild& rebuild = task.request.rebuild();
       const bool is_for_steward = cannot_read(task.node, task) &&
-                                  std::cmp_greater_equal(restore.sources_size(), restore.k()) &&
+                                  std::cmp_greater_equal(rebuild.sources_size(), rebuild.k()) &&
                                   !failing_.contains(ctx_.self());
       if (is_for_steward && (!reader || NodeId{reader->node()} != ctx_.self())) {
         outsider = ctx_.self();
@@ -221,9 +221,9 @@ class RunTasks : public Operation {
       best = &site;
       least = cost_of(node);
     };
-    for (const Site& site : task.request.restore().others()) consider(site);
+    for (const Site& site : task.request.rebuild().others()) consider(site);
     if (!task.wants_help && !needs_help && !ctx_.health.is_handicapped(task.node)) return best;
-    for (const Site& site : task.request.restore().sources()) {
+    for (const Site& site : task.request.rebuild().sources()) {
       if (task.helpers[site.slot()]) consider(site);
     }
     for (const Site& site : task.spares) {
@@ -234,11 +234,11 @@ class RunTasks : public Operation {
 
   // Whether the node says that it misses so many of the sources that the rest will not do.
   bool cannot_read(NodeId node, const RepairTask& task) const {
-    const wire::Restore& restore = task.request.restore();
-    const auto missed = std::ranges::count_if(restore.sources(), [&](const Site& source) {
+    const wire::Rebuild& rebuild = task.request.rebuild();
+    const auto missed = std::ranges::count_if(rebuild.sources(), [&](const Site& source) {
       return ctx_.health.misses(node, NodeId{source.node()});
     });
-    return missed > 0 && restore.sources_size() - missed < restore.k();
+    return missed > 0 && rebuild.sources_size() - missed < rebuild.k();
   }
 
   void on_reply(const Call& call, uint64_t written_bytes, const wire::Reply& reply) {
@@ -252,9 +252,9 @@ class RunTasks : public Operation {
       failing_.insert(node);
     }
     if (reply.status() == wire::Reply::FULL) on_full(node);
-    for (const uint64_t other : reply.restored().full()) on_full(NodeId{other});
-    for (const uint64_t other : reply.restored().slow()) ctx_.health.note_slow(NodeId{other});
-    reply.restored().slow().empty() ? start_more() : plan_again();
+    for (const uint64_t other : reply.rebuilt().full()) on_full(NodeId{other});
+    for (const uint64_t other : reply.rebuilt().slow()) ctx_.health.note_slow(NodeId{other});
+    reply.rebuilt().slow().empty() ? start_more() : plan_again();
   }
 
   void on_full(NodeId node) {

@@ -14,7 +14,7 @@ bool may_return(const Health& health, const wire::Slot& slot, const SlotInventor
     const NodeId node{named->node()};
     const auto is_heard = [&](const NodeInventory& a) { return a.node == node && !a.is_silent(); };
     return !is_heard(answers.holder) && !(answers.incoming && is_heard(*answers.incoming)) &&
-           !health.is_forgotten(node);
+           !health.has_departed(node);
   });
 }
 

@@ -255,7 +255,7 @@ wire::Request adopt_request(const wire::Manifest& manifest, const wire::Extent& 
   adopted.set_session(manifest.name());
   adopted.set_session_id(manifest.id());
   adopted.set_position(extent.position());
-  // After a restore of etcd, the copies may be all that is left of the extent (R8).
+  // After a rollback of etcd, the copies may be all that is left of the extent (R8).
   if (extent.mark().closed()) *request.mutable_adopt()->mutable_final_mark() = extent.mark();
   if (extent.position() == 0) return request;
   wire::Code as_placed = extent.code();

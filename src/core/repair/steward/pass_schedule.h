@@ -1,5 +1,5 @@
 // When a steward next visits a session. Every reason for a pass asks for one by some time, and the
-// earliest wins. A pass that begins settles only the reasons that it covers, so none is forgotten.
+// earliest wins. A pass that begins settles only the reasons that it covers, so none is missed.
 #pragma once
 
 #include <algorithm>

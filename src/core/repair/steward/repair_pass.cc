@@ -125,7 +125,7 @@ void RepairPass::on_planned() {
   acting_since_ = ctx_.now();
   if (ctx_.settings().paused()) {
     std::erase_if(plan_.changes, [](auto& c) { return c.kind == SlotChange::Kind::kBegin; });
-    task_list_.restores.clear();
+    task_list_.rebuilds.clear();
     plan_.changes_after_tasks.clear();
   }
   had_tasks_ |= task_list_.has_tasks();
@@ -162,7 +162,7 @@ void RepairPass::trim_batch(std::function<void()> then) {
 void RepairPass::run_batch(std::function<void()> then) {
   runs_tasks_ = repair_state_.busy = true;
   on_tasks_();
-  const auto after_restores = [this, then = std::move(then)] {
+  const auto after_rebuilds = [this, then = std::move(then)] {
     if (scan_->has_more()) runs_tasks_ = false;
     then();
   };
@@ -170,11 +170,11 @@ void RepairPass::run_batch(std::function<void()> then) {
     for (uint64_t* left : {&plan_.bytes_left, &repair_state_.bytes_left})
       *left -= std::min(*left, bytes);
   };
-  const auto restore = [this, on_written, after_restores] {
-    step_ = run_tasks(ctx_, restores_of(task_list_, ctx_), results_, on_written, after_restores);
+  const auto rebuild = [this, on_written, after_rebuilds] {
+    step_ = run_tasks(ctx_, rebuilds_of(task_list_, ctx_), results_, on_written, after_rebuilds);
   };
   step_ = run_tasks(ctx_, adoptions_of(task_list_, scan_->view().manifest()), results_, on_written,
-                    restore);
+                    rebuild);
 }
 
 void RepairPass::confirm_window() {

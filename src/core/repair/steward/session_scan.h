@@ -1,6 +1,6 @@
 // The first half of a pass: finds the end of a session's log, and then takes an inventory of its
 // extents, one batch at a time, from the newest to the oldest. In that order the latest record of
-// each block comes first, so a batch can be judged, and forgotten, before the next is listed. A
+// each block comes first, so a batch can be judged, and dropped, before the next is listed. A
 // session of the usual size is one batch.
 #pragma once
 

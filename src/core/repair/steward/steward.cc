@@ -210,7 +210,7 @@ wire::Reply Steward::protect(const wire::Protect& question) {
   return state.window.answer(end, state.changes);
 }
 
-// The holders are told again when they may have changed, or have restarted and forgotten.
+// The holders are told again when they may have changed, or have lost the note in a restart.
 void Steward::tell_of_loss(const std::string& session, ManagedSession& managed) {
   const uint32_t lost = managed.repair_state.lost_blocks.value_or(0);
   const std::tuple news(lost, managed.revision, managed.repair_state.changes);

@@ -479,7 +479,7 @@ Pending CatalogClient::seal(const wire::Manifest& manifest, const wire::Roll& ro
   seal.set_recovers(recovers);
   *seal.mutable_roll() = roll;
   return ask(std::move(request), [done = std::move(done)](wire::Reply& reply) {
-    if (reply.status() == wire::Reply::CONFLICT) return done(forgotten_end());
+    if (reply.status() == wire::Reply::CONFLICT) return done(undone_end());
     reply.has_view() ? done(std::move(*reply.mutable_view())) : done(error_of(reply));
   });
 }
@@ -510,10 +510,11 @@ Error no_room_yet() {
   return {ErrorCode::kUnavailable, "there is no room until idle sessions have been evicted"};
 }
 
-Error forgotten_end() {
-  return {ErrorCode::kLost,
-          "the session moved on after the snapshot from which etcd was restored, so the end of its "
-          "log is unknown; open it with `salvage` to read what is left, or `shardkeep recover` it"};
+Error undone_end() {
+  return {
+      ErrorCode::kLost,
+      "the session moved on after the snapshot to which etcd was rolled back, so the end of its "
+      "log is unknown; open it with `salvage` to read what is left, or `shardkeep recover` it"};
 }
 
 Error error_of(const wire::Reply& reply) {

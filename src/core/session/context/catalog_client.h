@@ -64,7 +64,7 @@ class CatalogClient {
   [[nodiscard]] Pending prepare(const wire::Manifest& manifest, const BannedNodes& banned,
                                 Callback<Preparation> done);
   // Records a roll in the manifest. Ends with kLost if etcd does not know the successor, which
-  // happens only after etcd has been restored from a snapshot.
+  // happens only after etcd has been rolled back to a snapshot.
   [[nodiscard]] Pending seal(const wire::Manifest& manifest, const wire::Roll& roll,
                              Callback<wire::SessionView> done, bool recovers = false);
   // Deletes the session if `closed` is its open extent, and otherwise returns the view.
@@ -115,8 +115,8 @@ class CatalogClient {
 // The error for a reply that is neither OK nor expected by its caller.
 Error error_of(const wire::Reply& reply);
 
-// The error for a session whose log continues in an extent that etcd has forgotten.
-Error forgotten_end();
+// The error for a session whose log continues in an extent that a rollback of etcd has undone.
+Error undone_end();
 // For a Preparation that awaits room.
 Error no_room_yet();
 Error expired_error();

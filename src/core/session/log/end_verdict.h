@@ -16,7 +16,7 @@ struct EndFacts {
   // nothing of theirs rests on the end staying lost.
   bool is_for_an_application = false;
   bool has_successors = false;   // A roll may have been chosen, and its seal be on its way.
-  bool awaits_recovery = false;  // After a restore of etcd.
+  bool awaits_recovery = false;  // After a rollback of etcd.
 };
 
 // All but the first two are *lost for now*.

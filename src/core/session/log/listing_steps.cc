@@ -73,7 +73,7 @@ class ListTheRest : public Operation {
     context_.runtime.counters.add("table.later_steps");
     auto on_filled = [this](Result<GapsFilled> filled) {
       if (!filled) return finish(done_, filled.error());
-      if (filled->newer_view) return forget_dropped(*std::move(filled->newer_view));
+      if (filled->newer_view) return discard_dropped(*std::move(filled->newer_view));
       if (filled->complete && log_.last_gap()) return take_step();
       if (!log_.has_unconfirmed_gaps()) return finish(done_, Ok{});
       step_ = confirm_([this](const Status&) { finish(done_, Ok{}); });
@@ -82,10 +82,10 @@ class ListTheRest : public Operation {
   }
 
   // The resume's manifest was stale, and may have extents that the last owner has dropped.
-  void forget_dropped(wire::SessionView newer) {
+  void discard_dropped(wire::SessionView newer) {
     step_ = confirm_([this, newer = std::move(newer)](const Status& status) {
       if (!status && !status.is(ErrorCode::kLostForNow)) return finish(done_, status);
-      if (status) log_.forget_dropped(newer);
+      if (status) log_.discard_dropped(newer);
       take_step();
     });
   }

@@ -30,7 +30,7 @@ Error silent_end() {
 
 Error unrecovered_end() {
   return {ErrorCode::kLostForNow,
-          "etcd was restored, and the session comes back once `shardkeep accept-restore` has "
+          "etcd was rolled back, and the session comes back once `shardkeep accept-restore` has "
           "recovered it"};
 }
 
@@ -192,8 +192,7 @@ class FindLogEnd : public Operation {
 
   void give_up_unless_sealed(const wire::Mark& mark) {
     step_ = nullptr;
-    reload(
-        [this, mark](const auto&) { is<Salvage>() ? end_salvage_at(mark) : end(forgotten_end()); });
+    reload([this, mark](const auto&) { is<Salvage>() ? end_salvage_at(mark) : end(undone_end()); });
   }
 
   // The first refusal usually just reveals the current ballot. A second one means a competing
@@ -328,8 +327,8 @@ class FindLogEnd : public Operation {
   // A remembered mark may be from an attempt to roll that failed. A later attempt may have closed
   // the extent after other records and named the same successor, so that is asked first (R8).
   void settle_for(const wire::Mark& mark) {
-    // A roll waits for the last one's seal. If etcd lacks that too, it was restored, and a recovery
-    // can seal only the extent that it has as open.
+    // A roll waits for the last one's seal. If etcd lacks that too, it was rolled back, and a
+    // recovery can seal only the extent that it has as open.
     if (!can_follow(mark) || view_.has_unsealed()) return end_salvage_at(mark);
     step_ = nullptr;
     successor_ = std::make_unique<Slots>(context_.peers, rolled(view_, mark));
@@ -401,7 +400,7 @@ class FindLogEnd : public Operation {
           wire::SessionView& view = refreshed->view;
           const wire::Extent& open = open_extent(view.manifest());
           // etcd may not have recorded yet the roll that led to this extent. But it never will if
-          // it has been restored, and has recovered the session at an earlier one.
+          // it has been rolled back, and has recovered the session at an earlier one.
           const bool is_behind = open.position() < slots_->extent().position() &&
                                  view.manifest().recoveries() <= view_.manifest().recoveries();
           if (!is_behind && open.id() != slots_->extent().id()) return move_to(std::move(view));

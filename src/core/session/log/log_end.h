@@ -59,7 +59,7 @@ using Action =
 
 // Keeps trying until it is cancelled, or ends with an error. kNotFound means that the session was
 // deleted, and kFenced that it has another owner. kLost means that the open extent can never have a
-// majority again, or that a restored catalog may have forgotten its successor. kLostForNow means
+// majority again, or that a rollback of etcd may have undone its successor. kLostForNow means
 // that it has had none for a few seconds while the catalog answers. A deletion whose mark has been
 // sent ends with kInDoubt in place of either.
 [[nodiscard]] Pending find_log_end(Context& context, wire::SessionView view, log_end::Action action,

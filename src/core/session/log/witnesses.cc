@@ -18,7 +18,7 @@ class Telling : public Operation {
       const wire::Witnesses& witnesses = view_.manifest().untold(extent);
       int64_t& missing = missing_.emplace_back(int64_t{witnesses.tolerance()} + 1);
       for (int slot = 0; slot < witnesses.nodes_size(); ++slot) {
-        if (was_forgotten(view_, NodeId{witnesses.nodes(slot)})) {
+        if (has_departed(view_, NodeId{witnesses.nodes(slot)})) {
           --missing;
         } else if (witnesses.nodes(slot) != 0) {
           tell(extent, slot);

@@ -1,4 +1,4 @@
-// Tells the slots that a revival has left behind of it (R18). If etcd forgets that revival, they
+// Tells the slots that a revival has left behind of it (R18). If a rollback undoes it, they
 // then support no second one, which would lack the writes in between.
 #pragma once
 

@@ -329,7 +329,7 @@ class Reader::Read : public Fetch, Backlog::Call {
     step_ = reader_.gaps_.join([this](const Result<GapsFilled>& filled) {
       confirm([this, filled, gap = log_.last_gap()] {
         if (!filled) return end(filled.error());
-        if (filled->newer_view) reader_.log_.forget_dropped(*filled->newer_view);
+        if (filled->newer_view) reader_.log_.discard_dropped(*filled->newer_view);
         const bool settled = !filled->newer_view && log_.last_gap() == gap;
         const bool exists = request_.index < log_.table().size();
         if (!settled || !exists || log_.certain_version(request_.index)) return on_confirmed();

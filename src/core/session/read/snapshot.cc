@@ -87,7 +87,7 @@ void Snapshot::keep_alive() {
   end_hold_when_idle();
 }
 
-// A reader that has been forgotten must not keep a session's old versions for ever.
+// A reader that has been abandoned must not keep a session's old versions for ever.
 void Snapshot::end_hold_when_idle() {
   Clock& clock = context_.runtime.clock;
   const Duration left = used_at_ + kLongestIdleHold - clock.now();

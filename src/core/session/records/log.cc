@@ -40,7 +40,7 @@ std::vector<Version> Log::advance(const LogEnd& end) {
   sources_.clear();
   table_.set_window(window_of(manifest()));
   if (newest_view_.revision() > view_.revision()) update_holders(wire::SessionView(newest_view_));
-  forget_extents(dropped);
+  discard_extents(dropped);
   std::erase_if(seen_, [&](const auto& entry) { return !find_extent(manifest(), entry.first); });
   return advance(end.mark);
 }
@@ -99,7 +99,7 @@ void Log::update_holders(const wire::SessionView& newer) {
   for (wire::Contact& contact : *view_.mutable_contacts()) {
     if (!gone.contains(contact.node())) continue;
     contact.set_presumed_dead(true);
-    contact.clear_forgotten();  // It may have returned, and got a slot since.
+    contact.clear_departed();  // It may have returned, and got a slot since.
   }
   for (const wire::Contact& contact : newer.contacts()) {
     auto& contacts = *view_.mutable_contacts();
@@ -114,7 +114,7 @@ void Log::note_sealed(const wire::SessionView& newer) {
   update_holders(newer);
 }
 
-void Log::forget_extents(const std::vector<ExtentId>& dropped) {
+void Log::discard_extents(const std::vector<ExtentId>& dropped) {
   auto& extents = *view_.mutable_manifest()->mutable_extents();
   const auto is_dropped = [&](const wire::Extent& extent) {
     return std::ranges::count(dropped, ExtentId{extent.id()}) > 0;
@@ -125,7 +125,7 @@ void Log::forget_extents(const std::vector<ExtentId>& dropped) {
   manifest_bytes_ = nominal_bytes(manifest());
 }
 
-void Log::forget_dropped(const wire::SessionView& newer) {
+void Log::discard_dropped(const wire::SessionView& newer) {
   std::vector<ExtentId> dropped;
   for (const wire::Extent& extent : manifest().extents()) {
     const bool passed = extent.position() < open_extent(newer.manifest()).position();
@@ -133,7 +133,7 @@ void Log::forget_dropped(const wire::SessionView& newer) {
     if (extent.mark().closed() && passed && !find_extent(newer.manifest(), id))
       dropped.push_back(id);
   }
-  forget_extents(dropped);
+  discard_extents(dropped);
 }
 
 const wire::Mark& Log::mark_of(const wire::Extent& extent) const {

@@ -70,10 +70,10 @@ class Log {
   void set_shuffle(uint64_t shuffle) { shuffle_ = shuffle; }
   uint64_t shuffle() const { return shuffle_; }
   int64_t newest_revision() const { return std::max(view_.revision(), newest_view_.revision()); }
-  void forget_extents(const std::vector<ExtentId>& dropped);
+  void discard_extents(const std::vector<ExtentId>& dropped);
   // The mark must have been confirmed since that view was read, for the same reason as in
   // `advance`.
-  void forget_dropped(const wire::SessionView& newer);
+  void discard_dropped(const wire::SessionView& newer);
 
   bool includes(ExtentId extent, RecordId record) const;
 

@@ -326,7 +326,7 @@ void Compactor::drop(const std::vector<ExtentId>& extents) {
         if (reply.status() == wire::Reply::CONFLICT) writer_.owner().fence(recovered_error());
         if (reply.status() != wire::Reply::OK) return rest(false);
         context_.runtime.counters.add("compaction.extents_dropped", extents.size());
-        log_.forget_extents(extents);
+        log_.discard_extents(extents);
         rest(true);
       });
 }

@@ -5,7 +5,7 @@
 namespace shardkeep {
 namespace {
 
-struct Steps : Operation {
+struct TtlSteps : Operation {
   Pending step;
 };
 
@@ -21,7 +21,7 @@ TtlSetter::TtlSetter(Context& context, const Log& log, Owner& owner)
 
 // The first round tells a deposed owner that it is fenced, before anything can be in doubt.
 Pending TtlSetter::set(uint64_t ms, std::function<void()> on_proposed, Callback<Ok> done) {
-  auto steps = std::make_unique<Steps>();
+  auto steps = std::make_unique<TtlSteps>();
   Pending& step = steps->step;
   step = owner_.confirm([=, this, &step](const Status& is_owner) {
     if (!is_owner) return done(is_owner);
@@ -34,7 +34,7 @@ Pending TtlSetter::set(uint64_t ms, std::function<void()> on_proposed, Callback<
 
 // It goes on when its callers have given up, because the handle may already show the new time.
 Pending TtlSetter::copy(Callback<Ok> done) {
-  auto steps = std::make_unique<Steps>();
+  auto steps = std::make_unique<TtlSteps>();
   Pending& step = steps->step;
   step = owner_.confirm([this, &step, done](const Status& is_chosen) {
     if (!is_chosen) return done(is_chosen);

@@ -282,7 +282,7 @@ void Writer::start_next(Result<std::optional<Plan>> plan) {
 
 void Writer::add_record(Write write, Plan plan) {
   // A slot that was too full for an earlier block may still take this one, which may be smaller.
-  if (records_.empty()) owner_.slots().forget_who_is_full();
+  if (records_.empty()) owner_.slots().clear_who_is_full();
   const wire::Extent& extent = owner_.slots().extent();
   plan.header.set_ballot(owner_.proposed().ballot());
   plan.header.set_number(next_number());

@@ -1,4 +1,4 @@
-// A restore of etcd in a history, and the operator who sees it through.
+// A rollback of etcd in a history, and the operator who sees it through.
 #include "core/store/storage.h"
 #include "sim/campaign/finality.h"
 #include "sim/etcd/exchange.h"
@@ -10,7 +10,7 @@ namespace {
 // Only then may the operator give up what no member has.
 bool has_registered(Cluster& cluster, const Node& node) {
   const std::optional<wire::Member> member = cluster.member(node.name());
-  return member && (!member->forgotten() || is_given_up(cluster, node));
+  return member && (!member->departed() || is_given_up(cluster, node));
 }
 
 // A node that fails between a session's retracing and its recovery is named in that one's error.
@@ -24,7 +24,7 @@ bool is_named(const epoch::Acceptance& acceptance, const std::string& node) {
 
 }  // namespace
 
-void History::restore_etcd() {
+void History::roll_back_etcd() {
   say("FAULT etcd is lost");
   check_that_nothing_is_destroyed();
   const Revision revision = std::exchange(backup_, 0);
@@ -36,7 +36,7 @@ void History::restore_etcd() {
   }
   for (Session& session : sessions_) session.client->restart();
   cluster_.client("restorer").restart();
-  restoring_ = true;
+  rolling_back_ = true;
   while (!active_.empty()) active_.extract(active_.begin()).mapped().first();
   if (chance(random_, 0.5)) {
     for (Node& node : cluster_.nodes()) node.crash();
@@ -47,11 +47,11 @@ void History::restore_etcd() {
   while (!active_.empty()) active_.extract(active_.begin()).mapped().first();
   no_etcd->break_off();
   no_etcd.reset();
-  cluster_.etcd().restore_backup(revision);
+  cluster_.etcd().roll_back_to(revision);
   cluster_.etcd().renew_id();
-  say("FAULT etcd is restored");
-  restoring_ = false;
-  last_change_ = restored_at_ = now();
+  say("FAULT etcd is rolled back");
+  rolling_back_ = false;
+  last_change_ = rolled_back_at_ = now();
   for (Node& node : cluster_.nodes()) {
     ++health_[&node.host()].faults;
     calm_once_it_has_entered(node, cluster_.epoch());
@@ -64,7 +64,7 @@ void History::restore_etcd() {
   for (Session& session : sessions_) find_in_the_snapshot(session);
   cluster_.world().scheduler().post(spread(random_, 1s, 30s),
                                     [this, era = era_, old = cluster_.epoch(), at = backup_at_] {
-                                      accept_restore(era, old, at);
+                                      accept_rollback(era, old, at);
                                     });
 }
 
@@ -94,7 +94,7 @@ void History::find_in_the_snapshot(Session& session) {
     session.may_be_deleted = session.manifest.has_value();
   }
   if (session.manifest) say("{} is now {}", session.name, describe(*session.manifest));
-  session.is_restored = session.manifest.has_value();
+  session.is_rolled_back = session.manifest.has_value();
   session.used_at = {};
   session.end_called_lost_for_good = false;
   for (Block& block : session.blocks) block.called_lost_at.reset();
@@ -103,7 +103,7 @@ void History::find_in_the_snapshot(Session& session) {
   work(session);
 }
 
-void History::accept_restore(int era, uint64_t epoch_of_the_snapshot, Duration taken_at) {
+void History::accept_rollback(int era, uint64_t epoch_of_the_snapshot, Duration taken_at) {
   if (era != era_) return;
   epoch::AcceptOptions options{
       .cluster = cluster_.id(), .patience = 10s, .without_newer_nodes = true};
@@ -112,13 +112,13 @@ void History::accept_restore(int era, uint64_t epoch_of_the_snapshot, Duration t
     options.without_newer_nodes &= health_[&node.host()].is_dead || has_registered(cluster_, node);
   }
   options.without_newer_nodes &= cluster_.epoch() != epoch_of_the_snapshot;
-  cluster_.client("restorer").accept_restore(options, [=, this](const auto& accepted) {
+  cluster_.client("restorer").accept_rollback(options, [=, this](const auto& accepted) {
     say("accept-restore: {}", outcome(accepted));
     for (const auto& [name, why] : accepted ? accepted->left : epoch::Acceptance().left)
       say("{} is left: {}", name, why);
     if (accepted && accepted->left.empty() && accepted->epoch != epoch_of_the_snapshot) {
       for (const Session& session : sessions_) {
-        if (session.is_restored) fail("wrong", "{} is left out of the procedure", session.name);
+        if (session.is_rolled_back) fail("wrong", "{} is left out of the procedure", session.name);
       }
       return;
     }
@@ -128,13 +128,13 @@ void History::accept_restore(int era, uint64_t epoch_of_the_snapshot, Duration t
       }
     }
     cluster_.world().scheduler().post(
-        5s, [=, this] { accept_restore(era, epoch_of_the_snapshot, taken_at); });
+        5s, [=, this] { accept_rollback(era, epoch_of_the_snapshot, taken_at); });
   });
 }
 
 // A recovery must bring back the session's last state if it had everything to find, or if the
 // command does not list the session.
-void History::on_restored_manifest(Session& session, const wire::Manifest& manifest) {
+void History::on_rolled_back_manifest(Session& session, const wire::Manifest& manifest) {
   say("{} is now {}", session.name, describe(manifest));
   const bool was_retraced =
       epoch_of(*std::exchange(session.manifest, manifest)) == cluster_.epoch();
@@ -142,7 +142,7 @@ void History::on_restored_manifest(Session& session, const wire::Manifest& manif
   if (manifest.recoveries_were_exact()) fail("wrong", "{} claims to be exact", session.name);
   consider_a_backup();
   if (awaits_recovery(manifest)) return;
-  const bool is_undisturbed = last_destruction_ < restored_at_;
+  const bool is_undisturbed = last_destruction_ < rolled_back_at_;
   if (session.is_intact && is_undisturbed && manifest.was_cut_short())
     fail("wrong", "{} is listed as cut short, although it is all there", session.name);
   if (session.must_be_whole && is_undisturbed) {
@@ -150,13 +150,13 @@ void History::on_restored_manifest(Session& session, const wire::Manifest& manif
   } else if (!session.is_whole_unless_listed || !is_undisturbed || manifest.was_cut_short()) {
     reset(session), session.recovered = true;
   }
-  session.is_restored = false;
+  session.is_rolled_back = false;
   last_change_ = session.recovered_at = session.rescued_at = now();
   excuse(session);
 }
 
 void History::consider_a_backup() {
-  if (!restores_ || !chance(random_, 0.1)) return;
+  if (!rolls_back_ || !chance(random_, 0.1)) return;
   say("BACKUP");
   backup_ = cluster_.etcd().keys().revision();
   backup_at_ = now();
