@@ -69,6 +69,7 @@ nav:
       - internals/protocol.md
       - internals/log.md
       - internals/recovery.md
+      - internals/membership.md
       - internals/repair.md
       - internals/flow-control.md
       - internals/lateness.md

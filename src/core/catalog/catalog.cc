@@ -21,8 +21,8 @@ constexpr size_t kHeadBytes =
     2 + kTokensKept * sizeof(uint64_t);  // The tokens, as they are stored.
 
 // How long a swap may start from a remembered value. Such a swap skips the read that would notice a
-// restored etcd. Repair's swaps can do no harm there. A seal can, so it skips the read only for as
-// long as a call may take anyway.
+// rolled-back etcd. Repair's swaps can do no harm there. A seal can, so it skips the read only for
+// as long as a call may take anyway.
 Duration lifetime_of_guess(Urgency urgency) {
   return urgency == Urgency::kForeground ? kEtcdDeadline : kBackgroundGuessLifetime;
 }
