@@ -132,7 +132,7 @@ The 35 kB are probably a high-water mark: a failure or a survey parses thousands
 
 Fifteen holders each proved every deletion, with two reads in a writing transaction. But the deleter's own transaction is such a proof, and an id never returns. Its hint alone must not free anything, so a holder
 also needs the deletion's mark in its own vote. A holder of only sealed extents has none, and still asks etcd. In a churn of 2,886 sessions, 43,260 of 43,288 slots were freed in this way (measured).
-The models have no collector for deletions, so this rule has tests and a planted bug, but no model.
+The rule has tests and a planted bug. Its model, `spec/deleting.pml`, came later.
 
 ## Clerks
 

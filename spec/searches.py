@@ -110,6 +110,8 @@ AS_BUILT = [
     freeing("as built: a trim and a move", "Trim", "Replace", "Inspect", "Fail", AS_BUILT=1),
     freeing("as built: two moves", "Replace", "Replace", "Abandon", "Collect", AS_BUILT=1),
 ]
+HINTS = Search("a node frees on a deleter's hint", "deleting.pml", {})
+FALSE_HINTS = Search("a hint of a deletion is false", "deleting.pml", {"FALSE_HINTS": 1})
 WINDOW = Search("a truncation brings a block back while stewards trim it", "window.pml", {})
 NOTICES = Search("a truncation brings a block back while its slot moves", "notices.pml", {})
 PARKING = Search("silent nodes make way in a slot", "parking.pml", {})
@@ -166,6 +168,8 @@ QUICK = [
     TRIM_MOVE,
     MOVES,
     COLLECT,
+    HINTS,
+    FALSE_HINTS,
     WINDOW,
     NOTICES,
     PARKING,
@@ -224,6 +228,11 @@ PLANTED = [
     FORGET.planted("BUG_A_RESTORED_SESSION_IS_COLLECTED", "a node frees before the recovery"),
     FORGET.planted("BUG_A_RECOVERY_ONLY_COUNTS_ON", "a recovery repeats a forgotten one's count"),
     FORGET.planted("BUG_HEADERS_GO_WITHOUT_A_STUB", "a drop is noted only by the open extent"),
+    HINTS.planted("BUG_THE_MARK_IS_ENOUGH", "a deletion's mark frees without a hint"),
+    HINTS.planted("BUG_HINT_AFTER_A_FAILED_SWAP", "a deletion that failed sends its hint"),
+    HINTS.planted("BUG_THE_NAME_IS_ENOUGH", "a hint frees a later session of that name"),
+    HINTS.planted("BUG_A_HINT_OUTLIVES_ITS_ERA", "a hint from before a rollback is believed"),
+    FALSE_HINTS.planted("BUG_THE_HINT_IS_ENOUGH", "a hint frees without a deletion's mark"),
     DRAFTS.planted("BUG_UNLINK_UNCHECKED", "a draft's link is removed after its heir has taken it"),
     DRAFTS.planted("BUG_STAGE_UNCHECKED", "a draft that was given up replaces a session"),
     DRAFTS.planted("BUG_REFUSAL_UNRECORDED", "a draft is published after it was refused"),
