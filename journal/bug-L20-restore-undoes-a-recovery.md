@@ -25,7 +25,7 @@ heard from etcd, because nodes must serve while etcd is down.
 **An attempt that failed.** Callers first waited 15 s for withheld votes. A forced recovery waits once for each reserved successor
 too, and ran out of time in a random history. They now wait as long as for silent nodes.
 
-**Tests.** `Restore.*`, `RestoredEtcd.Withholds*`, `RestoredEtcd.KeepsASession*`, and `spec/restoring.pml`.
+**Tests.** `Restore.*`, `RestoredEtcd.Withholds*`, `RestoredEtcd.KeepsASession*`, and `spec/rollback.pml`.
 
 **Cost.** After a restore, older sessions open some seconds later (simulated: within 10 s on 18 racks). While five or more
 racks have a member that is down, they are *lost, may return*, until those nodes are started or forgotten.

@@ -119,15 +119,15 @@ WITNESS = Search("a node is killed at any store, and is rolled back", "witness.p
 COMMIT = Search("the power fails at any step of a commit", "commit.pml", {})
 STAMP = Search("a disk is copied and exchanged at any time", "stamp.pml", {})
 REVIVAL = Search("a revival runs beside an owner, and disks go back", "revival.pml", {})
-WITNESSES = Search("etcd forgets a revival", "witnesses.pml", {})
+WITNESSES = Search("a rollback undoes a revival", "witnesses.pml", {})
 EXPIRY = Search("a session with no holder expires", "expiry.pml", {})
 SET_TTL = Search("owners change the time to live", "expiry.pml", {"SET_TTL": 1})
 GONE = Search("forgotten nodes start again beside a recovery", "gone.pml", {})
 RECOVERY = Search("a session whose end is lost is recovered", "recovery.pml", {})
 TWO_ATTEMPTS = Search("a roll took two attempts", "recovery.pml", {"TWO_ATTEMPTS": 1})
 DROPS = Search("extents are dropped around a gap and a recovery", "dropping.pml", {})
-RESTORE = Search("etcd is restored, and the cluster enters a new epoch", "restoring.pml", {})
-FORGET = Search("nodes free around a restore of etcd", "forgetting.pml", {})
+ROLLBACK = Search("etcd is rolled back, and the cluster enters a new epoch", "rollback.pml", {})
+UNDO = Search("nodes free around a rollback of etcd", "undoing.pml", {})
 PUBLISH = Search("an extent is published while its nodes reboot", "publishing.pml", {})
 DRAFTS = Search("drafts compete for a name", "drafts.pml", {})
 FINAL = Search("a verdict of lost races with a move and two rebuilds", "finality.pml", {})
@@ -140,8 +140,8 @@ QUICK = [
     RECOVERY,
     TWO_ATTEMPTS,
     DROPS,
-    RESTORE,
-    FORGET,
+    ROLLBACK,
+    UNDO,
     DRAFTS,
     PUBLISH,
     ROLL,
@@ -218,16 +218,16 @@ PLANTED = [
     DROPS.planted("BUG_DROPS_A_GAP_THAT_HIDES_A_BLOCK", "a gap that hides a block is dropped"),
     DROPS.planted("BUG_A_GAP_HAS_WRITTEN_NOTHING", "a gap is dropped before the next roll"),
     DROPS.planted("BUG_DROP_IGNORES_RECOVERIES", "a drop from before a recovery applies after it"),
-    RESTORE.planted("BUG_A_VOTE_OUTLIVES_THE_EPOCH", "a node keeps its votes over a restore"),
-    RESTORE.planted("BUG_THE_ANCHOR_COMES_FIRST", "a crash leaves old votes in the new epoch"),
-    RESTORE.planted("BUG_OLD_MANIFESTS_ARE_SERVED", "a session opens on nodes that lag behind"),
-    RESTORE.planted("BUG_TESTIMONY_FROM_ANY_EPOCH", "a slot testifies while it still votes"),
-    RESTORE.planted("BUG_A_SILENT_NODE_IS_NOT_AWAITED", "a session is retraced from too few"),
-    RESTORE.planted("BUG_IT_IS_LOST_BEFORE_ITS_RECOVERY", "a restored session is discarded"),
-    FORGET.planted("BUG_THE_ALARM_STOPS_NO_PROOF", "a node frees on a restored etcd's word"),
-    FORGET.planted("BUG_A_RESTORED_SESSION_IS_COLLECTED", "a node frees before the recovery"),
-    FORGET.planted("BUG_A_RECOVERY_ONLY_COUNTS_ON", "a recovery repeats a forgotten one's count"),
-    FORGET.planted("BUG_HEADERS_GO_WITHOUT_A_STUB", "a drop is noted only by the open extent"),
+    ROLLBACK.planted("BUG_A_VOTE_OUTLIVES_THE_EPOCH", "a node keeps its votes over a rollback"),
+    ROLLBACK.planted("BUG_THE_ANCHOR_COMES_FIRST", "a crash leaves old votes in the new epoch"),
+    ROLLBACK.planted("BUG_OLD_MANIFESTS_ARE_SERVED", "a session opens on nodes that lag behind"),
+    ROLLBACK.planted("BUG_TESTIMONY_FROM_ANY_EPOCH", "a slot testifies while it still votes"),
+    ROLLBACK.planted("BUG_A_SILENT_NODE_IS_NOT_AWAITED", "a session is retraced from too few"),
+    ROLLBACK.planted("BUG_IT_IS_LOST_BEFORE_ITS_RECOVERY", "a rolled-back session is discarded"),
+    UNDO.planted("BUG_THE_ALARM_STOPS_NO_PROOF", "a node frees on a rolled-back etcd's word"),
+    UNDO.planted("BUG_A_ROLLED_BACK_SESSION_IS_COLLECTED", "a node frees before the recovery"),
+    UNDO.planted("BUG_A_RECOVERY_ONLY_COUNTS_ON", "a recovery repeats an undone one's count"),
+    UNDO.planted("BUG_HEADERS_GO_WITHOUT_A_STUB", "a drop is noted only by the open extent"),
     HINTS.planted("BUG_THE_MARK_IS_ENOUGH", "a deletion's mark frees without a hint"),
     HINTS.planted("BUG_HINT_AFTER_A_FAILED_SWAP", "a deletion that failed sends its hint"),
     HINTS.planted("BUG_THE_NAME_IS_ENOUGH", "a hint frees a later session of that name"),

@@ -1,17 +1,17 @@
-/* What nodes free around a restore of etcd (R8, R13), as seen by one node for each extent.
+/* What nodes free around a rollback of etcd (R8, R13), as seen by one node for each extent.
 
    The session rolls into extent 1, perhaps by a recovery, and writes there. Or it stays where it is,
-   and drops an older extent. etcd is then restored, first perhaps from a snapshot that is too old,
+   and drops an older extent. etcd is then rolled back, first perhaps from a snapshot that is too old,
    and then from the one that the operator settles on. A proof may arrive arbitrarily late. */
 
 #define CLOCK 9
-/* etcd's manifest, and the newest one before the restore. */
+/* etcd's manifest, and the newest one before the rollback. */
 bool has_new, newest_has_new;  /* Extent 1 is reserved, or in the log. */
 bool has_old = true;           /* The older extent is in the log. */
 bool has_session = true;
 byte count, newest_count;      /* Of recoveries. */
 
-bool alarmed;                    /* The nodes have noticed the restore, which is not accepted yet. */
+bool alarmed;                    /* The nodes have noticed the rollback, which is not accepted yet. */
 bool awaits_recovery;
 bool used, freed;              /* The slot of extent 1. */
 byte slots_count;
@@ -19,7 +19,7 @@ bool has_headers = true, has_stub, open_has_note;  /* Of the older extent. */
 
 #ifdef BUG_THE_ALARM_STOPS_NO_PROOF
 #define proves (!awaits_recovery)
-#elif defined(BUG_A_RESTORED_SESSION_IS_COLLECTED)
+#elif defined(BUG_A_ROLLED_BACK_SESSION_IS_COLLECTED)
 #define proves (!alarmed)
 #else
 #define proves (!alarmed && !awaits_recovery)

@@ -1,8 +1,8 @@
-/* A restore of etcd, and the procedure after it (R8). The session's owner goes on writing for as long
-   as it finds a majority. Nodes notice the restore, enter the new epoch and crash at any time, and one
+/* A rollback of etcd, and the procedure after it (R8). The session's owner goes on writing for as long
+   as it finds a majority. Nodes notice the rollback, enter the new epoch and crash at any time, and one
    of them may be forgotten. Applications and the evictor never stop.
 
-   Whatever else the snapshot has forgotten, such as a recovery, leaves these slots as they are. So no
+   Whatever else the rollback has undone, such as a recovery, leaves these slots as they are. So no
    caller may be served from their votes. */
 
 #define W 3
@@ -12,7 +12,7 @@ bool entered[W]; /* Its node's anchor has the new epoch. */
 bool alarmed[W], forgotten[W];
 byte acknowledged;
 
-bool restored, begun; /* etcd has the new epoch. */
+bool rolled_back, begun; /* etcd has the new epoch. */
 bool retraced, recovered;
 byte found;           /* The length in the manifest. */
 
@@ -24,7 +24,7 @@ byte found;           /* The length in the manifest. */
 
 proctype Node(byte s) {
   do
-  :: atomic { restored && !entered[s] -> alarmed[s] = true }
+  :: atomic { rolled_back && !entered[s] -> alarmed[s] = true }
   :: atomic {
        begun && !entered[s] ->
 #if defined(BUG_THE_ANCHOR_COMES_FIRST)
@@ -80,7 +80,7 @@ active proctype ApplicationOrEvictor() {
 active proctype Operator() {
   byte s, highest;
   atomic { run Node(0); run Node(1); run Node(2) };
-  restored = true;
+  rolled_back = true;
   begun = true;
   if :: forgotten[0] = true :: skip fi;
   for (s : 0 .. W - 1) {
