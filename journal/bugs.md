@@ -21,7 +21,7 @@ Each line says what went wrong, how it was cured, and which test now fails witho
 ## In the session's code
 
 Found by [the simulator](simulator.md), unless it says *by reading*. The tests are in
-`tests/scenarios/log/regressions_test.cc`.
+`tests/scenarios/`.
 
 - A `read_into` that timed out left unconfirmed bytes in the caller's buffer. Test: `AReadThatTimesOutLeavesNoBytesInTheCallersMemory`.
 - A fenced handle kept its records in doubt, and with them a share of the whole client's pipeline. Test: `AFencedOwnerGivesItsShareOfThePipelineBack`.

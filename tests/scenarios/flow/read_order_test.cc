@@ -17,7 +17,7 @@ auto unfinished(const std::vector<Future<std::string>>& reads) {
   return std::ranges::count(reads, false, &Future<std::string>::is_ready);
 }
 
-TEST(Regression, AReadKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten) {
+TEST(ReadOrder, AReadKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten) {
   Scenario s;
   ScriptedSession a = s.create("a");
   for (int i = 0; i < 2; ++i) ASSERT_TRUE(a.append(std::string(64 * kKiB, 'x')).ok());
@@ -43,7 +43,7 @@ TEST(Regression, AReadKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten) {
 }
 
 // Batches do not pass through the backlog, so all their reads wait in the flow itself.
-TEST(Regression, ABatchKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten) {
+TEST(ReadOrder, ABatchKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten) {
   Scenario s;
   ScriptedSession a = s.create("a");
   for (int i = 0; i < 2; ++i) ASSERT_TRUE(a.append(std::string(64 * kKiB, 'x')).ok());
@@ -72,7 +72,7 @@ TEST(Regression, ABatchKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten) {
   EXPECT_LE(std::ranges::find(finished, 0) - finished.begin(), 20);
 }
 
-TEST(Regression, ATruncationUnderAWindowDoesNotWaitBehindQueuedReads) {
+TEST(ReadOrder, ATruncationUnderAWindowDoesNotWaitBehindQueuedReads) {
   Scenario s;
   ScriptedSession a = s.create("a", {.critical_last = 2});
   for (int i = 0; i < 6; ++i) ASSERT_TRUE(a.append(std::string(64 * kKiB, 'x')).ok());

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "core/flow/rtt.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -369,6 +370,12 @@ TEST_F(Flood, AStreamDoesNotTimeOutBehindAnother) {
   const Future<std::optional<Block>> bulk(s.world());
   handle.next(handle.open_stream(Blocks::kBulk, {}), kScriptTimeout, bulk.callback());
   EXPECT_EQ(bulk.outcome(), "ok");
+}
+
+TEST(LateAnswers, ABatchOfLateAnswersDoesNotTeachAClientToWaitForMinutes) {
+  RttEstimator rtt;
+  for (int i = 0; i < 50; ++i) rtt.add(60s);
+  EXPECT_LE(rtt.timeout(), 1s);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// Deletions of sessions whose owner is alive, when no mark can be chosen (R8).
+// A deletion fences the owner, even if no mark can be chosen or the manifest is damaged (R8).
 #include "core/store/storage.h"
 #include "tests/scenarios/scenario.h"
 
@@ -155,6 +155,70 @@ TEST_P(DamagedDeletion, NamesSilentNodesAndGoesAheadOnceTheyAreForgotten) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Values, DamagedDeletion, testing::Values("\x0a\x01\xff", "\xff"));
+
+// guarantees.md: "Once a resume or a deletion has returned, the old owner can neither write nor
+// read." Here all nodes answer, so nothing keeps the deletion from fencing.
+TEST(DeletedSession, FencesTheOwnerIfItsNodesAnswer) {
+  Scenario s;
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("old").ok());
+  ASSERT_TRUE(ScriptedSession::remove(s.client("b"), kName).ok());
+  ASSERT_TRUE(s.create("b").append("new").ok());
+  s.stop_etcd();  // Only to keep the window open. It is about 20 s among 4,000 nodes.
+  s.wait(1min);
+  EXPECT_NE(a.read(0).outcome(), "ok");
+  EXPECT_NE(a.append("acknowledged, and in no session").outcome(), "ok");
+}
+
+// A resume takes any etcd member's manifest.
+TEST(DeletedSession, DoesNotLetALaterResumeWriteToTheDeletedSession) {
+  Scenario s;
+  ASSERT_TRUE(s.create("first").append("old").ok());
+  std::vector<Pending> lagging_etcd_members = s.freeze_copies_of_the_manifest();
+  ASSERT_TRUE(ScriptedSession::remove(s.client("second"), kName).ok());
+  ScriptedSession second = s.create("second");
+  ASSERT_TRUE(second.append("new").ok());
+
+  ScriptedSession third = *s.resume("third");
+  EXPECT_THAT(third.blocks(), ElementsAre("new"));
+  ASSERT_TRUE(third.append("acknowledged").ok());
+  EXPECT_EQ(second.append("by the old owner").outcome(), "fenced");
+
+  lagging_etcd_members.clear();
+  s.wait(30s);
+  EXPECT_THAT((*s.resume("fourth")).blocks(), ElementsAre("new", "acknowledged"));
+}
+
+std::string removal(bool is_damaged) {
+  Scenario s;
+  EXPECT_TRUE(s.create("a").append("a0").ok());
+  const KeySpace& keys = s.etcd().keys();
+  for (const KvEntry& entry : keys.range({"shardkeep/", "shardkeep0"}, keys.revision()).entries) {
+    if (is_damaged && entry.key.ends_with("/sessions/" + kName)) {
+      s.etcd().commit({.writes = {{entry.key, "\x0a\x01\xff"}}});
+    }
+  }
+  return ScriptedSession::remove(s.client("operator"), kName).outcome();
+}
+
+TEST(Removal, TakesASessionWhoseManifestIsDamaged) { EXPECT_EQ(removal(true), "ok"); }
+
+TEST(Removal, ControlWithASoundManifest) { EXPECT_EQ(removal(false), "ok"); }
+
+TEST(DeletedSession, ADeletionThatLosesItsMajorityAfterSendingItsMarkIsInDoubt) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+  GatePtr marks = s.hold(closed_marks());
+  const Future<Ok> removed = ScriptedSession::remove(s.client("b"), kName);
+  ASSERT_TRUE(s.until_held(marks));
+  const std::vector<Host*> most = s.slots(0, 9);
+  GatePtr silence = s.hold(from(most) | to(most));
+  marks.reset();
+  EXPECT_EQ(removed.outcome(), "in_doubt");
+  EXPECT_LT(s.world().now(), kScriptTimeout) << "it did not merely time out";
+  silence.reset();
+  EXPECT_EQ(s.resume("c").outcome(), "not_found");
+}
 
 }  // namespace
 }  // namespace shardkeep::sim

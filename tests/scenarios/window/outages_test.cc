@@ -232,5 +232,24 @@ TEST(LogOfTheLastRelease, KeepsItsPinsAndHasAWholeWindowForHandlesAndStewardsAli
   }
 }
 
+// The last `critical_last` blocks are to survive any three racks. That holds again after a passing
+// outage, which kept the steward from adding their parity during the truncation.
+TEST(CriticalWindow, IsCriticalAgainAfterATruncationDuringAnOutage) {
+  Scenario s;
+  ScriptedSession a = s.create("a", {.critical_last = 2});
+  for (int i = 0; i < 6; ++i) ASSERT_TRUE(a.append("a" + std::to_string(i)).ok());
+  s.wait(1min);
+  GatePtr outage = s.network().isolate(s.slots(0, 3));
+  const bool truncated = a.truncate(3).ok();  // It may be refused.
+  outage.reset();
+  s.wait(10min);
+  ASSERT_TRUE(truncated || a.truncate(3).ok());
+  s.wait(1min);
+
+  const auto holders = holders_of(s, s.manifest(kName)->extents(0));
+  for (int slot = 3; slot < 6; ++slot) holders[slot]->power_off();
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre(testing::_, "a1", "a2"));
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

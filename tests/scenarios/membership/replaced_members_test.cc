@@ -1,4 +1,4 @@
-// Records in etcd that nothing removes.
+// A member whose address a new machine has taken, as etcd remembers it.
 #include "sim/etcd/exchange.h"
 #include "tests/scenarios/scenario.h"
 
@@ -63,22 +63,6 @@ TEST(ReplacedMember, IsNotForgottenIfItHasTakenItsAddressBackBeforeTheOtherMoves
 }
 
 TEST(ReplacedMember, ControlInWhichEtcdTakesIt) { EXPECT_FALSE(knows_a_replaced_member(false)); }
-
-std::string removal(bool is_damaged) {
-  Scenario s;
-  EXPECT_TRUE(s.create("a").append("a0").ok());
-  const KeySpace& keys = s.etcd().keys();
-  for (const KvEntry& entry : keys.range({"shardkeep/", "shardkeep0"}, keys.revision()).entries) {
-    if (is_damaged && entry.key.ends_with("/sessions/" + kName)) {
-      s.etcd().commit({.writes = {{entry.key, "\x0a\x01\xff"}}});
-    }
-  }
-  return ScriptedSession::remove(s.client("operator"), kName).outcome();
-}
-
-TEST(Removal, TakesASessionWhoseManifestIsDamaged) { EXPECT_EQ(removal(true), "ok"); }
-
-TEST(Removal, ControlWithASoundManifest) { EXPECT_EQ(removal(false), "ok"); }
 
 }  // namespace
 }  // namespace shardkeep::sim

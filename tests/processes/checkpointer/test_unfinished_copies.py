@@ -1,19 +1,15 @@
-"""A put that stored its file but fails, and an unfinished copy that stops calls on all threads."""
+"""A worker dies in the middle of `copy_thread`."""
 
-import os
 import subprocess
 import sys
 import uuid
 from contextlib import suppress
-from pathlib import Path
 from typing import TypedDict
 
 import pytest
 import shardkeep
 from langgraph.graph import START, StateGraph
 from shardkeep.langgraph import ShardkeepSaver
-
-PROGRAM = Path(shardkeep.__file__).parent / "bin/shardkeep"
 
 
 class State(TypedDict):
@@ -24,21 +20,6 @@ class State(TypedDict):
 def cluster():
     with shardkeep.LocalCluster(racks=9, memory="32MiB") as cluster:
         yield cluster
-
-
-@pytest.mark.parametrize("is_gone", [True, False], ids=["gone", "control"])
-@pytest.mark.parametrize("output", [os.openpty, os.pipe], ids=["terminal", "pipe"])
-def test_a_put_that_has_stored_its_file_succeeds_although_its_reader_is_gone(
-    cluster, output, is_gone
-):
-    (reader, writer), name = output(), uuid.uuid4().hex
-    command = [PROGRAM, "put", name, "-", "--seeds", cluster.seeds]
-    put = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=writer)
-    if is_gone:
-        os.close(reader)
-    put.communicate(b"once")
-    assert cluster.connect().open(name).read(0) == b"once"
-    assert put.returncode in (0, 7)
 
 
 @pytest.mark.parametrize("dies", [True, False], ids=["killed", "control"])

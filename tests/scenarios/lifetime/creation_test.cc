@@ -1,0 +1,80 @@
+// A create whose messages are late, lost or repeated.
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+using testing::AnyOf;
+
+// The request that publishes a new session is late, because the creator's machine was suspended or
+// etcd was away. No node fails. Returns how a resume ends afterwards.
+std::string resume_after_a_create_that_took(Duration delay) {
+  Scenario s;
+  GatePtr creates = s.hold(requests(Request::kCreate));
+  const auto created = ScriptedSession::create(s.client("creator"), kName);
+  s.wait(delay);
+  creates->release();
+  creates.reset();
+  s.wait(1min);
+  return s.resume("next").outcome();
+}
+
+// The nodes have given up the unused slots (kCreationGrace), and the gateway publishes them anyway.
+TEST(LateCreate, LeavesNoSessionThatIsLostFromBirth) {
+  EXPECT_THAT(resume_after_a_create_that_took(11min), AnyOf("ok", "not_found"));
+}
+
+TEST(LateCreate, ControlWithinTenMinutes) {
+  EXPECT_THAT(resume_after_a_create_that_took(9min), AnyOf("ok", "not_found"));
+}
+
+TEST(Creation, ACreateWhoseAnswerIsLostDoesNotTakeEffectTwice) {
+  for (const bool etcds_answer : {false, true}) {
+    Scenario s;
+    GatePtr answers = s.hold(etcds_answer ? etcd_write_replies() : replies(Request::kCreate));
+    const Future<ScriptedSession> created = ScriptedSession::create(s.client("a"), kName, {});
+    ASSERT_TRUE(s.world().run_until([&] { return s.manifest(kName) && !answers->held().empty(); }));
+    Host* trier = answers->held().back()->to;
+    answers->break_off();
+    answers.reset();
+    GatePtr second_try = s.hold(etcds_answer ? etcd_writes() : requests(Request::kCreate));
+    ASSERT_TRUE(s.until_held(second_try));
+    // The deletion must not go through the gateway whose writes are held.
+    const GatePtr apart = s.network().cut({&s.client("b").host()}, {trier});
+    const Future<Ok> removed = ScriptedSession::remove(s.client("b"), kName);
+    for (int i = 0; i < 500 && s.manifest(kName); ++i) {
+      second_try->release([&](const Packet& packet) { return packet.from != trier; });
+      s.wait(1ms);
+    }
+    second_try.reset();
+    EXPECT_EQ(created.outcome(), "in_doubt");
+    EXPECT_FALSE(s.manifest(kName));
+  }
+}
+
+TEST(Creation, AResentCreateThatLostToARivalIsNotInDoubt) {
+  Scenario s;
+  GatePtr slow = s.hold(requests(Request::kCreate) & from(s.client("a").host()));
+  const Future<ScriptedSession> created = ScriptedSession::create(s.client("a"), kName, {});
+  ASSERT_TRUE(s.world().run_until([&] { return slow->held().size() > 1; }));
+  s.create("b");
+  slow.reset();
+  EXPECT_EQ(created.outcome(), "exists");
+}
+
+TEST(Creation, ACreateWhoseSessionWasDeletedAndReplacedIsInDoubt) {
+  Scenario s;
+  GatePtr answers = s.hold(replies(Request::kCreate) & to(s.client("a").host()));
+  const Future<ScriptedSession> created = ScriptedSession::create(s.client("a"), kName, {});
+  ASSERT_TRUE(s.until_held(answers));
+  GatePtr second_try = s.hold(requests(Request::kCreate) & from(s.client("a").host()));
+  answers->break_off();
+  ASSERT_TRUE(ScriptedSession::remove(s.client("b"), kName).ok());
+  s.create("b");
+  answers.reset();
+  second_try.reset();
+  EXPECT_EQ(created.outcome(), "in_doubt");
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
