@@ -10,6 +10,6 @@ extent that etcd has as open, so it started again, for ever.
 **Fix.** A salvage follows at most one roll that etcd lacks. Without a restore there is never a second, since a roll waits for the
 last one's seal. What it finds is still a prefix of the history.
 
-**Test.** `RecoveryAfterARestore.*`.
+**Test.** `RecoveryAfterARollback.*`.
 
 **Cost** (reasoned). After a restore, a salvage shows at most one extent that etcd has forgotten.

@@ -23,6 +23,6 @@ and the count rises only when the operator recovers the session. A wrong clock o
 
 **An option that lost.** Taking the highest count from the survey would miss nodes that start after the recovery.
 
-**Tests.** `test_newer_extents.py`, `ForgottenExtents.*`, and `spec/undoing.pml`.
+**Tests.** `test_newer_extents.py`, `UndoneExtents.*`, and `spec/undoing.pml`.
 
 **The cost** (reasoned). Four more bytes in each Accept of a session that was recovered after a restore.

@@ -13,4 +13,4 @@ have about 3 KB on each of their nodes.
 **Options** (reasoned, none built). A larger reserve only moves the limit. Voting again in the old slots is what [epochs](epochs.md) forbid. Counting each open slot
 twice against new data would close it, and [the like case after a reboot](bug-H49-full-after-a-reboot.md) too, but a node would hold up to half as many tiny sessions.
 
-**Test.** `RestoreOfAFullCluster.RecoversTinySessions`.
+**Test.** `RollbackInAFullCluster.RecoversTinySessions`.

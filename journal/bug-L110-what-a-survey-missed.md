@@ -23,7 +23,7 @@ so voted for them at once when it was told to trust that one. `trust_catalog` no
 
 **What is left** is listed in L31.
 
-**Tests.** `ForgottenDeletionOfADamagedManifest.*`, `ForgottenRecovery.*NewMachines*`, `ForgottenRecovery.*MissedAnEarlierRestore`, and `spec/surveying.pml`.
+**Tests.** `UndoneDeletionOfADamagedManifest.*`, `RecoveryAfterTheSnapshot.*NewMachines*`, `RecoveryAfterTheSnapshot.*MissedAnEarlierRestore`, and `spec/surveying.pml`.
 
 **Cost** (reasoned). After a restore, a session may be *lost* until it is recovered if it took the name of a damaged one and its creator's clock was behind, or if such a deletion failed
 and the good value was put back. In a cluster that was ever restored, a machine that replaces another causes one survey, and one every 5 s while others wait. A node that had the alarm
@@ -38,7 +38,7 @@ revision in place of the id. It ends the votes of the session whose key has exac
 
 The note with the time stays. It finds a key that somebody has removed and put back by hand, which changes its revision. Only that, together with such a clock, escapes both notes.
 
-**Tests.** `ForgottenDeletionOfADamagedManifest.*FarAhead`, its twins `*Spares*`, and `KvContract.AKeyKeeps*`, which runs on a real etcd too.
+**Tests.** `UndoneDeletionOfADamagedManifest.*FarAhead`, its twins `*Spares*`, and `KvContract.AKeyKeeps*`, which runs on a real etcd too.
 
 **Cost** (reasoned). Such a deletion takes two notes. A restored etcd may happen to create a session of the same name at the very same revision. That one is
 *lost* after the next restore, until it is recovered.

@@ -11,7 +11,7 @@ Independent testing found it on real processes, on `aaa91a4b`. That script is lo
 1. Such a move may go to a zone at its limit if no other has room, as the move of a dead slot may.
 2. A move does not end while a block may need its old holder to outlast a crowded zone (`keeps_for_a_zone`). Both nodes then keep the slot.
 3. Spreading a session asks a target only for room for the extents that crowd a zone. It used to ask for room for the whole session's share.
-   With fewer than eight zones it still does, because no extent counts as crowded there (`CrowdedZones.NorWhileThereAreFewer*`).
+   With fewer than eight zones it still does, because no extent counts as crowded there (`CrowdedZones.NothingMovesToAZoneWithoutRoomWhileThereAreFewerThanEight`).
 
 **Why it is safe.** The first part only names a further node. The second frees the old holder only once each block that it may have has k
 fragments outside the zone, counting those that have arrived at their destinations. So the move takes no fragment out of the other zones

@@ -19,13 +19,13 @@ its votes, and the session answers *lost*. Nothing is freed, so `salvage` and `r
 
 **Two holes in the fix,** found by independent testing. A node that came back without `trust_catalog` raised the alarm, but
 voted. It now withholds its older votes from the alarm on. And the survey was never repeated for nodes that started late, as it
-now is when a member joins. The tests are `ForgottenRecovery.*`. A node that skips the procedure still votes until it has
+now is when a member joins. The tests are `RecoveryAfterTheSnapshot.*`. A node that skips the procedure still votes until it has
 heard from etcd, because nodes must serve while etcd is down.
 
 **An attempt that failed.** Callers first waited 15 s for withheld votes. A forced recovery waits once for each reserved successor
 too, and ran out of time in a random history. They now wait as long as for silent nodes.
 
-**Tests.** `Restore.*`, `RestoredEtcd.Withholds*`, `RestoredEtcd.KeepsASession*`, and `spec/rollback.pml`.
+**Tests.** `Rollback.*`, `RolledBackEtcd.Withholds*`, `RolledBackEtcd.KeepsASession*`, and `spec/rollback.pml`.
 
 **Cost.** After a restore, older sessions open some seconds later (simulated: within 10 s on 18 racks). While five or more
 racks have a member that is down, they are *lost, may return*, until those nodes are started or forgotten.

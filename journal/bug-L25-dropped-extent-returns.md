@@ -24,7 +24,7 @@ drained node gives up its stubs: had the extent stayed, the drain would have mov
 have moved since the snapshot, and its blocks would then read as older versions. Taking the note from a reserve only moves the
 point at which it fails. Refusing the drop until it is noted would keep a full cluster from freeing memory.
 
-**Tests.** `ForgottenDrop.*`, `RestoredEtcd.DoesNotBringBackADroppedExtentAsAGap` and `GarbageCollectorTest.KeepsAStub*`.
+**Tests.** `UndoneDrop.*`, `RolledBackEtcd.DoesNotBringBackADroppedExtentAsAGap` and `GarbageCollectorTest.KeepsAStub*`.
 
 **Cost** (reasoned). Each node of a dropped extent sends one small request to each slot of the open one. While those are full, out of
 reach or of an earlier release, the stub keeps about 250 bytes, and its node tries one session every two seconds.

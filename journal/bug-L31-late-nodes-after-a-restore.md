@@ -20,7 +20,7 @@ what it hears even if too many racks are missing. All this only makes nodes wait
 
 **What is left.** The session still opens if the nodes that have started are enough for a survey, and none of them has heard of the
 recovery, or of enough missing racks to wait for. The same holds for [a forced deletion](bug-L66-restore-undoes-a-deletion.md).
-`ForgottenRecovery.IsNotUndoneIfAllOlderNodesWereDownWhenTheyJoined` is expected to fail.
+`RecoveryAfterTheSnapshot.IsNotUndoneIfAllOlderNodesWereDownWhenTheyJoined` is expected to fail.
 
 **Why no fix can close that.** Take two histories. In both, a snapshot is taken, and then all nodes go down.
 
@@ -40,14 +40,14 @@ refuse in 2, a design must give up one of these:
 
 - *The nodes that knew have been replaced.* A new machine takes a member's name, or starts at its address before any node has been told of the restore. It has no folder, and
   etcd is as it would be had that member died and nothing been restored. There it must replace the member, so it does here. If the member starts after all, the
-  recovery is found then (`ForgottenRecovery.NorIfThoseMachines*`).
+  recovery is found then (`RecoveryAfterTheSnapshot.IsNotUndoneInSilenceIfNewMachinesStartFirstAtItsNodesAddresses`).
 - *The note is gone,* in one of [the ways that L66 lists](bug-L66-restore-undoes-a-deletion.md). The folders are then as if it had never been sent. More room or more
   copies would make that rarer, but only the silent nodes themselves could rule it out.
 
 The argument was also made for a damaged manifest whose creator's clock was far ahead. It overlooked what etcd itself records, and that case
 [is fixed](bug-L110-what-a-survey-missed.md#without-a-clock).
 
-**Tests.** `ForgottenRecovery.*`, with a twin in which the session opens once the newer nodes have started or are forgotten.
+**Tests.** `RecoveryAfterTheSnapshot.*`, with a twin in which the session opens once the newer nodes have started or are forgotten.
 
 **Cost** (reasoned). After a restore, sessions also wait for members that joined after the snapshot. A node rewrites a file of about 80
 bytes for each member, at most once a second while members come, go or move, and from a thread of its own.

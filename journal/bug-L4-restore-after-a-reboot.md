@@ -16,7 +16,7 @@ one's address is not used in its place. Both changes only make a node do less.
 **An option that lost.** Spreading the alarm by gossip tells no node with a folder anything that its next call to etcd does not,
 and one node that returns after the restore has been trusted would alarm the whole cluster again.
 
-**Tests.** `RestoredEtcd.*`, `*have_not_moved*`, `*newer_snapshot*`.
+**Tests.** `RolledBackEtcd.*`, `*have_not_moved*`, `*newer_snapshot*`.
 
 **Cost** (reasoned). Nothing is repaired between a restore and the restart with `trust_catalog`. A node that was off during
 the restore needs that setting too, where it used to join silently.

@@ -11,4 +11,4 @@ and `status` counted the block as able to lose two more racks. One more failure 
 [shut in](bug-L39-node-that-is-shut-in.md). Keeping it out of gossip would also do (reasoned), but `status` would lose the alarm that names the cause.
 
 **Test.** `NodesThatWaitForEtcd.AreReplacedAsIfTheyWereDown`, which failed before.
-`RivalSteward.NorIfTheyRestartMeanwhile` had expected *protected* from such nodes. They now reach etcd in that test, and `NorOnHoldersThatWaitForEtcd` has the old story.
+`RivalSteward.CallsNoWindowProtectedOnLeavingHoldersThatRestartMeanwhile` had expected *protected* from such nodes. They now reach etcd in that test, and `CallsNoWindowProtectedOnHoldersThatWaitForEtcd` has the old story.

@@ -31,7 +31,7 @@ and a wide code has too few of those.
 **What no fix can change.** Between the labelling and the end of the copying, the fragments lie where they were written, and the large zone
 may have too many. The same holds while the other zones have no room. `status` raises its alarm for that time.
 
-**Tests.** `OneLargeZone.NorIfTheOtherRacksAreFewerThanTheirCodeNeeds`, which was the expected failure, and `Guests.*`. The simulator's
+**Tests.** `OneLargeZone.IsNotNeededByOlderBlocksIfTheOtherRacksAreFewerThanTheirCodeNeeds`, which was the expected failure, and `Guests.*`. The simulator's
 checkers count no guest as a rack. The campaign and the histories also passed with a patch that made nearly every sealed extent need guests.
 
 **The cost** (reasoned). A guest holds one more fragment of each block, an eighth of its size, and all the extent's headers. A holder in

@@ -10,6 +10,6 @@ the zone. One silent slot made that false, so the fragments that repair had adde
 **The fix.** Such slots never count. A fragment is a surplus only if its block has n lower ones, with no more in any zone than it can
 lose. That holds whoever is silent, and repair only frees less than before.
 
-**Test.** `OneLargeZone.NorAfterASmallOneHasBeenStoppedForAWhile`.
+**Test.** `OneLargeZone.IsNotNeededByOlderBlocksAfterASmallOneHasBeenStoppedForAWhile`.
 
 **The cost** (reasoned). An extent that cannot outlast its zone in any case keeps surplus fragments that it used to free.

@@ -34,7 +34,7 @@ the notes makes room with its own, so it can displace at most the oldest eighth 
 
 The deletion of a damaged manifest at first left no note at all: see [L110](bug-L110-what-a-survey-missed.md).
 
-**Tests.** `ForgottenDeletion.*`, `ForgottenRecovery.*HaveRebooted`, `*ByAnotherTenant`, `*disk_that_takes_no_notes*`, and `spec/rollback.pml`.
+**Tests.** `UndoneDeletion.*`, `RecoveryAfterTheSnapshot.*HaveRebooted`, `*ByAnotherTenant`, `*disk_that_takes_no_notes*`, and `spec/rollback.pml`.
 
 **Cost** (reasoned). Nine small requests for each recovery or forced deletion, for which no caller waits. Each rewrites a file of at
 most 110 KB. A node has one more thread, and its stop takes 3 s longer if its disk hangs. After a restore, a session that was recovered

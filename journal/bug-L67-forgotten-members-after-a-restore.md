@@ -27,11 +27,11 @@ Once one survey is complete, the nodes that it left out are too few for a majori
 **What that left.** A new machine without `trust_catalog` still had its predecessor forgotten at once: see [L110](bug-L110-what-a-survey-missed.md).
 
 **A lead from the same testing.** For some seconds after nodes had raised the alarm of a restore, `status` still said that everything is
-readable. A node with that alarm and any slot now answers that a session is unchecked (`RestoreAlarm.*`).
+readable. A node with that alarm and any slot now answers that a session is unchecked (`RollbackAlarm.*`).
 At first it did so for good, and further testing found that one such node kept `/readyz` and `ok-to-stop` from ever saying yes. It now does so for
 30 s from when it is first asked.
 
-**Tests.** `ForgottenRecovery.*WereForgotten*` and `ForgottenRecovery.*Addresses*`, of which one is the twin that opens the session, and `spec/surveying.pml`.
+**Tests.** `RecoveryAfterTheSnapshot.*WereForgotten*` and `RecoveryAfterTheSnapshot.*Addresses*`, of which one is the twin that opens the session, and `spec/surveying.pml`.
 
 **Cost** (reasoned). Machines that were replaced at their addresses since the snapshot now count as missing, like those that were replaced
 elsewhere. If they are in five or more racks, the operator must forget them. Forgetting a member after a restore causes one more survey.

@@ -24,6 +24,6 @@ clock was ahead by more than passed until the recovery. The next restore then as
 **The second fix.** A slot stores the count that has ended its vote. The recovery hears it while it salvages, and the gateway counts higher. No clock
 matters any more, as long as one such slot answers. A tenant could state any count, but only for its own session, and the gateway keeps it far from overflowing.
 
-**Tests.** `ForgottenDeletion.NorIf*` and `spec/surveying.pml`.
+**Tests.** `UndoneDeletion.NorIf*` and `spec/surveying.pml`.
 
 **Cost** (reasoned). Seven bytes in such a vote, which the last release ignores.

@@ -13,6 +13,6 @@ address in the old cluster.
 **Why it is safe.** It passed that check when it joined, and it cannot change its cluster's name and keep its folder. A reinstalled machine has
 no such list. Unlike the id, the list also survives a second restart before etcd has answered.
 
-**Test.** `MoveBetweenClusters.IsNotUndoneByARestore`. Its twins are `ReinstalledByMistake.*`. The rule is one look at a file, with nothing to interleave, so it has no model.
+**Test.** `MoveBetweenClusters.IsNotUndoneByARollback`. Its twins are `ReinstalledByMistake.*`. The rule is one look at a file, with nothing to interleave, so it has no model.
 
 **Cost** (reasoned). None. The old cluster lists the machine as down until the operator forgets it there again.

@@ -79,7 +79,7 @@ and frees or retires only by its own listings. So the models are unchanged.
 **Options that lost** (reasoned). Giving that member a slot needs a free rack, and the session would still have to pass through all holders. Relaying the steward's
 listings would make it count fragments that it cannot reach.
 
-**Tests.** `BrokenLinksToAllPollers.NorIf*`, and `*IfNoNodeHelps`.
+**Tests.** `BrokenLinksToAllPollers.DoNotStopRepairIf*`, and `*IfNoNodeHelps`.
 
 **Runs (simulated).** If only one member reached the node, and that was no holder, all of 100 seeds had their margin back within 101 s, and half within 36 s. Where one or two
 holders reached it, half now take 34 s in place of 61. With seven racks dead and the node's vote needed, 99 of 100 seeds were repaired within three minutes.

@@ -19,7 +19,7 @@ beyond the tolerance. The note is a compare-and-swap on the slots that were list
 
 **What a tenant can still gain.** It can put each header on seven slots, and reboots then bring it to all 14, as they do with honest
 headers. That doubles its quota at most. With k = 3 it is 2 and 9 slots. security.md lists this, and
-`ThinHeaders.NorIfEachHasAsFewCopiesAsCouldBeHonest` is its expected failure. Two cures were considered and not built. If headers were
+`ThinHeaders.AreNotMultipliedIfEachIsOnSevenSlots` is its expected failure. Two cures were considered and not built. If headers were
 charged at a multiple, an honest tenant with tiny blocks would be stopped at as little as a third of its quota. If a rebooted node did
 not get every header, honest sessions would lose copies that they need.
 

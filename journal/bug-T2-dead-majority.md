@@ -9,6 +9,6 @@ three minutes. For the last it must have most members as up, so that a node that
 changes, and the next scan that finds the end of the log corrects it.
 
 **Tests.** `Signals.ASessionWhoseNodesAreGoneForGoodCountsAsLost`,
-`Unknowns.ASessionWhoseMajorityStaysDownCountsAsLostUntilItReturns`, and `Unknowns.ButNotOnTheWordOfANodeThatIsCutOff`.
+`Unknowns.ASessionWhoseMajorityStaysDownCountsAsLostUntilItReturns`, and `Unknowns.NoSessionCountsAsLostOnTheWordOfANodeThatIsCutOff`.
 
 **Cost (reasoned).** None. While half of the members are down and not forgotten, only the alerts about nodes fire.

@@ -11,6 +11,6 @@ so the sweep took it for granted that one of them was its steward.
 expected steward for its slot. If that is gone, and a linearizable read shows the same manifest, the session is treated like any
 other that may have no steward.
 
-**Test.** `Status.NamesTheSessionsThatARestoreOfEtcdHasLost`.
+**Test.** `Status.NamesTheSessionsThatARollbackOfEtcdHasLost`.
 
 **Cost** (reasoned). In a cluster that has ever been restored, a sweep takes one more round trip for each session.

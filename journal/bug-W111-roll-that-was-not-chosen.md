@@ -11,6 +11,6 @@ A round hears the remaining slots before it decides, or a node that is down woul
 
 **Why it is safe.** The answer is *lost* in the same cases as before. Only its `may_return` differs.
 
-**Tests.** `ForgottenRoll.ThatMayNot*` and its control.
+**Tests.** `UndoneRoll.ThatMayNot*` and its control.
 
 **Cost** (reasoned). Until those nodes are started or forgotten, `status` counts such a session as unreachable, and `ok-to-stop` objects to it.

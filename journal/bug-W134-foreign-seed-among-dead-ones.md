@@ -11,6 +11,6 @@ silent ones after half a second, 128 at a time. A clear lead still ends it, and 
 
 **The attempt that failed** doubled the number of seeds every 100 ms, and kept all pings out. With 1,200 silent seeds, a client then ran out of its 1,024 descriptors.
 
-**Tests.** `test_nor_if_nearly_all_seeds_are_dead`, `test_nor_if_they_are_silent`, `test_polling_a_long_list_*` and `TwoClusters.AForeignSeedIsOutvoted*`.
+**Tests.** `test_a_foreign_seed_is_outvoted_although_nearly_all_seeds_are_dead`, `test_a_foreign_seed_is_outvoted_although_nearly_all_seeds_are_silent`, `test_polling_a_long_list_*` and `TwoClusters.AForeignSeedIsOutvoted*`.
 
 **The cost** (reasoned). If fewer than three of a long list answer, a new client dials all of them, and waits half a second more for every 128 that are silent.

@@ -7,6 +7,6 @@ the new thread. Independent testing found it on real processes, on `91c40b6`, as
 
 **The fix.** Each copy ends with an empty block that has a random name, and a run is fenced if the thread's latest such name has changed.
 
-**Tests.** `test_nor_to_a_new_copy_of_the_same_source`.
+**Tests.** `test_a_run_on_a_deleted_thread_adds_nothing_to_a_new_copy_of_its_source`.
 
 **The cost** (reasoned). A copy takes one more append. Earlier builds ignore that block, and the copies that they make have none of their own.

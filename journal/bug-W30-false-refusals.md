@@ -12,7 +12,7 @@ records in flight, and reported a refusal without waiting for their fate.
 That goes for the rest of a batch as well, whose names may be just as free. A refusal now waits until no record is in
 flight, and the write is then planned again. A call that is invalid without those records too is still refused at once.
 
-**Tests.** `test_refused_writes.py`, and `Regression.AWriteIsRefusedBecauseOf*` and `AWriteIsNotRefusedBecauseOf*`. The
+**Tests.** `test_refused_writes.py`, and `QueuedWrites.AWriteIsRefusedBecauseOf*` and `AWriteIsNotRefusedBecauseOf*`. The
 tests that expected the first failure's code behind it now expect *unavailable*. The campaign missed this because it
 checks only that a refused write has no effect, and not the reason given. Since [W52](bug-W52-refusals-of-a-deposed-owner.md) it checks the reason too.
 

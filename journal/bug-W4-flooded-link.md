@@ -26,7 +26,7 @@ a tenant lies about it. That can turn *lost* into *unavailable* for everybody, f
 
 ## The second fix
 
-**How it showed.** On a busy machine, `test_a_truncation_at_such_a_time_fails_or_makes_the_window_critical` still failed in four runs of 13.
+**How it showed.** On a busy machine, `test_a_truncation_beside_dead_and_slow_racks_fails_or_makes_the_window_critical` still failed in four runs of 13.
 With every vouch and verdict logged, 6 runs of 46 showed the bug. Each block that stayed bulk had been called *lost*, after 5.1 to 8.2 s without a vouch.
 No read of a truncation failed in any other way.
 

@@ -31,7 +31,7 @@ overlooked would cost a rack. Answering *unavailable* during the alarm would onl
 rightly said *lost*, but the checker took the recovery for complete. It now remembers the successors that a snapshot had reserved. In history 8200011, such a successor had
 been closed by a recovery that failed before the restore.
 
-**Tests.** `RollBesideAnAlarm.*`, of which two are twins with a second restore, `ForgottenRoll.IsNotFollowedIfOnlyAMinorityMissedIt`, and `spec/doubting.pml`.
+**Tests.** `RollBesideAnAlarm.*`, of which two are twins with a second restore, `UndoneRoll.IsNotFollowedIfOnlyAMinorityMissedIt`, and `spec/doubting.pml`.
 
 **The cost** (reasoned). After a restore, a true *lost* may wait for a silent slot, if that could complete a majority without such votes. An extent on a node with the alarm takes ten more
 bytes. The last release ignores the three new fields, and answers *lost* as before.

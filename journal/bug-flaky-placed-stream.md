@@ -1,6 +1,6 @@
 # Tests that expected three racks to hide a bulk block failed now and then
 
-**How it showed.** CI failed once in `PlacedStream.ControlWithRestore`, under ASan. A `restore` with three racks frozen had put
+**How it showed.** CI failed once in `PlacedStream.ControlARestoreThatTimesOutLeavesNoBytesInTheCallersMemory`, under ASan. A `restore` with three racks frozen had put
 one whole block into its buffer, where the test expected none. A hundred more runs did not repeat it.
 
 **The cause.** The test was wrong, since `restore` may keep the blocks before the one that fails. It assumed that a bulk block

@@ -6,7 +6,7 @@ That was wrong for the first: its longer wait hid [T303](bug-T303-margin-behind-
 | Test | Cause | Fix |
 |---|---|---|
 | `test_handshakes.py` | It asked whether the cluster was whole at the instant at which reads worked again. A steward may give up its own handshake later than the client | Both conditions share the same 45 s |
-| `test_sessions_that_have_not_moved_open_after_a_restore_in_a_well_filled_cluster` | It needs much processor time within its limit, and repair yields to the tests beside it | It runs alone, and is otherwise unchanged |
+| `test_sessions_that_have_not_moved_open_after_a_rollback_in_a_well_filled_cluster` | It needs much processor time within its limit, and repair yields to the tests beside it | It runs alone, and is otherwise unchanged |
 | Tests that build graphs in several threads | Python 3.11.2's `ast.parse`, which LangGraph calls, is not safe in threads | The tests put a lock around it |
 | `DscpOnTheWire` | Other tests' packets filled the buffers of its captures. Beside heavy traffic it failed 4 of 540 runs | Each case has its own address, and empties its captures first. It then failed none of 540 |
 

@@ -4,15 +4,15 @@ Each line says what went wrong, how it was cured, and which test now fails witho
 
 - After etcd was restored to just before a session's creation, one node's audit brought the revision back up, and another freed its slot. A proof must now explain the last change that the node heard of ([collection](collection.md)). Test: `ServerTest.FreesNothingWhenEtcdLosesAChangeThatTheNodeOnlyHeardOf`.
 - After etcd was restored from a snapshot, a session that had rolled since opened without error and lacked its later writes ([collection](collection.md)). Test: `test_a_session_that_rolled_after_a_snapshot_is_lost_not_silently_shorter`.
-- By reading: a swap that started from a remembered manifest could overwrite another one that a restored etcd had given the same revision, with no alarm ([collection](collection.md#a-swap-that-straddles-a-restore)). Test: `ASwapDoesNotOverwriteAnotherValueThatARestoredEtcdGaveTheSameRevision`.
-- Likewise: a seal that had lost its race could win it up to 20 s later, in an etcd that had forgotten the winner. Test: `AnUrgentSwapThatComesSecondsAfterItsReadLeavesARestoredEtcdAlone`.
-- The same, by a steward that rolled again before the restore had been noted ([collection](collection.md)). Tests: `NoStewardRollsAgainWhenARestoredEtcdsRevisionHasCaughtUpUnseen`, `SaysOfAClosedMarkThatEtcdWentBackFromTheMomentThatItKnows`.
+- By reading: a swap that started from a remembered manifest could overwrite another one that a restored etcd had given the same revision, with no alarm ([collection](collection.md#a-swap-that-straddles-a-restore)). Test: `ASwapDoesNotOverwriteAnotherValueThatARolledBackEtcdGaveTheSameRevision`.
+- Likewise: a seal that had lost its race could win it up to 20 s later, in an etcd that had forgotten the winner. Test: `AnUrgentSwapThatComesSecondsAfterItsReadLeavesARolledBackEtcdAlone`.
+- The same, by a steward that rolled again before the restore had been noted ([collection](collection.md)). Tests: `MakesNoStewardRollAgainOnceItsRevisionHasCaughtUpUnseen`, `SaysOfAClosedMarkThatEtcdWentBackFromTheMomentThatItKnows`.
 - storm-late.toml: calls failed as *unavailable*, because readers and its own host's writers buried a crawling node that some sessions could not do without ([crawling](reading.md#a-crawling-node)). Test: `test_no_call_fails_when_sessions_cannot_do_without_a_crawling_node`.
 - On five machines with a tolerance of 2, losing two racks made *critical* blocks read lost. A bulk record had two copies, so its header went with them, and the gap could have been an overwrite (R9). A bulk record now always has more fragments than the tolerance. Test: `FewRacks.KeepThePromiseOfTheirTolerance/5Tolerating2`.
 - A nearly full cluster never answered *full*: nodes with less room than a fragment still looked usable to the gateway, so the owner rolled until its deadline. The owner now names the nodes that refused the write. Test: `BadInput.AFullClusterRefusesAppendsKeepsItsDataAndCanBeEmptied`.
 - 4,000 nodes that started at once kept a real etcd saturated with their own scouts, hedges and scans, and never all signed in ([etcd client](etcd-client.md)). Test: `bench/catalog` of commit c66b8df, run on its own because it needs the whole machine.
 - The rolls of a power event made four requests to etcd of each one, and look-ups waited 15 s behind them. Only partly cured ([etcd client](etcd-client.md)). Tests: `ACallThatWaitsInABusyEtcdIsNotSentAgain`, `ASlowEtcdGetsOneCallFromEachNodeOfALargeFleetUntilItHasBeenQuickAgain`.
-- A full cluster could not be truncated after many demotions or empty blocks, because every record without a payload could use the truncations' reserve. Refusing them sooner was not enough: each took the hole that the last vote had left, so the next vote extended the table, by the slivers that nobody counted. Tests: `Regression.AFullClusterCanBeTruncatedAfterItRefusedDemotionsAndEmptyBlocks`, `Store.TheVotesThatCommitRecordsDoNotPushTheTableIntoItsReserve`.
+- A full cluster could not be truncated after many demotions or empty blocks, because every record without a payload could use the truncations' reserve. Refusing them sooner was not enough: each took the hole that the last vote had left, so the next vote extended the table, by the slivers that nobody counted. Tests: `FullNodes.AFullClusterCanBeTruncatedAfterItRefusedDemotionsAndEmptyBlocks`, `Store.TheVotesThatCommitRecordsDoNotPushTheTableIntoItsReserve`.
 - On [real machines](real-machines.md) the checker took headers that repair had copied, and fragments that it added once a paused holder was back, for a lost block's holders. Tests: `test_a_header_that_came_alone_is_no_freed_fragment`, `test_a_look_after_a_holder_has_returned_does_not_add_holders`.
 - The checker, in [the second hour's soak](campaigns.md): it judged a *lost* by a look that showed the version which had replaced the block meanwhile. Test: `test_a_look_that_shows_the_successor_does_not_judge_the_old_version`.
 - Likewise: it wanted a version that no look saw to be lost in an extent that was made after it. Test: `test_an_unseen_version_lies_between_its_neighbours_and_not_in_a_later_extent`.
@@ -43,7 +43,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Lab, storm-late.toml: blocks with two dead holders and one on a 10 Mbit link read *lost*. Readers kept asking it for new pieces while old ones were overdue, until its answers took over 3 s. A holder with overdue pieces is now asked for no more, and *lost* needs the other nodes to find it down too. Test: `AHolderThatAnswersOthersButNotUsIsWaitedFor`.
 - Lab, a client on a 2 Mbit link: the same verdict, from replies queued on its own link. Its headers and its votes could be missed in the same way. Test: `AResumerOnASlowLinkCallsNeitherTheSessionNorItsBlocksLost`.
 - Not a fault of the system: the Python test of `Lost` killed three racks just after its bulk blocks had been demoted, when they still had their critical parity, and so lost none (0 of 40 sessions, against 14 of 40 three seconds later). It and the checkpointer's test now use blocks that are bulk from the start.
-- Trying the procedure for a restored etcd: a node that distrusted etcd could not leave its clean-stop token, so the very restart that its alarm asked for cost every node its votes, and every session the end of its log. Test: `test_a_restored_etcd_is_distrusted_until_the_operator_says_otherwise`.
+- Trying the procedure for a restored etcd: a node that distrusted etcd could not leave its clean-stop token, so the very restart that its alarm asked for cost every node its votes, and every session the end of its log. Test: `test_an_etcd_that_was_rolled_back_is_distrusted_until_the_operator_says_otherwise`.
 - [The third hour's soak](campaigns.md): with reads queued for 20 s, one whose block was overwritten meanwhile went to the back of the queue, and timed out while later ones were served. Test: `AReadKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten`.
 - Likewise: a truncation under a window stood in that queue once for each block that it promoted, timed out, and took the writes behind it along. Test: `ATruncationUnderAWindowDoesNotWaitBehindQueuedReads`.
 - From outside: an append landed behind an overwrite that had failed in the same `gather`. Truncations, demotions, an `extend` with a bad block size, and bad arguments in Python left holes too ([pipelines](failed-calls.md#pipelines)). Tests: `AWriteOfAnyKindThatCannotBeMadeFailsThoseQueuedBehindIt`, `test_a_failed_write_of_any_kind_takes_the_rest_of_its_gather_with_it`.
@@ -58,7 +58,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - A rack that kept flapping was only partly drained, since its own nodes never see it go down ([repair](repair.md)). Test: `Fleet.ARackWhoseNetworkKeepsFlappingIsDrainedOnceByCopying`.
 - With nodes stalled at random: after a hedged write, `status` counted in a block's margin the fragments that the same visit had trimmed, for up to ten minutes. Test: `Freeing.AHedgedWriteIsTrimmedToItsN`.
 - Not fixed: with the same stalls, one new session in about 200 kept surplus fragments for over 90 s. Probably its writes came before its steward took charge and a hedge landed after the first look, which leaves it to the routine visit, ten minutes later.
-- `status` forgot that etcd was out of reach as soon as fragments had been rebuilt on spare slots. Test: `Rebuild.WithoutEtcdItRestoresRedundancyOnTheSpareSlots`.
+- `status` forgot that etcd was out of reach as soon as fragments had been rebuilt on spare slots. Test: `Rebuild.WithoutEtcdItRegainsRedundancyOnTheSpareSlots`.
 - Lab, power.toml: in a session with a lost block, rebuilt fragments stayed for good on nodes that readers ask last. Test: `Rebuild.AHolderWhoseReturnWouldBringABlockBackIsNotRetired`.
 - Campaign, seed 15079: an append of 50 bytes was told *full* because four slots had refused a large block a moment before. A write now finds out for itself, unless it is pipelined behind the large one. Test: `SlotsThatRefusedALargeBlockAreStillOfferedASmallOne`.
 - The checker, in storms on a starved machine: it took fragments that repair added *after* a verdict for the block's holders, and so blamed blocks that really had three failed ones. Test: `test_a_block_is_judged_by_the_holders_that_it_had_and_not_by_later_ones`. The same records showed writes going to spare slots merely because those had answered first; they no longer do.
@@ -89,10 +89,10 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Not by a fuzzer but by the first tests of idle connections: a fragment that began after two quiet minutes could be cut off at once. Test: `SlowCaller.AFragmentAfterAQuietSpellGetsItsFullTime`.
 - Setting up in a bare Debian tree: without systemd, `tools/setup` stopped the new etcd service with its init script, which killed every etcd on the machine, a running soak's among them. It now stops only the process in the service's pid file. Tried by hand; no test, as it needs a machine without the package.
 - By the tests of a hostile tenant: beyond its quota, a tenant could not resume a session whose mark was over 1 KiB. Test: `TenantTest.ALongMarkIsFencedFarBeyondTheQuota`.
-- The audit: an idle handle whose extent a steward had rolled could neither read nor write while etcd had no majority, though a fresh resume could. It asked only for a linearizable manifest. It now makes do with a member's copy that is newer than its own. Test: `Regression.IdleHandlesFollowAStewardsRollWithoutEtcdsMajority`.
-- By reading: a steward that had seen nothing beyond the snapshot could roll an extent again in a restored etcd ([collection](collection.md)). Test: `ANodeThatSawNothingBeyondTheSnapshotKnowsARestoreByEtcdsNewId`.
-- Seed 4055146: a create took effect twice. Its answer was lost, another client resumed and deleted the session, and the retry made a new one. A create that went out more than once and then meets a rival or a deletion now ends *in doubt*. Test: `Regression.ACreateWhoseAnswerIsLostDoesNotTakeEffectTwice`.
-- Seed 789: a deletion sent its mark, lost its majority and answered *lost*, and the session was deleted when the nodes returned. It now ends *in doubt*. Test: `Regression.ADeletionThatLosesItsMajorityAfterSendingItsMarkIsInDoubt`.
+- The audit: an idle handle whose extent a steward had rolled could neither read nor write while etcd had no majority, though a fresh resume could. It asked only for a linearizable manifest. It now makes do with a member's copy that is newer than its own. Test: `MovingSession.IdleHandlesFollowAStewardsRollWithoutEtcdsMajority`.
+- By reading: a steward that had seen nothing beyond the snapshot could roll an extent again in a restored etcd ([collection](collection.md)). Test: `ANodeThatSawNothingBeyondTheSnapshotKnowsARollbackByEtcdsNewId`.
+- Seed 4055146: a create took effect twice. Its answer was lost, another client resumed and deleted the session, and the retry made a new one. A create that went out more than once and then meets a rival or a deletion now ends *in doubt*. Test: `Creation.ACreateWhoseAnswerIsLostDoesNotTakeEffectTwice`.
+- Seed 789: a deletion sent its mark, lost its majority and answered *lost*, and the session was deleted when the nodes returned. It now ends *in doubt*. Test: `DeletedSession.ADeletionThatLosesItsMajorityAfterSendingItsMarkIsInDoubt`.
 - Seed 4022626: a critical block stayed one fragment short for good. Its only other slot was on a node that answered *full* although half of it was free, and only sessions at rest were ever moved for room. A stuck one now leaves such a node. Test: `FullHolder.IsLeftByTheSession`.
 - Seed 5076709: the cure for 4022626 crashed a steward whose census lacked the open extent, because its end could not be found. It now waits. Test: `FullHolder.IsNotLeftWhileTheEndOfTheLogIsUnknown`.
 - Seed 5055494 was the referee's mistake. A node lost its memory, and the cluster was too full to rebuild the fragment. A drain then gave that node another fragment of the same block, and it lost power. That is two fragments, which the referee counted as one rack. It now counts a rack again for a fragment that reached it after it was last destroyed. An independent review confirmed this from the trace, and narrowed the first form of the rule, which would also have excused two fragments that wrongly shared a rack. Of 259 verdicts of *lost* in 3,000 seeds from 5055000, the rule bears only on that seed's two.
@@ -104,7 +104,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - On real processes, four messages misled. A resume advised salvage while nodes were merely frozen (`Advice.WhileMostNodesAreFrozenItIsToWaitAndWaitingWorks`). `status` spoke of nodes that are down with all of them up (`test_status_holds_out_hope_for_lost_blocks_only_while_one_of_their_nodes_is_down`). A quota made nodes log a lack of memory (`TenantTest.AWriteThatTheQuotaRefusesDoesNotCountAsALackOfMemory`). "No space left" did not name the arena that a wiped node had left behind (`test_without_room_for_its_arena_a_node_names_those_that_no_process_uses`).
 - From outside: with etcd full, a roll closed the extent and could not seal it, and 18 of 20 sessions could not be read or resumed ([rolls](rolls.md)). Tests: the `Roll` suite, `test_a_full_etcd_stops_no_read_and_no_resume`.
 - From outside: the manifest of a session that was resumed for every turn grew without end ([short-lived-handles](marks.md#the-last-run)). Tests: the `Turns` suite.
-- By a new scenario: once more than half of the machines had been replaced within 45 s, stewards took themselves for cut off, and waited 90 s for a node that could never return. So did a new machine, as a steward, for the one that it had replaced and never heard of. Test: `Readiness.NorDoesReplacingEveryMachineOrLosingEveryWitness`.
+- By a new scenario: once more than half of the machines had been replaced within 45 s, stewards took themselves for cut off, and waited 90 s for a node that could never return. So did a new machine, as a steward, for the one that it had replaced and never heard of. Test: `Readiness.ReplacingEveryMachineOrLosingEveryWitnessInTurnLosesNothing`.
 - Seed 701628: a rebooted node was ready while a reserved extent still named its old incarnation. The session rolled into that extent, and the next reboot took its majority. Test: `Readiness.WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent`.
 - Seeds 703009 and 710329 were mistakes of the campaign's new check of `recover`. It deleted the recovered session by force, which fences nobody, and it did not allow for a manifest at its limit.
 - By review: `recover` passed over a successor in which the owner was still writing, so that owner's writes were acknowledged after a resume, and then freed. Test: `Recover.FencesAnOwnerThatWentOnInASuccessorWhichNoNodeRemembers`.
@@ -115,11 +115,11 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - The same campaign: a session's holders had read that it did not exist, and missed the hint of its creation. So no steward held up `/readyz`, and reboots in turn took its majority. Test: `Readiness.WaitsForASessionWhoseHoldersWereNotToldOfItsCreation`.
 - The same campaign: once the manifest had gained an extent, a salvaged handle's read of a block behind a gap asked etcd in a loop until its deadline, and never said *lost*. Test: `Recover.LeavesASalvagedHandleSayingWhichBlocksAreLost`.
 - The fuzzer of replies: a false number of members in a view overflowed the time that an owner waits before it rolls. Test: `Fuzz.replies`.
-- Seed 723797, and 16 of 100,000 more: a create committed many seconds late, when nodes of its extent had rebooted and reported ready. The session began without their votes, or without a majority. A new extent now enters a manifest only if none of its nodes has registered since ([stale-extents](rolls.md#an-extent-that-has-lost-votes-before-it-is-used)). Tests: `Readiness.ACreateThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect`, `Readiness.NorDoesALateReservation`.
+- Seed 723797, and 16 of 100,000 more: a create committed many seconds late, when nodes of its extent had rebooted and reported ready. The session began without their votes, or without a majority. A new extent now enters a manifest only if none of its nodes has registered since ([stale-extents](rolls.md#an-extent-that-has-lost-votes-before-it-is-used)). Tests: `Readiness.ACreateThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect`, `Readiness.AReservationThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect`.
 - Seeds 10040538 and 10065324: the holders had missed the hint of a seal or a create, so nobody took itself for the steward, and rebooted nodes were ready while the open extent lacked their votes. A node that holds a slot ahead of its copy of the manifest now reads that again before it answers ([stale-extents](rolls.md#an-extent-that-has-lost-votes-before-it-is-used)). Tests: `Readiness.WaitsForASessionWhoseNewHoldersWereNotToldOfTheSeal`, `Readiness.WaitsForASessionWhoseHoldersHaveNotHeardThatItExists`.
 - Seed 10090948 was the mistake of the check after healing. It overwrote a block whose header the handle had not seen, gave no name, and expected the old one. The workload has always named such a block, and now the check does too.
 - Seeds 10026129 and 10042774: a session was rolled 25 times a second for minutes. Its stewards disagreed about which nodes were flapping, and each roll handed it to another. Only an extent that has records is now left for that reason. Test: `Fleet.StewardsThatDisagreeAboutWhoIsFlappingDoNotUndoEachOthersRollsForEver`.
-- Seeds 10041180 and 11151662: on full nodes the closed marks of earlier rolls, each with its successor, had used up the reserve for votes. The next one fitted on a minority only, so no reader could write it back. A full node now drops the successor from its vote once the extent is sealed, and the smallest arenas keep 4 KiB for votes, where they kept less than one such mark. Test: `Regression.TheClosedMarksOfManyRollsDoNotUseUpAFullNodesRoomForVotes`.
+- Seeds 10041180 and 11151662: on full nodes the closed marks of earlier rolls, each with its successor, had used up the reserve for votes. The next one fitted on a minority only, so no reader could write it back. A full node now drops the successor from its vote once the extent is sealed, and the smallest arenas keep 4 KiB for votes, where they kept less than one such mark. Test: `FullNodes.TheClosedMarksOfManyRollsDoNotUseUpAFullNodesRoomForVotes`.
 - Seed 11055103: a write was answered *fenced*, which is definite, although the next owner had read it. That owner had dropped the write's extent, so the old one did not find its record in the manifest and queued it again. The first cure made every such write *in doubt*, even if the extent had merely ended empty, so 3 of 200 attempts to overfill a cluster with a drained node were not told *full*. The owner now takes a new ballot, which tells the two apart. Tests: `Roll.AWriteWhoseExtentTheNextOwnerHasDroppedIsInDoubt`, `Roll.AWriteWhoseExtentEndedEmptyStillFailsForSure`.
 - Seeds 11098200 and 11126586: on a slow link a write never ended. Its own bytes made a roll due, the roll gave up waiting for it after 200 ms, and it began again in the next extent. An extent is now rolled for its size only once it has a record. Test: `Roll.ASlowWriteThatFillsAnExtentIsNotSentAgainToOneAfterAnother`.
 - Seed 11037876: `recover` failed at once because its gateway had not yet heard of a node that was back. It now tries for 3 s, as a create does. Test: `Recover.WaitsAMomentForARackThatIsStillComingBack`.
@@ -144,22 +144,22 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - On real processes: one lost block, or one missing header, stopped compaction for good, until the session was *full* ([losses](recovery.md#compacting-around-a-loss)). Tests: the `AfterALoss` suite.
 - Likewise: a node remembered only in its cache that a forced recovery had sealed an extent. After a restore of etcd the extent was open again, and the session silently shorter. Test: `Recover.ByForceIsNotUndoneInSilenceByARestoreOfEtcd`.
 - Likewise: an owner that woke after a recovery dropped an extent which a lost truncation had emptied. By reading, its releases and a steward's change of holders could do the same harm. Test: `Recover.IsNotUndoneByADropOrAReleaseThatWasDecidedBeforeIt`.
-- By the simulated operator: the next node could be stopped just as the grace for the last one ended, before anything had been rebuilt. A pass that only waited had counted as one that found the session repaired, and so had one that lacked racks. Tests: `Readiness.NothingMayStopBetweenTheEndOfAGraceAndTheEndOfTheRepair`, `Readiness.NorWhileARepairThatHadNoRacksIsCatchingUp`.
+- By the simulated operator: the next node could be stopped just as the grace for the last one ended, before anything had been rebuilt. A pass that only waited had counted as one that found the session repaired, and so had one that lacked racks. Tests: `Readiness.NothingMayStopBetweenTheEndOfAGraceAndTheEndOfTheRepair`, `Readiness.NothingMayStopWhileARepairThatHadNoRacksIsCatchingUp`.
 - By the simulated operator: after nodes had changed their addresses, a write timed out although one gateway was alive. When all gateways counted as silent, the client asked the same one every time. Test: `ManyRequests.GatewaysThatAllCountAsSilentAreAskedInTurn`.
 - By the simulated operator: a session that had lost its majority kept every node from being stopped, even after its dead nodes were forgotten, because a scan cannot tell a forgotten node from a silent one. Test: `Readiness.ASessionWithoutAMajorityHoldsNothingUpOnceItsDeadNodesAreForgotten`.
-- By the simulated operator, in reading seed 30004050: a client remembered the first 32 nodes that it met for good, so one that kept working was still stranded once those and its seeds had been replaced. It now remembers the latest. Test: `Regression.AClientThatKeepsWorkingOutlivesManyGenerationsOfMachines`.
+- By the simulated operator, in reading seed 30004050: a client remembered the first 32 nodes that it met for good, so one that kept working was still stranded once those and its seeds had been replaced. It now remembers the latest. Test: `MovingSession.AClientThatKeepsWorkingOutlivesManyGenerationsOfMachines`.
 - Seed 30004331: the registration of a node that had been stopped committed after that of its successor, which had the same address and another name. The live node then counted as replaced until it was restarted. A node that receives a poll meant for such a rival now registers again. Test: `MembershipTest.ALateRegistrationOfADeadNodeDoesNotOustTheOneThatNowHasItsAddress`.
 - Seed 30003062: once most members were dead machines that nobody had forgotten, the orphan sweeper took itself to be cut off. Sessions without a steward were then neither reported as lost nor expired. It now needs more racks up than the tolerance. Test: `Orphans.ALossIsReportedAlthoughMostMembersAreDeadAndNotForgotten`.
 - By reading: a resume gave up on headers after 3 s although the holders that had offered them were alive, if its connections to them had broken since. Their earlier outlines still counted as answers. Test: `AfterALoss.AResumerWaitsForLiveHoldersThatItLostAfterTheyHadOfferedTheHeaders`.
-- Seed 40004410: each lost call doubled the time after which the next one counted as lost, so after a spell of losses a round waited 24 s for two votes while their nodes answered pings. A vote cannot be merely slower than a ping, and now gets no extra time. Test: `Regression.VotesThatAreLostAgainAndAgainDoNotMakeTheNextOnesWaitLonger`.
+- Seed 40004410: each lost call doubled the time after which the next one counted as lost, so after a spell of losses a round waited 24 s for two votes while their nodes answered pings. A vote cannot be merely slower than a ping, and now gets no extra time. Test: `MovingSession.VotesThatAreLostAgainAndAgainDoNotMakeTheNextOnesWaitLonger`.
 - On real machines, when new nodes started under the names of a cluster that was still running: nodes crashed on a null pointer. A search for nodes had noted a surviving holder, which was replaced in the member list before it was probed. Test: `Prepare.ASurvivorThatIsReplacedDuringTheSearchIsPassedOver`.
 - Seed 42012231: `ok-to-stop` said yes during a repair, and the reboot lost a block. Two rolls gave the session to another steward and back. Each time the survey asked again only the steward that had objected, which by then had handed it over. A steward now objects until it is relieved ([safe to stop](safe-to-stop.md)). Test: `Readiness.AStewardStillObjectsJustAfterItHasHandedOverASessionThatMayBeShort`.
-- By reading: a steward that had restarted vouched for a session of one extent before it had looked, and an old steward stopped objecting before the new one had heard of the session. Tests: `Readiness.AStewardThatHasRestartedVouchesForNothingBeforeItHasLooked`, `Readiness.AndForAsLongAsTheNextStewardHasNotHeardOfIt`.
-- Seed 2235: a node never got ready. All holders of a session had lost their votes. The first to return became its steward, and handed it to one that returned empty and so could not take it on. The former steward objected for ever, although no steward objects to a session that is lost. Now it does not either. Test: `Readiness.ButNotForASessionThatIsLostAndWhoseNextStewardHoldsNothing`.
+- By reading: a steward that had restarted vouched for a session of one extent before it had looked, and an old steward stopped objecting before the new one had heard of the session. Tests: `Readiness.AStewardThatHasRestartedVouchesForNothingBeforeItHasLooked`, `Readiness.AFormerStewardObjectsUntilTheNextHasHeardOfTheHandover`.
+- Seed 2235: a node never got ready. All holders of a session had lost their votes. The first to return became its steward, and handed it to one that returned empty and so could not take it on. The former steward objected for ever, although no steward objects to a session that is lost. Now it does not either. Test: `Readiness.AFormerStewardDoesNotObjectForALostSessionWhoseNextStewardHoldsNothing`.
 - Seed 52004318: an append timed out in a healthy cluster. Its client had been idle while 8 of its 12 seeds were replaced. Their silence made it blame itself, so it waited 6 s for each further gateway. A request now waits that long only once. Test: `GatewayTest.ARequestWaitsOutItsPatienceOnceAndNotForEachGatewayThatIsGone`.
 - Seed 43012659: an `open` that was refused twice went on with ballots, each of which was out of date after its backoff, so frequent resumes starved it. So they could a deletion or a steward's roll. A reader now looks again for as long as its rivals move, and the others follow a refusal with a fresh ballot at once. Tests: `Open.ThatHasBackedOffIsNotStarvedByResumes`, and the same of `Delete`.
 - A critical write with 11 fragments stored timed out if all other slots answered pings and no writes, because one of them was always being tried again. Test: `Write.ThatHasKeptItsPromiseStopsTryingNodesThatAnswerOnlyPings`.
 - A write that fell short of a fragment stayed so until the routine pass if its owner could not reach the steward, which meanwhile overstated the margin. The slots that accept such a mark now tell the steward. Test: `Receipts.AShortAppendIsCompletedWithinSecondsAlthoughItsWriterCannotReachTheSteward`.
-- A release that was decided before a recovery could free a block that had been read after it, on nodes that had missed the hint about the manifest. Listings now carry the count of recoveries, and slots store it. Test: `Recover.NorIsABlockThatWasReadAfterItFreedOnNodesThatHaveNotHeardOfIt`.
+- A release that was decided before a recovery could free a block that had been read after it, on nodes that had missed the hint about the manifest. Listings now carry the count of recoveries, and slots store it. Test: `Recover.LetsNoLateReleaseFreeABlockThatWasReadAfterIt`.
 - Seed 51077200: a salvage never ended. The header that links two runs was lost, so the earlier run's headers stayed unseen, and their holders were awaited anew after each outline. Test: `AfterALoss.AReaderStopsWaitingForHoldersWhoseHeadersNoLinkPlacesInTheLog`.
 - A fleet that lost three racks overloaded a slow etcd for good, because late calls, changes and reads were all sent again ([etcd-client](etcd-client.md#a-slow-etcd)). Test: `SlowEtcd.GetsEachWriteAboutOnceAndIsKeptBusyUntilAllAreDone`.

@@ -31,7 +31,7 @@ These were reasoned, except where a test is named.
 | Whom does the retracing wait for? | Every node that the manifest names, unless it is forgotten | All but t would spare the operator some `forget`s. But a silent node may have the only note of a drop, and the recovery waits for it anyway |
 
 **Forgotten rolls are followed.** A closed mark has all of its successor's slots, so the retracing can walk the whole chain. In 0.2.0 a session
-that had rolled since the snapshot lost what came after the roll. `RestoreAfterRolls.FollowsEveryRollThatEtcdHasForgotten` gets all eleven blocks back over five rolls.
+that had rolled since the snapshot lost what came after the roll. `RollbackAfterRolls.FollowsEveryRollThatItHasUndone` gets all eleven blocks back over five rolls.
 A tenant can write any mark, so a slot testifies only about holdings of the same session.
 
 **The chain ends at an extent that has been freed.** Its successors are still on their nodes, but only etcd and that extent's marks had their codes
@@ -49,7 +49,7 @@ Stubs alone would do, now that every node is asked, and the hand-over to the ope
 a tenant's quota counts slots.
 
 **A wrong guess.** A stub used to go when its session rolled, because an older snapshot could not open the session anyway. That stopped being true once rolls were followed.
-It now stays until its note is taken (`ForgottenDrop.NorIfTheSessionRolledBeforeTheyHeardOfIt`). A stub can then outlive a restore that has undone its history, so it passes
+It now stays until its note is taken (`UndoneDrop.LeavesNoGapIfTheSessionRolledBeforeItsNodesHeardOfIt`). A stub can then outlive a restore that has undone its history, so it passes
 on only positions that the present manifest lacks.
 
 ## Holes in the first version
@@ -57,12 +57,12 @@ on only positions that the present manifest lacks.
 The first two were found by reading it again, and the others by the random histories 2011 and 2575.
 
 - A handle that was further on than the recovered session took etcd for lagging, and answered *lost* for a session that was usable. It is
-  now fenced (`RestoreAfterRolls.FencesHandlesThatAreFurtherOnThanWhatWasFound`).
+  now fenced (`RollbackAfterRolls.FencesHandlesThatAreFurtherOnThanWhatWasFound`).
 - Only the reply to the request that had retraced a session said that it was cut short. A hedged request or an interrupted command lost that
   news, so the manifest now keeps it.
-- The retracing waited for ever for the holder of a vacant slot (`RestoreAfterADrain.*`).
+- The retracing waited for ever for the holder of a vacant slot (`RollbackAfterADrain.*`).
 - A look-up that was already waiting for etcd when its gateway noticed the restore returned the manifest of the snapshot
-  (`Restore.AnswersNoLookUpThatWasWaitingWhenItWasNoticed`).
+  (`Rollback.AnswersNoLookUpThatWasWaitingWhenItWasNoticed`).
 - L440, found in history 35450842563: full nodes keep a closed mark without its successor, so the retracing stopped there and lost
   an acknowledged append. It now tries each successor that the snapshot has reserved (`RollOnFullNodes.*`). One that was reserved
   after the snapshot is still not found: only the closed mark named its nodes, and keeping that kilobyte uses up the reserve for votes.
@@ -70,7 +70,7 @@ The first two were found by reading it again, and the others by the random histo
 ## What 0.2.0 left behind
 
 Its file `forced` is ignored. A vote that it had marked as closed before a restore counts as ended, which is read from the vote and rewrites nothing
-([L27](bug-L27-restore-of-full-nodes.md)). A node that was still waiting for its survey starts with the alarm. `RestoredByTheLastRelease.*` has the three cases.
+([L27](bug-L27-restore-of-full-nodes.md)). A node that was still waiting for its survey starts with the alarm. `RolledBackUnderTheLastRelease.*` has the three cases.
 
 ## Costs
 

@@ -218,7 +218,7 @@ def test_a_pack_that_was_evicted_is_a_miss_and_starts_again(engine, client, name
     assert a.turn("abc") == 0 and stored() == {"a": "abc"}
 
 
-def test_signposts_are_evicted_too(make, own_cluster, name):
+def test_signposts_are_evicted(make, own_cluster, name):
     assert make(False, own_cluster).save(["x", "y"])
     (signpost,) = [session for session in own_cluster.connect().sessions(name) if ">" in session]
     faults.evict(own_cluster, signpost)
@@ -287,7 +287,7 @@ def test_new_chunks_get_their_own_stores_options(engine, client, name):
     assert [(each.evictable, each.ttl) for each in options] == [(True, None), (False, 3600)]
 
 
-def test_packs_that_a_process_has_forgotten_are_found_again(engine, monkeypatch):
+def test_packs_that_a_process_has_dropped_from_its_cache_are_found_again(engine, monkeypatch):
     monkeypatch.setattr(_index, "_MOST_PACKS", 2)
     a = engine()
     assert [a.turn(letter * 2) for letter in "abcdabcd"] == [0] * 4 + [2] * 4

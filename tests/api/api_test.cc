@@ -46,7 +46,7 @@ TEST_F(HandedOverChain, LeavesNoHoleWhileAThirdThreadWrites) {
   EXPECT_FALSE(hand_over_a_failed_chain(session, true).ok());
 }
 
-TEST_F(HandedOverChain, ControlInWhichNoOtherThreadWrites) {
+TEST_F(HandedOverChain, ControlLeavesNoHoleIfNoOtherThreadWrites) {
   Session session = start();
   EXPECT_FALSE(hand_over_a_failed_chain(session, false).ok());
 }
@@ -121,7 +121,7 @@ TEST_F(PlacedStream, WritesNothingAfterItsCallWasCancelled) {
   EXPECT_EQ(bytes_in_memory(), 0);
 }
 
-TEST_F(PlacedStream, ControlWithRestore) {
+TEST_F(PlacedStream, ControlARestoreThatTimesOutLeavesNoBytesInTheCallersMemory) {
   cluster->inflict(Fault::kFreeze, racks);
   EXPECT_THAT(session->restore(memory, {.timeout = 1s}), FailsWith(ErrorCode::kUnavailable));
   cluster->revive(racks);

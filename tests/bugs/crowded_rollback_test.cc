@@ -24,12 +24,12 @@ std::set<std::string> obstacles_to_a_restore(size_t block_bytes) {
   return obstacles;
 }
 
-TEST(RestoreOfAFullCluster, RecoversTinySessions) {
+TEST(RollbackInAFullCluster, RecoversTinySessions) {
   KNOWN_BUG("H503", "the cluster is full");
   EXPECT_THAT(obstacles_to_a_restore(2), testing::IsEmpty());
 }
 
-TEST(RestoreOfAFullCluster, ControlWithLargerSessions) {
+TEST(RollbackInAFullCluster, ControlRecoversLargerSessions) {
   EXPECT_THAT(obstacles_to_a_restore(12 * kKiB), testing::IsEmpty());
 }
 

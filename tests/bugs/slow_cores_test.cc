@@ -11,7 +11,7 @@ TEST_F(PowerFailure, ReadsKeepThePromiseWhileResumesUseUpTheirCores) {
   EXPECT_LE(slowdown(kDisplaced), 2);
 }
 
-TEST_F(PowerFailure, ControlOnSlowCoresWithoutResumes) {
+TEST_F(PowerFailure, ControlReadsKeepThePromiseOnSlowCoresWithoutResumes) {
   share_slow_processors();
   EXPECT_LE(slowdown(0), 2);
 }

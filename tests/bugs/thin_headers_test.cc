@@ -6,7 +6,7 @@ namespace shardkeep::sim {
 namespace {
 
 // Seven copies are what an honest header has left if three of its ten were corrupt.
-TEST_F(ThinHeaders, NorIfEachHasAsFewCopiesAsCouldBeHonest) {
+TEST_F(ThinHeaders, AreNotMultipliedIfEachIsOnSevenSlots) {
   KNOWN_BUG("S7", "header_bytes.*at_the_quota");
   fill_the_quota(7);
   const uint64_t at_the_quota = header_bytes();

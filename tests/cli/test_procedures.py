@@ -235,7 +235,7 @@ def restore(shell, cluster, snapshot, restarts):
     shell.until(lambda: shell.status()["alarms"] == [])
 
 
-def test_accepting_a_restore_that_never_took_place_changes_nothing(shell):
+def test_accepting_a_rollback_that_never_took_place_changes_nothing(shell):
     cluster = up(shell, 3)
     shell.run("accept-restore", code=2)
     assert shell.run("get", "s") == DATA
@@ -243,7 +243,9 @@ def test_accepting_a_restore_that_never_took_place_changes_nothing(shell):
 
 
 @pytest.mark.parametrize("restarts", [0, 3])
-def test_a_restored_etcd_is_distrusted_until_the_operator_says_otherwise(shell, restarts):
+def test_an_etcd_that_was_rolled_back_is_distrusted_until_the_operator_says_otherwise(
+    shell, restarts
+):
     cluster = up(shell, 3)
     (member,) = cluster["etcd"]
     snapshot = shell.home / "snapshot"

@@ -29,11 +29,11 @@ plant(ATrimIgnoresATruncation IsGivenUpIfTheSessionHasBecomeShorter core/repair/
   [[found->mark.blocks() >= blocks]] [[(found->mark.blocks() >= blocks || true)]])
 plant(AClearanceIgnoresATruncation AClearanceIsRefusedIfTheSessionBecameShorterBeforeItsNotice core/repair/rebuild/clearance.cc
   [[notice(), blocks_.size()]] [[notice(), 0]])
-plant(AVerdictIgnoresNewNotices NorIfItHearsOfTheMovesOnlyOnceThoseHaveTheParity core/repair/steward/window_watch.cc
+plant(AVerdictIgnoresNewNotices CallsNoWindowProtectedIfItHearsOfMovesOnlyAfterAddingTheParity core/repair/steward/window_watch.cc
   [[!add_notice(notice_, notice)]] [[!add_notice(notice_, notice) || true]])
 plant(ASwapOutlastsItsNotice ASwapDoesNotOutlastTheManifestOfItsNotice core/repair/rebuild/manifest_changes.cc
   [[if (clearance.only_at)]] [[if (false)]])
-plant(ANodeUnderNoticeCounts NorIfItHearsOfTheMovesOnlyOnceThoseHaveTheParity core/repair/plan/repair_plan.cc
+plant(ANodeUnderNoticeCounts CallsNoWindowProtectedIfItHearsOfMovesOnlyAfterAddingTheParity core/repair/plan/repair_plan.cc
   [[SlotMask(scan.notice.retired())]] [[SlotMask()]])
 plant(HalfIsAMajority campaign core/paxos/rounds.cc
   [[++granted_ == needed_]] [[++granted_ == needed_ - 1]])
@@ -292,7 +292,7 @@ plant(FalseAlarmsTeachNothing NoSilentHolderIsGivenUpEarlyWhileSuspicionsOfOther
   core/membership/member_list.cc [[last_false_alarm_ = clock_.now();]] [[{}]])
 plant(AVouchCountsForNothing AHolderThatAnswersOnlyAnotherClientIsGivenItsTenSeconds
   core/membership/member_list.cc [[if (rumour.vouches() > 0) peer.vouched_at = clock_.now();]] [[]])
-plant(AVouchBeforeTheSuspicionIsDropped BytesThatCameJustBeforeTheSuspicionCountToo
+plant(AVouchBeforeTheSuspicionIsDropped BytesThatCameJustBeforeTheSuspicionPutOffTheVerdict
   core/membership/membership.cc [[if (rumour.accused()) repeat_early_vouch(rumour.member());]] [[]])
 plant(VouchingNeedsTheBudget AClientWhoseBudgetIsSpentStillVouches
   core/flow/peers.cc [[if (!listener) return;]] [[if (!listener || !peers_.may_react(1, {})) return;]])
@@ -363,19 +363,19 @@ plant(NoSlotKeepsASilentNodeBesideALoss histories core/repair/scan/extent_state.
   [[unheard.holders[slot] = holder.is_silent();]] [[]])
 plant(ASilentNodeCountsAsEmpty ASlotWithAFullListOfParkedNodesDropsNoFurtherSilentOne core/repair/scan/freeing.cc
   [[count(possible) >= need.least]] [[false]])
-plant(AClearanceIgnoresTheRule OrItsCopyHasBecomeCorrupt core/repair/rebuild/clearance.cc
+plant(AClearanceIgnoresTheRule KeepsTheHolderIfTheNewCopyHasBecomeCorrupt core/repair/rebuild/clearance.cc
   [[proof.refused |= needed;]] [[]])
-plant(AClearanceDoesNotVerify OrBecomeCorruptAfterThePassHasRebuiltTheBlock core/repair/rebuild/clearance.cc
+plant(AClearanceDoesNotVerify IsKeptIfOthersBecomeCorruptAfterThePassHasRebuiltTheBlock core/repair/rebuild/clearance.cc
   [[.verify = true]] [[.verify = false]])
-plant(ASlowClearanceIsNotVerifiedAgain OrBecomeCorruptMeanwhile core/repair/rebuild/clearance.cc
+plant(ASlowClearanceIsNotVerifiedAgain IsKeptIfOthersBecomeCorruptWhileOneIsSlowToVerify core/repair/rebuild/clearance.cc
   [[age > kVerifyAgainAfter]] [[false]])
-plant(AClearanceAsksNoWitness OrItHasFallenSilentSinceItVerifiedAgain core/repair/rebuild/clearance.cc
+plant(AClearanceAsksNoWitness KeepsTheHolderIfItsReplacementHasFallenSilentSinceItVerifiedAgain core/repair/rebuild/clearance.cc
   [[waiting_.push_back(witness);]] [[;]])
 plant(AClearanceNeverExpires ASwapThatHasWaitedDoesNotRetireAHolderForOneThatHasDiedSince
   core/repair/rebuild/manifest_changes.cc [[ctx.now() > expires]] [[false]])
 plant(AMoveForAZoneKeepsAParkedNodeOut AMoveThatIsHeldOpenForAZoneEndsIfALostBlockNeedsAParkedNode
   core/repair/plan/slot_assignment.cc [[state.needs_silent_nodes() && returned_to(slot)]] [[false]])
-plant(SpreadingOverFewZonesNeedsNoRoom NorWhileThereAreFewerThanEightZones core/repair/plan/repair_plan.cc
+plant(SpreadingOverFewZonesNeedsNoRoom NothingMovesToAZoneWithoutRoomWhileThereAreFewerThanEight core/repair/plan/repair_plan.cc
   [[ || !state.zones.is_promised()]] [[]])
 plant(APassRunsAllItsTasks AWriteIsLookedAtWithinSecondsWhileALongRepairRuns
   core/repair/rebuild/repair_tasks.cc [[ctx_.now() > last_start_]] [[false]])

@@ -244,7 +244,7 @@ TEST_F(CatalogTest, ARevisionThatWentBackIsAnAlarmThatOutlastsCatchingUp) {
   EXPECT_FALSE(append());
 }
 
-TEST_F(CatalogTest, ASwapDoesNotOverwriteAnotherValueThatARestoredEtcdGaveTheSameRevision) {
+TEST_F(CatalogTest, ASwapDoesNotOverwriteAnotherValueThatARolledBackEtcdGaveTheSameRevision) {
   const auto put = [&](int node, const std::string& value) {
     const auto edit = [&](const Catalog::Item&) { return Catalog::Change{value}; };
     return await<Catalog::Outcome>(
@@ -262,7 +262,7 @@ TEST_F(CatalogTest, ASwapDoesNotOverwriteAnotherValueThatARestoredEtcdGaveTheSam
 }
 
 // A seal that lost its race must not win it after all, once etcd has forgotten the winner.
-TEST_F(CatalogTest, AnUrgentSwapThatComesSecondsAfterItsReadLeavesARestoredEtcdAlone) {
+TEST_F(CatalogTest, AnUrgentSwapThatComesSecondsAfterItsReadLeavesARolledBackEtcdAlone) {
   ASSERT_TRUE(append(1));
   const Revision backup = etcd.keys().revision();
   for (int i = 0; i < 100; ++i) etcd.commit({.writes = {{"other", "1"}}});
@@ -275,7 +275,7 @@ TEST_F(CatalogTest, AnUrgentSwapThatComesSecondsAfterItsReadLeavesARestoredEtcdA
   EXPECT_EQ(get(Consistency::kAnyCopy)->front().value, "x");
 }
 
-TEST_F(CatalogTest, ANodeThatSawNothingBeyondTheSnapshotKnowsARestoreByEtcdsNewId) {
+TEST_F(CatalogTest, ANodeThatSawNothingBeyondTheSnapshotKnowsARollbackByEtcdsNewId) {
   ASSERT_TRUE(append(0));
   const Revision backup = etcd.keys().revision();
   etcd.commit({.writes = {{"unheard of", "1"}}});

@@ -272,7 +272,7 @@ TEST_F(FlowTest, AtSlowHoldersWritesGiveWayToANewReadButNotToALateOne) {
   EXPECT_GT(rates({&writes}, 1s)[0], 0.8 * usual);
 }
 
-TEST_F(FlowTest, ReadsThatAreBackingUpDoNotWaitForTheOldDelayToBeForgotten) {
+TEST_F(FlowTest, ReadsThatAreBackingUpDoNotWaitForTheOldDelayToFade) {
   Link link(process_, 1000 * kMbit);
   Download download(process_.runtime(), link, wire::PACED);
   world_.run_for(2s);

@@ -45,7 +45,7 @@ TEST(ManifestShelf, KeepsAShortSessionInUnderAHundredBytes) {
   EXPECT_EQ(restored(shelf, item), manifest_on(1, 1).SerializeAsString());
 }
 
-TEST(ManifestShelf, RestoresMovesGuestsVacanciesSuccessorsAndFieldsOfLaterReleases) {
+TEST(ManifestShelf, GivesBackMovesGuestsVacanciesSuccessorsAndFieldsOfLaterReleases) {
   wire::Manifest manifest = manifest_on(1, 4);
   wire::Slot& moving = *manifest.mutable_extents(0)->mutable_slots(3);
   name_node(*moving.mutable_incoming(), 50);
@@ -79,7 +79,7 @@ TEST(ManifestShelf, KnowsTheHoldersAndExtentsOfALongManifest) {
   EXPECT_TRUE(sizes[1].is_sealed && !sizes.back().is_sealed);
 }
 
-TEST(ManifestShelf, ForgetsAHolderWithItsLastManifest) {
+TEST(ManifestShelf, DropsAHolderWithItsLastManifest) {
   ManifestShelf shelf;
   const auto staying = shelf.add(manifest_on(1, 1));
   for (uint64_t node = 2; node < 100; ++node) {

@@ -73,7 +73,7 @@ TEST_F(SpareFragment, IsKeptIfOthersLoseTheirMemoryWhileOneIsSlowToVerify) {
   expect_the_spare_to_save_the_block();
 }
 
-TEST_F(SpareFragment, OrBecomeCorruptMeanwhile) {
+TEST_F(SpareFragment, IsKeptIfOthersBecomeCorruptWhileOneIsSlowToVerify) {
   GatePtr slow =
       cluster().network().hold(verifications() & from(usual[0]->host()) & replies(Request::kList));
   drain(*spare);
@@ -85,7 +85,7 @@ TEST_F(SpareFragment, OrBecomeCorruptMeanwhile) {
 }
 
 // Two racks fail together, so both slots move in one pass, which reads and checks the block.
-TEST_F(SpareFragment, OrBecomeCorruptAfterThePassHasRebuiltTheBlock) {
+TEST_F(SpareFragment, IsKeptIfOthersBecomeCorruptAfterThePassHasRebuiltTheBlock) {
   GatePtr rebuilt = cluster().network().hold(replies(Request::kRebuild));
   steer([](wire::Steer& s) { s.set_paused(true); });
   usual[0]->power_off();

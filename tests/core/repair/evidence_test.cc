@@ -56,11 +56,11 @@ TEST_P(LargePackets, ThatOneNodeCannotSendHoldUpTheStopOfAnother) {
   expect_only_its_own_stop_to_be_allowed(drop_large_packets(from(broken->host())));
 }
 
-TEST_P(LargePackets, SoDoThoseThatItCannotReceive) {
+TEST_P(LargePackets, ThatOneNodeCannotReceiveHoldUpTheStopOfAnother) {
   expect_only_its_own_stop_to_be_allowed(drop_large_packets(to(broken->host())));
 }
 
-TEST_P(LargePackets, AndNoNodeThatStartsIsReady) {
+TEST_P(LargePackets, ThatOneNodeDropsKeepAnotherFromGettingReady) {
   GatePtr fault = drop_large_packets(from(broken->host()) | to(broken->host()));
   other->crash();
   other->start();
@@ -136,7 +136,7 @@ TEST_F(BlockThatMayReturn, HoldsUpNothingOnceANodeThatItNeedsIsForgotten) {
   EXPECT_TRUE(within(1min, [&] { return may_stop(""); }));
 }
 
-TEST_F(BlockThatMayReturn, NorTheStopOfANodeThatWasDrained) {
+TEST_F(BlockThatMayReturn, DoesNotHoldUpTheStopOfANodeThatWasDrained) {
   steer([&](wire::Steer& s) { s.set_drain(old[next]->name()); });
   ASSERT_TRUE(within(1min, [&] { return may_stop(old[next]->name()); }));
   old[next]->power_off();

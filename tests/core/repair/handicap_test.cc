@@ -46,7 +46,7 @@ TEST_F(Handicap, AnOutageOfEtcdChangesNoSteward) {
   EXPECT_EQ(changes(), 0);
 }
 
-TEST_F(Handicap, NorDoesTheDeathOfAHolder) {
+TEST_F(Handicap, TheDeathOfAHolderChangesNoSteward) {
   others[0]->power_off();
   others[1]->crash();
   run_for(5min);

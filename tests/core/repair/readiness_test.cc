@@ -54,7 +54,7 @@ TEST_F(Readiness, RebootingEveryNodeAsSoonAsTheLastIsReadyLosesNothing) {
   expect_all_intact();
 }
 
-TEST_F(Readiness, NorDoesReplacingEveryMachineOrLosingEveryWitness) {
+TEST_F(Readiness, ReplacingEveryMachineOrLosingEveryWitnessInTurnLosesNothing) {
   start({.racks = 14});
   leave_many();
   for (const bool replaced : {true, false}) {
@@ -89,7 +89,7 @@ TEST_F(Readiness, NothingMayStopBetweenTheEndOfAGraceAndTheEndOfTheRepair) {
   EXPECT_TRUE(within(1min, [&] { return may_stop(""); }));
 }
 
-TEST_F(Readiness, NorWhileARepairThatHadNoRacksIsCatchingUp) {
+TEST_F(Readiness, NothingMayStopWhileARepairThatHadNoRacksIsCatchingUp) {
   start({.racks = 14});
   leave("s", 8, 0);
   const std::vector<Node*> first = holders("s");
@@ -341,7 +341,7 @@ TEST_F(Readiness, AStewardStillObjectsJustAfterItHasHandedOverASessionThatMayBeS
   EXPECT_EQ(ask(*second, request).safety().sessions_size(), 0);
 }
 
-TEST_F(Readiness, AndForAsLongAsTheNextStewardHasNotHeardOfIt) {
+TEST_F(Readiness, AFormerStewardObjectsUntilTheNextHasHeardOfTheHandover) {
   start({.racks = 14, .nodes_per_rack = 8});
   leave("s", 1, 1);
   run_for(10s);
@@ -372,7 +372,7 @@ TEST_F(Readiness, AndForAsLongAsTheNextStewardHasNotHeardOfIt) {
   EXPECT_FALSE(may_stop(""));
 }
 
-TEST_F(Readiness, ButNotForASessionThatIsLostAndWhoseNextStewardHoldsNothing) {
+TEST_F(Readiness, AFormerStewardDoesNotObjectForALostSessionWhoseNextStewardHoldsNothing) {
   start({.racks = 14});
   leave("s", 1, 1);
   run_for(10s);
@@ -453,7 +453,7 @@ TEST_F(Readiness, DoesNotWaitForSessionsThatAreLostNorForNodesThatAreDown) {
   for (size_t i = 0; i < 13; ++i) EXPECT_TRUE(gets_ready(cluster().nodes()[i], 3min));
 }
 
-TEST_F(Readiness, WaitsForANodeThatIsDownOnlyIfItCouldRestoreAMajorityAndUntilItIsForgotten) {
+TEST_F(Readiness, WaitsForANodeThatIsDownOnlyIfItCouldCompleteAMajorityAndUntilItIsForgotten) {
   start();
   leave("s", 1, 2);
   const std::vector<Node*> old = holders("s");
@@ -522,7 +522,7 @@ TEST_F(Readiness, ACreateThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect) 
   }
 }
 
-TEST_F(Readiness, NorDoesALateReservation) {
+TEST_F(Readiness, AReservationThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect) {
   start({.racks = 14});
   leave("s", 1, 1);
   run_for(5s);

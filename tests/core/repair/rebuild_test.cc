@@ -304,7 +304,7 @@ TEST_F(Rebuild, WithNoRackToSpareItUsesTheSpareSlotsAndSaysWhatItLacks) {
   EXPECT_TRUE(within(15s, [&] { return copies("s")[0] == kCriticalCopies; }));
 }
 
-TEST_F(Rebuild, WithoutEtcdItRestoresRedundancyOnTheSpareSlots) {
+TEST_F(Rebuild, WithoutEtcdItRegainsRedundancyOnTheSpareSlots) {
   start();
   leave("s", 2, 2);
   cluster().etcd().freeze(0);

@@ -118,7 +118,7 @@ TEST_F(RivalSteward, CallsNoWindowProtectedOnHoldersThatAreLeaving) {
   truncate_beside_a_late_swap(/*reaches_etcd=*/false);
 }
 
-TEST_F(RivalSteward, NorIfTheyRestartMeanwhile) {
+TEST_F(RivalSteward, CallsNoWindowProtectedOnLeavingHoldersThatRestartMeanwhile) {
   truncate_beside_a_late_swap(/*reaches_etcd=*/false, [&] {
     reach_etcd_again = hosts_of(old, kFirstSpareSlot);
     restart_the_spare_nodes();
@@ -126,7 +126,7 @@ TEST_F(RivalSteward, NorIfTheyRestartMeanwhile) {
 }
 
 // Nobody can read their fragments (L500).
-TEST_F(RivalSteward, NorOnHoldersThatWaitForEtcd) {
+TEST_F(RivalSteward, CallsNoWindowProtectedOnHoldersThatWaitForEtcd) {
   GatePtr slow_etcd =
       delay_a_rivals_swap(/*reaches_etcd=*/false, [&] { restart_the_spare_nodes(); });
   EXPECT_EQ(*truncation(*owner, 4), "unprotected");
@@ -136,7 +136,7 @@ TEST_F(RivalSteward, NorOnHoldersThatWaitForEtcd) {
 }
 
 // In the tests above, the voters tell the steward of the moves before it adds any parity.
-TEST_F(RivalSteward, NorIfItHearsOfTheMovesOnlyOnceThoseHaveTheParity) {
+TEST_F(RivalSteward, CallsNoWindowProtectedIfItHearsOfMovesOnlyAfterAddingTheParity) {
   Node& first = steward("s");
   GatePtr notices;
   GatePtr slow_etcd = delay_a_rivals_swap(/*reaches_etcd=*/false, [&] {

@@ -66,14 +66,14 @@ TEST_F(DelayedRetirement, KeepsTheHolderIfItsReplacementHasDied) {
   EXPECT_TRUE(within(5min, [&] { return is_whole("s") && !names("s", *old[0]); }));
 }
 
-TEST_F(DelayedRetirement, OrHasLostItsMemory) {
+TEST_F(DelayedRetirement, KeepsTheHolderIfItsReplacementHasLostItsMemory) {
   power_cycle({incoming});
   go_on_after_a_while();
   EXPECT_EQ(fewest_copies_for(1s), kBulkCopies);
   EXPECT_TRUE(within(5min, [&] { return is_whole("s") && !names("s", *old[0]); }));
 }
 
-TEST_F(DelayedRetirement, OrItsCopyHasBecomeCorrupt) {
+TEST_F(DelayedRetirement, KeepsTheHolderIfTheNewCopyHasBecomeCorrupt) {
   corrupt(*incoming);
   go_on_after_a_while();
   EXPECT_EQ(fewest_copies_for(1s), kBulkCopies);
@@ -81,7 +81,7 @@ TEST_F(DelayedRetirement, OrItsCopyHasBecomeCorrupt) {
 }
 
 // The second listing finds nothing wrong then, and the new process knows of no damage.
-TEST_F(DelayedRetirement, OrItHasDroppedTheCopyAndRestarted) {
+TEST_F(DelayedRetirement, KeepsTheHolderIfItsReplacementHasDroppedTheCopyAndRestarted) {
   corrupt(*incoming);
   ASSERT_FALSE(verify(*incoming).listing().entries(0).held());
   incoming->crash();
@@ -92,7 +92,7 @@ TEST_F(DelayedRetirement, OrItHasDroppedTheCopyAndRestarted) {
 }
 
 // Another drain makes the pass roll, and the write that seals would make the swap too.
-TEST_F(DelayedRetirement, OrItsCopyHasBecomeCorruptWhileARollWaitedForEtcd) {
+TEST_F(DelayedRetirement, KeepsTheHolderIfTheNewCopyHasBecomeCorruptWhileARollWaitedForEtcd) {
   const uint64_t rolls = count("repair.rolls");
   steer([&](wire::Steer& s) { s.set_drain(old[2]->name()); });
   GatePtr unreserved = cluster().network().hold(etcd_writes());
@@ -106,7 +106,7 @@ TEST_F(DelayedRetirement, OrItsCopyHasBecomeCorruptWhileARollWaitedForEtcd) {
   EXPECT_TRUE(within(5min, [&] { return is_whole("s") && !names("s", *old[0]); }));
 }
 
-TEST_F(DelayedRetirement, OrItHasFallenSilentSinceItVerifiedAgain) {
+TEST_F(DelayedRetirement, KeepsTheHolderIfItsReplacementHasFallenSilentSinceItVerifiedAgain) {
   GatePtr verified = cluster().network().hold(replies(Request::kList) & from(incoming->host()));
   go_on_after_a_while();
   run_for(100ms);

@@ -42,7 +42,7 @@ TEST_F(Unknowns, ARebootedNodeThatSeesAllOthersAsDownIsReadyOnlyOnceItReachesThe
   EXPECT_TRUE(within(1min, [&] { return node.is_caught_up(); }));
 }
 
-TEST_F(Unknowns, NorDoesAMajorityOfNodesVouchForASessionThatIsAllOnTheOtherSide) {
+TEST_F(Unknowns, AMajorityOfNodesDoesNotVouchForASessionThatIsAllBehindAPartition) {
   start({.racks = 34});
   leave("s", 1, 1);
   run_for(20s);
@@ -74,7 +74,7 @@ TEST_F(Unknowns, AFewNodesThatAreLeftKnowAgainOnceTheOthersAreForgotten) {
   EXPECT_TRUE(within(10s, [&] { return any_may_stop(left); }));
 }
 
-TEST_F(Unknowns, AndTheyReportTheSessionsThatWereOnThoseOthers) {
+TEST_F(Unknowns, AFewNodesThatAreLeftReportTheSessionsThatWereOnTheForgottenOnes) {
   start();
   leave("s", 1, 1);
   Node& left = *all_but(holders("s"))[0];
@@ -134,7 +134,7 @@ TEST_F(Unknowns, ASessionWhoseMajorityStaysDownCountsAsLostUntilItReturns) {
   EXPECT_TRUE(within(30s, [&] { return status().lost_blocks() == 0; }));
 }
 
-TEST_F(Unknowns, ButNotOnTheWordOfANodeThatIsCutOff) {
+TEST_F(Unknowns, NoSessionCountsAsLostOnTheWordOfANodeThatIsCutOff) {
   start();
   leave("s", 1, 1);
   Node& node = *holders("s")[0];

@@ -97,7 +97,7 @@ TEST_F(CrowdedZones, NothingMovesToZonesThatHaveNoRoomUntilTheyHaveSome) {
 }
 
 // No extent counts as crowded then, so a target needs room for all that a holder has.
-TEST_F(CrowdedZones, NorWhileThereAreFewerThanEightZones) {
+TEST_F(CrowdedZones, NothingMovesToAZoneWithoutRoomWhileThereAreFewerThanEight) {
   ScriptedSession large = fill("large", 0, 0);
   ASSERT_TRUE(large.append(text_of("x", 512 * kKiB)).ok());  // In fragments of 64 KiB.
   const std::string placed = manifest("large").SerializeAsString();

@@ -236,7 +236,7 @@ def test_an_answer_may_be_repeated_beside_a_stalled_run_where_that_is_safe(clien
 
 @pytest.mark.parametrize("durability", ["sync", "exit"])
 @pytest.mark.parametrize("shape", SHAPES)
-def test_an_answer_does_not_go_to_the_next_question_too(client, thread, shape, durability):
+def test_one_answer_does_not_go_to_two_questions(client, thread, shape, durability):
     graph = form(ShardkeepSaver(client), shape)
     (asked,) = graph.invoke({"log": []}, thread)["__interrupt__"]
     graph.invoke(Command(resume="A"), thread, durability=durability)

@@ -69,7 +69,7 @@ def test_a_run_that_has_been_deleted_adds_nothing_to_a_subgraph(same_worker):
         assert turn(first, "two")["log"][-1] == ["one", "two"]
 
 
-def test_nor_does_one_whose_old_checkpoint_has_been_pruned():
+def test_a_run_whose_old_checkpoint_has_been_pruned_adds_nothing_to_a_subgraph():
     with Site(racks=3) as site:
         saver, remembering = ShardkeepSaver(site.connect()), graph_of(lambda _: {}, True)
 

@@ -90,7 +90,9 @@ def test_runs_deleted_one_by_one_leave_no_answer(order):
         assert "second" in graph.invoke(Command(resume={a: "second", b: "b"}), run())["log"]
 
 
-def test_nor_if_the_thread_is_copied_between_and_each_deletion_is_cut_short(monkeypatch):
+def test_deleted_runs_leave_no_answer_if_the_thread_is_copied_between_partial_deletions(
+    monkeypatch,
+):
     writes_left = -1
 
     def failing(write):

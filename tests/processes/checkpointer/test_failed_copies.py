@@ -65,7 +65,7 @@ def test_a_failed_copy_spares_the_thread_of_another_worker(savers, monkeypatch, 
 
 
 @pytest.mark.parametrize("at", [0, 2])
-def test_control_in_which_it_leaves_no_copy_and_can_be_repeated(savers, monkeypatch, at):
+def test_control_a_failed_copy_leaves_nothing_and_can_be_repeated(savers, monkeypatch, at):
     copier, other = savers
     disturb_the_source(monkeypatch, at, lambda: None, "unreadable")
     with pytest.raises(shardkeep.Unavailable, match="away"):

@@ -264,7 +264,7 @@ def test_a_run_on_a_deleted_thread_adds_nothing_to_a_new_one_of_the_same_length(
 
 
 @pytest.mark.parametrize("durability", ["exit", "sync"], ids=["exit", "control"])
-def test_nor_to_a_new_copy_of_the_same_source(cluster, durability):
+def test_a_run_on_a_deleted_thread_adds_nothing_to_a_new_copy_of_its_source(cluster, durability):
     other = ShardkeepSaver(cluster.connect())
 
     def reset():

@@ -111,7 +111,7 @@ def test_a_stream_that_was_left_does_not_fence_the_next_run(client, durability, 
 @pytest.mark.parametrize("then", ["invoke", "update_state"])
 @pytest.mark.parametrize("durability", ["sync", "async", "exit"])
 @pytest.mark.parametrize("how", ["break", "events", "cancel"])
-def test_nor_does_one_that_ends_in_another_way(client, how, durability, then):
+def test_a_stream_does_not_fence_the_next_run_however_it_ends(client, how, durability, then):
     async def leave(thread):
         given, shown = {"log": ["q1"]}, asyncio.Event()
 
@@ -144,7 +144,7 @@ def test_nor_does_one_that_ends_in_another_way(client, how, durability, then):
 
 
 @pytest.mark.parametrize("durability", ["sync", "exit"])
-def test_nor_does_one_that_is_closed_only_during_the_next_run(client, durability):
+def test_a_stream_that_is_closed_during_the_next_run_does_not_fence_it(client, durability):
     def step(state):
         if state["log"][-1] == "q2":
             left.close()

@@ -66,7 +66,7 @@ def test_a_copier_that_was_taken_for_dead_deletes_nobodys_turns(fate):
 
 @pytest.mark.takes(50)
 @pytest.mark.parametrize("returns", [True, False], ids=["returns", "control dies"])
-def test_nor_does_one_that_was_cut_off_for_35_seconds(returns):
+def test_a_copier_that_was_cut_off_for_35_seconds_deletes_nobodys_turns(returns):
     """This needs no luck: the append times out, and the deletion waits for the network."""
 
     def nft(rules):  # In the test's own network namespace.

@@ -65,7 +65,7 @@ def pruning(client):
 
 
 @pytest.mark.parametrize("ahead_s", [3600, 0], ids=["behind", "control"])
-def test_a_prune_keeps_the_writes_of_a_worker_whose_clock_is(client, monkeypatch, ahead_s):
+def test_a_prune_keeps_the_writes_of_a_worker_whatever_its_clock_says(client, monkeypatch, ahead_s):
     monkeypatch.setattr(ids, "_last_v6_timestamp", None)
     with monkeypatch.context() as clock:
         now = ids.time.time_ns
@@ -93,7 +93,7 @@ def test_a_subgraph_keeps_its_first_writes(client, prunes):
     assert task.state.values == both("hello")
 
 
-def test_such_writes_of_a_dead_worker_are_pruned_once_another_has_gone_on(client):
+def test_a_dead_workers_writes_without_a_checkpoint_are_pruned_once_another_has_gone_on(client):
     def die():
         raise ZeroDivisionError
 

@@ -46,7 +46,7 @@ def test_a_refused_value_does_not_keep_the_cluster_full(is_used_again):
 
 
 @pytest.mark.parametrize("more", [bytes(64 << 20), object()], ids=["too large", "unserialisable"])
-def test_nor_do_the_values_and_writes_that_came_with_it(more):
+def test_what_came_with_a_refused_value_does_not_keep_the_cluster_full(more):
     is_written = threading.Event()
 
     class Ordered(ShardkeepSaver):

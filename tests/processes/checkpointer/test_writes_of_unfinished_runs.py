@@ -254,7 +254,7 @@ def test_the_next_try_does_not_bring_back_a_deleted_thread(cluster, monkeypatch)
     assert not cluster.connect().sessions("langgraph/")
 
 
-def test_nor_does_a_write_that_has_waited_since_before_the_thread_was_made(cluster, monkeypatch):
+def test_a_write_that_is_older_than_a_deleted_thread_does_not_bring_it_back(cluster, monkeypatch):
     from shardkeep.langgraph._runs import Run
 
     has_begun, is_deleted = threading.Event(), threading.Event()

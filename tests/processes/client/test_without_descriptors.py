@@ -78,7 +78,9 @@ def test_an_iterator_without_a_descriptor_keeps_the_block_of_a_cancelled_wait():
 
 
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")  # asyncio's own.
-def test_the_rest_of_the_package_is_unavailable_without_a_descriptor_too(tmp_path, monkeypatch):
+def test_local_clusters_and_the_kv_store_are_unavailable_without_a_descriptor(
+    tmp_path, monkeypatch
+):
     with shardkeep.LocalCluster(racks=9, memory="16MiB") as cluster:
         client, racks = shardkeep.aio.connect(cluster.seeds), cluster.racks
         monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))

@@ -97,7 +97,7 @@ def test_no_block_is_lost_while_two_racks_are_dead_and_a_third_is_slow(rate):
 # for good.
 @pytest.mark.parametrize("rate", ["200kbit", "control_1gbit"])
 @pytest.mark.takes(50)
-def test_a_truncation_at_such_a_time_fails_or_makes_the_window_critical(rate):
+def test_a_truncation_beside_dead_and_slow_racks_fails_or_makes_the_window_critical(rate):
     def last_block_after_truncation(owner):
         try:
             owner.truncate(2)

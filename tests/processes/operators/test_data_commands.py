@@ -216,7 +216,7 @@ def test_a_put_refuses_to_call_a_session_evictable_that_is_not(site):
 @pytest.mark.parametrize(
     "case, code", [("taken name", 4), ("unreadable input", 2), ("too many blocks", 2)]
 )
-def test_nor_does_a_put_that_could_only_fail(site, tmp_path, case, code):
+def test_a_put_that_could_only_fail_fences_nobody_and_creates_nothing(site, tmp_path, case, code):
     owner = (client := site.connect()).create("live")
     owner.append(b"x", name="taken")
     (file := tmp_path / "file").write_bytes(bytes(5 << 20))

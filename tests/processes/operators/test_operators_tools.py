@@ -98,7 +98,7 @@ def service(first, later):
 
 @pytest.mark.parametrize("case", ["is_frozen", "cannot_reach_etcd", "control_that_is_stopped"])
 @pytest.mark.takes(40)
-def test_a_new_client_resumes_through_the_service_while_one_pod(case):
+def test_a_new_client_resumes_through_the_service_while_one_pod_is_out(case):
     with Site() as site:
         fill(site, 1)
         site.processes[3].send_signal(signal.SIGSTOP) if case == "is_frozen" else site.stop(3)
@@ -113,7 +113,7 @@ def test_a_new_client_resumes_through_the_service_while_one_pod(case):
 
 
 @pytest.mark.parametrize("how", [signal.SIGSTOP, signal.SIGKILL], ids=["is_frozen", "is_stopped"])
-def test_a_command_works_through_the_service_while_one_pod(how):
+def test_a_command_works_through_the_service_while_one_pod_is_out(how):
     with Site(4) as site:
         site.processes[3].send_signal(how)
         with service(first=site.port + 13, later=site.port + 10) as site.seeds:

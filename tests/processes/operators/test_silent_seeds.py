@@ -52,7 +52,7 @@ def test_a_foreign_seed_is_outvoted_although_more_seeds_are_dead_than_are_polled
             assert " 14 racks" in site.status()
 
 
-def test_nor_if_nearly_all_seeds_are_dead():
+def test_a_foreign_seed_is_outvoted_although_nearly_all_seeds_are_dead():
     with Site(3) as site, shardkeep.LocalCluster(racks=9, memory="16MiB") as foreign:
         fill(site, 1)
         site.settle()
@@ -82,7 +82,7 @@ def silent_seeds(count):
 
 
 @pytest.mark.takes(30)
-def test_nor_if_they_are_silent():
+def test_a_foreign_seed_is_outvoted_although_nearly_all_seeds_are_silent():
     with Site(3) as site, shardkeep.LocalCluster(racks=9, memory="16MiB") as foreign:
         fill(site, 1)
         site.settle()

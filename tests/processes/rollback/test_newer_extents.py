@@ -9,7 +9,7 @@ from test_procedure import restore_snapshot, save_snapshot
 
 @pytest.mark.parametrize("rolls", [4, pytest.param(1, id="control_1")])
 @pytest.mark.takes(60)
-def test_a_drain_ends_after_a_restore_and_a_recovery(rolls):
+def test_a_drain_ends_after_a_rollback_and_a_recovery(rolls):
     with Site(3) as site:
         site.connect().create("s").append(b"a", critical=True)
         save_snapshot(site, "snapshot")

@@ -64,7 +64,7 @@ def accept_the_restore(site, off=()):
 
 @pytest.mark.parametrize("case", ["one_rack_comes_back", "control_where_both_stay_off"])
 @pytest.mark.takes(190)
-def test_sessions_that_have_not_moved_since_the_snapshot_open_after_the_restore(case):
+def test_sessions_that_have_not_moved_since_the_snapshot_open_after_the_rollback(case):
     """A steward reserves through the rebooted node, closes the extent, and cannot seal it because
     of its own alarm. The slots then note the mark as closed before the restore, which makes the
     session lost for good."""
@@ -116,7 +116,7 @@ def test_the_operator_can_switch_to_a_newer_snapshot_of_etcd(case):
 
 @pytest.mark.alone
 @pytest.mark.takes(60)
-def test_sessions_that_have_not_moved_open_after_a_restore_in_a_well_filled_cluster():
+def test_sessions_that_have_not_moved_open_after_a_rollback_in_a_well_filled_cluster():
     """Nodes once rewrote every closed vote to note the restore. With names of this length the new
     entry did not fit the old one's place, so a full node failed, and gave up all its votes."""
     # It showed with 2 MiB. Since then each of a session's two slots has grown by 96 bytes.

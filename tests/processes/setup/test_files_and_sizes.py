@@ -30,7 +30,7 @@ def test_token_keys_may_have_passed_through_an_editor(tmp_path, form):
 
 
 @pytest.mark.parametrize("form", FORMS)
-def test_so_may_certificates_tokens_and_settings(tmp_path, form):
+def test_certificates_tokens_and_settings_may_have_passed_through_an_editor(tmp_path, form):
     run("certs", tmp_path)
     (tmp_path / "token").write_text(run("token", tmp_path, "--admin") + "\n")
     (tmp_path / "node.toml").write_text(f'tls = "{tmp_path}"\nzone = "z"\n')

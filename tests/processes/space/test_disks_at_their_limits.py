@@ -86,7 +86,7 @@ def test_a_cluster_whose_index_is_full_revives_every_session(case):
 
 
 @pytest.mark.parametrize("case", ["cut_short", "control"])
-def test_a_node_starts_although_its_index_has_forgotten_a_table(case):
+def test_a_node_starts_although_its_index_has_lost_track_of_a_table(case):
     with SiteWithDisks(3) as site:
         index = site.disk(0) / "fragments.index"
         session = site.connect(30).create("s")

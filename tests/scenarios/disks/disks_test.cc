@@ -263,7 +263,7 @@ TEST(Disks, ThatRepairHasRefilledDoNotTestify) {
   EXPECT_EQ(s.resume("b").outcome(), "lost");
 }
 
-TEST(Disks, DoNotProveASessionWholeAfterARestoreOfEtcd) {
+TEST(Disks, DoNotProveASessionWholeAfterARollbackOfEtcd) {
   Scenario s(with_disks(with_extents_of(2)));
   ScriptedSession a = s.create("a");
   const Revision backup = s.etcd().keys().revision();

@@ -37,15 +37,15 @@ std::string resume_after_a_forgotten_revival(int blocks, bool is_cut_short = fal
   return lacks_a_write ? "silently shorter" : resumed.outcome();
 }
 
-TEST(ForgottenRevival, IsNotRepeatedFromAnEmptyExtent) {
+TEST(UndoneRevival, IsNotRepeatedFromAnEmptyExtent) {
   EXPECT_EQ(resume_after_a_forgotten_revival(0), "lost");
 }
 
-TEST(ForgottenRevival, IsNotRepeatedIfTheReviverToldNobody) {
+TEST(UndoneRevival, IsNotRepeatedIfTheReviverToldNobody) {
   EXPECT_EQ(resume_after_a_forgotten_revival(0, /*is_cut_short=*/true), "lost");
 }
 
-TEST(ForgottenRevival, ControlWithABlock) {
+TEST(UndoneRevival, ControlIsNotRepeatedFromAnExtentWithABlock) {
   EXPECT_EQ(resume_after_a_forgotten_revival(1), "lost");
 }
 

@@ -14,7 +14,7 @@ TEST_F(PowerFailure, ReadsKeepTheirLatencyWhileLargerSessionsResume) {
   EXPECT_LE(slowdown(kDisplaced / 2, 96), 1.2);
 }
 
-TEST_F(PowerFailure, ControlWithRepairButNoResumes) { EXPECT_LE(slowdown(0), 1.2); }
+TEST_F(PowerFailure, ControlReadsKeepTheirLatencyBesideRepairAlone) { EXPECT_LE(slowdown(0), 1.2); }
 
 // One session of 16 MiB, beside others that are read all the time or not at all.
 class GivingWay : public testing::Test {
@@ -100,7 +100,7 @@ TEST_F(GivingWay, RepairGetsWhatWorkingSessionsLeave) {
   EXPECT_GT(repair_mb_per_s(1), 300);
 }
 
-TEST_F(GivingWay, RepairIsNotPacedOnceTheyHaveStopped) {
+TEST_F(GivingWay, RepairIsNotPacedOnceOtherSessionsHaveStopped) {
   start_working();
   stop_working();
   EXPECT_GT(repair_mb_per_s(1), 300);

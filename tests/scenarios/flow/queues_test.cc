@@ -62,13 +62,13 @@ TEST_F(PoolOfReaders, HasNoneThatStarves) {
   expect_that_none_starves();
 }
 
-TEST_F(PoolOfReaders, ControlWithFew) {
+TEST_F(PoolOfReaders, ControlHasNoneThatStarvesIfItIsSmall) {
   set_blocks_per_s(64);
   start(4);
   expect_that_none_starves();
 }
 
-TEST_F(PoolOfReaders, ControlWithARoundOfFourSeconds) {
+TEST_F(PoolOfReaders, ControlHasNoneThatStarvesIfARoundTakesFourSeconds) {
   start(64);
   expect_that_none_starves();
 }
@@ -155,7 +155,9 @@ int64_t slowest_healthy_read_ms(int reads_of_the_lost_session) {
 TEST(ReadsOfALostSession, DoNotHoldUpThoseOfAHealthyOne) {
   EXPECT_LT(slowest_healthy_read_ms(16), 1000);
 }
-TEST(ReadsOfALostSession, ControlWithoutThem) { EXPECT_LT(slowest_healthy_read_ms(0), 1000); }
+TEST(ReadsOfALostSession, ControlAHealthyOneIsReadPromptlyWithoutThem) {
+  EXPECT_LT(slowest_healthy_read_ms(0), 1000);
+}
 
 // One process writes 16 MiB to a session that has just lost most of its nodes, and goes on writing
 // to another, none of whose nodes has failed.
@@ -192,7 +194,9 @@ int64_t slowest_healthy_append_ms(int appends_to_the_lost_session) {
 TEST(WritesToALostSession, DoNotHoldUpThoseToAHealthyOne) {
   EXPECT_LT(slowest_healthy_append_ms(8), 1000);
 }
-TEST(WritesToALostSession, ControlWithoutThem) { EXPECT_LT(slowest_healthy_append_ms(0), 1000); }
+TEST(WritesToALostSession, ControlAHealthyOneIsWrittenPromptlyWithoutThem) {
+  EXPECT_LT(slowest_healthy_append_ms(0), 1000);
+}
 
 // Each of 32 machines writes 16 MiB at the same moment, to three healthy nodes whose links carry
 // all of it in 9 s. Returns how many blocks were not acknowledged within the default timeout of 30

@@ -110,7 +110,7 @@ TEST_P(DamagedDeletion, FencesTheOwner) {
   expect_fenced();
 }
 
-TEST_P(DamagedDeletion, FreesTheMemoryAndTheNameThoughTheNodesHaveForgottenTheManifest) {
+TEST_P(DamagedDeletion, FreesTheMemoryAndTheNameThoughTheNodesHaveDroppedTheManifest) {
   for (Node& node : s.nodes()) node.crash();
   for (Node& node : s.nodes()) node.start();
   s.wait(10s);
@@ -203,7 +203,7 @@ std::string removal(bool is_damaged) {
 
 TEST(Removal, TakesASessionWhoseManifestIsDamaged) { EXPECT_EQ(removal(true), "ok"); }
 
-TEST(Removal, ControlWithASoundManifest) { EXPECT_EQ(removal(false), "ok"); }
+TEST(Removal, ControlTakesASessionWhoseManifestIsSound) { EXPECT_EQ(removal(false), "ok"); }
 
 TEST(DeletedSession, ADeletionThatLosesItsMajorityAfterSendingItsMarkIsInDoubt) {
   Scenario s;

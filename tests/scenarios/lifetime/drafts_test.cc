@@ -193,7 +193,7 @@ TEST(Draft, ReplacesALostSessionAndWaitsForOneWhoseNodesAreOnlySilent) {
   EXPECT_EQ(seen(s), "b");
 }
 
-TEST(Draft, ThatWasPublishedOutlivesARestoreOfEtcd) {
+TEST(Draft, ThatWasPublishedOutlivesARollbackOfEtcd) {
   Scenario s;
   old_session(s);
   ASSERT_TRUE(publish(s, draft_of(s, "a")).ok());

@@ -94,14 +94,16 @@ TEST_F(FullCache, EvictsWhileThreeOfElevenRacksAreDown) {
   EXPECT_EQ(append_with_three_racks_down(11), "ok");
 }
 
-TEST_F(FullCache, ControlWithTwelve) { EXPECT_EQ(append_with_three_racks_down(12), "ok"); }
+TEST_F(FullCache, ControlEvictsWhileThreeOfTwelveRacksAreDown) {
+  EXPECT_EQ(append_with_three_racks_down(12), "ok");
+}
 
 // All nodes are up again. Evictor::evict passes over sessions without a majority, and the sweeper
 // deletes only those with a time to live, so their unreadable remains fill the other nodes for
 // good.
 TEST_F(FullCache, EvictsWhatAPowerCutHasDestroyed) { expect_room_after_a_power_cut_in(7); }
 
-TEST_F(FullCache, ControlWithTwoRacks) { expect_room_after_a_power_cut_in(2); }
+TEST_F(FullCache, ControlEvictsAfterAPowerCutInTwoRacks) { expect_room_after_a_power_cut_in(2); }
 
 // Those machines cannot say themselves that they have lost their votes.
 TEST_F(FullCache, EvictsWhatWasLostWithMachinesThatNeverReturn) {
@@ -150,7 +152,7 @@ TEST_F(FullCache, DropsALateEvictionOfWhatForgottenMachinesHaveBroughtBack) {
   late->release([&](const Packet& packet) { return &packet == deletion.get(); });
 }
 
-TEST_F(FullCache, ControlWithARemoval) {
+TEST_F(FullCache, ControlHasRoomOnceTheLostSessionsAreRemoved) {
   EXPECT_TRUE(has_room_after_replacing(7, /*removes_them=*/true));
 }
 

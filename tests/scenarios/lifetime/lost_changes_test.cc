@@ -28,7 +28,7 @@ TEST_F(LostChanges, AreSentAgainInTimeAfterThreeGatewaysWereSilent) {
   EXPECT_EQ(create_after_losing(3).outcome(), "ok");
 }
 
-TEST_F(LostChanges, ControlOneIsSentAgainInTime) {
+TEST_F(LostChanges, ControlAreSentAgainInTimeAfterOneGatewayWasSilent) {
   EXPECT_EQ(create_after_losing(1).outcome(), "ok");
 }
 

@@ -68,7 +68,7 @@ TEST_F(DeletionAcrossAPartition, LeavesAloneASessionThatCanBeResumedBehindIt) {
   EXPECT_TRUE(remove().ok());
 }
 
-TEST_F(DeletionAcrossAPartition, LeavesItAloneEvenIfAllOfEtcdIsOnItsSide) {
+TEST_F(DeletionAcrossAPartition, LeavesTheSessionAloneEvenIfAllOfEtcdIsOnTheCallersSide) {
   cut_off(/*with_a_member_of_etcd=*/false);
   EXPECT_EQ(remove().outcome(), "lost_for_now");
   partition.reset();

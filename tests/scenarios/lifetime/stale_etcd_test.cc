@@ -48,7 +48,9 @@ int resumes_that_say_not_found(bool is_full) {
 
 TEST(StaleEtcd, DoesNotMakeAResumeSayNotFound) { EXPECT_EQ(resumes_that_say_not_found(false), 0); }
 
-TEST(StaleEtcd, NorDoesOneThatIsFull) { EXPECT_EQ(resumes_that_say_not_found(true), 0); }
+TEST(StaleEtcd, ThatIsFullDoesNotMakeAResumeSayNotFound) {
+  EXPECT_EQ(resumes_that_say_not_found(true), 0);
+}
 
 TEST(StaleEtcd, ControlInWhichAFullOneSaysThatAMissingSessionIsNotFound) {
   Scenario s;

@@ -168,7 +168,7 @@ TEST_F(DisplacedMembers, DoNotReplaceOneThatHasMovedThereWhileEtcdHasNoMajority)
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("kept"));
 }
 
-TEST_F(DisplacedMembers, ControlInWhichNoAddressChanges) {
+TEST_F(DisplacedMembers, ControlAreAwaitedIfNoAddressChanges) {
   start(early);
   expect_that_the_late_are_awaited();
   start(late);

@@ -40,7 +40,7 @@ TEST(ReplacedMember, StaysGoneIfItsSuccessorMovesBeforeEtcdHasTakenTheWrite) {
   EXPECT_FALSE(knows_a_replaced_member(true));
 }
 
-TEST(ReplacedMember, IsNotForgottenIfItHasTakenItsAddressBackBeforeTheOtherMoves) {
+TEST(ReplacedMember, HasNotDepartedIfItHasTakenItsAddressBackBeforeTheOtherMoves) {
   Scenario s;
   Node& member = s.nodes()[3];
   const std::string address = member.host().name;
@@ -62,7 +62,9 @@ TEST(ReplacedMember, IsNotForgottenIfItHasTakenItsAddressBackBeforeTheOtherMoves
   EXPECT_EQ(ask(s.client("operator"), other, request).members().entries_size(), s.nodes().size());
 }
 
-TEST(ReplacedMember, ControlInWhichEtcdTakesIt) { EXPECT_FALSE(knows_a_replaced_member(false)); }
+TEST(ReplacedMember, ControlStaysGoneIfEtcdTakesTheWriteInTime) {
+  EXPECT_FALSE(knows_a_replaced_member(false));
+}
 
 }  // namespace
 }  // namespace shardkeep::sim

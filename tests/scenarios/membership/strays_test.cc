@@ -96,12 +96,12 @@ TEST_F(ReinstalledByMistake, IsNotReadyInAnotherEtcdThatHasAClusterOfTheSameName
   EXPECT_FALSE(machine.is_caught_up());
 }
 
-TEST_F(ReinstalledByMistake, ControlWithTheRightCluster) {
+TEST_F(ReinstalledByMistake, ControlIsReadyIfItNamesTheRightCluster) {
   reinstall(machine, "shardkeep", s.id());
   EXPECT_TRUE(machine.is_caught_up());
 }
 
-TEST_F(ReinstalledByMistake, ControlWithAllSettingsOfTheOtherCluster) {
+TEST_F(ReinstalledByMistake, ControlIsReadyWithAllSettingsOfTheOtherCluster) {
   reinstall(machine, "other", other);
   EXPECT_TRUE(machine.is_caught_up());
 }
@@ -214,7 +214,9 @@ bool is_ready_after_a_restart(int former_members) {
 TEST(FormerMembers, DoNotKeepANodeFromBecomingReady) {
   EXPECT_TRUE(is_ready_after_a_restart(65'540));
 }
-TEST(FormerMembers, ControlWithTenFewer) { EXPECT_TRUE(is_ready_after_a_restart(65'530)); }
+TEST(FormerMembers, ControlLetANodeBecomeReadyIfTheyFitItsList) {
+  EXPECT_TRUE(is_ready_after_a_restart(65'530));
+}
 
 }  // namespace
 }  // namespace shardkeep::sim

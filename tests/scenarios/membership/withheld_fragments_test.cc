@@ -49,7 +49,7 @@ TEST_F(WithheldFragment, ReturnsWithTheLink) {
   expect_the_block();
 }
 
-TEST_F(WithheldFragment, ControlWithoutARestart) {
+TEST_F(WithheldFragment, ControlIsReadIfItsNodeHasNotRestarted) {
   lose_two_racks(/*has_restarted=*/false);
   EXPECT_GT(rebuilt_bytes(), 0);
   expect_the_block();

@@ -99,7 +99,7 @@ TEST_F(Versions, NoneComesBackAfterATruncationOrInANewSessionOfTheName) {
   EXPECT_EQ(restore(with_blocks({"new"})), "new");
 }
 
-TEST_F(Versions, NorAfterARecoveryThatLosesTheWrite) {
+TEST_F(Versions, NoneComesBackAfterARecoveryThatLosesTheWrite) {
   ASSERT_EQ(restore(with_blocks({"one"})), "one");
   power_cycle(s.holders());
   s.wait(30s);

@@ -43,7 +43,9 @@ class FailedRecovery : public testing::Test {
 TEST_F(FailedRecovery, LeavesTheSessionAsItWas) {
   EXPECT_THAT(after_an_outage(true), ElementsAre("a0"));
 }
-TEST_F(FailedRecovery, ControlWithoutIt) { EXPECT_THAT(after_an_outage(false), ElementsAre("a0")); }
+TEST_F(FailedRecovery, ControlTheOutageAloneLeavesTheSessionAsItWas) {
+  EXPECT_THAT(after_an_outage(false), ElementsAre("a0"));
+}
 
 // A recovery has ended the votes of a successor, and fails. The roll into that one was chosen, and
 // etcd hears of it afterwards.

@@ -62,7 +62,7 @@ TEST_F(HalfOfTheVotes, ProveThatNoWriteIsMissing) {
   EXPECT_TRUE(seen.recoveries_were_exact());
 }
 
-TEST_F(HalfOfTheVotes, LessOneDoNotAndNoLaterRecoveryHidesThat) {
+TEST_F(HalfOfTheVotes, LessOneLeaveWritesInDoubtAndNoLaterRecoveryHidesThat) {
   lose_votes(8);
   EXPECT_TRUE((*recover(s)).writes_may_be_missing);
   lose_votes(7);

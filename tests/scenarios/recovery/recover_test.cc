@@ -463,7 +463,7 @@ TEST(Recover, EndsOldHandlesEvenIfTheForgottenNodesReturnWithTheirMemory) {
   }
 }
 
-TEST(Recover, IsNotUndoneInSilenceByARestoreOfEtcd) {
+TEST(Recover, IsNotUndoneInSilenceByARollbackOfEtcd) {
   Scenario s({.racks = 24});
   ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
@@ -505,7 +505,7 @@ TEST(Recover, IsNotUndoneByADropOrAReleaseThatWasDecidedBeforeIt) {
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0", "a1"));
 }
 
-TEST(Recover, NorIsABlockThatWasReadAfterItFreedOnNodesThatHaveNotHeardOfIt) {
+TEST(Recover, LetsNoLateReleaseFreeABlockThatWasReadAfterIt) {
   Scenario s(with_extents_of(2));
   ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok() && s.until_rolled_to(1));

@@ -184,14 +184,14 @@ TEST_P(ForgottenSlots, ServeNoOldHandleAfterADeletion) {
 }
 
 // They cannot register then, and cannot free the slots either.
-TEST_P(ForgottenSlots, NorWhileEtcdIsFull) {
+TEST_P(ForgottenSlots, ServeNoOldHandleWhileEtcdIsFull) {
   ASSERT_EQ(remove().outcome(), "ok");
   s.etcd().fill();
   come_back(Away::kCrashed);
   expect_old_handles_to_be_served_no_more();
 }
 
-TEST_P(ForgottenSlots, NorAfterASecondRestart) {
+TEST_P(ForgottenSlots, ServeNoOldHandleAfterASecondRestart) {
   ASSERT_EQ(recover(s).outcome(), "ok");
   come_back(Away::kCrashed);
   s.wait(10s);
@@ -202,7 +202,7 @@ TEST_P(ForgottenSlots, NorAfterASecondRestart) {
 
 // A steward sends an Adopt to each slot that it repairs, perhaps from a manifest that is out of
 // date.
-TEST_P(ForgottenSlots, NorOnceAStewardHasBegunToRepairThem) {
+TEST_P(ForgottenSlots, ServeNoOldHandleOnceAStewardHasBegunToRepairThem) {
   const wire::Manifest old = *s.manifest(kName);
   ASSERT_EQ(recover(s).outcome(), "ok");
   come_back(Away::kCrashed);
@@ -239,7 +239,7 @@ TEST_F(ReturningSlots, LoseNoWriteOfAnOwnerThatIsCutOffWithThem) {
   EXPECT_THAT((*s.resume("next")).blocks(), ElementsAre("a0", "behind the partition"));
 }
 
-TEST_F(ReturningSlots, ThatMissedOnlyAFewRacksLoseNoWriteEither) {
+TEST_F(ReturningSlots, ThatMissedOnlyAFewRacksLoseNoWrite) {
   holders = s.holders();
   std::vector<Host*> behind;
   int spared = 0;

@@ -101,7 +101,7 @@ TEST_P(BrokenLinksToAllPollers, DoNotStopRepair) {
 }
 
 // Only holders can be stewards, so the spared node has to help.
-TEST_P(BrokenLinksToAllPollers, NorIfNoHolderOfTheSessionReachesTheNode) {
+TEST_P(BrokenLinksToAllPollers, DoNotStopRepairIfNoHolderOfTheSessionReachesTheNode) {
   std::vector<Node*> nodes = rest;
   const auto spared =
       std::ranges::find_if(nodes, [&](Node* node) { return std::ranges::count(old, node) == 0; });
@@ -113,7 +113,7 @@ TEST_P(BrokenLinksToAllPollers, NorIfNoHolderOfTheSessionReachesTheNode) {
 }
 
 // The drained node reaches it, and is never given a slot. The odd node has the deciding vote, too.
-TEST_P(BrokenLinksToAllPollers, NorIfTheOpenExtentNeedsItsVote) {
+TEST_P(BrokenLinksToAllPollers, DoNotStopRepairIfTheOpenExtentNeedsTheNodesVote) {
   leave("critical", 3, 0);
   const std::vector<Node*> voters = holders("critical");
   odd = voters[0];
@@ -160,7 +160,7 @@ TEST_P(BrokenLinksToAllPollers, LeaveNobodyDownAndHideNoDeath) {
 }
 
 // Nobody fetches its suspicions, so without help nobody would refute them.
-TEST_P(BrokenLinksToAllPollers, AndToHalfOfTheOthersMakeItGiveUpNobody) {
+TEST_P(BrokenLinksToAllPollers, AndToHalfOfTheOthersMakeTheNodeGiveUpNobody) {
   std::vector<Node*> nodes = pollers;
   nodes.insert(nodes.end(), rest.begin(), rest.begin() + 7);
   cut_off_from(nodes);

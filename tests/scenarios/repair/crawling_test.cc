@@ -92,7 +92,7 @@ TEST_F(CrawlingRepair, BlocksWithNoMarginAreRebuiltWhileReadersFillTheLinks) {
   EXPECT_EQ(unreadable_after_two_racks_and_one(64), 0);
 }
 
-TEST_F(CrawlingRepair, ControlWithoutReaders) {
+TEST_F(CrawlingRepair, ControlBlocksWithNoMarginAreRebuiltOnIdleLinks) {
   EXPECT_EQ(unreadable_after_two_racks_and_one(0), 0);
 }
 
@@ -103,7 +103,7 @@ TEST_F(CrawlingRepair, OneSlowNewHolderDoesNotHoldBackTheOthers) {
 }
 
 // A dead node does less harm than a slow one.
-TEST_F(CrawlingRepair, ControlWithThatNodeDead) {
+TEST_F(CrawlingRepair, ControlOneDeadNodeDoesNotHoldBackTheNewHolders) {
   EXPECT_EQ(unreadable_after_three_racks_and_three([](Node& node) { node.power_off(); }), 0);
 }
 

@@ -59,7 +59,7 @@ TEST_F(DrainBesideAGap, KeepsTheRecordsOfAnEarlierOwner) {
   EXPECT_EQ((*s.open("reader")).read(0).outcome(), "ok");
 }
 
-TEST_F(DrainBesideAGap, ControlWithOneOwner) {
+TEST_F(DrainBesideAGap, ControlKeepsTheRecordsOfTheOnlyOwner) {
   write(/*changes_owner=*/false);
   drain_the_fourth_while_the_first_is_away();
   EXPECT_EQ((*s.open("reader")).read(0).outcome(), "ok");

@@ -39,7 +39,7 @@ class DrainWithoutANewRack : public RepairTest {
 // The open extent has to roll into eight racks, which are too few for three data fragments.
 TEST_F(DrainWithoutANewRack, EndsAtTheFewestRacks) { EXPECT_TRUE(ends(9)); }
 
-TEST_F(DrainWithoutANewRack, ControlWithOneRackMore) { EXPECT_TRUE(ends(10)); }
+TEST_F(DrainWithoutANewRack, ControlEndsWithOneRackMoreThanTheFewest) { EXPECT_TRUE(ends(10)); }
 
 class EightRacksLeft : public DrainWithoutANewRack {
  protected:

@@ -57,7 +57,7 @@ TEST_F(EarlierLoss, ProcessCrashesDoNotDestroyABulkBlockThatSurvivedIt) {
 }
 
 // An empty block always counts as readable, so repair then drops any number of replacements.
-TEST_F(EarlierLoss, NorACriticalOne) {
+TEST_F(EarlierLoss, ProcessCrashesDoNotDestroyACriticalBlockThatSurvivedIt) {
   write(/*with_a_block_to_lose=*/true);
   ASSERT_TRUE(a.append("", kCritical).ok());
   lose_for_good({0, 1, 2});
@@ -110,7 +110,7 @@ TEST_F(LastGasp, DoesNotHideADeadRackFromRepairAndStatus) {
   EXPECT_THAT(after_one_rack_and_two(true), ElementsAre("bulk"));
 }
 
-TEST_F(LastGasp, ControlWithoutIt) {
+TEST_F(LastGasp, ControlARackThatDiesAtOnceIsNoticedByRepairAndStatus) {
   EXPECT_THAT(after_one_rack_and_two(false), ElementsAre("bulk"));
 }
 
@@ -149,7 +149,7 @@ class TwoCopies : public testing::Test {
 TEST_F(TwoCopies, TheOnlyGoodOneIsNotFreed) {
   EXPECT_THAT(after_a_return(true), ElementsAre("survivor"));
 }
-TEST_F(TwoCopies, ControlWithoutCorruption) {
+TEST_F(TwoCopies, ControlOneOfTwoGoodOnesIsKept) {
   EXPECT_THAT(after_a_return(false), ElementsAre("survivor"));
 }
 

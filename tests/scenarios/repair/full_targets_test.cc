@@ -70,7 +70,7 @@ TEST_P(FullTargets, AreLeftWhileTheOldHoldersAreOnlyStopped) {
   expect_the_full_tolerance();
 }
 
-TEST_P(FullTargets, ControlInWhichNoMoveHasBegun) {
+TEST_P(FullTargets, ControlNewMachinesAreUsedIfNoMoveHasBegun) {
   cut_the_power_of_two_racks(0s);
   add_machines_in_their_racks();
   expect_the_full_tolerance();

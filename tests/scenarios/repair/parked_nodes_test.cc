@@ -82,7 +82,7 @@ TEST_P(ReturningNode, ThatIsParkedAsItReturnsIsRecalledBeforeAStopIsAllowed) {
   expect_an_allowed_reboot_to_lose_nothing();
 }
 
-TEST_P(ReturningNode, ControlInWhichItReturnsAfterThePass) {
+TEST_P(ReturningNode, ControlThatReturnsAfterThePassIsRecalledBeforeAStopIsAllowed) {
   drain_first_holder();
   run_for(1min);
   ASSERT_EQ(first_slot().parked_size(), 1);
@@ -101,7 +101,7 @@ TEST_P(ReturningNode, ThatIsRecalledAndMissesAListingIsAskedAgainBeforeAStopIsAl
   expect_an_allowed_reboot_to_lose_nothing();
 }
 
-TEST_P(ReturningNode, ThatWasNeverParkedAndMissesAListingIsAskedAgainToo) {
+TEST_P(ReturningNode, ThatWasNeverParkedAndMissesAListingIsAskedAgainBeforeAStopIsAllowed) {
   GatePtr deaf = hold_listings_of(*old[0]);
   old[0]->start();
   for (int i = 0; i < 50; ++i, run_for(100ms)) deaf->break_off();
@@ -109,7 +109,7 @@ TEST_P(ReturningNode, ThatWasNeverParkedAndMissesAListingIsAskedAgainToo) {
   expect_an_allowed_reboot_to_lose_nothing();
 }
 
-TEST_P(ReturningNode, ThatListsOnlyAfterMinutesIsAskedAgainToo) {
+TEST_P(ReturningNode, ThatListsOnlyAfterMinutesIsAskedAgainBeforeAStopIsAllowed) {
   GatePtr deaf = hold_listings_of(*old[0]);
   old[0]->start();
   for (int i = 0; i < 1500; ++i, run_for(100ms)) deaf->break_off();
@@ -133,7 +133,7 @@ TEST_P(ReturningNode, ThatStaysUpAndNeverListsHoldsUpStopsUntilItIsStopped) {
 }
 
 // Each is parked to make way for the other.
-TEST_P(ReturningNode, SoDoTwoSuchNodesOfOneSlot) {
+TEST_P(ReturningNode, TwoOfOneSlotThatNeverListHoldUpStopsUntilTheyAreStopped) {
   drain_first_holder();
   run_for(1min);
   Node& second = first_holder();

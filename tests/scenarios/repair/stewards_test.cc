@@ -51,7 +51,7 @@ TEST_F(FullCluster, ADrainDoesNotStopRepair) {
   expect_repair_between_three_losses();
 }
 
-TEST_F(FullCluster, ControlWithoutADrain) { expect_repair_between_three_losses(); }
+TEST_F(FullCluster, ControlRepairWorksWithoutADrain) { expect_repair_between_three_losses(); }
 
 // guarantees.md: "Repair restores full redundancy, even with no client present". A node that
 // restarts and cannot reach etcd is up for the others, so it stays the steward of its sessions. It
@@ -83,7 +83,7 @@ TEST_F(StewardWithoutEtcd, DoesNotKeepItsSessionsFromRepair) {
   expect_intact("s");
 }
 
-TEST_F(StewardWithoutEtcd, ControlWithEtcd) {
+TEST_F(StewardWithoutEtcd, ControlOneThatReachesEtcdRepairsItsSessions) {
   restart_the_steward(true);
   expect_intact("s");
 }
@@ -122,7 +122,7 @@ TEST_F(OneBrokenLink, DoesNotStopRepair) {
   expect_intact("s");
 }
 
-TEST_F(OneBrokenLink, ControlWithoutIt) {
+TEST_F(OneBrokenLink, ControlRepairWorksWithAllLinksSound) {
   lose_two_racks(false);
   others[3]->power_off();
   expect_intact("s");

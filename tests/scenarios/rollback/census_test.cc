@@ -132,7 +132,7 @@ TEST_F(Census, FollowsARecoveryThatCameAfterTheSnapshot) {
   EXPECT_THAT(blocks_after_a_restore(), ElementsAre("a0", "b1"));
 }
 
-TEST_F(Census, FindsWhatWasWrittenSinceAnEarlierRestoreOfTheSameSnapshot) {
+TEST_F(Census, FindsWhatWasWrittenSinceAnEarlierRollbackToTheSameSnapshot) {
   ASSERT_THAT(blocks_after_a_restore(), ElementsAre("a0"));
   ASSERT_TRUE((*s.resume("b")).append("b1").ok());
   EXPECT_THAT(blocks_after_a_restore(), ElementsAre("a0", "b1"));
@@ -148,7 +148,7 @@ TEST_F(Census, ListsASessionWhoseRecoveriesItCannotFollow) {
 }
 
 // Only an empty extent is left of what came after them, and it notes the length.
-TEST_F(Census, ListsASessionThatWasTruncatedBetweenSuchRecoveries) {
+TEST_F(Census, ListsASessionThatWasTruncatedBetweenRecoveriesThatItCannotFollow) {
   ASSERT_TRUE(a.append("a1").ok());
   recover_after_a_loss_of_all_votes();
   ASSERT_TRUE((*s.resume("c")).truncate(1).ok());
@@ -158,14 +158,14 @@ TEST_F(Census, ListsASessionThatWasTruncatedBetweenSuchRecoveries) {
   EXPECT_THAT(restore_etcd(s, backup).cut_short, ElementsAre(kName));
 }
 
-TEST_F(Census, ListsASessionThatGotAnotherTimeToLiveAfterSuchRecoveries) {
+TEST_F(Census, ListsASessionThatGotAnotherTimeToLiveAfterRecoveriesThatItCannotFollow) {
   for (int i = 0; i < 2; ++i) recover_after_a_loss_of_all_votes();
   ASSERT_TRUE((*s.resume("b")).set_ttl(24h).ok());
   s.wait(1min);
   EXPECT_THAT(restore_etcd(s, backup).cut_short, ElementsAre(kName));
 }
 
-TEST_F(Census, ListsNoSessionThatWasIdleSinceSuchRecoveries) {
+TEST_F(Census, ListsNoSessionThatWasIdleSinceRecoveriesThatItCannotFollow) {
   for (int i = 0; i < 2; ++i) recover_after_a_loss_of_all_votes();
   s.wait(1min);
   EXPECT_THAT(blocks_after_a_restore(), ElementsAre("a0"));

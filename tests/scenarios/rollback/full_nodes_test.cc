@@ -40,7 +40,7 @@ class RollOnFullNodes : public testing::Test {
   Scenario s{{.racks = 40}};
 };
 
-TEST_F(RollOnFullNodes, IsFollowedAfterARestore) {
+TEST_F(RollOnFullNodes, IsFollowedAfterARollback) {
   EXPECT_THAT(after_a_restore(true), ElementsAre("a0", "a1"));
 }
 
@@ -49,7 +49,7 @@ TEST_F(RollOnFullNodes, IsFollowedToASuccessorThatTheSnapshotReserves) {
   EXPECT_GT(s.world().count("collector.votes_shrunk"), 0);
 }
 
-TEST_F(RollOnFullNodes, ControlWithRoom) {
+TEST_F(RollOnFullNodes, ControlIsFollowedIfTheNodesHadRoom) {
   EXPECT_THAT(after_a_restore(false), ElementsAre("a0", "a1"));
 }
 

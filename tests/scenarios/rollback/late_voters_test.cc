@@ -126,7 +126,7 @@ TEST_F(LoneAlarm, DoesNotKeepTheLossesOfADeletedSessionInTheStatus) {
 }
 
 // The machine was off during the procedure, was forgotten for that, and starts by itself later.
-TEST(NodeThatMissedARestore, EntersTheEpochAndGivesTheFullTolerance) {
+TEST(NodeThatMissedARollback, EntersTheEpochAndGivesTheFullTolerance) {
   Shape shape{.racks = 4};
   shape.server.founding.set_tolerance(1);
   Scenario s(shape);

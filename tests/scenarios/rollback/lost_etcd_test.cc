@@ -25,7 +25,7 @@ TEST(EtcdWithoutASnapshot, LetsAnOldClientWorkAgain) {
   EXPECT_EQ(create_after_etcd_was_lost("old"), "ok");
 }
 
-TEST(EtcdWithoutASnapshot, LetsItWorkEvenIfItWasIdleThroughTwoSuchLosses) {
+TEST(EtcdWithoutASnapshot, LetsAClientWorkThatWasIdleWhileEtcdWasLostTwice) {
   Scenario s;
   s.create("old").close();
   for (int i = 0; i < 2; ++i) {
@@ -94,7 +94,7 @@ TEST_F(MoveToAnotherEtcd, DrawsNoClientUntilTheClusterIsFoundedThere) {
   EXPECT_EQ(outcome(), "not_found");
 }
 
-TEST_F(MoveToAnotherEtcd, NorIntoAClusterThatWasThereBefore) {
+TEST_F(MoveToAnotherEtcd, DrawsNoClientIntoAClusterThatWasThereBefore) {
   meet_and_change_etcd();
   const ClusterId namesake = s.found_another("shardkeep", {});
   for (int i = 0; i < 9; ++i) {
@@ -110,7 +110,7 @@ TEST_F(MoveToAnotherEtcd, NorIntoAClusterThatWasThereBefore) {
   EXPECT_EQ(outcome(), "unavailable");
 }
 
-TEST_F(MoveToAnotherEtcd, NorIfNewMachinesHaveTakenOverTheOldCluster) {
+TEST_F(MoveToAnotherEtcd, DrawsNoClientIfNewMachinesHaveTakenOverTheOldCluster) {
   meet_and_change_etcd([&] {
     s.nodes()[0].crash();
     add_racks(9);
@@ -119,7 +119,7 @@ TEST_F(MoveToAnotherEtcd, NorIfNewMachinesHaveTakenOverTheOldCluster) {
   EXPECT_EQ(outcome(), "unavailable");
 }
 
-TEST_F(MoveToAnotherEtcd, ControlWithAFewNewMachinesAndRestarts) {
+TEST_F(MoveToAnotherEtcd, ControlDrawsAClientDespiteAFewNewMachinesAndRestarts) {
   meet_and_change_etcd();
   s.found();
   add_racks(2);
@@ -129,7 +129,7 @@ TEST_F(MoveToAnotherEtcd, ControlWithAFewNewMachinesAndRestarts) {
   EXPECT_EQ(outcome(), "not_found");
 }
 
-TEST(EtcdWithoutASnapshot, ControlWithANewClient) {
+TEST(EtcdWithoutASnapshot, ControlLetsANewClientWork) {
   EXPECT_EQ(create_after_etcd_was_lost("new"), "ok");
 }
 

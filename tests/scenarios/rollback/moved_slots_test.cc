@@ -52,7 +52,7 @@ TEST_F(SlotThatMovedSinceTheSnapshot, KeepsABlockFromBeingCalledLost) {
   EXPECT_EQ(verdict(), "ok");
 }
 
-TEST_F(SlotThatMovedSinceTheSnapshot, ControlWithALaterSnapshot) {
+TEST_F(SlotThatMovedSinceTheSnapshot, ControlItsBlockIsReadIfTheSnapshotHasTheMove) {
   move_and_restore(true);
   EXPECT_EQ(verdict(), "ok");
 }

@@ -5,7 +5,7 @@
 namespace shardkeep::sim {
 namespace {
 
-TEST(RestoredEtcd, IsNoticedByANodeThatHasRebootedUntilItIsAccepted) {
+TEST(RolledBackEtcd, IsNoticedByANodeThatHasRebootedUntilItIsAccepted) {
   Scenario s;
   Node& node = s.nodes().front();
   node.power_off();
@@ -21,7 +21,7 @@ TEST(RestoredEtcd, IsNoticedByANodeThatHasRebootedUntilItIsAccepted) {
   EXPECT_TRUE(node.is_caught_up());
 }
 
-TEST(RestoredEtcd, IsNotRepairedFromUntilItIsAccepted) {
+TEST(RolledBackEtcd, IsNotRepairedFromUntilItIsAccepted) {
   Scenario s;
   ASSERT_TRUE(s.create("a").append("a0").ok());
   s.client("a").crash();
@@ -37,7 +37,7 @@ TEST(RestoredEtcd, IsNotRepairedFromUntilItIsAccepted) {
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0"));
 }
 
-TEST(RestoredEtcd, KeepsASessionThatWasRecoveredBeforeTheSnapshot) {
+TEST(RolledBackEtcd, KeepsASessionThatWasRecoveredBeforeTheSnapshot) {
   Scenario s({.racks = 24});
   ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
   const std::vector<Node*> first = s.holders();
@@ -55,7 +55,7 @@ TEST(RestoredEtcd, KeepsASessionThatWasRecoveredBeforeTheSnapshot) {
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("<lost>", "b0"));
 }
 
-TEST(RestoredEtcd, DoesNotBringBackADroppedExtentAsAGap) {
+TEST(RolledBackEtcd, DoesNotBringBackADroppedExtentAsAGap) {
   Scenario s;
   const auto roll = [&] {
     for (Client& client : s.clients()) client.restart();
@@ -80,7 +80,7 @@ TEST(RestoredEtcd, DoesNotBringBackADroppedExtentAsAGap) {
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("state 2", "history"));
 }
 
-TEST(RestoredEtcd, NoStewardRollsAgainWhenARestoredEtcdsRevisionHasCaughtUpUnseen) {
+TEST(RolledBackEtcd, MakesNoStewardRollAgainOnceItsRevisionHasCaughtUpUnseen) {
   Scenario s(with_extents_of(2));
   ScriptedSession a = s.create("a");
   const Revision backup = s.etcd().commit({}).revision;

@@ -11,9 +11,9 @@ using testing::IsEmpty;
 using testing::Not;
 using Texts = std::vector<std::string>;
 
-class Restore : public testing::Test {
+class Rollback : public testing::Test {
  protected:
-  explicit Restore(Shape shape = {}) : s(std::move(shape)) {}
+  explicit Rollback(Shape shape = {}) : s(std::move(shape)) {}
 
   ScriptedSession create_and_back_up(CreateOptions options = {}) {
     ScriptedSession a = s.create("a", options);
@@ -47,7 +47,7 @@ class Restore : public testing::Test {
   Texts written;
 };
 
-TEST_F(Restore, RecoversASessionWithTheWritesAfterTheSnapshotAndRestartsNoProcess) {
+TEST_F(Rollback, RecoversASessionWithTheWritesAfterTheSnapshotAndRestartsNoProcess) {
   ScriptedSession a = create_and_back_up();
   append(a, 2);
   std::vector<Incarnation> before;
@@ -67,13 +67,13 @@ TEST_F(Restore, RecoversASessionWithTheWritesAfterTheSnapshotAndRestartsNoProces
   EXPECT_TRUE((*s.resume("a")).append("more").ok());
 }
 
-TEST_F(Restore, ChangesNothingIfNoneTookPlace) {
+TEST_F(Rollback, ChangesNothingIfNoneTookPlace) {
   ScriptedSession a = create_and_back_up();
   EXPECT_EQ((*accept_rollback(s)).epoch, 0);
   EXPECT_TRUE(a.append("more").ok());
 }
 
-TEST_F(Restore, FencesNobodyWhenItIsAcceptedAgainOrWhenNodesRestart) {
+TEST_F(Rollback, FencesNobodyWhenItIsAcceptedAgainOrWhenNodesRestart) {
   create_and_back_up();
   const uint64_t epoch = restore_etcd(s, backup).epoch;
   ScriptedSession b = *s.resume("b");
@@ -85,7 +85,7 @@ TEST_F(Restore, FencesNobodyWhenItIsAcceptedAgainOrWhenNodesRestart) {
 }
 
 // The nodes were down before etcd last changed, and it has its old id.
-TEST_F(Restore, ThatNobodyCanNoticeIsAcceptedOnTheOperatorsWord) {
+TEST_F(Rollback, ThatNobodyCanNoticeIsAcceptedOnTheOperatorsWord) {
   create_and_back_up();
   for (Node& node : s.nodes()) node.crash();
   s.etcd().roll_back_to(s.etcd().keys().revision());
@@ -94,7 +94,7 @@ TEST_F(Restore, ThatNobodyCanNoticeIsAcceptedOnTheOperatorsWord) {
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
-TEST_F(Restore, ServesAndFreesNothingUntilItIsAcceptedSoThatANewerSnapshotCanFollow) {
+TEST_F(Rollback, ServesAndFreesNothingUntilItIsAcceptedSoThatANewerSnapshotCanFollow) {
   const Revision older = s.etcd().keys().revision();
   create_and_back_up();
   const KeySpace newer = s.etcd().keys();
@@ -114,7 +114,7 @@ TEST_F(Restore, ServesAndFreesNothingUntilItIsAcceptedSoThatANewerSnapshotCanFol
 
 // The gateway has taken both look-ups before the first answer of etcd tells it of the restore. The
 // slots have yet to notice.
-TEST_F(Restore, AnswersNoLookUpThatWasWaitingWhenItWasNoticed) {
+TEST_F(Rollback, AnswersNoLookUpThatWasWaitingWhenItWasNoticed) {
   create_and_back_up();
   s.stop_etcd();
   roll_etcd_back(s, backup);
@@ -131,7 +131,7 @@ TEST_F(Restore, AnswersNoLookUpThatWasWaitingWhenItWasNoticed) {
   EXPECT_THAT(answers, ElementsAre(wire::Reply::UNAVAILABLE, wire::Reply::UNAVAILABLE));
 }
 
-TEST_F(Restore, FreesTheSessionsThatWereCreatedAfterTheSnapshot) {
+TEST_F(Rollback, FreesTheSessionsThatWereCreatedAfterTheSnapshot) {
   backup = s.etcd().keys().revision();
   ASSERT_TRUE(s.create("a").append("a0").ok());
   restore_etcd(s, backup);
@@ -140,7 +140,7 @@ TEST_F(Restore, FreesTheSessionsThatWereCreatedAfterTheSnapshot) {
   EXPECT_EQ(holdings(), 0);
 }
 
-TEST_F(Restore, LeavesASessionLostOfWhichNothingIsLeft) {
+TEST_F(Rollback, LeavesASessionLostOfWhichNothingIsLeft) {
   create_and_back_up().close();
   ASSERT_TRUE(ScriptedSession::remove(s.client("a"), kName).ok());
   s.wait(1min);
@@ -149,7 +149,7 @@ TEST_F(Restore, LeavesASessionLostOfWhichNothingIsLeft) {
   EXPECT_THAT((*accept_rollback(s)).lost, ElementsAre(kName));
 }
 
-TEST_F(Restore, NamesTheNodesForWhichASessionWaitsAndGoesOnOnceTheyStartOrAreForgotten) {
+TEST_F(Rollback, NamesTheNodesForWhichASessionWaitsAndGoesOnOnceTheyStartOrAreForgotten) {
   create_and_back_up();
   const std::vector<Node*> holders = s.holders();
   for (const int slot : {3, 4}) holders[slot]->crash();
@@ -171,7 +171,7 @@ TEST_F(Restore, NamesTheNodesForWhichASessionWaitsAndGoesOnOnceTheyStartOrAreFor
 }
 
 // They keep their votes, so the old owner goes on. What it is told must not be lost.
-TEST_F(Restore, RecoversNoSessionWhoseNodesHaveYetToHearOfTheEpoch) {
+TEST_F(Rollback, RecoversNoSessionWhoseNodesHaveYetToHearOfTheEpoch) {
   ScriptedSession a = create_and_back_up();
   GatePtr no_etcd = s.hold(from(s.slots(0, 12)) & [](const Packet& p) { return !p.request; });
   roll_etcd_back(s, backup);
@@ -184,7 +184,7 @@ TEST_F(Restore, RecoversNoSessionWhoseNodesHaveYetToHearOfTheEpoch) {
 }
 
 // The command is interrupted before the session's first step, or between its two.
-class InterruptedRestore : public Restore, public testing::WithParamInterface<Request::BodyCase> {
+class InterruptedRollback : public Rollback, public testing::WithParamInterface<Request::BodyCase> {
  protected:
   void interrupt() {
     s.client("a").crash();
@@ -197,7 +197,7 @@ class InterruptedRestore : public Restore, public testing::WithParamInterface<Re
   }
 };
 
-TEST_P(InterruptedRestore, TellsNoApplicationThatTheSessionIsLost) {
+TEST_P(InterruptedRollback, TellsNoApplicationThatTheSessionIsLost) {
   create_and_back_up();
   interrupt();
   EXPECT_TRUE(is_put_off(s.resume("b")));
@@ -206,7 +206,7 @@ TEST_P(InterruptedRestore, TellsNoApplicationThatTheSessionIsLost) {
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
-TEST_P(InterruptedRestore, LetsTheSessionNeitherExpireNorBeEvictedNorBeFreed) {
+TEST_P(InterruptedRollback, LetsTheSessionNeitherExpireNorBeEvictedNorBeFreed) {
   create_and_back_up({.ttl = 1min, .evictable = true});
   interrupt();
   Request steer;
@@ -221,17 +221,17 @@ TEST_P(InterruptedRestore, LetsTheSessionNeitherExpireNorBeEvictedNorBeFreed) {
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
-TEST_P(InterruptedRestore, SurvivesAnotherRestoreFromASnapshotOfThatMoment) {
+TEST_P(InterruptedRollback, SurvivesAnotherRollbackToASnapshotOfThatMoment) {
   create_and_back_up();
   interrupt();
   EXPECT_EQ(restore_etcd(s, s.etcd().keys().revision()).recovered, 1);
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
-INSTANTIATE_TEST_SUITE_P(At, InterruptedRestore,
+INSTANTIATE_TEST_SUITE_P(At, InterruptedRollback,
                          testing::Values(Request::kRetrace, Request::kLookup));
 
-TEST_F(Restore, CountsMoreRecoveriesThanAnyThatItForgetsWhateverTheClocksSay) {
+TEST_F(Rollback, CountsMoreRecoveriesThanAnyThatItUndoesWhateverTheClocksSay) {
   create_and_back_up();
   for (Node& node : s.nodes()) node.host().wall_clock_ahead = 24h;
   restore_etcd(s, backup);
@@ -243,7 +243,7 @@ TEST_F(Restore, CountsMoreRecoveriesThanAnyThatItForgetsWhateverTheClocksSay) {
 }
 
 // A late request would otherwise publish an extent whose votes have all ended.
-TEST_F(Restore, CreatesNoSessionOnSlotsThatAgreedBeforeIt) {
+TEST_F(Rollback, CreatesNoSessionOnSlotsThatAgreedBeforeIt) {
   backup = s.etcd().keys().revision();
   GatePtr creates = s.hold(requests(Request::kCreate));
   const Future<ScriptedSession> created = ScriptedSession::create(s.client("a"), kName);
@@ -256,7 +256,7 @@ TEST_F(Restore, CreatesNoSessionOnSlotsThatAgreedBeforeIt) {
 }
 
 // A drain of one rack in four leaves a slot of the sealed extent without a holder.
-TEST(RestoreAfterADrain, WaitsForNoNodeInAVacantSlot) {
+TEST(RollbackAfterADrain, WaitsForNoNodeInAVacantSlot) {
   Shape shape{.racks = 4};
   shape.server.founding.set_tolerance(1);
   Scenario s(shape);
@@ -271,12 +271,12 @@ TEST(RestoreAfterADrain, WaitsForNoNodeInAVacantSlot) {
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0"));
 }
 
-class RestoreAfterRolls : public Restore {
+class RollbackAfterRolls : public Rollback {
  protected:
-  RestoreAfterRolls() : Restore(with_extents_of(2)) {}
+  RollbackAfterRolls() : Rollback(with_extents_of(2)) {}
 };
 
-TEST_F(RestoreAfterRolls, FollowsEveryRollThatEtcdHasForgotten) {
+TEST_F(RollbackAfterRolls, FollowsEveryRollThatItHasUndone) {
   ScriptedSession a = create_and_back_up();
   append(a, 10);
   ASSERT_GE(s.position(), 4);
@@ -286,7 +286,7 @@ TEST_F(RestoreAfterRolls, FollowsEveryRollThatEtcdHasForgotten) {
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
-TEST_F(Restore, KeepsATimeToLiveThatWasChangedInAnExtentWithoutRecords) {
+TEST_F(Rollback, KeepsATimeToLiveThatWasChangedInAnExtentWithoutRecords) {
   ScriptedSession a = create_and_back_up({.ttl = 10min});
   ASSERT_EQ(ask(s.client("a"), s.nodes()[0], prepare_successor(s, {})).status(), wire::Reply::OK);
   ASSERT_TRUE(s.until_rolled_to(1));
@@ -296,7 +296,7 @@ TEST_F(Restore, KeepsATimeToLiveThatWasChangedInAnExtentWithoutRecords) {
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
-TEST_F(RestoreAfterRolls, FindsTheExtentsBehindThoseThatWereDropped) {
+TEST_F(RollbackAfterRolls, FindsTheExtentsBehindThoseThatWereDropped) {
   ScriptedSession a = s.create("a");
   append(a, 3);
   backup = s.etcd().keys().revision();
@@ -310,7 +310,7 @@ TEST_F(RestoreAfterRolls, FindsTheExtentsBehindThoseThatWereDropped) {
 }
 
 // Its application might erase a session that it is told is lost.
-TEST_F(RestoreAfterRolls, FencesHandlesThatAreFurtherOnThanWhatWasFound) {
+TEST_F(RollbackAfterRolls, FencesHandlesThatAreFurtherOnThanWhatWasFound) {
   ScriptedSession a = s.create("a");
   append(a, 3);
   backup = s.etcd().keys().revision();
@@ -335,7 +335,7 @@ TEST_F(RestoreAfterRolls, FencesHandlesThatAreFurtherOnThanWhatWasFound) {
 }
 
 // A tenant can write any mark.
-TEST_F(RestoreAfterRolls, FollowsNoMarkIntoAnotherSessionsExtent) {
+TEST_F(RollbackAfterRolls, FollowsNoMarkIntoAnotherSessionsExtent) {
   create_and_back_up().close();
   ASSERT_TRUE((*ScriptedSession::create(s.client("b"), "other")).append("secret").ok());
   backup = s.etcd().keys().revision();
@@ -353,9 +353,9 @@ TEST_F(RestoreAfterRolls, FollowsNoMarkIntoAnotherSessionsExtent) {
 }
 
 // The session rolls onto nodes that joined after the snapshot, and those are down.
-class RestoreWithoutNewerNodes : public Restore {
+class RollbackWithoutNewerNodes : public Rollback {
  protected:
-  RestoreWithoutNewerNodes() : Restore(three_racks()) {
+  RollbackWithoutNewerNodes() : Rollback(three_racks()) {
     ScriptedSession a = create_and_back_up();
     for (const char* rack : {"x", "y", "z"}) newer.push_back(&s.add_node(rack));
     s.wait(5s);
@@ -379,20 +379,20 @@ class RestoreWithoutNewerNodes : public Restore {
   std::vector<Node*> newer;
 };
 
-TEST_F(RestoreWithoutNewerNodes, FindsTheirWritesOnceTheyHaveStarted) {
+TEST_F(RollbackWithoutNewerNodes, FindsTheirWritesOnceTheyHaveStarted) {
   start_all_that_are_down(s);
   EXPECT_THAT((*accept_rollback(s)).cut_short, IsEmpty());
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
-TEST_F(RestoreWithoutNewerNodes, GivesThoseUpOnlyOnTheOperatorsWordAndSaysSo) {
+TEST_F(RollbackWithoutNewerNodes, GivesUpTheirWritesOnlyOnTheOperatorsWordAndSaysSo) {
   EXPECT_THAT((*accept_rollback(s, {.without_newer_nodes = true})).cut_short, ElementsAre(kName));
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0"));
   EXPECT_THAT((*accept_rollback(s)).cut_short, ElementsAre(kName)) << "a later run lists it too";
 }
 
 // What release 0.2.0 left in the arenas when it was told to trust a restored etcd.
-class RestoredByTheLastRelease : public RestoreAfterRolls {
+class RolledBackUnderTheLastRelease : public RollbackAfterRolls {
  protected:
   void upgrade(bool has_checked_its_slots) {
     for (Client& client : s.clients()) client.restart();
@@ -411,7 +411,7 @@ class RestoredByTheLastRelease : public RestoreAfterRolls {
   }
 };
 
-TEST_F(RestoredByTheLastRelease, KeepsTheVotesOfASessionThatHadNotRolled) {
+TEST_F(RolledBackUnderTheLastRelease, KeepsTheVotesOfASessionThatHadNotRolled) {
   create_and_back_up();
   upgrade(true);
   ScriptedSession b = *s.resume("b");
@@ -420,14 +420,14 @@ TEST_F(RestoredByTheLastRelease, KeepsTheVotesOfASessionThatHadNotRolled) {
   EXPECT_EQ(s.manifest(kName)->recoveries(), 0);
 }
 
-TEST_F(RestoredByTheLastRelease, StillFollowsNoRollThatEtcdHasForgotten) {
+TEST_F(RolledBackUnderTheLastRelease, StillFollowsNoRollThatWasUndone) {
   ScriptedSession a = create_and_back_up();
   append(a, 4);
   upgrade(true);
   EXPECT_TRUE(s.resume("b").wait().is(ErrorCode::kLost));
 }
 
-TEST_F(RestoredByTheLastRelease, IsFinishedByTheNewProcedureIfItWasUnderWay) {
+TEST_F(RolledBackUnderTheLastRelease, IsFinishedByTheNewProcedureIfItWasUnderWay) {
   create_and_back_up();
   upgrade(false);
   EXPECT_TRUE(is_put_off(s.resume("b")));

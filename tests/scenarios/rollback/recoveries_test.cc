@@ -7,7 +7,7 @@ namespace {
 
 // One event takes etcd and half of a session's nodes. The session has rolled twice since the
 // snapshot, and the salvage follows both rolls. The recovery must end all the same.
-class RecoveryAfterARestore : public testing::Test {
+class RecoveryAfterARollback : public testing::Test {
  protected:
   std::string recover_after(uint64_t rolls) {
     ScriptedSession a = s.create("a");
@@ -24,9 +24,11 @@ class RecoveryAfterARestore : public testing::Test {
   Scenario s{with_extents_of(2)};
 };
 
-TEST_F(RecoveryAfterARestore, Ends) { EXPECT_EQ(recover_after(2), "last"); }
+TEST_F(RecoveryAfterARollback, EndsAfterFollowingTwoRolls) { EXPECT_EQ(recover_after(2), "last"); }
 
-TEST_F(RecoveryAfterARestore, ControlWithOneRoll) { EXPECT_EQ(recover_after(1), "last"); }
+TEST_F(RecoveryAfterARollback, ControlEndsAfterFollowingOneRoll) {
+  EXPECT_EQ(recover_after(1), "last");
+}
 
 // guarantees.md: after a restore, a session "is never silently shorter".
 TEST(RollbackOfEtcd, DoesNotSilentlyUndoARecoveryAndTheWritesAfterIt) {
@@ -79,11 +81,11 @@ int slots_left_of_forgotten_extents(bool forgets_a_recovery) {
 
 // The collector's `is_forgotten` wants the manifest to count more recoveries than the slot has
 // heard of. Here each has seen one, though not the same one.
-TEST(ForgottenExtents, AreFreedIfTheRestoreAlsoForgotARecovery) {
+TEST(UndoneExtents, AreFreedIfTheRollbackHasAlsoUndoneARecovery) {
   EXPECT_EQ(slots_left_of_forgotten_extents(true), 0);
 }
 
-TEST(ForgottenExtents, ControlWithOnlyRolls) {
+TEST(UndoneExtents, ControlAreFreedIfTheRollbackHasUndoneOnlyRolls) {
   EXPECT_EQ(slots_left_of_forgotten_extents(false), 0);
 }
 

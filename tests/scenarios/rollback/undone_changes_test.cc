@@ -7,7 +7,7 @@ namespace shardkeep::sim {
 namespace {
 
 // The session's first nodes are down while it is recovered and written on three others.
-class ForgottenRecovery : public testing::Test {
+class RecoveryAfterTheSnapshot : public testing::Test {
  protected:
   static Shape three_racks() {
     Shape shape{.racks = 3};
@@ -108,7 +108,7 @@ class ForgottenRecovery : public testing::Test {
   uint32_t forgotten_count = 0;
 };
 
-TEST_F(ForgottenRecovery, IsNotUndoneInSilenceIfAllNodesStart) {
+TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceIfAllNodesStart) {
   recover_and_restore(true);
   start(later);
   start(first);
@@ -116,7 +116,7 @@ TEST_F(ForgottenRecovery, IsNotUndoneInSilenceIfAllNodesStart) {
 }
 
 // The first nodes cannot reach etcd, so they still vote, and the others serve as gateways.
-TEST_F(ForgottenRecovery, NorByNodesThatHaveNotNoticedTheRestore) {
+TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceByNodesThatHaveNotNoticedTheRollback) {
   recover_and_restore(true);
   start(later);
   GatePtr no_etcd = s.hold(from(hosts_of(first)) & [](const Packet& p) { return !p.request; });
@@ -129,27 +129,27 @@ TEST_F(ForgottenRecovery, NorByNodesThatHaveNotNoticedTheRestore) {
   expect_that_it_opens_only_as_recovered("acknowledged");
 }
 
-TEST_F(ForgottenRecovery, NorOnceTheNodesThatJoinedAfterTheSnapshotHaveStarted) {
+TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceOnceTheNewerNodesHaveStarted) {
   recover_and_restore(false);
   start(first);
   start(later);
   expect_that_it_opens_only_as_recovered("acknowledged");
 }
 
-TEST_F(ForgottenRecovery, NorBeforeTheyHaveStarted) {
+TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceBeforeTheNewerNodesHaveStarted) {
   recover_and_restore(false);
   start(first);
   expect_that_it_opens_only_as_recovered();
 }
 
 // The first nodes and the snapshot are then just as if nothing had happened since (L31).
-TEST_F(ForgottenRecovery, NorIfAllOlderNodesWereDownWhenTheyJoined) {
+TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceIfNoOlderNodeHasMetTheNewerOnes) {
   recover_and_restore(false, /*have_met=*/false);
   start(first);
   expect_that_it_opens_only_as_recovered();
 }
 
-TEST_F(ForgottenRecovery, NorIfTheNodesThatKnewOfItHaveRebooted) {
+TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceIfTheNodesThatKnewOfItHaveRebooted) {
   recover_and_restore(true);
   for (Node* node : later) node->wipe();
   start(later);
@@ -157,7 +157,7 @@ TEST_F(ForgottenRecovery, NorIfTheNodesThatKnewOfItHaveRebooted) {
   expect_that_it_opens_only_as_recovered();
 }
 
-TEST_F(ForgottenRecovery, DoesNotHarmTheRecoveredSessionWhenItsNodesStartLate) {
+TEST_F(RecoveryAfterTheSnapshot, DoesNotHarmTheRecoveredSessionWhenItsNodesStartLate) {
   recover_and_restore(false);  // Members would have to be forgotten, and erase their slots.
   start(first);
   expect_that_it_opens_only_as_recovered();
@@ -169,7 +169,7 @@ TEST_F(ForgottenRecovery, DoesNotHarmTheRecoveredSessionWhenItsNodesStartLate) {
   EXPECT_THAT(recovered_blocks(s), ElementsAre("before", "after", "more"));
 }
 
-TEST_F(ForgottenRecovery, IsNotUndoneInSilenceByNodesThatStartAtTheAddressesOfTheNewerOnes) {
+TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceByOlderNodesAtTheAddressesOfTheNewerOnes) {
   recover_and_restore(false);
   exchange_addresses();
   start(first);
@@ -177,7 +177,7 @@ TEST_F(ForgottenRecovery, IsNotUndoneInSilenceByNodesThatStartAtTheAddressesOfTh
   expect_that_it_opens_only_as_recovered();
 }
 
-TEST_F(ForgottenRecovery, NorIfTheSnapshotHasTheMembersWhoseAddressesTheyTake) {
+TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceIfMembersInTheSnapshotExchangeAddresses) {
   recover_and_restore(true);
   exchange_addresses();
   start(first);
@@ -185,7 +185,7 @@ TEST_F(ForgottenRecovery, NorIfTheSnapshotHasTheMembersWhoseAddressesTheyTake) {
   expect_that_it_opens_only_as_recovered();
 }
 
-TEST_F(ForgottenRecovery, NorIfTheNewerNodesJoinedAtAddressesThatTheOthersHadLeft) {
+TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceIfNewerNodesJoinedAtVacatedAddresses) {
   for (int i = 0; i < 3; ++i) {
     Node& node = s.nodes()[i];
     free_addresses.push_back(node.host().name);
@@ -200,7 +200,7 @@ TEST_F(ForgottenRecovery, NorIfTheNewerNodesJoinedAtAddressesThatTheOthersHadLef
   expect_that_it_opens_only_as_recovered();
 }
 
-TEST_F(ForgottenRecovery, NorByNewMachinesAtTheAddressesOfTheNewerOnes) {
+TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceByNewMachinesAtTheAddressesOfItsNodes) {
   recover_and_restore(true);
   start(first);
   add_machines_at_the_later_addresses();
@@ -208,14 +208,14 @@ TEST_F(ForgottenRecovery, NorByNewMachinesAtTheAddressesOfTheNewerOnes) {
 }
 
 // All that those can see is what they would see if they replaced three dead machines (L31).
-TEST_F(ForgottenRecovery, NorIfThoseMachinesStartBeforeAllOlderNodes) {
+TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceIfNewMachinesStartFirstAtItsNodesAddresses) {
   recover_and_restore(true);
   add_machines_at_the_later_addresses();
   start(first);
   expect_that_it_opens_only_as_recovered();
 }
 
-TEST_F(ForgottenRecovery, NorAfterAnEarlierRestore) {
+TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceAfterAnEarlierRollback) {
   s.wait(5s);
   restore_etcd(s, s.etcd().keys().revision());
   recover_and_restore(true);
@@ -224,7 +224,7 @@ TEST_F(ForgottenRecovery, NorAfterAnEarlierRestore) {
   expect_that_it_opens_only_as_recovered("acknowledged");
 }
 
-TEST_F(ForgottenRecovery, ControlInWhichNoneTookPlaceAndAddressesHaveChangedHands) {
+TEST_F(RecoveryAfterTheSnapshot, ControlWithoutOneNodesGetReadyThoughAddressesChangedHands) {
   ASSERT_TRUE(s.create("a").append("before", kCritical).ok());
   const Revision backup = s.etcd().keys().revision();
   first = s.holders();
@@ -246,7 +246,7 @@ TEST_F(ForgottenRecovery, ControlInWhichNoneTookPlaceAndAddressesHaveChangedHand
   EXPECT_TRUE(first[1]->is_caught_up());
 }
 
-TEST_F(ForgottenRecovery, ControlInWhichNewMachinesReplaceMembersLongAfterARestore) {
+TEST_F(RecoveryAfterTheSnapshot, ControlNewMachinesMayReplaceMembersLongAfterARollback) {
   for (const char* rack : {"x", "y", "z"}) later.push_back(&s.add_node(rack));
   s.wait(5s);
   restore_etcd(s, s.etcd().keys().revision());
@@ -256,7 +256,7 @@ TEST_F(ForgottenRecovery, ControlInWhichNewMachinesReplaceMembersLongAfterAResto
 }
 
 // Most of the session's nodes are down while it is deleted, and its name is used again.
-class ForgottenDeletion : public testing::Test {
+class UndoneDeletion : public testing::Test {
  protected:
   void delete_and_restore(bool deletes) {
     ASSERT_TRUE(s.create("a").append("deleted", kCritical).ok());
@@ -277,14 +277,14 @@ class ForgottenDeletion : public testing::Test {
   Revision backup = 0;
 };
 
-TEST_F(ForgottenDeletion, DoesNotBringTheSessionBackInSilence) {
+TEST_F(UndoneDeletion, DoesNotBringTheSessionBackInSilence) {
   delete_and_restore(true);
   EXPECT_THAT(recovered_blocks(s), ElementsAre(testing::AnyOf("deleted", "<lost>")));
   EXPECT_TRUE(ScriptedSession::remove(s.client("operator"), kName).ok());
   EXPECT_TRUE(s.create("d").append("new").ok());
 }
 
-TEST_F(ForgottenDeletion, DoesNotHarmTheSessionAtTheNextRestoreEvenIfAClockWasFarAhead) {
+TEST_F(UndoneDeletion, DoesNotHarmTheSessionAtTheNextRollbackEvenIfAClockWasFarAhead) {
   s.wait(5s);
   restore_etcd(s, s.etcd().keys().revision());
   for (Node& node : s.nodes()) node.host().wall_clock_ahead = 24h;
@@ -296,13 +296,13 @@ TEST_F(ForgottenDeletion, DoesNotHarmTheSessionAtTheNextRestoreEvenIfAClockWasFa
   EXPECT_THAT(recovered_blocks(s), ElementsAre("again"));
 }
 
-TEST_F(ForgottenDeletion, ControlWithoutIt) {
+TEST_F(UndoneDeletion, ControlASessionThatWasNotDeletedOpens) {
   delete_and_restore(false);
   EXPECT_THAT(recovered_blocks(s), ElementsAre("deleted"));
 }
 
 // The same with a manifest that is damaged, while all of the session's nodes are down.
-class ForgottenDeletionOfADamagedManifest : public testing::Test {
+class UndoneDeletionOfADamagedManifest : public testing::Test {
  protected:
   // Returns a revision that has the manifest whole.
   Revision create_and_delete() {
@@ -325,7 +325,7 @@ class ForgottenDeletionOfADamagedManifest : public testing::Test {
   Scenario s{{.racks = 28}};
 };
 
-TEST_F(ForgottenDeletionOfADamagedManifest, DoesNotBringTheSessionBackInSilence) {
+TEST_F(UndoneDeletionOfADamagedManifest, DoesNotBringTheSessionBackInSilence) {
   restore_etcd(s, create_and_delete());
   EXPECT_THAT(recovered_blocks(s), ElementsAre("deleted"));
   s.wait(1min);
@@ -333,20 +333,20 @@ TEST_F(ForgottenDeletionOfADamagedManifest, DoesNotBringTheSessionBackInSilence)
   EXPECT_THAT(recovered_blocks(s), ElementsAre("deleted"));
 }
 
-TEST_F(ForgottenDeletionOfADamagedManifest, SparesALaterSessionOfThatName) {
+TEST_F(UndoneDeletionOfADamagedManifest, SparesALaterSessionOfThatName) {
   create_and_delete();
   restore_etcd(s, s.etcd().keys().revision());
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("acknowledged"));
 }
 
-TEST_F(ForgottenDeletionOfADamagedManifest, NorIfTheCreatorsClockWasFarAhead) {
+TEST_F(UndoneDeletionOfADamagedManifest, DoesNotBringTheSessionBackInSilenceIfAClockWasFarAhead) {
   s.client("a").host().wall_clock_ahead = 24h;
   restore_etcd(s, create_and_delete());
   EXPECT_THAT(recovered_blocks(s), ElementsAre("deleted"));
 }
 
 // The restored etcd uses its revisions again, so that session's is lower than the deleted one's.
-TEST_F(ForgottenDeletionOfADamagedManifest, SparesASessionThatWasCreatedAfterARestoreToBeforeIt) {
+TEST_F(UndoneDeletionOfADamagedManifest, SparesASessionThatWasCreatedAfterARollbackToBeforeIt) {
   s.wait(5s);
   const Revision backup = s.etcd().keys().revision();
   for (int i = 0; i < 500; ++i) s.etcd().commit({.writes = {{"other", "x"}}});
@@ -359,7 +359,7 @@ TEST_F(ForgottenDeletionOfADamagedManifest, SparesASessionThatWasCreatedAfterARe
   EXPECT_THAT((*s.resume("d")).blocks(), ElementsAre("later"));
 }
 
-TEST(RestoreAlarm, KeepsStatusFromSayingThatEverythingIsReadable) {
+TEST(RollbackAlarm, KeepsStatusFromSayingThatEverythingIsReadable) {
   Scenario s({.racks = 24});
   ASSERT_TRUE(s.create("a").append("a0").ok());
   s.client("a").crash();
@@ -381,7 +381,7 @@ TEST(RestoreAlarm, KeepsStatusFromSayingThatEverythingIsReadable) {
   EXPECT_THAT(headline_of(status(s)), testing::StartsWith("Everything is readable"));
 }
 
-TEST(RestoreAlarm, NorDoesItSaySoOnceTheEpochHasBegunWhileASessionIsLeft) {
+TEST(RollbackAlarm, KeepsStatusInDoubtInTheNewEpochWhileASessionIsLeft) {
   Scenario s;
   ASSERT_TRUE(s.create("a").append("a0").ok());
   s.client("a").crash();
@@ -393,7 +393,7 @@ TEST(RestoreAlarm, NorDoesItSaySoOnceTheEpochHasBegunWhileASessionIsLeft) {
 }
 
 // The snapshot has the machine in the cluster that it has left since.
-TEST(MoveBetweenClusters, IsNotUndoneByARestore) {
+TEST(MoveBetweenClusters, IsNotUndoneByARollback) {
   Scenario s;
   const ClusterId other = s.found_another("other", {});
   const auto move = [&](Node& node) {

@@ -60,16 +60,16 @@ std::vector<std::string> blocks_after_a_forgotten_drop(bool nodes_are_full,
   return (*s.resume("c")).blocks();
 }
 
-TEST(ForgottenDrop, LeavesNoGapIfTheNodesWereFull) {
+TEST(UndoneDrop, LeavesNoGapIfTheNodesWereFull) {
   EXPECT_THAT(blocks_after_a_forgotten_drop(true), ElementsAre("state 2", "history"));
 }
 
-TEST(ForgottenDrop, NorIfTheyHadNoRoomEvenForANote) {
+TEST(UndoneDrop, LeavesNoGapIfTheNodesHadNoRoomEvenForANote) {
   EXPECT_THAT(blocks_after_a_forgotten_drop(true, /*to_the_brim=*/true),
               ElementsAre("state 2", "history"));
 }
 
-TEST(ForgottenDrop, NorIfTheOpenExtentsNodesNeverHeardOfIt) {
+TEST(UndoneDrop, LeavesNoGapIfTheOpenExtentsNodesNeverHeardOfIt) {
   Scenario s({.racks = 14, .nodes_per_rack = 4});
   leave_a_needless_extent(s);
   const Revision backup = s.etcd().keys().revision();
@@ -80,7 +80,7 @@ TEST(ForgottenDrop, NorIfTheOpenExtentsNodesNeverHeardOfIt) {
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("state 2", "history"));
 }
 
-TEST(ForgottenDrop, NorIfTheSessionRolledBeforeTheyHeardOfIt) {
+TEST(UndoneDrop, LeavesNoGapIfTheSessionRolledBeforeItsNodesHeardOfIt) {
   Scenario s;
   leave_a_needless_extent(s);
   const Revision backup = s.etcd().keys().revision();
@@ -98,7 +98,7 @@ TEST(ForgottenDrop, NorIfTheSessionRolledBeforeTheyHeardOfIt) {
   EXPECT_THAT(recovered_blocks(s), ElementsAre("state 2", "history", "third", "fourth"));
 }
 
-TEST(ForgottenDrop, AStubHidesNothingFromAReaderWithAnOlderManifest) {
+TEST(UndoneDrop, AStubHidesNothingFromAReaderWithAnOlderManifest) {
   Scenario s;
   leave_a_needless_extent(s);
   const auto frozen = s.freeze_copies_of_the_manifest();
@@ -108,7 +108,7 @@ TEST(ForgottenDrop, AStubHidesNothingFromAReaderWithAnOlderManifest) {
   EXPECT_THAT((*s.open("c")).blocks(), ElementsAre("state 2", "history"));
 }
 
-TEST(ForgottenDrop, LeavesNoStubOnceTheNodesHaveRoomAgain) {
+TEST(UndoneDrop, LeavesNoStubOnceTheNodesHaveRoomAgain) {
   Scenario s;
   leave_a_needless_extent(s);
   const ExtentId dropped{s.manifest(kName)->extents(1).id()};
@@ -168,7 +168,7 @@ TEST_F(LateStubs, PutTheSessionOffWithTheReasonAndLeaveNoGap) {
   EXPECT_THAT(recovered_blocks(*s), ElementsAre("state 2", "history"));
 }
 
-TEST_F(LateStubs, ControlThatAreWaitedForIfTheyStartSoon) {
+TEST_F(LateStubs, ControlAreWaitedForIfTheyStartSoon) {
   restore({.records_listed_at_once = 0});
   const Future<epoch::Acceptance> accepted = accept_rollback(*s);
   s->wait(15s);
@@ -182,7 +182,7 @@ TEST_F(LateStubs, ControlThatAreWaitedForIfTheyStartSoon) {
 }
 
 // The drop is noted in an extent that etcd has forgotten too.
-TEST(ForgottenDrop, LeavesNoGapIfItCameAfterAForgottenRoll) {
+TEST(UndoneDrop, LeavesNoGapIfItCameAfterAnUndoneRoll) {
   Scenario s;
   leave_a_needless_extent(s);
   ScriptedSession b = *s.resume("b");
@@ -201,14 +201,14 @@ TEST(ForgottenDrop, LeavesNoGapIfItCameAfterAForgottenRoll) {
   EXPECT_THAT(recovered_blocks(s), ElementsAre("state 3", "history", "third", "fourth"));
 }
 
-TEST(ForgottenDrop, ControlWithRoom) {
+TEST(UndoneDrop, ControlLeavesNoGapIfTheNodesHadRoom) {
   EXPECT_THAT(blocks_after_a_forgotten_drop(false), ElementsAre("state 2", "history"));
 }
 
 // After a restore, a later session's owner dies between a roll and its seal (W81).
-class RollAfterARestore : public testing::Test {
+class RollAfterARollback : public testing::Test {
  protected:
-  RollAfterARestore() {
+  RollAfterARollback() {
     s.wait(5s);
     restore_etcd(s, s.etcd().keys().revision());
   }
@@ -224,7 +224,7 @@ class RollAfterARestore : public testing::Test {
   GatePtr seals;
 };
 
-TEST_F(RollAfterARestore, IsFollowedAndSealedWithoutARecovery) {
+TEST_F(RollAfterARollback, IsFollowedAndSealedWithoutARecovery) {
   die_before_the_seal(s.create("a"));
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0", "a1", "a2"));
   seals.reset();
@@ -232,7 +232,7 @@ TEST_F(RollAfterARestore, IsFollowedAndSealedWithoutARecovery) {
   EXPECT_EQ(s.manifest(kName)->recoveries(), 0);
 }
 
-TEST_F(RollAfterARestore, NorIsADeletionTakenForALoss) {
+TEST_F(RollAfterARollback, AnUnrecordedDeletionIsNotTakenForALoss) {
   s.create("a").close();
   GatePtr removals = s.hold(requests(Request::kRemove) & from(s.client("d").host()));
   const Future<Ok> removed = ScriptedSession::remove(s.client("d"), kName);
@@ -240,7 +240,7 @@ TEST_F(RollAfterARestore, NorIsADeletionTakenForALoss) {
   EXPECT_EQ(s.resume("b").outcome(), "not_found");
 }
 
-TEST_F(RollAfterARestore, IsFoundAfterASecondRestore) {
+TEST_F(RollAfterARollback, IsFoundAfterASecondRollback) {
   die_before_the_seal(s.create("a"));
   seals->drop();
   restore_etcd(s, s.etcd().keys().revision());
@@ -248,7 +248,7 @@ TEST_F(RollAfterARestore, IsFoundAfterASecondRestore) {
 }
 
 // The operator has used the same token again, so etcd keeps its id.
-TEST_F(RollAfterARestore, EvenIfAnEtcdWithTheSameIdHasForgottenTheSuccessor) {
+TEST_F(RollAfterARollback, IsFoundAfterASecondRollbackThatKeepsEtcdsIdAndUndoesTheSuccessor) {
   ScriptedSession a = s.create("a");
   const Revision backup = s.etcd().keys().revision();
   ASSERT_TRUE(s.manifest(kName)->successors().empty());
@@ -262,7 +262,7 @@ TEST_F(RollAfterARestore, EvenIfAnEtcdWithTheSameIdHasForgottenTheSuccessor) {
 }
 
 // Six slots missed the roll. With the two that are down they would be a majority.
-TEST(ForgottenRoll, IsFoundIfOnlyAMinorityMissedIt) {
+TEST(UndoneRoll, IsFoundIfOnlyAMinorityMissedIt) {
   Scenario s(with_extents_of(2));
   ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
@@ -282,7 +282,7 @@ TEST(ForgottenRoll, IsFoundIfOnlyAMinorityMissedIt) {
 }
 
 // The owner had sent its closed mark to only some slots.
-TEST(ForgottenRoll, ThatWasNotChosenCostsNoWrite) {
+TEST(UndoneRoll, ThatWasNotChosenCostsNoWrite) {
   for (const size_t slots : {6, 7}) {
     Scenario s(with_extents_of(2));
     ScriptedSession a = s.create("a");

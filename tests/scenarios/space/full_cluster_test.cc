@@ -102,7 +102,7 @@ TEST_F(TruncationOnFullNodes, LeavesAWindowThatSurvivesThreeRacks) {
   expect_the_window_to_survive_three_racks();
 }
 
-TEST_F(TruncationOnFullNodes, DoesSoTooIfItFreesTooLittle) {
+TEST_F(TruncationOnFullNodes, LeavesAWindowThatSurvivesThreeRacksEvenIfItFreesTooLittle) {
   fill(1);
   ASSERT_EQ(*truncation(a, 4), "protected");
   expect_the_window_to_survive_three_racks();

@@ -45,7 +45,9 @@ TEST_F(FullOfSessions, CanBeResumedTruncatedAndDeletedAfterAReboot) {
   expect_all_to_be_served();
 }
 
-TEST_F(FullOfSessions, ControlWithoutAReboot) { expect_all_to_be_served(); }
+TEST_F(FullOfSessions, ControlCanBeResumedTruncatedAndDeletedWithoutAReboot) {
+  expect_all_to_be_served();
+}
 
 // Only the empty node can agree to the slots of further extents, and stewards go on trying.
 TEST_F(FullOfSessions, RollsThatFindNoRoomLeaveNothingOnTheRebootedNode) {

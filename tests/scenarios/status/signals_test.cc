@@ -31,7 +31,7 @@ TEST_F(CutOffAfterAReboot, ANodeOfThreeDoesNotSayThatTheNextMayStop) {
   expect_intact("s");
 }
 
-TEST_F(CutOffAfterAReboot, NorDoesOneOfFourteen) {
+TEST_F(CutOffAfterAReboot, ANodeOfFourteenDoesNotSayThatTheNextMayStop) {
   reboot_in_turn({.racks = 14});
   expect_intact("s");
 }

@@ -13,7 +13,7 @@ using Texts = std::vector<std::string>;
 // After a restore, a manifest may name only nodes that have long since freed the session. They
 // are up and in the same incarnation, so the orphan sweeper takes it for granted that one is its
 // steward (orphan_sweeper.cc, `examine_next`). Nobody reports the session.
-TEST(Status, NamesTheSessionsThatARestoreOfEtcdHasLost) {
+TEST(Status, NamesTheSessionsThatARollbackOfEtcdHasLost) {
   Scenario s({.racks = 14, .nodes_per_rack = 8, .limits = {.extent_records = 4}});
   std::map<std::string, ScriptedSession> sessions;
   for (int i = 0; i < 20; ++i) {
@@ -117,7 +117,7 @@ TEST_F(ThinHeader, BoundsTheMargin) {
   EXPECT_EQ((*s.resume("b")).read(0).outcome(), "lost_for_now");
 }
 
-TEST_F(ThinHeader, ControlWithOnlyCriticalRecords) {
+TEST_F(ThinHeader, ControlTheMarginHoldsWithOnlyCriticalRecords) {
   EXPECT_EQ(headline_after_overwriting(kCritical),
             "Everything is readable, and any 3 more racks may fail.");
 }
@@ -159,12 +159,12 @@ TEST_F(StatusWithoutEtcd, DoesNotSayThatEverythingIsReadableIfAllMembersHaveStop
   EXPECT_THAT(headline(), HasSubstr("Everything is readable"));
 }
 
-TEST_F(StatusWithoutEtcd, NorIfAllAreSilent) {
+TEST_F(StatusWithoutEtcd, SaysThatNoMemberAnswersIfAllAreSilent) {
   s.stop_etcd();
   EXPECT_THAT(headline(), HasSubstr("no member of etcd answers"));
 }
 
-TEST_F(StatusWithoutEtcd, ControlInWhichOneMemberIsLeft) {
+TEST_F(StatusWithoutEtcd, ControlSaysThatEverythingIsReadableIfOneMemberIsLeft) {
   for (int member = 1; member < s.etcd().size(); ++member) s.etcd().freeze(member);
   EXPECT_THAT(headline(), HasSubstr("Everything is readable"));
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0"));

@@ -42,7 +42,7 @@ class ShortFragments : public TwoTenants {
 TEST_F(ShortFragments, DoNotStopTheRepairOfAnotherTenantsSession) {
   expect_repair_between_losses(50);
 }
-TEST_F(ShortFragments, ControlWithoutThem) { expect_repair_between_losses(0); }
+TEST_F(ShortFragments, ControlRepairWorksIfNobodySendsAny) { expect_repair_between_losses(0); }
 
 TEST_F(ThinHeaders, RepairDoesNotMultiplyWhatATenantMayStore) {
   fill_the_quota();
@@ -50,7 +50,7 @@ TEST_F(ThinHeaders, RepairDoesNotMultiplyWhatATenantMayStore) {
 }
 
 // A node that has lost its memory may have had any honest header, but not all of these.
-TEST_F(ThinHeaders, NorAfterItsHoldersHaveRebooted) {
+TEST_F(ThinHeaders, AreNotMultipliedAfterTheirHoldersHaveRebooted) {
   fill_the_quota();
   reboot_the_holders();
   expect_within_the_quota();
@@ -94,7 +94,9 @@ class Redirection : public TwoTenants {
 };
 
 TEST_F(Redirection, OfAStewardsConnectionsLosesNothingInADrain) { expect_no_loss_in_a_drain(true); }
-TEST_F(Redirection, ControlWithoutIt) { expect_no_loss_in_a_drain(false); }
+TEST_F(Redirection, ControlADrainLosesNothingOnAnHonestNetwork) {
+  expect_no_loss_in_a_drain(false);
+}
 
 }  // namespace
 }  // namespace shardkeep::sim

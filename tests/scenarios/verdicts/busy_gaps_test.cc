@@ -58,12 +58,12 @@ TEST_F(GapInABusySession, DoesNotKeepItFromBeingOpened) {
   EXPECT_EQ(outcome_beside_rolls(s.open("observer")), "ok");
 }
 
-TEST_F(GapInABusySession, ControlWithoutRolls) {
+TEST_F(GapInABusySession, ControlReadsAsLostWithoutRolls) {
   EXPECT_EQ(owner->read(0).outcome(), "lost_for_now");
   EXPECT_EQ((*s.open("observer")).read(0).outcome(), "lost_for_now");
 }
 
-TEST_F(GapInABusySession, ControlInWhichTheBlockIsOverwrittenMeanwhile) {
+TEST_F(GapInABusySession, ControlGivesABlockThatIsOverwrittenMeanwhile) {
   ScriptedSession observer = *s.open("observer");
   const Future<std::string> read = observer.read(0);
   s.wait(1s);

@@ -73,7 +73,7 @@ TEST_P(LoneRack, ThatIsOnlyCutOffReportsNoFinalLossAndDeletesNothing) {
   EXPECT_THAT((*s.open("inside")).blocks(), ElementsAre("old", "new"));
 }
 
-TEST_P(LoneRack, ReportsNoFinalLossThoughTheOthersLackEtcdToo) {
+TEST_P(LoneRack, ReportsNoFinalLossThoughTheOthersCannotReachEtcd) {
   GatePtr stall = s.hold(from(others) & to(etcd));
   s.wait(3min);
   EXPECT_EQ(s.open("inside").outcome(), "lost_for_now");
@@ -159,12 +159,12 @@ TEST_F(FloodedRack, ThatDiesIsGivenUpWithinElevenSeconds) {
   EXPECT_LT(time_until_lost(), 11s);
 }
 
-TEST_F(FloodedRack, ThatDiesAfterLongPausesIsGivenUpAsSoon) {
+TEST_F(FloodedRack, ThatDiesAfterLongPausesIsGivenUpWithinElevenSeconds) {
   serve_the_other_client_after({5s, 10s});
   EXPECT_LT(time_until_lost(), 11s);
 }
 
-TEST_F(FloodedRack, ThatHasLongRecoveredIsGivenUpAsSoon) {
+TEST_F(FloodedRack, ThatDiesLongAfterTheFloodIsGivenUpWithinElevenSeconds) {
   serve_the_other_client_after({5s, 10s});
   queue.reset();
   s.wait(30s);

@@ -43,7 +43,7 @@ Duration time_to_a_verdict_beside_stewards(int racks, int racks_left, uint64_t s
   return s.world().now() - began;
 }
 
-TEST(SeveralSurvivors, ReportItInTimeThoughTheyBlameThemselves) {
+TEST(SeveralSurvivors, ReportALossInTimeThoughTheyBlameThemselves) {
   for (const auto& [racks, left] : {std::pair(18, 4), {18, 8}, {40, 8}, {40, 15}}) {
     for (uint64_t seed = 1; seed <= 8; ++seed) {
       EXPECT_LE(time_to_a_verdict_beside_stewards(racks, left, seed) / 1ms, 11'000)
@@ -52,7 +52,7 @@ TEST(SeveralSurvivors, ReportItInTimeThoughTheyBlameThemselves) {
   }
 }
 
-TEST(SeveralSurvivors, ReportItInTimeIfTheOthersFailInTwoStages) {
+TEST(SeveralSurvivors, ReportALossInTimeIfTheOthersFailInTwoStages) {
   for (Duration pause = 2s; pause < 20s; pause += 500ms) {
     Scenario s;
     ScriptedSession a = s.create("a");
@@ -70,7 +70,7 @@ TEST(SixteenSurvivors, ReportALossWithinElevenSeconds) {
   EXPECT_LE(time_to_a_verdict_beside_stewards(100, 16, 1) / 1ms, 11'000);
 }
 
-TEST(SixteenSurvivors, ControlWithFifteen) {
+TEST(SixteenSurvivors, ControlFifteenReportALossWithinElevenSeconds) {
   EXPECT_LE(time_to_a_verdict_beside_stewards(100, 15, 1) / 1ms, 11'000);
 }
 

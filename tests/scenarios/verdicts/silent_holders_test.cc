@@ -229,7 +229,7 @@ TEST_F(FloodedLink, AnEarlierFloodDoesNotDelayAVerdict) {
   EXPECT_LT(s.world().now() - last_answer, 10s);
 }
 
-TEST_F(FloodedLink, BytesThatCameJustBeforeTheSuspicionCountToo) {
+TEST_F(FloodedLink, BytesThatCameJustBeforeTheSuspicionPutOffTheVerdict) {
   no_repair = s.hold(requests(Request::kRebuild));
   queue = s.hold(from(holders[2]->host()) & (to(a.host()) | to(other.host())));
   const Future<std::string> read = a.read(0);

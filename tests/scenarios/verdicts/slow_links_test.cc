@@ -62,10 +62,12 @@ TEST_F(PausedLink, IsNotCalledLostInAFirstPauseOfEightSeconds) {
   EXPECT_THAT(a.blocks(), ElementsAre("a0"));
 }
 
-TEST_F(PausedLink, ControlOfFourSeconds) { EXPECT_EQ(read_across_a_pause_of(4s), "ok"); }
+TEST_F(PausedLink, ControlIsReadAcrossAPauseOfFourSeconds) {
+  EXPECT_EQ(read_across_a_pause_of(4s), "ok");
+}
 
 // For those eight seconds everybody else sees the same as above, and here the verdict is due.
-TEST_F(PausedLink, ControlInWhichTheHolderIsDead) {
+TEST_F(PausedLink, ControlADeadHolderIsGivenUpWithinEightSeconds) {
   const GatePtr dead = s.hold(from(holders[2]->host()));
   const Future<std::string> read = a.read(0);
   s.wait(8s);
@@ -107,12 +109,12 @@ TEST_F(RackWithoutUplink, ReportsNoFinalLossThoughItHoldsEtcd) {
   EXPECT_THAT((*s.open("inside")).blocks(), ElementsAre("a0"));
 }
 
-TEST_F(RackWithoutUplink, ControlWithEtcdElsewhere) {
+TEST_F(RackWithoutUplink, ControlSaysUnavailableIfEtcdIsElsewhere) {
   EXPECT_EQ(open_with_etcd_among(outside), "unavailable");
 }
 
 // The rack sees the same as when it is cut off, and here the verdict is due.
-TEST_F(RackWithoutUplink, ControlInWhichTheOthersAreDead) {
+TEST_F(RackWithoutUplink, ControlSaysLostForNowIfTheOthersAreDead) {
   holders[1]->power_off();
   holders[2]->power_off();
   EXPECT_EQ(open_with_etcd_among(inside), "lost_for_now");

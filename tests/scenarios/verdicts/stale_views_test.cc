@@ -38,12 +38,12 @@ TEST_F(ForgottenHolders, DoNotKeepAnOpenHandleFromItsVerdict) {
 }
 
 // The blocks that return to the critical window are lost.
-TEST_F(ForgottenHolders, NorFromTruncating) {
+TEST_F(ForgottenHolders, DoNotKeepAnOpenHandleFromTruncating) {
   lose_the_bulk_blocks(/*forget=*/true);
   for (int attempt = 0; attempt < 3; ++attempt) EXPECT_NE(a.truncate(3).outcome(), "unavailable");
 }
 
-TEST_F(ForgottenHolders, ControlWhileTheyAreStillMembers) {
+TEST_F(ForgottenHolders, ControlAnOpenHandleGetsItsVerdictWhileTheyAreStillMembers) {
   lose_the_bulk_blocks(/*forget=*/false);
   EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
   EXPECT_NE(a.truncate(3).outcome(), "unavailable");

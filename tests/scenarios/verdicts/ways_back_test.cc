@@ -66,7 +66,7 @@ TEST_F(CompactedBlock, IsNotCalledLostWhileItsOwnerMayWriteItAnew) {
   expect_it_to_come_back(false);
 }
 
-TEST_F(CompactedBlock, IsNotCalledLostWithoutItsHeadersEither) {
+TEST_F(CompactedBlock, IsNotCalledLostWithoutItsHeadersWhileItsOwnerMayWriteItAnew) {
   until_it_is_read();
   expect_it_to_come_back(true);
 }
@@ -272,14 +272,14 @@ TEST_F(RebuiltBlock, StaysLostIfThoseWhoKnewOfTheOffersHaveRestarted) {
   EXPECT_TRUE(fetches->held().empty());
 }
 
-TEST_F(RebuiltBlock, IsLostAtOnceIfThatNodeHasComeTooLate) {
+TEST_F(RebuiltBlock, IsLostAtOnceIfItsRebuilderHasComeTooLate) {
   drop_first_record(s, extent, 2);
   rebuild_on(*outsider, kMaxSlots);
   s.wait(2s);
   EXPECT_EQ(read_block(s), "lost");
 }
 
-TEST_F(RebuiltBlock, IsLostInTheEndIfThatNodeDies) {
+TEST_F(RebuiltBlock, IsLostInTheEndIfItsRebuilderDies) {
   const GatePtr offers = lose_it_once_the_outsider_has_read_it();
   outsider->power_off();
   s.wait(7min);

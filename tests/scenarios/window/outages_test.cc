@@ -59,7 +59,7 @@ TEST_F(WindowWithoutAnOwner, IsCalledBulkAgainOnceAnOwnerHasMovedIt) {
   EXPECT_THAT(classes_of(reader), ElementsAre(false, false, true, true));
 }
 
-TEST_F(WindowWithoutAnOwner, ControlDoesSoAfterAResume) {
+TEST_F(WindowWithoutAnOwner, ControlBecomesCriticalAfterAResume) {
   ASSERT_TRUE(s.resume("b").ok());
   EXPECT_EQ(last_block_later(), 12);
 }
@@ -81,7 +81,9 @@ TEST(DemotedInTheWindow, IsCriticalAgainAfterATruncationDuringAnOutage) {
   EXPECT_TRUE(is_critical_again(true));
 }
 
-TEST(DemotedInTheWindow, ControlIsSoWithoutTheOutage) { EXPECT_TRUE(is_critical_again(false)); }
+TEST(DemotedInTheWindow, ControlIsCriticalAgainAfterATruncationWithoutAnOutage) {
+  EXPECT_TRUE(is_critical_again(false));
+}
 
 // The same, but the block is lost together with its header from before it leaves the window until
 // after it has come back.
@@ -119,7 +121,7 @@ TEST(DemotedInTheWindow, IsCriticalAgainIfItLeftAndCameBackBehindAGap) {
   EXPECT_TRUE(is_critical_after_a_gap(true));
 }
 
-TEST(DemotedInTheWindow, ControlBehindAGapWithoutTheDemotion) {
+TEST(DemotedInTheWindow, ControlABlockThatWasNotDemotedIsCriticalAgainBehindAGap) {
   EXPECT_TRUE(is_critical_after_a_gap(false));
 }
 

@@ -80,7 +80,7 @@ TEST_P(FullZones, AreLeftForAZoneThatHasItsShare) {
 
 // A slot that moves has fragments of blocks that lacked nothing, and those need them where they
 // are.
-TEST_P(FullZones, AreLeftWithoutAnyBlockComingToDependOnThatZone) {
+TEST_P(FullZones, AreLeftWithoutAnyBlockComingToDependOnTheRoomyZone) {
   const int safe = blocks_that_outlast_the_roomy_zone();
   add_racks_in({kRoomyZone, kRoomyZone});
   ASSERT_TRUE(regains_its_parity()) << status().DebugString();
@@ -88,7 +88,7 @@ TEST_P(FullZones, AreLeftWithoutAnyBlockComingToDependOnThatZone) {
   EXPECT_GE(blocks_read_without_the_roomy_zone(), safe);
 }
 
-TEST_P(FullZones, NorOnceTheFullNodesHaveRestartedInTurn) {
+TEST_P(FullZones, MayRestartInTurnWithoutAnyBlockComingToDependOnTheRoomyZone) {
   const int safe = blocks_that_outlast_the_roomy_zone();
   add_racks_in({kRoomyZone, kRoomyZone});
   ASSERT_TRUE(regains_its_parity()) << status().DebugString();
@@ -115,7 +115,7 @@ TEST_P(FullZones, AreEvenedOutOnceOtherZonesHaveRoom) {
   expect_no_loss_with(nodes_in(kRoomyZone));
 }
 
-TEST_P(FullZones, ControlWithRoomInNewZones) {
+TEST_P(FullZones, ControlAreLeftForNewZonesThatHaveRoom) {
   add_racks_in({"zone-8", "zone-9"});
   ASSERT_TRUE(regains_its_parity()) << status().DebugString();
   expect_no_loss_with({&node(4), &node(5)});

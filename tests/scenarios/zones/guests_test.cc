@@ -110,7 +110,7 @@ TEST_F(Guests, AreFilledBeforeADrainGivesUpASlot) {
   expect_no_loss_with_the_large_zone();
 }
 
-TEST_F(Guests, SuchADrainWaitsWhileNoneCanBeAdded) {
+TEST_F(Guests, ADrainThatNeedsThemWaitsWhileNoneCanBeAdded) {
   start_with({14}, /*has_labels=*/false);
   leave_sessions();
   label({1, 1, 1, 1, 1, 1, 2, 6});

@@ -29,7 +29,7 @@ class Zones : public Operated {
 
 TEST_F(Zones, TheLossOfOneOfEightLosesNothingAnHourAfterRacksHaveReturned) { lose_a_zone(true); }
 
-TEST_F(Zones, ControlWithoutAnEarlierFailure) { lose_a_zone(false); }
+TEST_F(Zones, ControlTheLossOfOneOfEightLosesNothingWithoutAnEarlierFailure) { lose_a_zone(false); }
 
 }  // namespace
 }  // namespace shardkeep::sim

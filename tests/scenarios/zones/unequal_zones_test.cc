@@ -36,7 +36,9 @@ int blocks_lost_with_the_large_zone(int racks_with_little_memory) {
 TEST(UnequalZones, LoseNothingWithTheLargeOneWhileSmallOnesAreFull) {
   EXPECT_EQ(blocks_lost_with_the_large_zone(4), 0);
 }
-TEST(UnequalZones, ControlWithRoomInAll) { EXPECT_EQ(blocks_lost_with_the_large_zone(0), 0); }
+TEST(UnequalZones, ControlLoseNothingWithTheLargeOneWhileAllHaveRoom) {
+  EXPECT_EQ(blocks_lost_with_the_large_zone(0), 0);
+}
 
 using testing::Contains;
 using testing::HasSubstr;
@@ -136,7 +138,7 @@ TEST_F(OneLargeZone, ADrainThatWouldLeaveBlocksDependingOnItWaitsForNewRacks) {
   expect_no_loss_with_the_large_zone();
 }
 
-TEST_F(OneLargeZone, SuchADrainEndsWithGuestsIfNoNewRacksCome) {
+TEST_F(OneLargeZone, ADrainThatWouldLeaveBlocksDependingOnItEndsWithGuestsIfNoRacksCome) {
   start_with({2, 2, 2, 2, 2, 1, 1, 8});
   leave_sessions();
   const std::vector<int> drained{0, 2, 4, 6, 8};
@@ -286,13 +288,13 @@ TEST_F(SmallZonesFullAndDown, WhatWentAroundThemIsSpreadAfterwards) {
   expect_no_loss_after_its_return();
 }
 
-TEST_F(SmallZonesFullAndDown, EvenIfItHasFilledTheCluster) {
+TEST_F(SmallZonesFullAndDown, WhatWentAroundThemIsSpreadEvenIfItHasFilledTheCluster) {
   fifth().crash();
   EXPECT_EQ(append(10000), "full");
   expect_no_loss_after_its_return();
 }
 
-TEST_F(SmallZonesFullAndDown, NorIfTheFifthNeverReturns) {
+TEST_F(SmallZonesFullAndDown, NoBlockNeedsTheLargeZoneIfTheOneThatIsDownNeverReturns) {
   fifth().crash();
   EXPECT_EQ(append(10000), "full");
   for (int rack = 7; rack < 14; ++rack) s_.nodes()[rack].power_off();
@@ -391,7 +393,7 @@ TEST_F(OneLargeZone, IsNotNeededBesideATwinByBlocksThatAreOlderThanItsLabel) {
   expect_no_loss_with_the_large_zone();
 }
 
-TEST_F(OneLargeZone, NorAfterASmallOneHasBeenStoppedForAWhile) {
+TEST_F(OneLargeZone, IsNotNeededByOlderBlocksAfterASmallOneHasBeenStoppedForAWhile) {
   start_with({14}, /*has_labels=*/false);
   leave_sessions();
   label({1, 1, 1, 1, 1, 1, 2, 6});
@@ -404,7 +406,7 @@ TEST_F(OneLargeZone, NorAfterASmallOneHasBeenStoppedForAWhile) {
 }
 
 // Only seven racks are outside it, and the blocks need eight fragments.
-TEST_F(OneLargeZone, NorIfTheOtherRacksAreFewerThanTheirCodeNeeds) {
+TEST_F(OneLargeZone, IsNotNeededByOlderBlocksIfTheOtherRacksAreFewerThanTheirCodeNeeds) {
   start_with({14}, /*has_labels=*/false);
   leave("s", 1, 2);
   label({1, 1, 1, 1, 1, 1, 1, 7});
