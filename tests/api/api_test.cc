@@ -129,8 +129,8 @@ TEST_F(PlacedStream, ControlARestoreThatTimesOutLeavesNoBytesInTheCallersMemory)
   EXPECT_EQ(bytes_in_memory(), 0);
 }
 
-// `place` cannot return an error, so an application may give up by dropping the stream. Every other
-// callback may do that. This one runs in the middle of the Stream, which is freed under it.
+// `place` cannot return an error, so an application may give up by dropping the stream, as from
+// every other callback. This one runs in the middle of the Stream.
 TEST_F(PlacedStream, MayBeDroppedByItsPlaceFunction) {
   const std::string seeds = cluster->seeds();
   const int status = in_a_child([&] {

@@ -127,7 +127,7 @@ def of_process(node, file):
 
 
 def test_a_node_does_not_stop_to_grow_its_table_of_descriptors(shell):
-    """Every node did when repair opened its connections, and reads waited for 30 ms (H7)."""
+    """Every node would when repair opens its connections, and reads would wait for 30 ms."""
     node = shell.up_small()["nodes"][0]
     size = re.search(r"FDSize:.*\n", of_process(node, "status"))[0]
     host, port = node["command"][node["command"].index("--listen") + 1].split(":")

@@ -125,7 +125,7 @@ TEST_F(RivalSteward, CallsNoWindowProtectedOnLeavingHoldersThatRestartMeanwhile)
   });
 }
 
-// Nobody can read their fragments (L500).
+// Nobody can read their fragments.
 TEST_F(RivalSteward, CallsNoWindowProtectedOnHoldersThatWaitForEtcd) {
   GatePtr slow_etcd =
       delay_a_rivals_swap(/*reaches_etcd=*/false, [&] { restart_the_spare_nodes(); });

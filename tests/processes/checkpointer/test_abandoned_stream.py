@@ -1,4 +1,4 @@
-"""The garbage collector closes an abandoned `graph.stream` in the middle of a call of the saver (H303).
+"""The garbage collector closes an abandoned `graph.stream` in the middle of a call of the saver.
 
 Closing the stream makes LangGraph wait for the run's last save, which another thread makes.
 A stream is left to the collector whenever the exception that ended its consumer is kept in a variable.

@@ -1,4 +1,4 @@
-"""An answer that is given as soon as the stream shows a node's second question (W301).
+"""An answer that is given as soon as the stream shows a node's second question.
 
 The write that stores a second interrupt also holds the node's earlier answers. A run that reads
 without it would lose the first answer, and give the second to the first question.
@@ -156,7 +156,7 @@ def test_another_workers_early_answer_goes_to_its_question(early):
         stream = first.stream(Command(resume="A"), THREAD)
         assert next(stream)["__interrupt__"][0].value == "b"
         try:
-            for _ in range(2 * early):  # The cluster has neither "A" nor "b" (W460).
+            for _ in range(2 * early):  # The cluster has neither "A" nor "b".
                 with pytest.raises(shardkeep.Unavailable, match="may have shown a question"):
                     second.invoke(Command(resume="B"), THREAD)
         finally:

@@ -1,4 +1,4 @@
-"""An answer goes to its question or is refused, whatever became of the worker that asked (W460)."""
+"""An answer goes to its question or is refused, whatever became of the worker that asked."""
 
 import asyncio
 import contextlib

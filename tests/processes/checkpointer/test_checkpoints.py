@@ -39,7 +39,7 @@ def cluster():
         yield cluster
 
 
-# ---- A checkpoint gets values from the step after it -------------------------------------------
+# ---- A checkpoint has the values of its own step ------------------------------------------------
 # The saver must not serialise a channel anew that is not in `new_versions`, since it works
 # in the background, while LangGraph changes such objects in place. No fault is needed.
 
@@ -111,7 +111,7 @@ def test_checkpoints_that_wait_for_a_slow_save_keep_the_values_of_their_steps(cl
     assert graph.invoke(None, middle.config)["log"] == ["early", "late", "join"]
 
 
-# ---- skip_lost_history hands a subgraph an older checkpoint, or none ---------------------------
+# ---- skip_lost_history hides no loss from a subgraph --------------------------------------------
 
 
 @pytest.mark.parametrize("skip_lost_history", [True, False], ids=["skipping", "control"])
@@ -146,7 +146,7 @@ def test_a_subgraph_whose_checkpoint_is_lost_does_not_forget_silently(cluster, s
         assert [log for log in pool.map(retry, threads) if log not in (None, [1, 2, 3, 4])] == []
 
 
-# ---- copy_thread is not a snapshot --------------------------------------------------------------
+# ---- A copy has one state of its thread ---------------------------------------------------------
 
 
 def copy_while(cluster, meanwhile):
@@ -191,7 +191,7 @@ def test_the_latest_checkpoint_of_a_copy_is_critical(cluster):
     assert [b.critical for b in blocks if " c " in b.name and b.name.endswith(latest)] == [True]
 
 
-# ---- A checkpoint is accepted on top of ancestors that have been pruned --------------------------
+# ---- No checkpoint is accepted on top of ancestors that have been pruned ------------------------
 
 
 def test_a_thread_stays_readable_if_it_is_pruned_while_a_run_goes_back(cluster):
@@ -224,7 +224,7 @@ def test_a_thread_stays_readable_if_it_is_pruned_while_a_run_goes_back(cluster):
     assert len(usual.get_state(thread("t")).values["log"]) in (2, 8)  # Raises NotFound, for good.
 
 
-# ---- An update that fails as Unavailable has taken effect ---------------------------------------
+# ---- An update that fails as Unavailable has taken no effect ------------------------------------
 
 
 @pytest.mark.takes(45)

@@ -27,7 +27,7 @@ def graph_of(node, saver):
 
 @pytest.mark.parametrize("racks", [3, 2], ids=["three racks", "control two racks"])
 def test_one_threads_lost_history_does_not_stop_the_deletion_of_anothers_run(racks):
-    """H305. The damaged thread's id sorts first."""
+    """The damaged thread's id sorts first."""
     with Site(racks=17) as site:
         saver = ShardkeepSaver(site.connect(30), skip_lost_history=True)
         graph = graph_of(lambda _: {}, saver)
@@ -48,7 +48,7 @@ def test_one_threads_lost_history_does_not_stop_the_deletion_of_anothers_run(rac
 
 @pytest.mark.parametrize("same_worker", [True, False], ids=["same worker", "control"])
 def test_a_run_that_has_been_deleted_adds_nothing_to_a_subgraph(same_worker):
-    """W302. The subgraph would remember what the run stores after its deletion."""
+    """The subgraph would remember what the run stores after its deletion."""
     with Site(racks=3) as site:
         first, second, admin = (ShardkeepSaver(site.connect()) for _ in range(3))
         remembering = graph_of(lambda _: {}, True)

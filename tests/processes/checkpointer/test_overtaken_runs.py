@@ -56,7 +56,7 @@ def questions(graph, thread):
     return [asked.value for asked in graph.get_state(thread).interrupts]
 
 
-# ---- A run that was given the config of the latest checkpoint rolls its thread back --------------
+# ---- A run that was given the config of the latest checkpoint undoes nothing --------------------
 # A checkpoint_id is not always a wish to go back: it may name the latest checkpoint.
 
 names_the_latest = pytest.mark.parametrize("named", [True, False], ids=["named", "control"])
@@ -135,7 +135,7 @@ def test_an_overtaken_run_does_not_erase_what_a_subgraph_remembers(worker, threa
     assert other.invoke({"log": []}, thread)["log"][-1].count("B") == 5
 
 
-# ---- A late run takes back the answers that another worker has stored ----------------------------
+# ---- A late run leaves the answers that another worker has stored -------------------------------
 # Answers within one step make no checkpoint. They are the task's writes, of which the last counts.
 # With the functional API, the whole workflow is one step.
 
@@ -167,7 +167,7 @@ def test_an_overtaken_run_does_not_take_back_later_answers(worker, thread, one_s
     assert questions(other, thread) == ["correct?"]
 
 
-# ---- A DeltaChannel changes under a run that has succeeded ---------------------------------------
+# ---- A DeltaChannel does not change under a run that has succeeded ------------------------------
 
 
 @pytest.mark.parametrize("state", [Deltas, State], ids=["deltas", "control"])

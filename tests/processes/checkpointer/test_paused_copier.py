@@ -1,4 +1,4 @@
-"""A worker that stalls in `copy_thread` must spare the thread that others have made since (L302).
+"""A worker that stalls in `copy_thread` must spare the thread that others have made since.
 
 An append that is under way when its session is deleted ends as InDoubt, and not as Fenced.
 """

@@ -276,8 +276,8 @@ class Reference(InMemorySaver):
     """Where LangGraph's savers disagree, this follows SqliteSaver: a checkpoint has only the values
     that it was stored with, and its config has only its address.
 
-    All of them have W211. Here a checkpoint is rebuilt only from the writes that its parent had
-    when it was stored, or for a copy, when its original was.
+    All of them let a later write change an older checkpoint. Here one is rebuilt only from the
+    writes that its parent had when it was stored, or for a copy, when its original was.
     """
 
     def __init__(self, delay=0):

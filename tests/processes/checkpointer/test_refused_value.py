@@ -1,4 +1,4 @@
-"""What a LangGraph saver has failed to store takes no memory (H305)."""
+"""What a LangGraph saver has failed to store takes no memory."""
 
 import threading
 import time

@@ -1,6 +1,5 @@
-"""H302: a block that is overwritten more often than a reader can fetch it. W307: reads of a whole
-session beside an owner that overwrites it.
-"""
+"""Reads of a block that is overwritten more often than a reader can fetch it, and of a whole
+session beside an owner that overwrites it."""
 
 import subprocess
 import sys

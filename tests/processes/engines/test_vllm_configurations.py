@@ -23,7 +23,7 @@ def cluster():
         yield cluster
 
 
-# ---- vLLM: a request is answered from another user's image --------------------------------------
+# ---- No request is answered from another user's image -------------------------------------------
 # With --no-enable-prefix-caching and --mm-processor-cache-gb=0, vLLM does not hash an image. It
 # names it by a counter, "renderer0-mm-1-image-0", which every server and every restart repeats.
 
@@ -138,9 +138,9 @@ def test_vllm_describes_the_image_that_it_was_given(tiny, cluster, tmp_path, cac
     )
 
 
-# ---- vLLM 0.32: an engine on several machines answers from another prompt's KV cache ------------
+# ---- No engine on several machines answers from another prompt's KV cache -----------------------
 # Each machine has a host buffer of its own, and the tier moves only that of the first. vLLM 0.36
-# refuses such an engine. 0.32 does not, and neither does the tier.
+# refuses such an engine, and 0.32 does not.
 
 # examples/vllm_on_cpu/cpu_offloading.py, with the worker's rank as TieringOffloadingSpec passes it.
 RANKED_SPEC = """

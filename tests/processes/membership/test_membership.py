@@ -95,8 +95,7 @@ def test_a_seed_that_has_left_the_cluster_does_not_answer_for_it(case, monkeypat
 )
 @pytest.mark.takes(90)
 def test_a_clean_restart_with_other_addresses_calls_no_session_lost_for_good(step):
-    """maintenance.md says that an address may change at any restart. About one restart in three
-    shows the bug."""
+    """An address may change at any restart. Only about one restart in three meets the race."""
     with Site() as site:
         names, wrong, done = fill(site, 5), [], threading.Event()
         seeds = site.seeds
@@ -167,9 +166,8 @@ def test_a_tenant_can_use_its_quota_after_the_machines_have_been_replaced(
 )
 @pytest.mark.takes(55)
 def test_a_member_that_was_replaced_does_not_come_back(name):
-    """Once its successor has moved or is forgotten, a node that restarts has it as up. Unless that
-    node happens to poll it, which 4 in 14 do, it never gets ready, `ok-to-stop` refuses everything,
-    and `forget` refuses too."""
+    """Its successor moves or is forgotten, and then a node restarts. If that had the member as up,
+    it would never get ready, and `ok-to-stop` and `forget` would refuse."""
     with Site() as site:
         site.stop(3)
         wipe(site, 3)
@@ -192,9 +190,8 @@ def test_a_member_that_was_replaced_does_not_come_back(name):
 
 
 # Two clusters share a network, and a node of one restarts at the address that a node of the other
-# has just left, as containers do. It agrees to a slot that was meant for the other (holder.cc,
-# Holder::agree), and so takes that cluster's hint about the manifest (manifest_cache.cc, hear). Its
-# own etcd lacks that change (manifests.cc, prove).
+# has just left, as containers do. It gets requests and hints that were meant for the other, about
+# changes that its own etcd lacks.
 
 
 @pytest.mark.parametrize("case", ["at_once", "control_ten_seconds_later"])
@@ -223,11 +220,8 @@ def test_a_node_at_an_address_that_another_cluster_has_used_does_not_say_that_et
         assert site.report()["alarms"] == []
 
 
-# `forget` leaves a member's key in etcd for good, and a node serves only once it knows as many
-# names as etcd has (registrar.h, caught_up). Gossip usually brings them. When all nodes have
-# restarted, they come from etcd, 32 at a time, with a pause of 2 ms for each name between two pages
-# (registrar.cc, read_page). And a node keeps no more than 65,536 (member_list.cc, merge), so beyond
-# that none becomes ready again: see strays_test.cc.
+# `forget` leaves a member's key in etcd for good. Gossip usually brings those names, but when all
+# nodes have restarted, they must come from etcd.
 
 
 def add_forgotten_members(site, count):

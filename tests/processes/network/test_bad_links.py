@@ -93,8 +93,7 @@ def test_no_block_is_lost_while_two_racks_are_dead_and_a_third_is_slow(rate):
         assert {"Lost", "LostForNow"}.isdisjoint(answers(handles))
 
 
-# A truncation takes such a false *lost* as its reason to leave a block of the critical window bulk,
-# for good.
+# A block that is slow to read must not be left bulk in the critical window.
 @pytest.mark.parametrize("rate", ["200kbit", "control_1gbit"])
 @pytest.mark.takes(50)
 def test_a_truncation_beside_dead_and_slow_racks_fails_or_makes_the_window_critical(rate):
@@ -145,7 +144,7 @@ def test_a_reboot_that_ok_to_stop_allows_loses_nothing_after_corruption_was_foun
         assert answers(handles) == {"ok": 96}, f"ok-to-stop said yes, while status said: {headline}"
 
 
-# Repair restores full redundancy, and `status` calls lost only what is. Every client reaches every
+# Repair regains full redundancy, and `status` calls lost only what is. Every client reaches every
 # node.
 @pytest.mark.parametrize("links", [(3, 4, 5), ()], ids=["three_broken_links", "control"])
 @pytest.mark.takes(140)
@@ -256,10 +255,7 @@ def test_a_slow_link_makes_no_block_lost(rate):
         assert {"Lost", "LostForNow"}.isdisjoint(answers), answers
 
 
-# All of a client's writes share one window. A piece for a silent node stays in it until a hedge can
-# be paid for (flow.cc, deserves_hedge), and only answers refill that budget. Once such pieces fill
-# the window nothing is sent, so nothing is answered, until peers.cc, may_react, gives way after 6
-# s.
+# All of a client's writes share one window, which pieces for silent nodes must not fill.
 
 
 @pytest.mark.parametrize("case", ["written_to", "control_left_alone"])

@@ -68,9 +68,8 @@ def pool_of_readers(case):
 @pytest.mark.parametrize("case", ["64_threads", "control_with_4"])
 @pytest.mark.takes(30)
 def test_no_thread_of_a_pool_of_readers_is_starved(case):
-    """Once the oldest read has waited for 0.1 s, Backlog::start_next serves the newest. A thread
-    whose read has ended asks again and is the newest, so a few threads are served and all others
-    never."""
+    """A thread whose read has ended asks again. A queue that preferred the newest read would serve
+    only a few threads."""
     pool_of_readers(case)
 
 
@@ -237,8 +236,8 @@ def test_only_the_node_with_the_wrong_clock_may_be_stopped_until_that_is_set():
         until(lambda: ok_to_stop("node-1") == 0 and "ALARM" not in site.status())
 
 
-# rpc_server.cc, listen, calls every failed look-up invalid. That is exit status 2, after which
-# packaging/shardkeep.service does not start the node again (RestartPreventExitStatus).
+# After exit status 2, packaging/shardkeep.service does not start the node again. So a failed
+# look-up must have another.
 
 
 @pytest.mark.parametrize("setting", ["listen", "control_http"])

@@ -198,7 +198,6 @@ def test_options_are_shown_without_fencing_and_a_time_to_live_can_be_set(site):
     "flag", ["--name=" + "n" * 256, "--block-size=17MiB"], ids=["name", "control"]
 )
 def test_an_invalid_put_fences_nobody_and_creates_nothing(site, flag):
-    """W306."""
     owner = (client := site.connect()).create("live")
     for session in ("live", "new"):
         assert run("put", session, "-", flag, "--seeds", site.seeds, input=b"data").returncode == 2

@@ -24,11 +24,9 @@ def run(site, *words):
     return subprocess.run([PROGRAM, *words, "--seeds", site.seeds], capture_output=True, text=True)
 
 
-# values.yaml: "A second release on the same machines needs other ports." But the chart names each
-# node after its machine, and sets no `--cluster`. So with the same etcd, each new pod takes the
-# name of a node that is up and serves (core/membership/registrar.cc, register_self). Those count as
-# gone for good (core/repair/detect/total_loss.cc), so no session can be resumed, and those with a
-# time to live are deleted while their owners write. Any second cluster with the same names does so.
+# The chart names each node after its machine. With the same etcd, each pod of a second release thus
+# has the name of a node that is up and serves. If those counted as gone for good, sessions with a
+# time to live would be deleted under their owners.
 
 
 @pytest.mark.parametrize("case", ["with_other_ports", "control_with_a_cluster_of_its_own"])
@@ -65,10 +63,8 @@ def test_a_second_release_on_the_same_machines_deletes_no_session_of_the_first(c
         assert collections.Counter(ThreadPoolExecutor(20).map(use, sessions)) == {"ok": 20}
 
 
-# The chart's only seed is a Service, which gives each connection to any pod, ready or not. A client
-# keeps its connection to a seed that is silent or is not ready, and asks there again for ever
-# (core/session/context/catalog_client.cc, next_gateway). A pod whose machine is dead costs it 12 s.
-# The commands connect only once (app/cli/ask.cc), so even a stopped pod fails them.
+# The chart's only seed is a Service, which gives each connection to any pod, ready or not. So a
+# client or a command must connect again if its pod is silent, stopped or not ready.
 
 
 @contextlib.contextmanager
@@ -120,9 +116,7 @@ def test_a_command_works_through_the_service_while_one_pod_is_out(how):
             site.run("repair", "--pause")
 
 
-# drain, undrain, forget, repair and eviction go to the first three nodes by name, whatever the
-# seeds (app/cli/admin.cc, send). Those are usually in one rack. If it cannot reach etcd, none of
-# these commands works, not even to drain that rack.
+# The first three nodes by name are usually in one rack, so a command must not depend on those.
 
 
 @pytest.mark.parametrize("rack", [0, 1], ids=["the_first_rack", "control_with_the_second"])
@@ -143,8 +137,7 @@ def test_repair_can_be_resumed_while_one_rack_cannot_reach_etcd(rack):
 
 
 # A command that gets no answer from one node goes to the next, and succeeds. The first node still
-# carries it out when it wakes up, however late (core/repair/admin_service.cc, handle), and so
-# undoes what the operator has done since.
+# has the request when it wakes up.
 
 
 @pytest.mark.parametrize("frozen", [0, 2], ids=["the_first_node", "control_with_another"])
@@ -159,8 +152,7 @@ def test_a_frozen_node_that_wakes_up_does_not_undo_a_later_command(frozen):
         assert "PAUSED" not in site.status()
 
 
-# maintenance.md: `undrain NODE` "lets the node take data again". It removes only that very name
-# (admin_service.cc, apply).
+# A node may be drained under its own name, or under its rack's.
 
 
 @pytest.mark.parametrize(
@@ -182,7 +174,7 @@ def test_an_undrain_that_succeeds_lets_the_node_take_data(drained, undrained):
             )
 
 
-# Outages for which no paging rule of alerts.yml is even pending, with the nodes and etcd scraped as
+# Outages for which a paging rule of alerts.yml must be pending, with the nodes and etcd scraped as
 # monitoring.md says.
 
 
@@ -234,9 +226,8 @@ def pages(site):
 )
 @pytest.mark.takes(45)
 def test_somebody_is_paged_when_writes_fail_as_full(case):
-    """`Full` waits for the sum of all free memory to fall below 3%, while `status` says "room for
-    about 0 B". With two larger racks a third stays free, which is too much even for `FillingUp`. On
-    14 equal racks, from 1% to 5% stays free."""
+    """With two larger racks, a third of all memory is still free then. On 14 equal racks, from 1%
+    to 5% is."""
     site = Site(3 if "control" in case else 14, memory="64MiB")
     for i in (0, 1) if case == "two_racks_are_larger" else ():
         site.flags[i]["memory"] = "256MiB"
@@ -254,8 +245,7 @@ def test_somebody_is_paged_when_writes_fail_as_full(case):
 @pytest.mark.takes(50)
 def test_somebody_is_paged_when_no_node_can_reach_etcd(case):
     """As after a change of a firewall, or when a certificate has expired. No session can be
-    resumed, but the nodes stay ready, raise no alarm and log nothing (core/catalog/write_probe.cc,
-    on_failure)."""
+    resumed."""
     with Site(3) as site:
         fill(site, 1)
         site.stop("etcd")
@@ -272,9 +262,7 @@ def test_somebody_is_paged_when_no_node_can_reach_etcd(case):
         assert pages(site)
 
 
-# maintenance.md: a node's "zone may change at any restart". Stored sessions are then not spread
-# again, and `status` says nothing. This is the `Zones` bug of stewards_test.cc without any earlier
-# failure.
+# A node's zone may change at any restart, and stored sessions must then be spread again.
 
 
 @pytest.mark.parametrize("case", ["labelled_later", "control_labelled_from_the_start"])
@@ -297,9 +285,8 @@ def test_the_loss_of_one_of_eight_zones_loses_nothing_once_repair_is_idle(case):
         assert outcomes(site, names) == {"ok": 250}
 
 
-# update-racks asks the old pods at the new template's HTTP port (Release.pods). After a change of
-# `httpPort` it replaces nothing, and says that no rack may be stopped, while `shardkeep ok-to-stop`
-# says yes. The pods are modelled here.
+# After a change of `httpPort`, the old pods still answer at the old port. The pods are modelled
+# here.
 
 
 @pytest.mark.parametrize(
@@ -341,8 +328,7 @@ def test_update_racks_rolls_out_a_change_of_the_values(new_port, tmp_path, monke
         assert kubernetes.update_racks("--timeout=20").stderr == ""
 
 
-# `up` waits for SIGHUP even if that is ignored (app/cli/up.cc, StopSignals). So under nohup, a
-# logout deletes the cluster.
+# Under nohup, the SIGHUP of a logout must not end the cluster.
 
 
 @pytest.mark.parametrize("case", ["after_a_hangup", "control_without_one"])

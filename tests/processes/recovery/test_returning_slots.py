@@ -1,6 +1,5 @@
 """A session's nodes are away while an operator tries to recover or delete it. Its owner's next call
-is waiting for them when they are back, and etcd is too slow to tell anybody anything (L131, L205,
-L206, L226)."""
+is waiting for them when they are back, and etcd is too slow to tell anybody anything."""
 
 import contextlib
 import re
@@ -46,7 +45,8 @@ def add_racks(site, can_get_ready=True):
 
 
 def time_out_beside_a_frozen_etcd(site, reader):
-    """This used to leave a process without patience for etcd. The session cannot move meanwhile."""
+    """This must not leave a process without patience for etcd. The session cannot move
+    meanwhile."""
     send(site, signal.SIGSTOP, "etcd", *OLD)
     time.sleep(3.2)
     send(site, signal.SIGCONT, *OLD)
@@ -80,7 +80,7 @@ def test_an_owner_whose_nodes_froze_loses_no_write(case, command):
 @pytest.mark.parametrize("command", ["recover", "rm"])
 @pytest.mark.parametrize("case", ["after_a_timeout", "at_once", "before_the_others_join"])
 def test_forgotten_nodes_that_start_again_serve_no_old_handle(case, command):
-    """The case says when they die. In the last, they know of no member but each other (L461)."""
+    """The case says when they die. In the last, they know of no member but each other."""
     with Site(3) as site:
         owner, reader = open_handles(site)
         if case == "before_the_others_join":

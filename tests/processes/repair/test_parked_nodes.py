@@ -32,7 +32,7 @@ def reads(site):
 @pytest.mark.takes(60)
 def test_a_node_that_is_parked_as_it_returns_is_recalled(case):
     """A parked node is left alone for 20 s, and only news of it ends that early. If the news came
-    first, the steward must come back for it, and object to a reboot meanwhile (L215)."""
+    first, the steward must come back for it, and object to a reboot meanwhile."""
     with Site(18) as site:
         with site.connect(30).create("s", critical_first=0, critical_last=0) as session:
             for block in BLOCKS:

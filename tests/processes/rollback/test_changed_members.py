@@ -48,7 +48,7 @@ def write_onto(site: Site, name: str, nodes: range) -> None:
 @pytest.mark.parametrize("case", ["running", "stopped", "control_with_a_later_snapshot"])
 @pytest.mark.takes(40)
 def test_a_rollback_does_not_repeat_a_forget_of_nodes_that_have_returned_since(case):
-    """L400. The snapshot has the marks, for which the nodes have erased their fragments already."""
+    """The snapshot has the marks, for which the nodes have erased their fragments already."""
     returned = range(9, 14)
     with Site() as site:
         site.stop(*returned)
@@ -130,7 +130,7 @@ def roll(site: Site, name: str) -> None:
 @pytest.mark.parametrize("rolls", [1, 0], ids=["in_an_empty_extent", "control_without_a_roll"])
 @pytest.mark.takes(20)
 def test_a_rollback_keeps_a_time_to_live_that_was_lengthened_after_the_snapshot(rolls):
-    """L401. The session would otherwise expire by a time that its owner has replaced."""
+    """The session would otherwise expire by a time that its owner has replaced."""
     with Site(9) as site:
         session = site.connect(30).create("s", ttl=600)
         session.append(BLOCKS[0])

@@ -8,10 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from rig import Site, fill, outcomes, until
 
-# Until the operator accepts a restore, nodes "change no manifest and free nothing"
-# (incidents.md). But a node keeps etcd's own id only in its process, and the revision only in its
-# arena. So a rebooted node notices no restore, and the stewards of the other nodes use it as their
-# gateway in spite of their own alarms.
+# Until the operator accepts a rollback, nodes change no manifest and free nothing. That must hold
+# for a rebooted node too, which has lost its arena, and which other nodes' stewards may use as
+# their gateway.
 
 
 def save_snapshot(site, name):
@@ -65,9 +64,7 @@ def accept_the_restore(site, off=()):
 @pytest.mark.parametrize("case", ["one_rack_comes_back", "control_where_both_stay_off"])
 @pytest.mark.takes(190)
 def test_sessions_that_have_not_moved_since_the_snapshot_open_after_the_rollback(case):
-    """A steward reserves through the rebooted node, closes the extent, and cannot seal it because
-    of its own alarm. The slots then note the mark as closed before the restore, which makes the
-    session lost for good."""
+    """No steward may close an extent through the rebooted node, and then be unable to seal it."""
     with Site(16) as site:
         names = fill_and_repair_once(site, 200)
         save_snapshot(site, "snapshot")
@@ -89,9 +86,7 @@ def test_sessions_that_have_not_moved_since_the_snapshot_open_after_the_rollback
 )
 @pytest.mark.takes(220)
 def test_the_operator_can_switch_to_a_newer_snapshot_of_etcd(case):
-    """Stewards roll every session in the first restored etcd. Restarted nodes notice a restore only
-    while the revision is behind, and each one that does so raises it by one. The others free what
-    the older snapshot does not name."""
+    """No node may free what only the older snapshot does not name."""
     with Site() as site:
         names = fill_and_repair_once(site, 20)
         save_snapshot(site, "older")
@@ -117,8 +112,7 @@ def test_the_operator_can_switch_to_a_newer_snapshot_of_etcd(case):
 @pytest.mark.alone
 @pytest.mark.takes(60)
 def test_sessions_that_have_not_moved_open_after_a_rollback_in_a_well_filled_cluster():
-    """Nodes once rewrote every closed vote to note the restore. With names of this length the new
-    entry did not fit the old one's place, so a full node failed, and gave up all its votes."""
+    """With names of this length, a full node has no room for a vote that grows."""
     # It showed with 2 MiB. Since then each of a session's two slots has grown by 96 bytes.
     with Site(3, memory="2688KiB") as site:
         client, names = site.connect(30), [str(i).zfill(37) for i in range(3400)]

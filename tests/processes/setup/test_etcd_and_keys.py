@@ -76,11 +76,8 @@ class Bare(Site):
         ).stdout
 
 
-# maintenance.md, "Replacing an etcd member": if the address has changed, update `etcd` in the
-# nodes' configuration, "which they read at their next restart". Nothing asks for a restart, and a
-# node never learns etcd's members from etcd (app/daemon/node.cc makes one client for each address,
-# once). So each replacement takes a member away from the running nodes, unnoticed. With the last
-# one, no session can be resumed, opened, created or repaired.
+# Each new member of etcd has a new address. The operator puts that into the nodes' configuration,
+# and restarts none of them.
 
 
 @pytest.mark.parametrize("case", ["new_addresses", "control_with_the_same_addresses"])
@@ -142,11 +139,8 @@ def test_a_running_node_follows_its_file_but_not_to_another_etcd_or_into_a_mista
         assert [i for i in site.racks if '"event":"alarm"' in site.log(i)] == []
 
 
-# security.md, "Replacing keys": "Run `shardkeep certs DIR` again, and copy `node.pem` and
-# `node.key`." etcd.pem expires on the same day, so it must be copied too. But that command has
-# replaced it with one for localhost alone (io/crypto/certificates.cc, make_certificates, with the
-# default of --etcd-hosts). Open connections hide this until etcd or a node restarts. Then no
-# session can be resumed, opened, created or repaired.
+# The operator runs `shardkeep certs DIR` again, and copies the new files. etcd.pem must keep its
+# hosts. Open connections would hide a mistake until etcd or a node restarts.
 
 
 def secure(site):
@@ -201,11 +195,8 @@ def test_the_cluster_serves_after_its_certificates_were_renewed(case):
         assert connect(20).resume("s").read(0) == b"a"
 
 
-# security.md: once a token is revoked, "calls fail as *denied* without waiting for their
-# deadlines". A read takes a holder's DENIED for a reason to ask again later
-# (core/stripe/sources.cc, Sources::note). It learns of the revocation only from a gateway, which it
-# asks once (core/stripe/gather.cc, on_short). If that one still has the old key, the read goes on
-# until its deadline, long after every node has the new file, and ends as *unavailable*.
+# Once a token is revoked, calls fail as *denied* without waiting for their deadlines. Here the
+# reads begin while only some nodes have the new keys.
 
 
 @pytest.mark.parametrize("case", ["while_the_file_is_being_copied", "control_after_it"])
@@ -236,10 +227,8 @@ def test_a_read_is_denied_soon_after_its_token_is_revoked(case):
         ] == []
 
 
-# maintenance.md: "Keep one of the clients' seeds alive." A client whose usual gateway is gone tries
-# the other nodes that it has met one after another, for about two seconds each if they are silent,
-# and comes to its seeds only after all of them (core/session/context/catalog_client.cc,
-# next_gateway and needs_another). With 32 that outlasts the default timeout.
+# The 32 other nodes that the client has met are silent. To try each before the seed would outlast
+# the default timeout.
 
 
 @pytest.mark.parametrize("case", ["switched_off", "control_where_they_refuse_connections"])

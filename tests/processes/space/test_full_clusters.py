@@ -48,9 +48,7 @@ def test_a_full_cluster_can_be_resumed_and_its_sessions_deleted(size):
         assert not failures
 
 
-# A full node evicts by itself, but at a quota only the gateway that is asked for a new extent does,
-# and only among the sessions of which it holds a part (gateway.cc, makes_room_for; evictor.cc,
-# make_room).
+# The tenant's idle session may lie on other nodes than the gateway that is asked for a new extent.
 
 
 class Secure(Site):
@@ -94,9 +92,8 @@ def test_a_tenant_at_its_quota_is_not_told_full_while_it_has_an_idle_session_to_
         )
 
 
-# A truncation first writes again, as critical, the blocks that return to the window. If there is no
-# room, it goes on without (writer.cc, on_full). Nothing makes up for that, although the truncation
-# itself frees the room.
+# The blocks that return to the window need more parity, and only the truncation itself frees the
+# room for that.
 
 
 @pytest.mark.parametrize("case", ["full", "control_with_room"])

@@ -1,4 +1,4 @@
-"""A session holds 4,194,304 blocks however long the labels of its racks are (H306).
+"""A session holds 4,194,304 blocks however long the labels of its racks are.
 
 Filling one takes 20 minutes, so this extrapolates from the growth of its manifest over four
 extents. tests/core/repair/long_labels_test.cc fills one to a lower limit.

@@ -137,8 +137,7 @@ def nested(levels):
 @pytest.mark.takes(20)
 def test_a_tenants_mark_does_not_make_a_restart_lose_other_tenants_sessions(levels):
     """Protobuf parses 100 levels. A mark is at level 2 of an Accept, but at level 3 of the arena's
-    entry. So a node stores one that it cannot read at its next start, takes its arena for damaged,
-    and drops all votes."""
+    entry. A node must not store one that it could not read at its next start."""
     with SecureRig(26200) as rig:
         acme, token = (
             rig.token("--tenant", "acme"),
@@ -162,9 +161,8 @@ def test_a_tenants_mark_does_not_make_a_restart_lose_other_tenants_sessions(leve
 
 
 def test_an_administrator_can_delete_a_session_whatever_its_tenant_has_sealed():
-    """The same cause: the mark is at level 3 of a Seal, and at level 4 of a reply or a hint.
-    Whoever gets one of those calls it malformed, and closes the connection with all else that is on
-    it."""
+    """Protobuf parses 100 levels. A mark is at level 3 of a Seal, but at level 4 of a reply or a
+    hint, which must still be readable."""
     with SecureRig(26300, racks=3) as rig:
         token = rig.token("--tenant", "mallory")
         rig.connect(token).create("s").close()
@@ -266,9 +264,8 @@ def crc64(data):
 
 @pytest.mark.takes(30)
 def test_one_release_cannot_hold_a_nodes_thread_for_many_seconds():
-    """A slot takes any number of records under different ballots. They are in a sorted vector, and
-    a Release erases them one by one from its front, so the time grows with the square of their
-    number."""
+    """A slot gets very many records under different ballots. The time to release them must not grow
+    with the square of their number."""
     with SecureRig(26400, racks=3, memory="128MiB") as rig:
         token = rig.token("--tenant", "mallory", "--quota", "192MiB")
         rig.connect(token).create("s").close()

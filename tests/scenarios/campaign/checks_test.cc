@@ -1,5 +1,5 @@
-// The campaign's own checks, in the situations in which they once raised false alarms
-// (journal/campaigns.md). Each excuse is paired with a case that must still be a violation.
+// The campaign's own checks, in situations that invite a false alarm (journal/campaigns.md). Each
+// excuse is paired with a case that must still be a violation.
 #include "sim/campaign/convergence_check.h"
 #include "sim/campaign/redundancy.h"
 #include "sim/cluster/arena_snapshot.h"

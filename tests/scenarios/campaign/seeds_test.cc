@@ -1,5 +1,5 @@
-// Seeds that once failed. A seed means the same run only for the same code, so each of these bugs
-// has a scenario as well.
+// Seeds beyond those of the usual campaign. A seed means the same run only for the same code, so
+// each of these stories has a scenario as well.
 #include <gtest/gtest.h>
 
 #include "sim/campaign/run.h"

@@ -5,7 +5,7 @@
 namespace shardkeep::sim {
 namespace {
 
-// The slow reads came before repair had begun, from what each resume kept waiting in the queues.
+// What each resume keeps waiting in the nodes' queues is ahead of the others' reads.
 TEST_F(PowerFailure, ReadsKeepTheirLatencyWhileTheDisplacedSessionsResume) {
   EXPECT_LE(slowdown(kDisplaced), 1.2);
 }

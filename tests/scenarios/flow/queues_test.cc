@@ -55,7 +55,7 @@ class PoolOfReaders : public testing::Test {
   std::vector<Pending> thoughts;
 };
 
-// A long backlog prefers the newest, and the worker that has just been served is the newest.
+// A queue that preferred the newest read would always serve the worker that it has just served.
 TEST_F(PoolOfReaders, HasNoneThatStarves) {
   set_blocks_per_s(64);
   start(32);
@@ -149,9 +149,7 @@ int64_t slowest_healthy_read_ms(int reads_of_the_lost_session) {
   return slowest / 1ms;
 }
 
-// Most peers that were asked lately are silent, so the process blames itself. Flow::takes_a_call
-// then starts no read while 16 are in progress. With that rule removed, the slowest still takes 2
-// s.
+// Most peers that were asked lately are silent, so the process blames itself.
 TEST(ReadsOfALostSession, DoNotHoldUpThoseOfAHealthyOne) {
   EXPECT_LT(slowest_healthy_read_ms(16), 1000);
 }
@@ -189,8 +187,7 @@ int64_t slowest_healthy_append_ms(int appends_to_the_lost_session) {
   return slowest / 1ms;
 }
 
-// Pieces for the dead nodes fill the window that all writes share. Each leaves it only once its
-// hedge is paid for (Flow::deserves_hedge), and with a full window no answer refills the budget.
+// Pieces for the dead nodes must not fill the window that all writes share.
 TEST(WritesToALostSession, DoNotHoldUpThoseToAHealthyOne) {
   EXPECT_LT(slowest_healthy_append_ms(8), 1000);
 }
@@ -222,7 +219,7 @@ int failures_of_a_crowd(size_t block_bytes) {
 
 TEST(CrowdOfWriters, IsServedWithSmallBlocks) { EXPECT_EQ(failures_of_a_crowd(kMiB), 0); }
 
-// A node once made room for each piece by dropping another writer's unfinished fragment.
+// A node must not make room for a piece by dropping another writer's unfinished fragment.
 TEST(CrowdOfWriters, IsServedWithLargeBlocks) { EXPECT_EQ(failures_of_a_crowd(16 * kMiB), 0); }
 
 }  // namespace

@@ -19,7 +19,7 @@ std::string resume_after_a_create_that_took(Duration delay) {
   return s.resume("next").outcome();
 }
 
-// The nodes have given up the unused slots (kCreationGrace), and the gateway publishes them anyway.
+// By then the nodes have given up the unused slots.
 TEST(LateCreate, LeavesNoSessionThatIsLostFromBirth) {
   EXPECT_THAT(resume_after_a_create_that_took(11min), AnyOf("ok", "not_found"));
 }

@@ -88,8 +88,8 @@ class FullCache : public testing::Test {
   int capacity = 0;  // In sessions of one block.
 };
 
-// With fewer than 9 racks up, free_share_of reports no shortage, and a gateway that refuses as
-// TOO_FEW_RACKS makes no room. The session's own nodes could take the block if they evicted.
+// Too few racks are up for a new extent, but the session's own nodes can take the block if they
+// evict.
 TEST_F(FullCache, EvictsWhileThreeOfElevenRacksAreDown) {
   EXPECT_EQ(append_with_three_racks_down(11), "ok");
 }
@@ -98,9 +98,8 @@ TEST_F(FullCache, ControlEvictsWhileThreeOfTwelveRacksAreDown) {
   EXPECT_EQ(append_with_three_racks_down(12), "ok");
 }
 
-// All nodes are up again. Evictor::evict passes over sessions without a majority, and the sweeper
-// deletes only those with a time to live, so their unreadable remains fill the other nodes for
-// good.
+// All nodes are up again. The unreadable remains of sessions without a majority must not fill them
+// for good.
 TEST_F(FullCache, EvictsWhatAPowerCutHasDestroyed) { expect_room_after_a_power_cut_in(7); }
 
 TEST_F(FullCache, ControlEvictsAfterAPowerCutInTwoRacks) { expect_room_after_a_power_cut_in(2); }

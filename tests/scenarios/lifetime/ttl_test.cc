@@ -146,7 +146,6 @@ TEST(SetTtl, ANegativeOneIsNotTakenForNone) {
   EXPECT_FALSE(exists(s));
 }
 
-// L305.
 TEST(Touch, CountsTogetherWithASalvage) {
   Scenario s;
   ASSERT_TRUE(s.create("a", {.ttl = 3s}).append("x").ok());

@@ -1,4 +1,4 @@
-// What `forget` refuses, and what it means once it has succeeded (R8, W304).
+// What `forget` refuses, and what it means once it has succeeded (R8).
 #include "core/repair/steward/safety.h"
 #include "tests/scenarios/procedures.h"
 
@@ -183,7 +183,7 @@ TEST(ForgottenNodesBehindAPartition, AreNotVouchedForByMembersThatMissedTheForge
   EXPECT_EQ(s.resume("b").outcome(), "lost");
 }
 
-// L461. To them, this looks like a restart of the whole cluster while etcd is away.
+// To them, this looks like a restart of the whole cluster while etcd is away.
 TEST(ForgottenNodesThatKnowNoOthers, DoNotAdmitEachOther) {
   Scenario s;
   ScriptedSession a = s.create("a");
@@ -252,7 +252,7 @@ TEST_F(ForgottenNodes, IncludeOneWhoseNameANewMachineHasTaken) {
               testing::AnyOf(wire::Reply::WRONG_INCARNATION, wire::Reply::NO_SLOT));
 }
 
-// L500. A bulk block can lose two racks at once, so repair must act between these three.
+// A bulk block can lose two racks at once, so repair must act between these three.
 TEST(NodesThatWaitForEtcd, AreReplacedAsIfTheyWereDown) {
   Scenario s({.racks = 22});
   ASSERT_TRUE(s.create("a").append(std::string(2048, 'x')).ok());

@@ -143,7 +143,7 @@ class ExchangedAddresses : public testing::Test {
   GatePtr late;
 };
 
-// Slots::note takes NO_SLOT for the end of the slot's incarnation, whichever node says it.
+// Only a slot's own node can say that the slot is gone.
 TEST_F(ExchangedAddresses, DoNotMakeAResumeSayThatTheSessionIsLostForGood) {
   restart_holders();
   const auto resumed = s.resume("next");
@@ -160,7 +160,7 @@ TEST_F(ExchangedAddresses, DoNotEndTheOwnersHandle) {
   EXPECT_THAT(owner.blocks(), ElementsAre("a", "b", "c"));
 }
 
-// The error above advises it, and it is meant to act only if no majority can form.
+// A recovery may act only if no majority can form.
 TEST_F(ExchangedAddresses, DoNotLetARecoveryDropAcknowledgedWrites) {
   restart_holders();
   const Future<Recovery> recovery(s.world());
@@ -210,7 +210,7 @@ bool is_ready_after_a_restart(int former_members) {
   return s.nodes()[1].is_caught_up();
 }
 
-// MemberList::merge takes 65,536 names, and Registrar::caught_up waits for as many as etcd has.
+// A node's list takes 65,536 names, and etcd has more.
 TEST(FormerMembers, DoNotKeepANodeFromBecomingReady) {
   EXPECT_TRUE(is_ready_after_a_restart(65'540));
 }

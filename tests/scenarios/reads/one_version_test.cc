@@ -110,7 +110,7 @@ TEST_P(OneVersion, IsOneThatExistedIfWritesComeBeforeTheFirstBlockIsAskedFor) {
                              ElementsAre("new", "<end>")));
 }
 
-// The writes have taken effect, but the owner hears of that only after its stream has begun (W441).
+// The writes have taken effect, but the owner hears of that only after its stream has begun.
 TEST_P(OneVersion, IsNoOlderThanWhatAnotherHandleHasRead) {
   Scenario s;
   ScriptedSession owner = with_six_blocks(s);
@@ -276,7 +276,7 @@ TEST(Holds, GiveWayToWrites) {
   EXPECT_GE(blocks_that_fit_again(true), blocks_that_fit_again(false));
 }
 
-// H302. Every answer takes longer than a version lasts.
+// Every answer takes longer than a version lasts.
 TEST(Holds, LetASlowReaderReadABlockThatIsOverwrittenAllTheTime) {
   Scenario s;
   ScriptedSession owner = with_six_blocks(s);

@@ -69,7 +69,7 @@ TEST(EndedSuccessor, LosesNoWriteIfItIsSealedAfterAll) {
   late_seal.reset();
   ASSERT_TRUE(s.until_rolled_to(1));
 
-  // Nobody has taken over, so the owner is not told that (W242), and no restore is blamed.
+  // Nobody has taken over, so the owner is not told that, and no restore is blamed.
   EXPECT_EQ(a.read(1).outcome(), "lost");
   EXPECT_EQ(a.append("a2").outcome(), "lost");
   const Result<ScriptedSession> resumed = s.resume("b").wait();
@@ -82,7 +82,7 @@ TEST(EndedSuccessor, LosesNoWriteIfItIsSealedAfterAll) {
 }
 
 // The only mark that is remembered is from an attempt to roll under an earlier owner. A recovery
-// that fails must not make the present owner pass for deposed (W242).
+// that fails must not make the present owner pass for deposed.
 TEST(RefusedRecovery, FencesNoLaterOwner) {
   Scenario s({.nodes_per_rack = 2});
   ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());

@@ -1,5 +1,5 @@
 // Most of a session's nodes are away while an operator tries to recover or delete it, and then
-// return to an owner that knows nothing of it (R8; L131, L140, L226, H141).
+// return to an owner that knows nothing of it (R8).
 #include "core/repair/scan/inventory.h"
 #include "tests/scenarios/procedures.h"
 

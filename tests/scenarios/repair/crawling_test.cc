@@ -96,8 +96,7 @@ TEST_F(CrawlingRepair, ControlBlocksWithNoMarginAreRebuiltOnIdleLinks) {
   EXPECT_EQ(unreadable_after_two_racks_and_one(0), 0);
 }
 
-// A task ends only when every new holder of the block has its fragment, and a pass runs 12 at a
-// time. So the healthy new holders get theirs at the pace of the slow one, which is never replaced.
+// One new holder is slow. The healthy ones must not get their fragments at its pace.
 TEST_F(CrawlingRepair, OneSlowNewHolderDoesNotHoldBackTheOthers) {
   EXPECT_EQ(unreadable_after_three_racks_and_three([](Node& node) { set_link(node, 125'000); }), 0);
 }

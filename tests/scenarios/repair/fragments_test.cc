@@ -9,12 +9,9 @@ namespace {
 
 using Texts = std::vector<std::string>;
 
-// guarantees.md: "Restarts and crashes of the process lose nothing", and a lost block "becomes
-// readable again if its holders return with their memory".
-//
 // While an extent has a lost block, every slot whose holder has died keeps two nodes: the dead one
-// and its replacement. If enough replacements are silent for a few seconds, repair drops *them*
-// (slot_assignment.cc, `may_go`), and they free their fragments when they return.
+// and its replacement. If the replacements are silent for a few seconds, repair must not drop them,
+// because they would free their fragments when they return.
 class EarlierLoss : public testing::Test {
  protected:
   void write(bool with_a_block_to_lose) {
@@ -77,10 +74,9 @@ TEST_F(EarlierLoss, ControlWithoutOneTheSameCrashesLoseNothing) {
   EXPECT_THAT((*s.open("after")).blocks(), ElementsAre("critical", "doomed", "survivor"));
 }
 
-// guarantees.md: repair "waits up to 90 s for a silent node". A machine is counted as down,
-// answers the steward's listing, and then dies before gossip has it up again. The pass has found
-// the session whole (inventory.cc: "a node that answers is up"), and the death is no news to the
-// member list, so nothing looks again until the routine pass, 5 to 15 minutes later.
+// A machine is counted as down, answers the steward's listing, and then dies before gossip has it
+// up again. The pass has found the session whole, and the death is no news to the member list.
+// Repair must not wait for its routine pass, 5 to 15 minutes later.
 class LastGasp : public testing::Test {
  protected:
   Texts after_one_rack_and_two(bool with_a_last_answer) {
@@ -114,9 +110,8 @@ TEST_F(LastGasp, ControlARackThatDiesAtOnceIsNoticedByRepairAndStatus) {
   EXPECT_THAT(after_one_rack_and_two(false), ElementsAre("bulk"));
 }
 
-// guarantees.md: a lost block "becomes readable again if its holders return with their memory".
-// A slot has two nodes, and repair gives up one because the other *lists* the fragment. Unlike a
-// trim, it does not have that fragment verified first (slot_assignment.cc, `assign_moving`).
+// A slot has two nodes, and both list the fragment. Repair may give up one only after the other has
+// verified its copy.
 class TwoCopies : public testing::Test {
  protected:
   Texts after_a_return(bool corrupt) {
@@ -153,8 +148,7 @@ TEST_F(TwoCopies, ControlOneOfTwoGoodOnesIsKept) {
   EXPECT_THAT(after_a_return(false), ElementsAre("survivor"));
 }
 
-// The scrubber waits about 30 s after a start and then begins at the first fragment, so a node that
-// restarts often never finds its corrupt ones. This is the story of seed 20593956.
+// A scrubber that began at the first fragment after every start would never reach the later ones.
 TEST(Scrubber, MakesProgressOnANodeThatKeepsRestarting) {
   Shape shape{.racks = 14};
   shape.server.founding.set_tolerance(2);  // Bulk blocks survive one rack.

@@ -1,4 +1,4 @@
-// A node returns with the fragment that a lost block needs, and its steward misses it (L215).
+// A node returns with the fragment that a lost block needs, and its steward misses it.
 #include "core/repair/steward/safety.h"
 #include "tests/core/repair/rig.h"
 

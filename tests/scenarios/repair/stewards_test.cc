@@ -4,11 +4,9 @@
 namespace shardkeep::sim {
 namespace {
 
-// The documented way to give a full cluster more memory: start a larger machine, and drain an
-// old one. While too few other racks have room, placement takes drained nodes as a last resort
-// (node_search.cc). The steward rolls away from that node, gets it again, and so on without a
-// pause. A pass that rolls runs no task (repair_pass.cc, `act`), so nothing is copied or rebuilt,
-// unless a roll happens to fail.
+// The documented way to give a full cluster more memory: start a larger machine, and drain an old
+// one. While too few other racks have room, placement takes drained nodes as a last resort. The
+// steward must not spend all its passes on rolling away from that node.
 class FullCluster : public Operated {
  protected:
   void SetUp() override {
@@ -53,9 +51,8 @@ TEST_F(FullCluster, ADrainDoesNotStopRepair) {
 
 TEST_F(FullCluster, ControlRepairWorksWithoutADrain) { expect_repair_between_three_losses(); }
 
-// guarantees.md: "Repair restores full redundancy, even with no client present". A node that
-// restarts and cannot reach etcd is up for the others, so it stays the steward of its sessions. It
-// never gets ready, and so does nothing for them. No other holder takes over.
+// A node that restarts and cannot reach etcd is up for the others, but never gets ready. Another
+// holder must take over its sessions.
 class StewardWithoutEtcd : public Operated {
  protected:
   // Returns after three racks have failed, ten minutes apart.
@@ -88,8 +85,8 @@ TEST_F(StewardWithoutEtcd, ControlOneThatReachesEtcdRepairsItsSessions) {
   expect_intact("s");
 }
 
-// A steward counts a holder that only it cannot reach as gone, and stays the steward. With two
-// racks out, one broken link thus makes it give up the very blocks that have no margin left.
+// Two racks are out, and only the steward cannot reach a third holder. The blocks that need that
+// holder are the very ones without a margin.
 class OneBrokenLink : public Operated {
  protected:
   // Returns the link's gate twenty minutes after two racks have failed.
@@ -128,8 +125,7 @@ TEST_F(OneBrokenLink, ControlRepairWorksWithAllLinksSound) {
   expect_intact("s");
 }
 
-// guarantees.md: "A flapping rack is not repaired again and again". One rack of three is more
-// than a quarter of the nodes (health.cc, `many_flap_`), so what is rebuilt is trimmed each time.
+// One rack of three is a large share of all nodes, and must still count as one that flaps.
 TEST_F(Operated, OneFlappingRackOfThreeIsNotRepairedAgainAndAgain) {
   start(three_racks());
   leave("s", 0, 4);

@@ -1,5 +1,5 @@
 // Some of a session's nodes are late to learn that a restore of etcd was accepted. Their votes must
-// neither be waited for nor be counted (H132, L111, T103).
+// neither be waited for nor be counted.
 #include "core/repair/steward/safety.h"
 #include "core/store/storage.h"
 #include "tests/scenarios/procedures.h"

@@ -1,5 +1,5 @@
 // A slot moves after a snapshot of etcd, and its old node frees it. The restored manifest names
-// only that old node, while the new one has the fragment that a block needs (W440).
+// only that old node, while the new one has the fragment that a block needs.
 #include "sim/etcd/exchange.h"
 #include "tests/scenarios/procedures.h"
 

@@ -79,8 +79,7 @@ int slots_left_of_forgotten_extents(bool forgets_a_recovery) {
   return left;
 }
 
-// The collector's `is_forgotten` wants the manifest to count more recoveries than the slot has
-// heard of. Here each has seen one, though not the same one.
+// The manifest and the slots have each seen one recovery, though not the same one.
 TEST(UndoneExtents, AreFreedIfTheRollbackHasAlsoUndoneARecovery) {
   EXPECT_EQ(slots_left_of_forgotten_extents(true), 0);
 }

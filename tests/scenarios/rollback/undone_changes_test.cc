@@ -142,7 +142,7 @@ TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceBeforeTheNewerNodesHaveStar
   expect_that_it_opens_only_as_recovered();
 }
 
-// The first nodes and the snapshot are then just as if nothing had happened since (L31).
+// The first nodes and the snapshot are then just as if nothing had happened since.
 TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceIfNoOlderNodeHasMetTheNewerOnes) {
   recover_and_restore(false, /*have_met=*/false);
   start(first);
@@ -207,7 +207,7 @@ TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceByNewMachinesAtTheAddresses
   expect_that_it_opens_only_as_recovered();
 }
 
-// All that those can see is what they would see if they replaced three dead machines (L31).
+// All that those can see is what they would see if they replaced three dead machines.
 TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceIfNewMachinesStartFirstAtItsNodesAddresses) {
   recover_and_restore(true);
   add_machines_at_the_later_addresses();

@@ -205,7 +205,7 @@ TEST(UndoneDrop, ControlLeavesNoGapIfTheNodesHadRoom) {
   EXPECT_THAT(blocks_after_a_forgotten_drop(false), ElementsAre("state 2", "history"));
 }
 
-// After a restore, a later session's owner dies between a roll and its seal (W81).
+// After a restore, a later session's owner dies between a roll and its seal.
 class RollAfterARollback : public testing::Test {
  protected:
   RollAfterARollback() {

@@ -4,9 +4,8 @@
 namespace shardkeep::sim {
 namespace {
 
-// guarantees.md: "Nodes can be rebooted one after another [...] when the previous one answers
-// /readyz". A rebooted node that reaches etcd but no other node, as with a firewall or the wrong
-// certificates, ends up with all others as down. It then surveys only itself, and holds nothing.
+// A rebooted node reaches etcd but no other node, as with a firewall or the wrong certificates. It
+// has all others as down and holds nothing itself, and must not get ready on that evidence.
 class CutOffAfterAReboot : public Operated {
  protected:
   void reboot_in_turn(Shape shape) {
@@ -38,9 +37,8 @@ TEST_F(CutOffAfterAReboot, ANodeOfFourteenDoesNotSayThatTheNextMayStop) {
 
 class Signals : public Operated {};
 
-// maintenance.md: ok-to-stop succeeds if each block "has all its fragments". safety.cc ignores
-// fragments that are known to be missing unless repair is stuck or paused, even with no margin
-// left.
+// Fragments are known to be missing and no margin is left, though repair is neither stuck nor
+// paused.
 TEST_F(Signals, NoNodeMayStopWhileStatusSaysThatNoMoreRacksMayFail) {
   start();
   leave("s", 0, 40);
@@ -56,8 +54,8 @@ TEST_F(Signals, NoNodeMayStopWhileStatusSaysThatNoMoreRacksMayFail) {
   expect_intact("s");
 }
 
-// A steward that misses a roll goes on vouching for the old extent. The next one misses it too,
-// and does not doubt its copy of the manifest, because no node has started since (repair.cc).
+// A steward misses a roll. The next one misses it too, and no node has started since, which would
+// make it doubt its copy of the manifest.
 TEST_F(Signals, NoNodeMayStopOnTheWordOfAFormerSteward) {
   start({.racks = 14, .nodes_per_rack = 2, .limits = {.extent_records = 2}});
   ScriptedSession owner = fill("s", 0, 1);
@@ -91,7 +89,7 @@ TEST_F(Signals, NoNodeMayStopOnTheWordOfAFormerSteward) {
   expect_intact("s");
 }
 
-// Only the steward counts blocks, and it misses those whose mark does not reach it.
+// Only the steward counts blocks, and the mark of this one has not reached it.
 TEST_F(Signals, TheMarginCoversABlockWhoseWriterCouldNotReachTheSteward) {
   start();
   ScriptedSession owner = fill("s", 1, 0);
@@ -105,8 +103,8 @@ TEST_F(Signals, TheMarginCoversABlockWhoseWriterCouldNotReachTheSteward) {
   EXPECT_EQ(headline_of(report()), "Everything is readable, and any 2 more racks may fail.");
 }
 
-// While an extent has a lost block, its slots name a dead holder and its replacement.
-// slot_assignment.cc (`assign_moving`) never moves such a slot again, and gives no reason.
+// While an extent has a lost block, its slots name a dead holder and its replacement. Such a slot
+// must still move.
 TEST_F(Signals, ADrainEndsAlthoughASessionHasLostABlock) {
   start({.racks = 24});
   leave("s", 1, 1);
@@ -122,8 +120,8 @@ TEST_F(Signals, ADrainEndsAlthoughASessionHasLostABlock) {
   EXPECT_TRUE(is_called_empty(replacement));
 }
 
-// incidents.md: `status` counts a session that cannot be resumed "as at least one lost block",
-// which is also what pages the operator. That never happens if its nodes stay dead.
+// A session that cannot be resumed counts as at least one lost block, which is what pages the
+// operator.
 TEST_F(Signals, ASessionWhoseNodesAreGoneForGoodCountsAsLost) {
   start(three_racks(4));
   leave("s", 1, 1);

@@ -10,9 +10,8 @@ using testing::HasSubstr;
 using testing::Not;
 using Texts = std::vector<std::string>;
 
-// After a restore, a manifest may name only nodes that have long since freed the session. They
-// are up and in the same incarnation, so the orphan sweeper takes it for granted that one is its
-// steward (orphan_sweeper.cc, `examine_next`). Nobody reports the session.
+// After a rollback, a manifest may name only nodes that have long since freed the session. They are
+// up and in the same incarnation, and yet none is its steward.
 TEST(Status, NamesTheSessionsThatARollbackOfEtcdHasLost) {
   Scenario s({.racks = 14, .nodes_per_rack = 8, .limits = {.extent_records = 4}});
   std::map<std::string, ScriptedSession> sessions;
@@ -42,9 +41,8 @@ TEST(Status, NamesTheSessionsThatARollbackOfEtcdHasLost) {
   EXPECT_EQ(RepairTotals(status(s)).troubles.size(), lost);
 }
 
-// The session's last writes had emptied an extent, which was dropped, and a recovery forgets
-// those writes. Its blocks then have no record at all. The steward counts a block as lost only if
-// it has a record or lies behind a gap (block_table.h, `untraced_blocks`).
+// The session's last writes had emptied an extent, which was dropped, and a recovery loses those
+// writes. Its blocks then have no record at all, and lie behind no gap.
 TEST(Status, CountsTheBlocksThatARecoveryHasLeftWithoutARecord) {
   Scenario s(with_extents_of(3));
   ScriptedSession a = s.create("a");
@@ -61,9 +59,8 @@ TEST(Status, CountsTheBlocksThatARecoveryHasLeftWithoutARecord) {
   EXPECT_THAT(headline_of(status(s)), Not(HasSubstr("Everything is readable")));
 }
 
-// A gap in the log hides only the blocks from its extent's `unchanged_below` on, and clients
-// read the others. The steward calls all earlier blocks lost, and leaves them out of the margin
-// (block_table.h, `note_gap`).
+// A gap in the log hides only the blocks from its extent's `unchanged_below` on. Clients read the
+// others, so those are not lost, and count towards the margin.
 TEST(Status, DoesNotCallReadableBlocksLostBehindAGap) {
   Shape shape{.racks = 8, .nodes_per_rack = 6, .limits = {.extent_records = 2}};
   shape.server.founding.set_tolerance(2);
@@ -122,8 +119,7 @@ TEST_F(ThinHeader, ControlTheMarginHoldsWithOnlyCriticalRecords) {
             "Everything is readable, and any 3 more racks may fail.");
 }
 
-// Nobody sweeps unless more racks are up than the tolerance (orphan_sweeper.cc, `is_our_job`),
-// and `status` takes the silence for "no session is stored".
+// With so few racks up nobody reports any session, which does not mean that none is stored.
 TEST(Status, DoesNotSayThatAllIsWellWhenNearlyAllRacksAreDown) {
   Scenario s;
   ASSERT_TRUE(s.create("a").append("a0").ok());

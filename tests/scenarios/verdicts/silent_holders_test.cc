@@ -115,7 +115,7 @@ TEST_F(Verdict, AHolderThatOnlyThisClientCannotReachIsGivenUpAfterTenSeconds) {
   EXPECT_EQ(a.read(0).outcome(), "ok");
 }
 
-// The last round of questions may take seconds, and the manifest was read before it (H440).
+// The last round of questions may take seconds, and the manifest was read before it.
 TEST_F(Verdict, IsNotGivenIfRepairHasMadeTheBlockReadableDuringTheLastQuestions) {
   GatePtr cut = s.network().cut({&a.host()}, {&holders[2]->host()});
   const GatePtr questions =

@@ -5,11 +5,9 @@
 namespace shardkeep::sim {
 namespace {
 
-// guarantees.md: "Beyond the tolerance, a block is reported as lost". Three machines die, and
-// the operator forgets them, so later views have no contact for them. A handle that was idle
-// meanwhile keeps its old contacts, which say "not presumed dead" for ever (log.cc,
-// `update_holders`). It therefore doubts every verdict and asks etcd again (reader.cc,
-// `has_doubts`).
+// Three machines die, and the operator forgets them, so later views have no contact for them. A
+// handle that was idle meanwhile still has its old contacts, which say that they are not presumed
+// dead.
 class ForgottenHolders : public testing::Test {
  protected:
   void lose_the_bulk_blocks(bool forget) {
@@ -49,9 +47,9 @@ TEST_F(ForgottenHolders, ControlAnOpenHandleGetsItsVerdictWhileTheyAreStillMembe
   EXPECT_NE(a.truncate(3).outcome(), "unavailable");
 }
 
-// A roll has been decided, and the write that records it in etcd is late. Half of the old
-// extent's nodes restart without their votes, and no fragment is lost. *Lost*
-// means that no waiting helps, and callers delete or recover the session (log_end.cc, `lost_end`).
+// A roll has been decided, and the write that records it in etcd is late. Half of the old extent's
+// nodes restart without their votes, and no fragment is lost. *Lost* means that no waiting helps,
+// and callers delete or recover the session.
 class LateSeal : public testing::Test {
  protected:
   void SetUp() override {

@@ -4,8 +4,8 @@
 namespace shardkeep::sim {
 namespace {
 
-// sizing.md: "With eight zones or more, the loss of one zone loses no block." Repair crowds
-// zones when it must, and nothing spreads the sessions again when the racks are back.
+// With eight zones or more, the loss of one loses no block. Repair crowds zones when it must, so it
+// has to spread the sessions again when the racks are back.
 class Zones : public Operated {
  protected:
   void lose_a_zone(bool after_three_racks_were_out) {
