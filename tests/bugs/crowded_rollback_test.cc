@@ -6,7 +6,7 @@ namespace shardkeep::sim {
 namespace {
 
 // Why the sessions that are left have not been recovered.
-std::set<std::string> obstacles_to_a_restore(size_t block_bytes) {
+std::set<std::string> obstacles_to_a_rollback(size_t block_bytes) {
   Shape shape{.racks = 3};
   shape.server.founding.set_tolerance(1);
   Scenario s(shape);
@@ -26,11 +26,11 @@ std::set<std::string> obstacles_to_a_restore(size_t block_bytes) {
 
 TEST(RollbackInAFullCluster, RecoversTinySessions) {
   KNOWN_BUG("H503", "the cluster is full");
-  EXPECT_THAT(obstacles_to_a_restore(2), testing::IsEmpty());
+  EXPECT_THAT(obstacles_to_a_rollback(2), testing::IsEmpty());
 }
 
 TEST(RollbackInAFullCluster, ControlRecoversLargerSessions) {
-  EXPECT_THAT(obstacles_to_a_restore(12 * kKiB), testing::IsEmpty());
+  EXPECT_THAT(obstacles_to_a_rollback(12 * kKiB), testing::IsEmpty());
 }
 
 }  // namespace

@@ -68,7 +68,7 @@ plant(ANodeAnswersInAnothersPlace histories core/server/server.cc
   [[differ(request.to_node(), self_.node()) ||]] [[]])
 plant(AnyIncarnationVotes campaign core/holder/holder.cc
   [[  if (holding->state.incarnation() != self_.incarnation() ||]] [[  if (false &&]])
-plant(AVoteOutlivesARestore RecoversASessionWithTheWritesAfterTheSnapshotAndRestartsNoProcess
+plant(AVoteOutlivesARollback RecoversASessionWithTheWritesAfterTheSnapshotAndRestartsNoProcess
   core/server/server.cc [[roles_.reset();
   renew_incarnation();]] [[roles_.reset();]])
 plant(AManifestFromASnapshotIsServed NamesTheNodesForWhichASessionWaitsAndGoesOnOnceTheyStartOrAreForgotten
@@ -76,11 +76,11 @@ plant(AManifestFromASnapshotIsServed NamesTheNodesForWhichASessionWaitsAndGoesOn
   [[ || epoch_of(*read->manifest) != stamp.epoch]] [[]])
 plant(ASessionIsRetracedWithoutItsSilentNodes WaitsForSilentMembersThatTheManifestDoesNotName core/epoch/census.cc
   [[if (failure_) return *failure_;]] [[]])
-plant(AForgottenDropIsNotRepeated DoesNotBringBackADroppedExtentAsAGap core/epoch/findings.cc
+plant(AnUndoneDropIsNotRepeated DoesNotBringBackADroppedExtentAsAGap core/epoch/findings.cc
   [[trace.dropped.add(numbers_in(vote.dropped()));]] [[]])
-plant(ARestoreOverlooksMovedSlots FindsASessionWhoseSlotsHaveAllMovedTwice core/epoch/retrace.cc
+plant(ARollbackOverlooksMovedSlots FindsASessionWhoseSlotsHaveAllMovedTwice core/epoch/retrace.cc
   [[enter_holders(extent, trace.slots, members);]] [[enter_holders(extent, {}, members);]])
-plant(ARestoreSkipsALostExtent EndsASessionBeforeAnExtentThatWasLostAndNotDropped core/epoch/line.cc
+plant(ARollbackSkipsALostExtent EndsASessionBeforeAnExtentThatWasLostAndNotDropped core/epoch/line.cc
   [[if (links.size() == 1) return true;]] [[if (!links.empty()) return true;]])
 plant(AWitnessMatchesAnyArena campaign core/store/witness.cc
   [[ && (found == digest_ || found == next_digest_)]] [[]])

@@ -1,4 +1,4 @@
-// The steps of docs/operating/incidents.md for a restore of etcd.
+// The steps of docs/operating/incidents.md for a rollback of etcd.
 #pragma once
 
 #include "tests/scenarios/scenario.h"
@@ -31,7 +31,7 @@ inline Future<epoch::Acceptance> accept_rollback(Scenario& s, epoch::AcceptOptio
 }
 
 // The whole procedure, after everything has been down. Nodes that were down start with the others.
-inline epoch::Acceptance restore_etcd(Scenario& s, Revision backup) {
+inline epoch::Acceptance go_through_a_rollback(Scenario& s, Revision backup) {
   for (Client& client : s.clients()) client.restart();
   for (Node& node : s.nodes()) node.crash();
   s.wait(1min);

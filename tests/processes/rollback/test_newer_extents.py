@@ -1,4 +1,4 @@
-"""Extents that a session began after the snapshot from which etcd was restored."""
+"""Extents that a session began after the snapshot from which etcd was rolled back."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""Restores of etcd from a snapshot, as docs/operating/incidents.md describes them."""
+"""Rollbacks of etcd to a snapshot, as docs/operating/incidents.md describes them."""
 
 import shutil
 import subprocess
@@ -51,7 +51,7 @@ def fill_and_repair_once(site, count):
     return names
 
 
-def accept_the_restore(site, off=()):
+def accept_the_rollback(site, off=()):
     """Nodes that are off must be forgotten, which the first run of the command asks for."""
     if off:
         with pytest.raises(AssertionError, match="`shardkeep forget` them"):
@@ -77,7 +77,7 @@ def test_sessions_that_have_not_moved_since_the_snapshot_open_after_the_rollback
         restore_snapshot(site, "snapshot")
         until(lambda: "accept-restore" in site.status())
         time.sleep(30)  # Step 3.
-        accept_the_restore(site, off=[i for i in (0, 1) if i not in back])
+        accept_the_rollback(site, off=[i for i in (0, 1) if i not in back])
         assert outcomes(site, names) == {"ok": 200}
 
 
@@ -105,7 +105,7 @@ def test_the_operator_can_switch_to_a_newer_snapshot_of_etcd(case):
         site.kill("etcd")
         time.sleep(60)
         restore_snapshot(site, "newer")
-        accept_the_restore(site, off=hit if "control" in case else ())
+        accept_the_rollback(site, off=hit if "control" in case else ())
         assert outcomes(site, [*names, "later"]) == {"ok": 21}
 
 
@@ -130,5 +130,5 @@ def test_sessions_that_have_not_moved_open_after_a_rollback_in_a_well_filled_clu
         site.kill("etcd")
         restore_snapshot(site, "snapshot")
         until(lambda: "accept-restore" in site.status())
-        accept_the_restore(site)
+        accept_the_rollback(site)
         assert outcomes(site, names[:100]) == {"ok": 100}

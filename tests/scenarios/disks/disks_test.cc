@@ -270,7 +270,7 @@ TEST(Disks, DoNotProveASessionWholeAfterARollbackOfEtcd) {
   const Texts texts = fill(a, 5, 10);
   s.wait(5s);
   power_cycle(all_of(s));
-  restore_etcd(s, backup);
+  go_through_a_rollback(s, backup);
   EXPECT_THAT(recovered_blocks(s), ElementsAreArray(texts));
   power_cycle(all_of(s));
   EXPECT_THAT(recovered_blocks(s, "later"), ElementsAreArray(texts));

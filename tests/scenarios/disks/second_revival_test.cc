@@ -5,7 +5,7 @@ namespace shardkeep::sim {
 namespace {
 
 // The revival places its extent on other nodes, so the old ones must be told of it.
-std::string resume_after_a_forgotten_revival(int blocks, bool is_cut_short = false) {
+std::string resume_after_an_undone_revival(int blocks, bool is_cut_short = false) {
   Shape shape{.racks = 3, .nodes_per_rack = 2, .disk_bytes = kMiB};
   shape.server.founding.set_tolerance(1);
   Scenario s(shape);
@@ -38,15 +38,15 @@ std::string resume_after_a_forgotten_revival(int blocks, bool is_cut_short = fal
 }
 
 TEST(UndoneRevival, IsNotRepeatedFromAnEmptyExtent) {
-  EXPECT_EQ(resume_after_a_forgotten_revival(0), "lost");
+  EXPECT_EQ(resume_after_an_undone_revival(0), "lost");
 }
 
 TEST(UndoneRevival, IsNotRepeatedIfTheReviverToldNobody) {
-  EXPECT_EQ(resume_after_a_forgotten_revival(0, /*is_cut_short=*/true), "lost");
+  EXPECT_EQ(resume_after_an_undone_revival(0, /*is_cut_short=*/true), "lost");
 }
 
 TEST(UndoneRevival, ControlIsNotRepeatedFromAnExtentWithABlock) {
-  EXPECT_EQ(resume_after_a_forgotten_revival(1), "lost");
+  EXPECT_EQ(resume_after_an_undone_revival(1), "lost");
 }
 
 }  // namespace

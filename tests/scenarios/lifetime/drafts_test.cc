@@ -198,7 +198,7 @@ TEST(Draft, ThatWasPublishedOutlivesARollbackOfEtcd) {
   old_session(s);
   ASSERT_TRUE(publish(s, draft_of(s, "a")).ok());
   s.wait(1min);
-  restore_etcd(s, s.etcd().keys().revision());
+  go_through_a_rollback(s, s.etcd().keys().revision());
   EXPECT_EQ(seen(s), "a");
 }
 

@@ -69,7 +69,7 @@ TEST(EndedSuccessor, LosesNoWriteIfItIsSealedAfterAll) {
   late_seal.reset();
   ASSERT_TRUE(s.until_rolled_to(1));
 
-  // Nobody has taken over, so the owner is not told that, and no restore is blamed.
+  // Nobody has taken over, so the owner is not told that, and no rollback is blamed.
   EXPECT_EQ(a.read(1).outcome(), "lost");
   EXPECT_EQ(a.append("a2").outcome(), "lost");
   const Result<ScriptedSession> resumed = s.resume("b").wait();

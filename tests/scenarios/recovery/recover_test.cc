@@ -274,7 +274,7 @@ class TwoClosedMarks : public testing::Test {
   }
 
   // The other slots lose their votes, and have again what they had before either attempt.
-  void forget_the_later_mark() {
+  void lose_the_later_mark() {
     for (size_t slot = 1; slot < first_.size(); ++slot) {
       first_[slot]->crash();
       first_[slot]->set_memory(memories_[slot]);
@@ -307,7 +307,7 @@ TEST_F(TwoClosedMarks, NothingIsKeptThatFollowsAMissingOverwrite) {
   ASSERT_TRUE(a.append("a1").ok());
   ScriptedSession reader = *s.open("r");
   ASSERT_THAT(reader.blocks(), ElementsAre("missing", "a1"));
-  forget_the_later_mark();
+  lose_the_later_mark();
 
   EXPECT_THAT(salvaged_blocks(), ElementsAre("a0"));
   ASSERT_TRUE((*recover(s)).was_lost);
@@ -318,7 +318,7 @@ TEST_F(TwoClosedMarks, NothingIsKeptThatFollowsAMissingOverwrite) {
 
 TEST_F(TwoClosedMarks, AFirstWriteToTheSuccessorDuringTheRecoveryIsNotKeptAfterAMissingOne) {
   ASSERT_NO_FATAL_FAILURE(roll_after([&] { ASSERT_TRUE(a.append("missing").ok()); }));
-  forget_the_later_mark();
+  lose_the_later_mark();
   GatePtr fencing = s.hold(requests(Request::kEnd) & from(s.client("operator").host()));
   const Future<Recovery> recovery = recover(s);
   ASSERT_TRUE(s.until_held(fencing));
@@ -332,7 +332,7 @@ TEST_F(TwoClosedMarks, AFirstWriteToTheSuccessorDuringTheRecoveryIsNotKeptAfterA
 
 TEST_F(TwoClosedMarks, ASealThatOvertakesTheRecoveryKeepsTheSessionsLength) {
   ASSERT_NO_FATAL_FAILURE(roll_after([&] { ASSERT_TRUE(a.append("a1").ok()); }));
-  forget_the_later_mark();
+  lose_the_later_mark();
   GatePtr publishing = s.hold(requests(Request::kPrepare) & from(s.client("operator").host()));
   const Future<Recovery> recovery = recover(s);
   ASSERT_TRUE(s.until_held(publishing));
@@ -348,7 +348,7 @@ TEST_F(TwoClosedMarks, ASealThatOvertakesTheRecoveryKeepsTheSessionsLength) {
 TEST_F(TwoClosedMarks, TheSuccessorIsKeptAndItsOwnerFencedIfNothingWasWrittenBetweenThem) {
   ASSERT_NO_FATAL_FAILURE(roll_after([] {}));
   ASSERT_TRUE(a.append("a1").ok());
-  forget_the_later_mark();
+  lose_the_later_mark();
 
   EXPECT_THAT(salvaged_blocks(), ElementsAre("a0", "a1"));
   ASSERT_TRUE((*recover(s)).was_lost);
@@ -480,7 +480,7 @@ TEST(Recover, IsNotUndoneInSilenceByARollbackOfEtcd) {
   s.wait(5s);
 
   const uint32_t forgotten_count = s.manifest(kName)->recoveries();
-  restore_etcd(s, backup);
+  go_through_a_rollback(s, backup);
   EXPECT_THAT(recovered_blocks(s), ElementsAre("<lost>", "b1"));
   EXPECT_GT(s.manifest(kName)->recoveries(), forgotten_count);
 }

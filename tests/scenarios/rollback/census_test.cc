@@ -1,4 +1,4 @@
-// What the procedure after a restore of etcd finds on nodes and in extents that the snapshot does
+// What the procedure after a rollback of etcd finds on nodes and in extents that the snapshot does
 // not name (R8), and whom it waits for.
 #include "core/epoch/holdings.h"
 #include "tests/scenarios/rollback.h"
@@ -58,7 +58,7 @@ class Census : public testing::Test {
   }
 
   // Nothing may be listed, nor given up on the operator's word.
-  std::vector<std::string> blocks_after_a_restore() {
+  std::vector<std::string> blocks_after_a_rollback() {
     for (Client& client : s.clients()) client.restart();
     roll_etcd_back(s, backup);
     const epoch::Acceptance acceptance = *accept_rollback(s);
@@ -74,7 +74,7 @@ class Census : public testing::Test {
 
 TEST_F(Census, ListsNoIdleSessionThatHasRolledSeveralTimes) {
   for (int i = 0; i < 3; ++i) roll();
-  EXPECT_THAT(blocks_after_a_restore(), ElementsAre("a0"));
+  EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0"));
 }
 
 TEST_F(Census, FindsWritesBehindEmptyExtentsThatHaveGone) {
@@ -82,14 +82,14 @@ TEST_F(Census, FindsWritesBehindEmptyExtentsThatHaveGone) {
   back_up();
   for (int i = 0; i < 3; ++i) roll();
   ASSERT_TRUE(a.append("a1").ok());
-  EXPECT_THAT(blocks_after_a_restore(), ElementsAre("a0", "a1"));
+  EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0", "a1"));
 }
 
 TEST_F(Census, KeepsATimeToLiveThatWasSetInAnExtentThatHasGone) {
   roll();
   ASSERT_TRUE(a.set_ttl(24h).ok());
   roll();
-  EXPECT_THAT(blocks_after_a_restore(), ElementsAre("a0"));
+  EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0"));
   EXPECT_EQ(s.manifest(kName)->ttl_ms(), 24h / 1ms);
 }
 
@@ -102,14 +102,14 @@ TEST_F(Census, KeepsATruncationWhoseExtentWasDropped) {
   const Future<ScriptedSession> dropper = s.resume("b");
   s.wait(1min);
   ASSERT_FALSE(find_extent(*s.manifest(kName), truncated_in));
-  EXPECT_THAT(blocks_after_a_restore(), ElementsAre("a0", "a1"));
+  EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0", "a1"));
 }
 
 TEST_F(Census, FindsASessionWhoseSlotsHaveAllMovedTwice) {
   replace_the_holders();
   ASSERT_TRUE(a.append("a1").ok());
   replace_the_holders();
-  EXPECT_THAT(blocks_after_a_restore(), ElementsAre("a0", "a1"));
+  EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0", "a1"));
   s.wait(5min);
   EXPECT_TRUE(std::ranges::all_of(s.nodes(), &Node::is_caught_up));
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "a1"));
@@ -129,13 +129,13 @@ TEST_F(Census, WaitsForSilentMembersThatTheManifestDoesNotName) {
 TEST_F(Census, FollowsARecoveryThatCameAfterTheSnapshot) {
   recover_after_a_loss_of_all_votes();
   ASSERT_TRUE((*s.resume("b")).append("b1").ok());
-  EXPECT_THAT(blocks_after_a_restore(), ElementsAre("a0", "b1"));
+  EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0", "b1"));
 }
 
 TEST_F(Census, FindsWhatWasWrittenSinceAnEarlierRollbackToTheSameSnapshot) {
-  ASSERT_THAT(blocks_after_a_restore(), ElementsAre("a0"));
+  ASSERT_THAT(blocks_after_a_rollback(), ElementsAre("a0"));
   ASSERT_TRUE((*s.resume("b")).append("b1").ok());
-  EXPECT_THAT(blocks_after_a_restore(), ElementsAre("a0", "b1"));
+  EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0", "b1"));
 }
 
 // The extent between the two recoveries was empty, and has gone.
@@ -143,7 +143,7 @@ TEST_F(Census, ListsASessionWhoseRecoveriesItCannotFollow) {
   for (int i = 0; i < 2; ++i) recover_after_a_loss_of_all_votes();
   ASSERT_TRUE((*s.resume("b")).append("b1").ok());
   s.wait(1min);
-  EXPECT_THAT(restore_etcd(s, backup).cut_short, ElementsAre(kName));
+  EXPECT_THAT(go_through_a_rollback(s, backup).cut_short, ElementsAre(kName));
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0"));
 }
 
@@ -155,20 +155,20 @@ TEST_F(Census, ListsASessionThatWasTruncatedBetweenRecoveriesThatItCannotFollow)
   recover_after_a_loss_of_all_votes();
   const Future<ScriptedSession> dropper = s.resume("b");
   s.wait(1min);
-  EXPECT_THAT(restore_etcd(s, backup).cut_short, ElementsAre(kName));
+  EXPECT_THAT(go_through_a_rollback(s, backup).cut_short, ElementsAre(kName));
 }
 
 TEST_F(Census, ListsASessionThatGotAnotherTimeToLiveAfterRecoveriesThatItCannotFollow) {
   for (int i = 0; i < 2; ++i) recover_after_a_loss_of_all_votes();
   ASSERT_TRUE((*s.resume("b")).set_ttl(24h).ok());
   s.wait(1min);
-  EXPECT_THAT(restore_etcd(s, backup).cut_short, ElementsAre(kName));
+  EXPECT_THAT(go_through_a_rollback(s, backup).cut_short, ElementsAre(kName));
 }
 
 TEST_F(Census, ListsNoSessionThatWasIdleSinceRecoveriesThatItCannotFollow) {
   for (int i = 0; i < 2; ++i) recover_after_a_loss_of_all_votes();
   s.wait(1min);
-  EXPECT_THAT(blocks_after_a_restore(), ElementsAre("a0"));
+  EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0"));
 }
 
 // Block 0 was overwritten in that extent, and its first version has been freed.
@@ -186,7 +186,7 @@ TEST_F(Census, EndsASessionBeforeAnExtentThatWasLostAndNotDropped) {
     ASSERT_TRUE((position == 1 ? a.write(0, "again") : a.append("a2")).ok());
   }
   for (Node* node : second) node->crash(), node->wipe();
-  EXPECT_THAT(restore_etcd(s, backup).cut_short, ElementsAre(kName));
+  EXPECT_THAT(go_through_a_rollback(s, backup).cut_short, ElementsAre(kName));
   EXPECT_THAT(recovered_blocks(s), ElementsAre("<lost>", "a1"));
 }
 

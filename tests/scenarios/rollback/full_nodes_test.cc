@@ -1,4 +1,4 @@
-// Full nodes keep a closed mark without its successor, and a restore of etcd forgets the roll.
+// Full nodes keep a closed mark without its successor, and a rollback of etcd undoes the roll.
 #include "tests/scenarios/procedures.h"
 
 namespace shardkeep::sim {
@@ -6,8 +6,8 @@ namespace {
 
 class RollOnFullNodes : public testing::Test {
  protected:
-  std::vector<std::string> after_a_restore(bool are_full,
-                                           bool is_reserved_in_the_snapshot = false) {
+  std::vector<std::string> after_a_rollback(bool are_full,
+                                            bool is_reserved_in_the_snapshot = false) {
     ScriptedSession a = s.create("a");
     EXPECT_TRUE(a.append("a0").ok());
     Revision backup = s.etcd().keys().revision();
@@ -19,7 +19,7 @@ class RollOnFullNodes : public testing::Test {
     s.wait(10s);
     taken.clear();
     EXPECT_TRUE(a.append("a1").ok());
-    const bool is_listed = !restore_etcd(s, backup).cut_short.empty();
+    const bool is_listed = !go_through_a_rollback(s, backup).cut_short.empty();
     const std::vector<std::string> blocks = recovered_blocks(s);
     EXPECT_EQ(is_listed, blocks.size() < 2);
     return blocks;
@@ -41,16 +41,17 @@ class RollOnFullNodes : public testing::Test {
 };
 
 TEST_F(RollOnFullNodes, IsFollowedAfterARollback) {
-  EXPECT_THAT(after_a_restore(true), ElementsAre("a0", "a1"));
+  EXPECT_THAT(after_a_rollback(true), ElementsAre("a0", "a1"));
 }
 
 TEST_F(RollOnFullNodes, IsFollowedToASuccessorThatTheSnapshotReserves) {
-  EXPECT_THAT(after_a_restore(true, /*is_reserved_in_the_snapshot=*/true), ElementsAre("a0", "a1"));
+  EXPECT_THAT(after_a_rollback(true, /*is_reserved_in_the_snapshot=*/true),
+              ElementsAre("a0", "a1"));
   EXPECT_GT(s.world().count("collector.votes_shrunk"), 0);
 }
 
 TEST_F(RollOnFullNodes, ControlIsFollowedIfTheNodesHadRoom) {
-  EXPECT_THAT(after_a_restore(false), ElementsAre("a0", "a1"));
+  EXPECT_THAT(after_a_rollback(false), ElementsAre("a0", "a1"));
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
-// Some of a session's nodes are late to learn that a restore of etcd was accepted. Their votes must
-// neither be waited for nor be counted.
+// Some of a session's nodes are late to learn that a rollback of etcd was accepted. Their votes
+// must neither be waited for nor be counted.
 #include "core/repair/steward/safety.h"
 #include "core/store/storage.h"
 #include "tests/scenarios/procedures.h"
@@ -14,7 +14,7 @@ Match from_these_to_etcd(const std::vector<Node*>& nodes) {
 class LateVoters : public testing::Test {
  protected:
   // They reach the others, but not etcd. Until then, the session is put off and they are named.
-  void restore_with_late_voters(size_t count) {
+  void roll_back_with_late_voters(size_t count) {
     ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
     s.client("a").crash();
     s.wait(10s);
@@ -33,7 +33,7 @@ class LateVoters : public testing::Test {
 };
 
 TEST_F(LateVoters, HoldUpNoWriteOnceTheSessionOpens) {
-  restore_with_late_voters(6);
+  roll_back_with_late_voters(6);
   ASSERT_EQ((*accept_rollback(s)).recovered, 1);
   ScriptedSession b = *s.resume("b");
   const Duration began = s.world().now();
@@ -44,7 +44,7 @@ TEST_F(LateVoters, HoldUpNoWriteOnceTheSessionOpens) {
 }
 
 TEST_F(LateVoters, CauseNoRollAfterTheRecovery) {
-  restore_with_late_voters(3);
+  roll_back_with_late_voters(3);
   ASSERT_EQ((*accept_rollback(s)).recovered, 1);
   const uint64_t position = s.position();
   ScriptedSession b = *s.resume("b");
@@ -52,7 +52,7 @@ TEST_F(LateVoters, CauseNoRollAfterTheRecovery) {
   EXPECT_EQ(s.position(), position);
 }
 
-// Nodes that have met a restored copy of etcd, while all the others use the real one.
+// Nodes that have met an old copy of etcd, while all the others use the real one.
 class LoneAlarm : public testing::Test {
  protected:
   static void raise_it_on(Node& node) {

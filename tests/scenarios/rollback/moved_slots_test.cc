@@ -1,4 +1,4 @@
-// A slot moves after a snapshot of etcd, and its old node frees it. The restored manifest names
+// A slot moves after a snapshot of etcd, and its old node frees it. The old manifest names
 // only that old node, while the new one has the fragment that a block needs.
 #include "sim/etcd/exchange.h"
 #include "tests/scenarios/procedures.h"
@@ -9,7 +9,7 @@ namespace {
 class SlotThatMovedSinceTheSnapshot : public testing::Test {
  protected:
   // The bulk block is left with eight fragments, one of which is on the newer node.
-  void move_and_restore(bool snapshot_has_the_move) {
+  void move_and_roll_back(bool snapshot_has_the_move) {
     ASSERT_TRUE(s.create("a").append("a0").ok());
     s.client("a").crash();
     holders = s.holders();
@@ -27,7 +27,7 @@ class SlotThatMovedSinceTheSnapshot : public testing::Test {
                return range.key.ends_with("/sessions/" + kName);
              });
     });
-    restore_etcd(s, backup);
+    go_through_a_rollback(s, backup);
   }
 
   void drain_the_old_node() {
@@ -46,14 +46,14 @@ class SlotThatMovedSinceTheSnapshot : public testing::Test {
 };
 
 TEST_F(SlotThatMovedSinceTheSnapshot, KeepsABlockFromBeingCalledLost) {
-  move_and_restore(false);
+  move_and_roll_back(false);
   EXPECT_EQ(verdict(), "ok");
   drain_the_old_node();
   EXPECT_EQ(verdict(), "ok");
 }
 
 TEST_F(SlotThatMovedSinceTheSnapshot, ControlItsBlockIsReadIfTheSnapshotHasTheMove) {
-  move_and_restore(true);
+  move_and_roll_back(true);
   EXPECT_EQ(verdict(), "ok");
 }
 

@@ -50,7 +50,7 @@ TEST(RolledBackEtcd, KeepsASessionThatWasRecoveredBeforeTheSnapshot) {
   for (int slot = 6; slot < 14; ++slot) first[slot]->start();
   ASSERT_TRUE((*s.resume("b")).append("b0", kCritical).ok());
   s.wait(5min);
-  restore_etcd(s, s.etcd().keys().revision());
+  go_through_a_rollback(s, s.etcd().keys().revision());
   // The forgotten nodes have erased their fragments of the first block.
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("<lost>", "b0"));
 }
@@ -76,7 +76,7 @@ TEST(RolledBackEtcd, DoesNotBringBackADroppedExtentAsAGap) {
   ASSERT_TRUE(s.resume("b").ok());
   s.wait(1min);
   ASSERT_EQ(s.manifest(kName)->extents_size(), 3);
-  restore_etcd(s, backup);
+  go_through_a_rollback(s, backup);
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("state 2", "history"));
 }
 

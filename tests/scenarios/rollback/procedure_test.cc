@@ -1,4 +1,4 @@
-// The procedure after a restore of etcd (R8): a new epoch, and then the recovery of every session.
+// The procedure after a rollback of etcd (R8): a new epoch, and then the recovery of every session.
 #include "core/store/store.h"
 #include "tests/scenarios/rollback.h"
 
@@ -75,7 +75,7 @@ TEST_F(Rollback, ChangesNothingIfNoneTookPlace) {
 
 TEST_F(Rollback, FencesNobodyWhenItIsAcceptedAgainOrWhenNodesRestart) {
   create_and_back_up();
-  const uint64_t epoch = restore_etcd(s, backup).epoch;
+  const uint64_t epoch = go_through_a_rollback(s, backup).epoch;
   ScriptedSession b = *s.resume("b");
   for (Node& node : s.nodes()) node.crash(), node.start();
   const epoch::Acceptance again = *accept_rollback(s);
@@ -112,7 +112,7 @@ TEST_F(Rollback, ServesAndFreesNothingUntilItIsAcceptedSoThatANewerSnapshotCanFo
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
-// The gateway has taken both look-ups before the first answer of etcd tells it of the restore. The
+// The gateway has taken both look-ups before the first answer of etcd tells it of the rollback. The
 // slots have yet to notice.
 TEST_F(Rollback, AnswersNoLookUpThatWasWaitingWhenItWasNoticed) {
   create_and_back_up();
@@ -134,7 +134,7 @@ TEST_F(Rollback, AnswersNoLookUpThatWasWaitingWhenItWasNoticed) {
 TEST_F(Rollback, FreesTheSessionsThatWereCreatedAfterTheSnapshot) {
   backup = s.etcd().keys().revision();
   ASSERT_TRUE(s.create("a").append("a0").ok());
-  restore_etcd(s, backup);
+  go_through_a_rollback(s, backup);
   EXPECT_EQ(s.resume("b").outcome(), "not_found");
   s.wait(1min);
   EXPECT_EQ(holdings(), 0);
@@ -144,7 +144,7 @@ TEST_F(Rollback, LeavesASessionLostOfWhichNothingIsLeft) {
   create_and_back_up().close();
   ASSERT_TRUE(ScriptedSession::remove(s.client("a"), kName).ok());
   s.wait(1min);
-  EXPECT_THAT(restore_etcd(s, backup).lost, ElementsAre(kName));
+  EXPECT_THAT(go_through_a_rollback(s, backup).lost, ElementsAre(kName));
   EXPECT_TRUE(s.resume("b").wait().is(ErrorCode::kLost));
   EXPECT_THAT((*accept_rollback(s)).lost, ElementsAre(kName));
 }
@@ -224,7 +224,7 @@ TEST_P(InterruptedRollback, LetsTheSessionNeitherExpireNorBeEvictedNorBeFreed) {
 TEST_P(InterruptedRollback, SurvivesAnotherRollbackToASnapshotOfThatMoment) {
   create_and_back_up();
   interrupt();
-  EXPECT_EQ(restore_etcd(s, s.etcd().keys().revision()).recovered, 1);
+  EXPECT_EQ(go_through_a_rollback(s, s.etcd().keys().revision()).recovered, 1);
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
@@ -234,10 +234,10 @@ INSTANTIATE_TEST_SUITE_P(At, InterruptedRollback,
 TEST_F(Rollback, CountsMoreRecoveriesThanAnyThatItUndoesWhateverTheClocksSay) {
   create_and_back_up();
   for (Node& node : s.nodes()) node.host().wall_clock_ahead = 24h;
-  restore_etcd(s, backup);
+  go_through_a_rollback(s, backup);
   const uint32_t forgotten = s.manifest(kName)->recoveries();
   for (Node& node : s.nodes()) node.host().wall_clock_ahead = {};
-  restore_etcd(s, backup);
+  go_through_a_rollback(s, backup);
   EXPECT_GT(s.manifest(kName)->recoveries(), forgotten);
   EXPECT_EQ(recovered_blocks(s), written);
 }
@@ -267,7 +267,7 @@ TEST(RollbackAfterADrain, WaitsForNoNodeInAVacantSlot) {
   s.wait(10min);
   const wire::Extent sealed = s.manifest(kName)->extents(0);
   ASSERT_TRUE(std::ranges::any_of(sealed.slots(), is_vacant));
-  EXPECT_EQ(restore_etcd(s, s.etcd().keys().revision()).recovered, 1);
+  EXPECT_EQ(go_through_a_rollback(s, s.etcd().keys().revision()).recovered, 1);
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0"));
 }
 
@@ -280,7 +280,7 @@ TEST_F(RollbackAfterRolls, FollowsEveryRollThatItHasUndone) {
   ScriptedSession a = create_and_back_up();
   append(a, 10);
   ASSERT_GE(s.position(), 4);
-  EXPECT_THAT(restore_etcd(s, backup).cut_short, IsEmpty());
+  EXPECT_THAT(go_through_a_rollback(s, backup).cut_short, IsEmpty());
   EXPECT_EQ(recovered_blocks(s), written);
   s.wait(20min);
   EXPECT_EQ(recovered_blocks(s), written);
@@ -291,7 +291,7 @@ TEST_F(Rollback, KeepsATimeToLiveThatWasChangedInAnExtentWithoutRecords) {
   ASSERT_EQ(ask(s.client("a"), s.nodes()[0], prepare_successor(s, {})).status(), wire::Reply::OK);
   ASSERT_TRUE(s.until_rolled_to(1));
   ASSERT_TRUE(a.set_ttl(24h).ok());
-  restore_etcd(s, backup);
+  go_through_a_rollback(s, backup);
   s.wait(30min);
   EXPECT_EQ(recovered_blocks(s), written);
 }
@@ -347,7 +347,7 @@ TEST_F(RollbackAfterRolls, FollowsNoMarkIntoAnotherSessionsExtent) {
   mark.mutable_successor()->mutable_extent()->clear_mark();
   *request.mutable_accept()->mutable_slot() = slot_ref(open_extent(*s.manifest(kName)), 0);
   ASSERT_EQ(ask(s.client("a"), *s.holders()[0], request).status(), wire::Reply::OK);
-  restore_etcd(s, backup);
+  go_through_a_rollback(s, backup);
   EXPECT_FALSE(find_extent(*s.manifest(kName), ExtentId{mark.successor().extent().id()}));
   EXPECT_THAT(recovered_blocks(s), Not(Contains("secret")));
 }
@@ -391,7 +391,7 @@ TEST_F(RollbackWithoutNewerNodes, GivesUpTheirWritesOnlyOnTheOperatorsWordAndSay
   EXPECT_THAT((*accept_rollback(s)).cut_short, ElementsAre(kName)) << "a later run lists it too";
 }
 
-// What release 0.2.0 left in the arenas when it was told to trust a restored etcd.
+// What release 0.2.0 left in the arenas when it was told to trust a rolled-back etcd.
 class RolledBackUnderTheLastRelease : public RollbackAfterRolls {
  protected:
   void upgrade(bool has_checked_its_slots) {

@@ -17,7 +17,7 @@ class RecoveryAfterARollback : public testing::Test {
     EXPECT_TRUE(a.append("last").ok());
     const std::vector<Node*> holders = s.holders();
     for (int slot = 7; slot < 14; ++slot) holders[slot]->crash(), holders[slot]->lose_witness();
-    restore_etcd(s, backup);
+    go_through_a_rollback(s, backup);
     return recovered_blocks(s).back();
   }
 
@@ -30,7 +30,7 @@ TEST_F(RecoveryAfterARollback, ControlEndsAfterFollowingOneRoll) {
   EXPECT_EQ(recover_after(1), "last");
 }
 
-// guarantees.md: after a restore, a session "is never silently shorter".
+// guarantees.md: after a rollback, a session "is never silently shorter".
 TEST(RollbackOfEtcd, DoesNotSilentlyUndoARecoveryAndTheWritesAfterIt) {
   Scenario s({.racks = 24});
   ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
@@ -42,18 +42,18 @@ TEST(RollbackOfEtcd, DoesNotSilentlyUndoARecoveryAndTheWritesAfterIt) {
   ASSERT_TRUE(forget_all_that_are_down(s));
   ASSERT_TRUE(recover(s).ok());
   ASSERT_TRUE((*s.resume("b")).append("acknowledged", kCritical).ok());
-  restore_etcd(s, backup);
+  go_through_a_rollback(s, backup);
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "acknowledged"));
 }
 
-// The session rolls a few times after the snapshot. Once etcd is restored and the session is
+// The session rolls a few times after the snapshot. Once etcd is rolled back and the session is
 // recovered, nothing names those extents.
-int slots_left_of_forgotten_extents(bool forgets_a_recovery) {
+int slots_left_of_undone_extents(bool undoes_a_recovery) {
   Scenario s({.racks = 24, .limits = {.extent_records = 2}});
   EXPECT_TRUE(s.create("a").append("a0", kCritical).ok());
   s.client("a").crash();
   const Revision backup = s.etcd().keys().revision();
-  if (forgets_a_recovery) {
+  if (undoes_a_recovery) {
     const std::vector<Node*> first = s.holders();
     for (int slot = 6; slot < 14; ++slot) first[slot]->crash();
     s.wait(1min);
@@ -62,7 +62,7 @@ int slots_left_of_forgotten_extents(bool forgets_a_recovery) {
   }
   ScriptedSession b = *s.resume("b");
   while (s.position() < 8) EXPECT_TRUE(b.append("more").ok()), s.wait(1s);
-  restore_etcd(s, backup);
+  go_through_a_rollback(s, backup);
   s.wait(20min);
 
   const wire::Manifest manifest = s.manifest(kName).value();
@@ -81,11 +81,11 @@ int slots_left_of_forgotten_extents(bool forgets_a_recovery) {
 
 // The manifest and the slots have each seen one recovery, though not the same one.
 TEST(UndoneExtents, AreFreedIfTheRollbackHasAlsoUndoneARecovery) {
-  EXPECT_EQ(slots_left_of_forgotten_extents(true), 0);
+  EXPECT_EQ(slots_left_of_undone_extents(true), 0);
 }
 
 TEST(UndoneExtents, ControlAreFreedIfTheRollbackHasUndoneOnlyRolls) {
-  EXPECT_EQ(slots_left_of_forgotten_extents(false), 0);
+  EXPECT_EQ(slots_left_of_undone_extents(false), 0);
 }
 
 }  // namespace

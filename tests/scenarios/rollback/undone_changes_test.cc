@@ -1,4 +1,4 @@
-// What a restore of etcd makes the cluster forget: a recovery, a deletion, or a member. Whatever
+// What a rollback of etcd undoes: a recovery, a deletion, or a member. Whatever
 // the nodes know, and in whatever order they start, no session opens as if nothing had happened.
 #include "core/store/storage.h"
 #include "tests/scenarios/procedures.h"
@@ -15,7 +15,7 @@ class RecoveryAfterTheSnapshot : public testing::Test {
     return shape;
   }
 
-  void recover_and_restore(bool snapshot_has_all_nodes, bool have_met = true) {
+  void recover_and_roll_back(bool snapshot_has_all_nodes, bool have_met = true) {
     ASSERT_TRUE(s.create("a").append("before", kCritical).ok());
     s.client("a").crash();
     Revision backup = s.etcd().keys().revision();
@@ -109,7 +109,7 @@ class RecoveryAfterTheSnapshot : public testing::Test {
 };
 
 TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceIfAllNodesStart) {
-  recover_and_restore(true);
+  recover_and_roll_back(true);
   start(later);
   start(first);
   expect_that_it_opens_only_as_recovered("acknowledged");
@@ -117,7 +117,7 @@ TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceIfAllNodesStart) {
 
 // The first nodes cannot reach etcd, so they still vote, and the others serve as gateways.
 TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceByNodesThatHaveNotNoticedTheRollback) {
-  recover_and_restore(true);
+  recover_and_roll_back(true);
   start(later);
   GatePtr no_etcd = s.hold(from(hosts_of(first)) & [](const Packet& p) { return !p.request; });
   start(first);
@@ -130,27 +130,27 @@ TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceByNodesThatHaveNotNoticedTh
 }
 
 TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceOnceTheNewerNodesHaveStarted) {
-  recover_and_restore(false);
+  recover_and_roll_back(false);
   start(first);
   start(later);
   expect_that_it_opens_only_as_recovered("acknowledged");
 }
 
 TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceBeforeTheNewerNodesHaveStarted) {
-  recover_and_restore(false);
+  recover_and_roll_back(false);
   start(first);
   expect_that_it_opens_only_as_recovered();
 }
 
 // The first nodes and the snapshot are then just as if nothing had happened since.
 TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceIfNoOlderNodeHasMetTheNewerOnes) {
-  recover_and_restore(false, /*have_met=*/false);
+  recover_and_roll_back(false, /*have_met=*/false);
   start(first);
   expect_that_it_opens_only_as_recovered();
 }
 
 TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceIfTheNodesThatKnewOfItHaveRebooted) {
-  recover_and_restore(true);
+  recover_and_roll_back(true);
   for (Node* node : later) node->wipe();
   start(later);
   start(first);
@@ -158,7 +158,7 @@ TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceIfTheNodesThatKnewOfItHaveR
 }
 
 TEST_F(RecoveryAfterTheSnapshot, DoesNotHarmTheRecoveredSessionWhenItsNodesStartLate) {
-  recover_and_restore(false);  // Members would have to be forgotten, and erase their slots.
+  recover_and_roll_back(false);  // Members would have to be forgotten, and erase their slots.
   start(first);
   expect_that_it_opens_only_as_recovered();
   ScriptedSession d = *s.resume("d");
@@ -170,7 +170,7 @@ TEST_F(RecoveryAfterTheSnapshot, DoesNotHarmTheRecoveredSessionWhenItsNodesStart
 }
 
 TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceByOlderNodesAtTheAddressesOfTheNewerOnes) {
-  recover_and_restore(false);
+  recover_and_roll_back(false);
   exchange_addresses();
   start(first);
   s.wait(1min);
@@ -178,7 +178,7 @@ TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceByOlderNodesAtTheAddressesO
 }
 
 TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceIfMembersInTheSnapshotExchangeAddresses) {
-  recover_and_restore(true);
+  recover_and_roll_back(true);
   exchange_addresses();
   start(first);
   s.wait(1min);
@@ -194,14 +194,14 @@ TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceIfNewerNodesJoinedAtVacated
     node.start();
     s.wait(10s);
   }
-  recover_and_restore(false);
+  recover_and_roll_back(false);
   start(first);
   s.wait(1min);
   expect_that_it_opens_only_as_recovered();
 }
 
 TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceByNewMachinesAtTheAddressesOfItsNodes) {
-  recover_and_restore(true);
+  recover_and_roll_back(true);
   start(first);
   add_machines_at_the_later_addresses();
   expect_that_it_opens_only_as_recovered();
@@ -209,7 +209,7 @@ TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceByNewMachinesAtTheAddresses
 
 // All that those can see is what they would see if they replaced three dead machines.
 TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceIfNewMachinesStartFirstAtItsNodesAddresses) {
-  recover_and_restore(true);
+  recover_and_roll_back(true);
   add_machines_at_the_later_addresses();
   start(first);
   expect_that_it_opens_only_as_recovered();
@@ -217,8 +217,8 @@ TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceIfNewMachinesStartFirstAtIt
 
 TEST_F(RecoveryAfterTheSnapshot, IsNotUndoneInSilenceAfterAnEarlierRollback) {
   s.wait(5s);
-  restore_etcd(s, s.etcd().keys().revision());
-  recover_and_restore(true);
+  go_through_a_rollback(s, s.etcd().keys().revision());
+  recover_and_roll_back(true);
   start(later);
   start(first);
   expect_that_it_opens_only_as_recovered("acknowledged");
@@ -249,7 +249,7 @@ TEST_F(RecoveryAfterTheSnapshot, ControlWithoutOneNodesGetReadyThoughAddressesCh
 TEST_F(RecoveryAfterTheSnapshot, ControlNewMachinesMayReplaceMembersLongAfterARollback) {
   for (const char* rack : {"x", "y", "z"}) later.push_back(&s.add_node(rack));
   s.wait(5s);
-  restore_etcd(s, s.etcd().keys().revision());
+  go_through_a_rollback(s, s.etcd().keys().revision());
   for (Node* node : later) node->crash();
   add_machines_at_the_later_addresses();
   for (Node* node : later) EXPECT_TRUE(is_forgotten(*node));
@@ -258,7 +258,7 @@ TEST_F(RecoveryAfterTheSnapshot, ControlNewMachinesMayReplaceMembersLongAfterARo
 // Most of the session's nodes are down while it is deleted, and its name is used again.
 class UndoneDeletion : public testing::Test {
  protected:
-  void delete_and_restore(bool deletes) {
+  void delete_and_roll_back(bool deletes) {
     ASSERT_TRUE(s.create("a").append("deleted", kCritical).ok());
     s.client("a").crash();
     backup = s.etcd().keys().revision();
@@ -270,7 +270,7 @@ class UndoneDeletion : public testing::Test {
       ASSERT_TRUE(ScriptedSession::remove(s.client("operator"), kName).ok());
       ASSERT_TRUE(s.create("b").append("acknowledged", kCritical).ok());
     }
-    restore_etcd(s, backup);
+    go_through_a_rollback(s, backup);
   }
 
   Scenario s{{.racks = 24}};
@@ -278,7 +278,7 @@ class UndoneDeletion : public testing::Test {
 };
 
 TEST_F(UndoneDeletion, DoesNotBringTheSessionBackInSilence) {
-  delete_and_restore(true);
+  delete_and_roll_back(true);
   EXPECT_THAT(recovered_blocks(s), ElementsAre(testing::AnyOf("deleted", "<lost>")));
   EXPECT_TRUE(ScriptedSession::remove(s.client("operator"), kName).ok());
   EXPECT_TRUE(s.create("d").append("new").ok());
@@ -286,18 +286,18 @@ TEST_F(UndoneDeletion, DoesNotBringTheSessionBackInSilence) {
 
 TEST_F(UndoneDeletion, DoesNotHarmTheSessionAtTheNextRollbackEvenIfAClockWasFarAhead) {
   s.wait(5s);
-  restore_etcd(s, s.etcd().keys().revision());
+  go_through_a_rollback(s, s.etcd().keys().revision());
   for (Node& node : s.nodes()) node.host().wall_clock_ahead = 24h;
-  delete_and_restore(true);
+  delete_and_roll_back(true);
   for (Node& node : s.nodes()) node.host().wall_clock_ahead = {};
   ASSERT_TRUE((*s.resume("c")).write(0, "again").ok());
   s.wait(5min);
-  restore_etcd(s, s.etcd().keys().revision());
+  go_through_a_rollback(s, s.etcd().keys().revision());
   EXPECT_THAT(recovered_blocks(s), ElementsAre("again"));
 }
 
 TEST_F(UndoneDeletion, ControlASessionThatWasNotDeletedOpens) {
-  delete_and_restore(false);
+  delete_and_roll_back(false);
   EXPECT_THAT(recovered_blocks(s), ElementsAre("deleted"));
 }
 
@@ -326,36 +326,36 @@ class UndoneDeletionOfADamagedManifest : public testing::Test {
 };
 
 TEST_F(UndoneDeletionOfADamagedManifest, DoesNotBringTheSessionBackInSilence) {
-  restore_etcd(s, create_and_delete());
+  go_through_a_rollback(s, create_and_delete());
   EXPECT_THAT(recovered_blocks(s), ElementsAre("deleted"));
   s.wait(1min);
-  restore_etcd(s, s.etcd().keys().revision());
+  go_through_a_rollback(s, s.etcd().keys().revision());
   EXPECT_THAT(recovered_blocks(s), ElementsAre("deleted"));
 }
 
 TEST_F(UndoneDeletionOfADamagedManifest, SparesALaterSessionOfThatName) {
   create_and_delete();
-  restore_etcd(s, s.etcd().keys().revision());
+  go_through_a_rollback(s, s.etcd().keys().revision());
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("acknowledged"));
 }
 
 TEST_F(UndoneDeletionOfADamagedManifest, DoesNotBringTheSessionBackInSilenceIfAClockWasFarAhead) {
   s.client("a").host().wall_clock_ahead = 24h;
-  restore_etcd(s, create_and_delete());
+  go_through_a_rollback(s, create_and_delete());
   EXPECT_THAT(recovered_blocks(s), ElementsAre("deleted"));
 }
 
-// The restored etcd uses its revisions again, so that session's is lower than the deleted one's.
+// The rolled-back etcd uses its revisions again, so that session's is lower than the deleted one's.
 TEST_F(UndoneDeletionOfADamagedManifest, SparesASessionThatWasCreatedAfterARollbackToBeforeIt) {
   s.wait(5s);
   const Revision backup = s.etcd().keys().revision();
   for (int i = 0; i < 500; ++i) s.etcd().commit({.writes = {{"other", "x"}}});
   create_and_delete();
-  restore_etcd(s, backup);
+  go_through_a_rollback(s, backup);
   s.wait(1min);
   ASSERT_TRUE(s.create("c").append("later", kCritical).ok());
   ASSERT_LT(s.etcd().keys().revision(), backup + 500);
-  restore_etcd(s, s.etcd().keys().revision());
+  go_through_a_rollback(s, s.etcd().keys().revision());
   EXPECT_THAT((*s.resume("d")).blocks(), ElementsAre("later"));
 }
 
@@ -376,7 +376,7 @@ TEST(RollbackAlarm, KeepsStatusFromSayingThatEverythingIsReadable) {
     ASSERT_THAT(headline_of(status(s)), testing::StartsWith("It is not known"));
   }
   EXPECT_GT(alarmed, 0);
-  restore_etcd(s, backup);
+  go_through_a_rollback(s, backup);
   s.wait(1min);
   EXPECT_THAT(headline_of(status(s)), testing::StartsWith("Everything is readable"));
 }
@@ -414,7 +414,7 @@ TEST(MoveBetweenClusters, IsNotUndoneByARollback) {
   ASSERT_EQ(ask(s.client("operator"), s.nodes()[1], request).status(), wire::Reply::OK);
   s.wait(1min);
   ASSERT_TRUE(machine.is_caught_up());
-  restore_etcd(s, backup);
+  go_through_a_rollback(s, backup);
   ASSERT_TRUE(accept_rollback(s, {.cluster = other}).ok());
   s.wait(1min);
   EXPECT_TRUE(machine.is_caught_up());

@@ -1,4 +1,4 @@
-// A restore of etcd makes the cluster forget that an extent was dropped, or that a session rolled.
+// A rollback of etcd undoes the drop of an extent, or the roll of a session.
 #include "core/store/storage.h"
 #include "tests/scenarios/procedures.h"
 
@@ -50,22 +50,22 @@ void drop_it_while_full(Scenario& s, const std::vector<Node*>& full, bool to_the
   EXPECT_EQ(s.manifest(kName)->extents_size(), 3);
 }
 
-std::vector<std::string> blocks_after_a_forgotten_drop(bool nodes_are_full,
-                                                       bool to_the_brim = false) {
+std::vector<std::string> blocks_after_an_undone_drop(bool nodes_are_full,
+                                                     bool to_the_brim = false) {
   Scenario s;
   leave_a_needless_extent(s);
   const Revision backup = s.etcd().keys().revision();
   drop_it_while_full(s, nodes_are_full ? s.holders() : std::vector<Node*>(), to_the_brim);
-  restore_etcd(s, backup);
+  go_through_a_rollback(s, backup);
   return (*s.resume("c")).blocks();
 }
 
 TEST(UndoneDrop, LeavesNoGapIfTheNodesWereFull) {
-  EXPECT_THAT(blocks_after_a_forgotten_drop(true), ElementsAre("state 2", "history"));
+  EXPECT_THAT(blocks_after_an_undone_drop(true), ElementsAre("state 2", "history"));
 }
 
 TEST(UndoneDrop, LeavesNoGapIfTheNodesHadNoRoomEvenForANote) {
-  EXPECT_THAT(blocks_after_a_forgotten_drop(true, /*to_the_brim=*/true),
+  EXPECT_THAT(blocks_after_an_undone_drop(true, /*to_the_brim=*/true),
               ElementsAre("state 2", "history"));
 }
 
@@ -76,7 +76,7 @@ TEST(UndoneDrop, LeavesNoGapIfTheOpenExtentsNodesNeverHeardOfIt) {
   const GatePtr notes = s.hold(requests(Request::kNoteDrops));
   drop_it_while_full(s, {});
   notes->drop();
-  restore_etcd(s, backup);
+  go_through_a_rollback(s, backup);
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("state 2", "history"));
 }
 
@@ -94,7 +94,7 @@ TEST(UndoneDrop, LeavesNoGapIfTheSessionRolledBeforeItsNodesHeardOfIt) {
   ASSERT_TRUE(b.append("fourth").ok());
   s.wait(1min);
   notes->drop();
-  restore_etcd(s, backup);
+  go_through_a_rollback(s, backup);
   EXPECT_THAT(recovered_blocks(s), ElementsAre("state 2", "history", "third", "fourth"));
 }
 
@@ -181,7 +181,7 @@ TEST_F(LateStubs, ControlAreWaitedForIfTheyStartSoon) {
   EXPECT_EQ((*accepted).recovered, 1);
 }
 
-// The drop is noted in an extent that etcd has forgotten too.
+// The drop is noted in an extent that is undone too.
 TEST(UndoneDrop, LeavesNoGapIfItCameAfterAnUndoneRoll) {
   Scenario s;
   leave_a_needless_extent(s);
@@ -197,20 +197,20 @@ TEST(UndoneDrop, LeavesNoGapIfItCameAfterAnUndoneRoll) {
   }
   s.wait(1min);
   ASSERT_FALSE(find_extent(*s.manifest(kName), superseded));
-  restore_etcd(s, backup);
+  go_through_a_rollback(s, backup);
   EXPECT_THAT(recovered_blocks(s), ElementsAre("state 3", "history", "third", "fourth"));
 }
 
 TEST(UndoneDrop, ControlLeavesNoGapIfTheNodesHadRoom) {
-  EXPECT_THAT(blocks_after_a_forgotten_drop(false), ElementsAre("state 2", "history"));
+  EXPECT_THAT(blocks_after_an_undone_drop(false), ElementsAre("state 2", "history"));
 }
 
-// After a restore, a later session's owner dies between a roll and its seal.
+// After a rollback, a later session's owner dies between a roll and its seal.
 class RollAfterARollback : public testing::Test {
  protected:
   RollAfterARollback() {
     s.wait(5s);
-    restore_etcd(s, s.etcd().keys().revision());
+    go_through_a_rollback(s, s.etcd().keys().revision());
   }
 
   void die_before_the_seal(ScriptedSession a) {
@@ -243,7 +243,7 @@ TEST_F(RollAfterARollback, AnUnrecordedDeletionIsNotTakenForALoss) {
 TEST_F(RollAfterARollback, IsFoundAfterASecondRollback) {
   die_before_the_seal(s.create("a"));
   seals->drop();
-  restore_etcd(s, s.etcd().keys().revision());
+  go_through_a_rollback(s, s.etcd().keys().revision());
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "a1", "a2"));
 }
 
@@ -292,7 +292,7 @@ TEST(UndoneRoll, ThatWasNotChosenCostsNoWrite) {
     ASSERT_TRUE(a.append("a1").ok() && s.until_held(missed));
     s.wait(5ms);
     missed->drop();
-    EXPECT_THAT(restore_etcd(s, backup).cut_short, testing::IsEmpty());
+    EXPECT_THAT(go_through_a_rollback(s, backup).cut_short, testing::IsEmpty());
     EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "a1"));
   }
 }

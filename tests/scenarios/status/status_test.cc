@@ -29,7 +29,7 @@ TEST(Status, NamesTheSessionsThatARollbackOfEtcdHasLost) {
   for (int i = 0; i < 10; ++i)
     ASSERT_TRUE(ScriptedSession::remove(s.client("a"), "s" + std::to_string(i)).ok());
   s.wait(30s);
-  const epoch::Acceptance acceptance = restore_etcd(s, backup);
+  const epoch::Acceptance acceptance = go_through_a_rollback(s, backup);
   s.wait(3min);
   size_t lost = 0;
   for (const auto& [name, old] : sessions) {

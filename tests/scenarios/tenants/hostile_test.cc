@@ -4,9 +4,8 @@
 namespace shardkeep::sim {
 namespace {
 
-// A record whose header claims more bytes than its k fragments have gets repair's top priority. The
-// job asks for bytes that do not exist, is told INVALID, and asks again for five minutes. A node
-// runs four jobs at once, so it then rebuilds nothing else.
+// A record whose header claims more bytes than its k fragments have gets repair's top priority, and
+// can never be rebuilt. Such jobs must not keep a node from rebuilding anything else.
 class ShortFragments : public TwoTenants {
  protected:
   void expect_repair_between_losses(int forged_sessions) {
@@ -56,9 +55,9 @@ TEST_F(ThinHeaders, AreNotMultipliedAfterTheirHoldersHaveRebooted) {
   expect_within_the_quota();
 }
 
-// All nodes show the same certificate, and an Adopt, a Restore and a List do not say for whom they
-// are. So whoever can change packets may pass a steward's connection to another node, without any
-// key. That node takes the copy, the move ends, and both it and the old holder free the fragment.
+// All nodes show the same certificate, so whoever can change packets may pass a steward's
+// connection to another node, without any key. If that node took the copy, the move would end, and
+// both it and the old holder would free the fragment.
 class Redirection : public TwoTenants {
  protected:
   void expect_no_loss_in_a_drain(bool is_redirected) {

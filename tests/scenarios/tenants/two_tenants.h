@@ -103,7 +103,7 @@ class TwoTenants : public testing::Test {
   std::map<std::pair<Guard*, std::string>, std::unique_ptr<ConnectionService>> services_;
 };
 
-// Repair gives every header ten copies, whatever the quota says.
+// A tenant fills its quota with headers that have fewer than the ten copies which repair aims for.
 class ThinHeaders : public TwoTenants {
  protected:
   void fill_the_quota(int copies = 1) {
