@@ -205,7 +205,7 @@ void set_python_error(const std::exception_ptr& thrown, void*) {
       const nb::object exception = to_exception(error);
       PyErr_SetObject(exception.type().ptr(), exception.ptr());
     } catch (nb::python_error& failure) {
-      failure.rebuild();
+      failure.restore();
     }
   }
 }
