@@ -228,6 +228,7 @@ void Peer::begin_waiting(Time now) {
 void Peer::on_reply(const wire::Reply& reply, Time sent) {
   const Time now = peers_.runtime_.clock.now();
   unreachable_ = reply.status() == wire::Reply::UNREACHABLE;
+  was_turned_away_ = unreachable_ && reply.arrived_ns() != 0;
   if (unreachable_) return begin_waiting(now);
   if (reply.sent_ns() != 0) {
     inbound_.add(time_of(reply.arrived_ns()) - time_of(reply.sent_ns()), now);
@@ -259,11 +260,12 @@ void Peer::on_prompt_reply(Time sent) {
 }
 
 // On a slow link one reply can take longer than a peer may be silent, and the answer to a ping
-// waits behind it. So any bytes count as life, though not as an answer.
+// waits behind it. So any bytes count as life, though not as an answer. That holds after a broken
+// connection too, since such a link times out some of a peer's connections and serves the others.
 void Peer::note_partial_reply(Time now) {
   const Time arrived = peers_.transport_.last_arrival(address_);
   if (std::exchange(last_arrival_, arrived) >= arrived || arrived <= last_heard_) return;
-  if (unreachable_ || now - arrived > kPingPeriod) return;
+  if (was_turned_away_ || now - arrived > kPingPeriod) return;
   clear_silence();
   if (silence(now) < kVouchAfter) return;
   peers_.note_slow_bytes(now);

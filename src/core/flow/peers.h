@@ -125,6 +125,7 @@ class Peer {
   Duration ignored_while_others_answered_{};
   bool answered_late_ = false;
   bool unreachable_ = false;
+  bool was_turned_away_ = false;  // A reply has said so, so bytes from there may be another node's.
   bool watched_ = false;
   bool in_use_ = false;
   Time slow_until_ = Time::min();

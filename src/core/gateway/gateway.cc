@@ -538,7 +538,8 @@ wire::SessionView Gateway::view_of(const wire::Manifest& manifest,
     if (!peer->up || membership_.has_lately_missed_most()) {
       contact.set_name_if_down(peer->member().name());
     }
-    contact.set_presumed_dead(membership_.is_given_up(*peer));
+    contact.set_still_sends(membership_.member_list().still_sends(*peer));
+    contact.set_presumed_dead(peer->presumed_dead && !contact.still_sends());
   }
   return view;
 }

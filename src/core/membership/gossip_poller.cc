@@ -96,7 +96,6 @@ void GossipPoller::watch(Source& source) {
     source.silent_ticks = 0;
     wire::Rumour accusation = peer->rumour;
     accusation.set_accused(true);
-    accusation.clear_vouches();  // They would count as news.
     node_.hear(accusation);
     accused_.insert(source.node);
   }

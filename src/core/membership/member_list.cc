@@ -16,13 +16,13 @@ bool fits(const std::string& label) { return !label.empty() && label.size() <= k
 // tie.
 auto rank_of(const wire::Rumour& r) {
   return std::tuple(r.registered_at(), r.epoch(), r.accused(), r.member().incarnation(),
-                    std::string_view(r.member().address()), r.moved(), r.handicap(), r.vouches());
+                    std::string_view(r.member().address()), r.moved(), r.handicap());
 }
 
-uint64_t digest_of(const wire::Rumour& r) {
+uint64_t digest_of(const wire::Rumour& r, uint32_t vouches) {
   if (r.registered_at() == 0) return 0;
   const uint64_t run = mix(mix(r.member().node(), r.member().incarnation()), r.registered_at());
-  return mix(mix(run + r.handicap(), r.vouches()), 2 * r.epoch() + (r.accused() ? 1 : 0));
+  return mix(mix(run + r.handicap(), vouches), 2 * r.epoch() + (r.accused() ? 1 : 0));
 }
 
 bool is_same_run(const wire::Rumour& a, const wire::Rumour& b) {
@@ -62,6 +62,32 @@ int64_t replaces_before(const wire::Rumour& last, const Address& address) {
 }
 
 bool MemberList::merge(const wire::Rumour& rumour) {
+  const bool is_new = merge_record(rumour);
+  return merge_vouches(rumour) || is_new;
+}
+
+// The count stands beside the record, so that no suspicion or refutation overtakes a vouch.
+bool MemberList::merge_vouches(const wire::Rumour& rumour) {
+  const auto found = rumour.vouches() == 0 ? peers_.end() : peers_.find(rumour.member().name());
+  if (found == peers_.end() || rumour.vouches() <= found->second.rumour.vouches()) return false;
+  KnownMember& peer = found->second;
+  digest_ ^=
+      digest_of(peer.rumour, peer.rumour.vouches()) ^ digest_of(peer.rumour, rumour.vouches());
+  peer.rumour.set_vouches(rumour.vouches());
+  note_change(peer);
+  const Time now = peer.vouched_at = clock_.now();
+  vouches_paid_at_ =
+      std::min(std::max(vouches_paid_at_, now) + kTimePerVouch, now + 2 * kQuietVouchPeriod);
+  return true;
+}
+
+void MemberList::note_change(KnownMember& peer) {
+  by_sequence_.erase(peer.sequence);
+  peer.sequence = ++sequence_;
+  by_sequence_.emplace_hint(by_sequence_.end(), peer.sequence, &peer);
+}
+
+bool MemberList::merge_record(const wire::Rumour& rumour) {
   // Most records are known already, so check for that first.
   const KnownMember* known = find(NodeId{rumour.member().node()});
   // An old record of the same id under another name is kept, as replaced, because the list is
@@ -75,22 +101,20 @@ bool MemberList::merge(const wire::Rumour& rumour) {
   KnownMember& peer = peers_[rumour.member().name()];
   if (!supersedes(rumour, peer.rumour)) return false;
 
-  digest_ ^= digest_of(peer.rumour) ^ digest_of(rumour);
-  by_sequence_.erase(peer.sequence);
-  peer.sequence = ++sequence_;
-  by_sequence_.emplace_hint(by_sequence_.end(), peer.sequence, &peer);
+  const uint32_t vouches = peer.rumour.vouches();
+  digest_ ^= digest_of(peer.rumour, vouches) ^ digest_of(rumour, vouches);
+  note_change(peer);
 
   bool changed = !is_same_run(rumour, peer.rumour);
-  if (rumour.vouches() > 0) peer.vouched_at = clock_.now();
   if (!changed && rumour.epoch() == peer.rumour.epoch() && peer.rumour.accused()) {
-    peer.rumour.set_vouches(rumour.vouches());  // The suspicion takes its course.
-    peer.rumour.set_handicap(rumour.handicap());
+    peer.rumour.set_handicap(rumour.handicap());  // The suspicion takes its course.
     *peer.rumour.mutable_missed() = rumour.missed();
     return true;
   }
   peer.accused_at = clock_.now();
   if (changed) {
     take_over(peer, rumour);
+    peer.rumour.set_vouches(vouches);
   } else {
     // A member also raises its epoch to change its handicap, which is no sign of a false alarm.
     changed = rumour.handicap() != peer.rumour.handicap() ||
@@ -102,7 +126,6 @@ bool MemberList::merge(const wire::Rumour& rumour) {
     peer.rumour.set_accused(rumour.accused());
     peer.rumour.set_handicap(rumour.handicap());
     *peer.rumour.mutable_missed() = rumour.missed();
-    peer.rumour.set_vouches(rumour.vouches());
   }
   if (peer.replaced) return true;
   if (rumour.accused()) {
@@ -140,14 +163,16 @@ const std::vector<KnownMember*>& MemberList::all_at(const Address& address) cons
   return found == by_address_.end() ? kNone : found->second;
 }
 
-bool MemberList::is_given_up(const KnownMember& peer) const {
-  return peer.presumed_dead && peer.vouched_at <= clock_.now() - flow::kSilenceInAnyCase;
+bool MemberList::still_sends(const KnownMember& peer) const {
+  return peer.vouched_at > clock_.now() - flow::kSilenceInAnyCase;
 }
 
 bool MemberList::needs_a_vouch(const KnownMember& peer) const {
   const Time now = clock_.now();
-  return peer.rumour.accused() && peer.accused_at > now - kLongestVouching &&
-         peer.vouched_at <= now - kVouchPeriod;
+  if (peer.rumour.accused()) {
+    return peer.accused_at > now - kLongestVouching && peer.vouched_at <= now - kVouchPeriod;
+  }
+  return peer.vouched_at <= now - kQuietVouchPeriod && vouches_paid_at_ < now + kQuietVouchPeriod;
 }
 
 uint64_t MemberList::collect(uint64_t sequence, int limit, wire::News& news) const {

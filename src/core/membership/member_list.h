@@ -47,7 +47,8 @@ class MemberList {
   MemberList(Peers& peers, std::function<void(const KnownMember&)> on_change)
       : verdicts_(peers), clock_(peers.runtime().clock), on_change_(std::move(on_change)) {}
 
-  bool merge(const wire::Rumour& rumour);  // Returns whether the record was new.
+  bool merge(const wire::Rumour& rumour);          // Returns whether the record was new.
+  bool merge_vouches(const wire::Rumour& rumour);  // The same for its count of vouches alone.
 
   // Pointers stay valid, but a name may pass to another node.
   const KnownMember* find(NodeId node) const;  // Null if unknown or replaced.
@@ -64,8 +65,8 @@ class MemberList {
   // lately proved wrong. Accusations and suspicions then take longer.
   bool doubts_silence() const;
 
-  // Whether clients may stop waiting for this member early (R11).
-  bool is_given_up(const KnownMember& peer) const;
+  // Whether somebody has lately vouched for it. Clients then do not give it up (R11).
+  bool still_sends(const KnownMember& peer) const;
   // Whether the others need to be told that this member has been heard from.
   bool needs_a_vouch(const KnownMember& peer) const;
 
@@ -77,6 +78,8 @@ class MemberList {
   uint64_t collect(uint64_t sequence, int limit, wire::News& news) const;
 
  private:
+  bool merge_record(const wire::Rumour& rumour);
+  void note_change(KnownMember& peer);
   void take_over(KnownMember& peer, const wire::Rumour& rumour);
   void retire(KnownMember& peer);
   void unindex(const KnownMember& peer);
@@ -92,6 +95,7 @@ class MemberList {
   std::map<uint64_t, const KnownMember*> by_sequence_;
   std::unordered_map<const KnownMember*, Pending> suspicion_timers_;
   Time last_false_alarm_ = Time::min();  // When a suspicion of any member proved wrong.
+  Time vouches_paid_at_ = Time::min();   // Each vouch for any member puts this off.
   uint64_t sequence_ = 0;
   uint64_t digest_ = 0;
   uint64_t members_version_ = 0;

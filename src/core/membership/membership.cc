@@ -49,12 +49,12 @@ void Membership::hear(const wire::Rumour& rumour) {
       rumour.member().node() == self().node() && rumour.member().name() == self().name();
   if (excludes_us(rumour.member())) excluded_at_ = std::max(excluded_at_, rumour.registered_at());
   if (about_us && rumour.member().departed()) return register_after(rumour.registered_at());
+  if (about_us && member_list_.merge_vouches(rumour)) send_updates();
   if (!about_us) {
     if (!member_list_.merge(rumour)) return;
     const Address& address = rumour.member().address();
     may_have_predecessor_ |= address == self().address() || vacated_at(address) > 0;
     send_updates();
-    if (rumour.accused()) repeat_early_vouch(rumour.member());
   } else if (supersedes(rumour, own_)) {
     // This is a suspicion, or a record from an earlier run of this node. Refute it.
     if (rumour.accused()) {
@@ -109,8 +109,12 @@ void Membership::handle(const wire::Gossip& gossip, Responder respond) {
   for (const wire::Rumour* rumour : {&gossip.sender(), &gossip.about_you()})
     poller_->note_from_poller(*rumour, NodeId{gossip.sender().member().node()});
   hear(gossip.sender());
-  // Its refutation may be far behind this poll in the queue of a flooded link.
-  vouch_for(gossip.sender().member().address());
+  // A poll that does not refute an old suspicion has itself waited in the queue of a flooded link.
+  const KnownMember* sender = find(NodeId{gossip.sender().member().node()});
+  if (sender && sender->rumour.accused() &&
+      sender->accused_at <= runtime_.clock.now() - flow::kVouchAfter) {
+    hear_vouch(sender->member().address());
+  }
   if (gossip.has_about_you()) hear(gossip.about_you());
   displace_a_predecessor();
   accuse_the_displaced();
@@ -127,20 +131,6 @@ void Membership::handle(const wire::Gossip& gossip, Responder respond) {
 }
 
 void Membership::hear_vouch(const Address& address) {
-  const KnownMember* peer = member_list_.find_address(address);
-  if (peer && !peer->rumour.accused()) early_vouches_[peer->id()] = runtime_.clock.now();
-  vouch_for(address);
-}
-
-// Only a suspicion can carry a vouch to the others, and the next bytes may be seconds away.
-void Membership::repeat_early_vouch(const wire::Member& suspect) {
-  const auto early = early_vouches_.extract(NodeId{suspect.node()});
-  if (early && early.mapped() > runtime_.clock.now() - kEarlyVouchKept) {
-    vouch_for(suspect.address());
-  }
-}
-
-void Membership::vouch_for(const Address& address) {
   const KnownMember* peer = member_list_.find_address(address);
   if (!peer || !member_list_.needs_a_vouch(*peer)) return;
   runtime_.counters.add("membership.vouched");
@@ -197,7 +187,6 @@ void Membership::accuse_the_displaced() {
     }
     wire::Rumour accusation = known->rumour;
     accusation.set_accused(true);
-    accusation.clear_vouches();
     return hear(accusation);
   }
 }

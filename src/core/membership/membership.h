@@ -44,7 +44,6 @@ class Membership : LocalMember {
   bool is_drained(NodeId node) const;  // By its name or by its rack.
   bool has_lately_missed_most() const { return poller_ && poller_->has_lately_missed_most(); }
   int racks_ever() const;  // Those of former members count too.
-  bool is_given_up(const KnownMember& peer) const { return member_list_.is_given_up(peer); }
 
   // Runs, until the Pending is destroyed, whenever a member joins, changes (its incarnation, say),
   // goes down, comes up or is replaced.
@@ -85,8 +84,7 @@ class Membership : LocalMember {
   void set_handicap(uint32_t handicap, const std::vector<uint64_t>& missed = {});
 
   void handle(const wire::Gossip& gossip, Responder respond);
-  // Somebody has just had late bytes from that address. If its member is suspected, now or very
-  // soon, all nodes are told.
+  // Somebody has just had late bytes from that address. All nodes are told (R11).
   void hear_vouch(const Address& address);
 
  private:
@@ -103,8 +101,6 @@ class Membership : LocalMember {
   void before_replacing(const wire::Rumour& record) override;
   bool excludes_us(const wire::Member& record) const;
   void announce_self(Revision registered_at, uint64_t epoch, Revision replaces_before) override;
-  void vouch_for(const Address& address);
-  void repeat_early_vouch(const wire::Member& suspect);
   void reclaim_address_from(NodeId rival);
   bool has_its_address() const;  // It is a member, and no other has registered there since.
   void accuse_the_displaced();
@@ -136,7 +132,6 @@ class Membership : LocalMember {
   std::map<uint64_t, Waiting> waiting_;
   uint64_t requests_ = 0;
   Pending spreading_;
-  std::map<NodeId, Time> early_vouches_;  // For members that were not suspected at the time.
   Address twin_;  // Empty, or where another process lately claimed to be this node.
   Pending twin_alarm_;
   bool may_have_predecessor_ = true;       // A member whose record has this node's address.

@@ -43,12 +43,13 @@ inline constexpr Duration kCalmBeforePresumedDead = 2s;
 // Thousands of busy machines may never be calm. So a member that has not refuted a suspicion in
 // this long is presumed dead anyway.
 inline constexpr Duration kLongestDoubt = 15s;
-// Clients wait their full time for a suspect from which somebody has lately heard. Such news
+// No client gives up a member for which somebody has lately vouched (R11). For a suspect, that news
 // spreads at most this often, which bounds the gossip that it causes.
 inline constexpr Duration kVouchPeriod = 500ms;
-// Such news may come just before the suspicion, so a node keeps it for this long. A suspicion that
-// begins later takes long enough by itself.
-inline constexpr Duration kEarlyVouchKept = 3s;
+// In an overloaded fleet all members answer late. So vouches for those that are not suspected
+// spread more rarely, and in the whole cluster only one in the second time: 200 members' worth.
+inline constexpr Duration kQuietVouchPeriod = 2s;
+inline constexpr Duration kTimePerVouch = 10ms;
 // Any tenant can vouch, so that spreads for only this long after the suspicion began. A member that
 // is alive gets its own refutation through long before, and a new suspicion counts anew.
 inline constexpr Duration kLongestVouching = 2min;

@@ -279,6 +279,10 @@ bool Convoy::is_denied(Time now) {
 
 bool Convoy::should_report(Time now) {
   if (is_denied(now)) return !reported_at_ || now - *reported_at_ >= kRecheckDenialAfter;
+  if (sources_->possible().count() < k_ &&
+      sources_->possible(first_member().plan_.is_awaited).count() >= k_) {
+    return !reported_at_ || now - *reported_at_ >= flow::kPingPeriod;
+  }
   return !reported_at_ && stalled(now) > kRetryHolderAfter &&
          flow_.peers().may_react(static_cast<int>(k_), stalled(now));
 }
@@ -305,7 +309,7 @@ void Convoy::on_timer() {
 void Convoy::on_news() {
   const auto keep = shared_from_this();
   const Time now = runtime_.clock.now();
-  const bool is_possible = sources_->possible().count() >= k_;
+  const bool is_possible = sources_->possible(first_member().plan_.is_awaited).count() >= k_;
   if (has_company() && (!is_possible || (has_missed_a_fragment_ && is_short(now)) ||
                         stalled(now) >= kDisbandAfter)) {
     return disband();

@@ -65,9 +65,12 @@ struct GatherPlan {
   bool has_failed_its_checksum = false;  // In a run, so the holders check their fragments at once.
   Forming<Convoy>* forming = nullptr;    // Not for a run. Without this, it travels alone.
   // Optional. Runs once if holders are lacking for more than a moment, which may mean that the list
-  // of them is out of date. It runs again and again while they deny the token. It must not destroy
-  // any gather.
+  // of them is out of date. It runs again and again while they deny the token, or are only awaited.
+  // It must not destroy any gather.
   std::function<void()> on_short;
+  // Optional. Whether to go on waiting for a holder that has failed. Its answer may be in a long
+  // queue, where that to a new request would have to begin at the end.
+  std::function<bool(NodeId)> is_awaited;
 };
 
 class Gather final : public Fetch {

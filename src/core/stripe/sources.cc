@@ -29,10 +29,15 @@ bool has_unlisted_holders(const wire::Extent& extent) {
   return std::ranges::any_of(extent.slots(), &wire::Slot::has_more_former);
 }
 
+bool still_sends(const wire::SessionView& view, NodeId node) {
+  const auto found = std::ranges::find(view.contacts(), raw(node), &wire::Contact::node);
+  return found != view.contacts().end() && found->still_sends();
+}
+
 bool may_still_answer(Peers& peers, const wire::SessionView& view, const Source& source,
                       Time since) {
   Peer& peer = peers.at(source.address, source.node);
-  return !peer.has_failed(since, peers.runtime().clock.now()) ||
+  return !peer.has_failed(since, peers.runtime().clock.now()) || still_sends(view, source.node) ||
          (may_be_alive(view, source.node) && !peer.is_long_unheard());
 }
 
@@ -122,12 +127,13 @@ void Sources::probe(Holder& holder, uint32_t number) {
   });
 }
 
-SlotMask Sources::possible() const {
+SlotMask Sources::possible(const std::function<bool(NodeId)>& is_awaited) const {
   SlotMask mask;
   for (const Holder& holder : holders_) {
     const bool has_failed =
         searching_since_ && holder.peer->has_failed(*searching_since_, clock_.now());
-    if (holder.has != Has::kNo && !has_failed) mask.set(holder.slot);
+    const bool is_given_up = has_failed && !(is_awaited && is_awaited(holder.node));
+    if (holder.has != Has::kNo && !is_given_up) mask.set(holder.slot);
   }
   return mask;
 }

@@ -32,9 +32,12 @@ std::vector<Source> sources_to_ask(const wire::SessionView& view, const wire::Ex
 // Whether some former holders are missing even from those, so that no loss can be proved.
 bool has_unlisted_holders(const wire::Extent& extent);
 
-// Whether a node is worth waiting for (R11). It is not if it has failed for a caller that has
-// needed it since `since`, and either the view shows that the other nodes presume it dead as well,
-// or it has been unheard for long.
+// Whether the view says that somebody gets the node's bytes, however late.
+bool still_sends(const wire::SessionView& view, NodeId node);
+
+// Whether a node is worth waiting for (R11). It always is while it still sends. Otherwise it is not
+// if it has failed for a caller that has needed it since `since`, and either the view shows that
+// the other nodes presume it dead as well, or it has been unheard for long.
 bool may_still_answer(Peers& peers, const wire::SessionView& view, const Source& source,
                       Time since);
 
@@ -83,7 +86,8 @@ class Sources {
   void stop_searching() { searching_since_.reset(); }
   std::optional<Time> searching_since() const { return searching_since_; }
 
-  SlotMask possible() const;    // Have not said no, and have not failed during the search.
+  // Have not said no, and have not failed during the search or are awaited all the same.
+  SlotMask possible(const std::function<bool(NodeId)>& is_awaited = {}) const;
   SlotMask not_denied() const;  // Have not said no.
 
  private:

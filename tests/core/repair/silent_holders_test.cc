@@ -159,6 +159,16 @@ TEST_F(FormerHolder, KeepsABlockFromBeingCalledLostWhileItCanBringItBack) {
   EXPECT_EQ(verdict(), "ok");
 }
 
+TEST_F(FormerHolder, KeepsABlockFromBeingLostForNowWhileSomebodyGetsItsBytes) {
+  ScriptedSession resumed = *ScriptedSession::resume(cluster().client("reader"), "s");
+  const Future<std::string> read = resumed.read(0);
+  wire::Request vouch;
+  vouch.mutable_ping()->set_vouches_for(former->host().address);
+  for (int second = 0; second < 25; ++second, run_for(1s)) ask(*successor, vouch);
+  let_it_return_without_etcd();
+  EXPECT_EQ(read.outcome(), "ok");
+}
+
 TEST_F(FormerHolder, ControlHasFreedItsFragmentsBeforeItGetsTheSlotAgain) {
   outage = nullptr;
   run_for(1min);

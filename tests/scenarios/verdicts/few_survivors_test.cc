@@ -154,6 +154,13 @@ TEST_F(FloodedRack, IsWaitedForTenSecondsByAClientThatHearsNothingAndThenServesI
   EXPECT_EQ(a.read(0).outcome(), "ok");
 }
 
+TEST_F(FloodedRack, KeepsTheEndOfTheLogFromBeingCalledLostWhileItServesAnotherClient) {
+  const auto opened = s.open("a");
+  serve_the_other_client_after({2s, 2s, 5s, 5s, 5s, 5s});
+  queue.reset();
+  EXPECT_EQ(opened.outcome(), "ok");
+}
+
 TEST_F(FloodedRack, ThatDiesIsGivenUpWithinElevenSeconds) {
   serve_the_other_client_after({2s, 2s, 2s});
   EXPECT_LT(time_until_lost(), 11s);

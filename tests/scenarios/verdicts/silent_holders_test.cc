@@ -192,12 +192,22 @@ TEST_F(FloodedLink, AHolderThatAnswersOnlyAnotherClientIsGivenItsTenSeconds) {
   EXPECT_EQ(read.outcome(), "ok");
 }
 
-TEST_F(FloodedLink, AClientThatGetsNoByteForLongerIsToldNothingFinalAndReadsAfterwards) {
+TEST_F(FloodedLink, AClientThatGetsNoByteWaitsForAsLongAsAnotherGetsSome) {
   const Future<std::string> read = a.read(0);
   serve_the_other_client_for(25s);
   queue.reset();
-  EXPECT_EQ(read.outcome(), "lost_for_now");
+  EXPECT_EQ(read.outcome(), "ok");
   EXPECT_EQ(a.read(0).outcome(), "ok");
+}
+
+// A short queue drops packets, so gossip may get through while one connection starves.
+TEST_F(FloodedLink, AClientWaitsJustAsLongForAHolderThatNobodySuspects) {
+  no_repair = s.hold(requests(Request::kRebuild));
+  queue = s.hold(from(holders[2]->host()) & (to(a.host()) | to(other.host())));
+  const Future<std::string> read = a.read(0);
+  serve_the_other_client_for(25s);
+  queue.reset();
+  EXPECT_EQ(read.outcome(), "ok");
 }
 
 // The link may spend seconds on packets that it has sent before, or whose connection has ended.
@@ -260,11 +270,32 @@ TEST_F(FloodedLink, AClientWhoseBudgetIsSpentStillVouches) {
   EXPECT_EQ(read->outcome(), "ok");
 }
 
-TEST_F(FloodedLink, AClientThatLiesDelaysAVerdictOnlyToTenSeconds) {
-  Request ping;
-  ping.mutable_ping()->set_vouches_for(holders[2]->host().address);
+// Nobody can tell it from a client at the head of a long queue.
+class LiarAboutADeadHolder : public Verdict {
+ protected:
+  void lie_for(Duration span) {
+    Request ping;
+    ping.mutable_ping()->set_vouches_for(holders[2]->host().address);
+    for (const Duration end = s.world().now() + span; s.world().now() < end; s.wait(1s)) {
+      ask(s.client("liar"), *holders[3], ping);
+    }
+  }
+};
+
+TEST_F(LiarAboutADeadHolder, DelaysAVerdictOnlyToTenSecondsAfterItsLastLie) {
+  holders[2]->power_off();
   const Future<std::string> read = a.read(0);
-  for (int second = 0; second < 11; ++second, s.wait(1s)) ask(s.client("liar"), *holders[3], ping);
+  lie_for(11s);
+  s.wait(10s);
+  ASSERT_TRUE(read.is_ready());
+  EXPECT_EQ(read.outcome(), "lost_for_now");
+}
+
+TEST_F(LiarAboutADeadHolder, DelaysNoVerdictOnceTheHolderHasBeenSuspectedForTwoMinutes) {
+  holders[2]->power_off();
+  lie_for(135s);
+  const Future<std::string> read = a.read(0);
+  lie_for(4s);
   ASSERT_TRUE(read.is_ready());
   EXPECT_EQ(read.outcome(), "lost_for_now");
 }

@@ -177,12 +177,12 @@ class Reader::Read : public Fetch, Backlog::Call {
         .waiting_since = waiting_since_,
         .has_failed_its_checksum = request_.earlier && request_.earlier->has_failed_its_checksum,
         .forming = &reader_.convoys_,
-        .on_short = [this] { find_new_holders(); }};
+        .on_short = [this] { find_new_holders(); },
+        .is_awaited = [this](NodeId node) { return is_awaited(node); }};
     Context& context = reader_.context_;
     auto on_gathered = [this](Status status) {
       reload_ = nullptr;
       fetched_ = std::move(status);
-      if (!*fetched_) note_failed_holders();
       if (confirmed_) on_fetched();
     };
     gather_.emplace(context.flows.of(request_.priority), std::move(plan), on_gathered);
@@ -216,10 +216,14 @@ class Reader::Read : public Fetch, Backlog::Call {
         if (!is_still_wanted()) return try_again();
         if (*reloaded == Freshness::kMaybeStale) return make_sure_it_is_lost();
         if (is_proven_ || fetched_->is(ErrorCode::kLost) || !has_doubts()) return judge();
-        reader_.context_.runtime.counters.add("read.verdicts_doubted");
-        fetch_again();
+        doubt();
       });
     });
+  }
+
+  void doubt() {
+    reader_.context_.runtime.counters.add("read.verdicts_doubted");
+    fetch_again();
   }
 
   // What the gather has heard may be out of date, so all are asked once more. That stands between
@@ -263,9 +267,13 @@ class Reader::Read : public Fetch, Backlog::Call {
     is_proven_ = finding == Finding::kLost;
     if (is_proven_) return make_sure_it_is_lost();
     if (finding == Finding::kUnproven) {
-      // It may have been superseded meanwhile, and freed.
-      return confirm(
-          [this] { is_still_wanted() ? end(lost_for_now(why_unproven())) : try_again(); });
+      // It may have been superseded meanwhile, and freed. Or a holder has been heard again.
+      return confirm([this] {
+        const auto sends = [this](const Source& one) { return still_sends(log_.view(), one.node); };
+        if (std::ranges::any_of(witnesses_, sends)) asking_ = WhomToAsk::kFormerHoldersToo;
+        if (!is_still_wanted()) return try_again();
+        has_doubts() ? doubt() : end(lost_for_now(why_unproven()));
+      });
     }
     reader_.context_.runtime.counters.add("read.verdicts_disproved");
     asking_ = WhomToAsk::kFormerHoldersToo;
@@ -292,24 +300,22 @@ class Reader::Read : public Fetch, Backlog::Call {
     try_again();
   }
 
-  // Whether a holder that timed out has answered since, or answers other nodes. Then it was only
-  // slow, or this process was cut off.
-  bool has_doubts() const {
-    return std::ranges::any_of(failed_holders_, [&](const Source& source) {
-      return may_still_answer(reader_.context_.peers, log_.view(), source, fetching_since_);
-    });
+  bool is_awaited(NodeId holder) const {
+    const Source& source = *std::ranges::find(*sources_, holder, &Source::node);
+    return may_still_answer(reader_.context_.peers, log_.view(), source, fetching_since_);
   }
 
-  void note_failed_holders() {
-    Context& context = reader_.context_;
-    failed_holders_.clear();
+  // Whether k holders may yet deliver. One that has timed out may have been heard since, by this
+  // process or by another.
+  bool has_doubts() const {
+    const wire::Extent* extent = find_extent(log_.manifest(), version_->extent);
+    SlotMask possible;
     for (const Source& source : *sources_) {
-      if (lacking_.contains({source.slot, source.node})) continue;
-      Peer& peer = context.peers.at(source.address, source.node);
-      if (peer.has_failed(fetching_since_, context.runtime.clock.now())) {
-        failed_holders_.push_back(source);
+      if (!lacking_.contains({source.slot, source.node}) && is_awaited(source.node)) {
+        possible.set(source.slot);
       }
     }
+    return extent && possible.count() >= extent->code().k();
   }
 
   bool is_still_wanted() const {
@@ -391,7 +397,6 @@ class Reader::Read : public Fetch, Backlog::Call {
   LackingHolders lacking_;
   Block block_;
   std::optional<Status> fetched_;
-  std::vector<Source> failed_holders_;  // As of the gather's end.
   std::vector<Source> witnesses_;
   bool is_proven_ = false;  // By those witnesses.
   Time wanted_since_;       // The first fetch of this version.

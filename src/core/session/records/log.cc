@@ -99,6 +99,7 @@ void Log::update_holders(const wire::SessionView& newer) {
   for (wire::Contact& contact : *view_.mutable_contacts()) {
     if (!gone.contains(contact.node())) continue;
     contact.set_presumed_dead(true);
+    contact.clear_still_sends();
     contact.clear_departed();  // It may have returned, and got a slot since.
   }
   for (const wire::Contact& contact : newer.contacts()) {

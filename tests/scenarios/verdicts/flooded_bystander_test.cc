@@ -1,6 +1,5 @@
 // H506: two racks are dead, and readers flood the slow link of a third. A client that reads little
-// waits behind them, and gives the holder up although it is sending all the time.
-#include "tests/bugs/known_bug.h"
+// waits behind them, and must not give up a holder that is sending all the time (R11).
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -10,8 +9,7 @@ class FloodedBystander : public testing::Test {
  protected:
   static constexpr size_t kBytesPerS = 100'000 / 8;
 
-  // It may time out, but the holder is not silent.
-  void expect_no_loss_beside(int flooders) {
+  void expect_beside(int flooders, const testing::Matcher<std::string>& expected) {
     Scenario s({.racks = 14, .arena_bytes = 4 * kMiB});
     ScriptedSession owner = s.create("a");
     ASSERT_TRUE(owner.append(std::string(kMiB, 'x')).ok() && owner.append("small").ok());
@@ -31,7 +29,7 @@ class FloodedBystander : public testing::Test {
     s.wait(1s);
     const std::string outcome = owner.read(1).outcome();
     EXPECT_GE(*replies_sent, flooders > 0 ? 2 : 1);
-    EXPECT_THAT(outcome, testing::AnyOf("ok", "unavailable"));
+    EXPECT_THAT(outcome, expected);
 
     slow.out.set_rate(100'000 * kBytesPerS);
     s.wait(10min);
@@ -39,12 +37,16 @@ class FloodedBystander : public testing::Test {
   }
 };
 
+// It may time out, but the holder is not silent.
 TEST_F(FloodedBystander, IsNotToldOfALossWhileTheHolderSendsToOthers) {
-  KNOWN_BUG("H506", "outcome.*Actual: \"lost_for_now\"");
-  expect_no_loss_beside(16);
+  expect_beside(16, testing::AnyOf("ok", "unavailable"));
 }
 
-TEST_F(FloodedBystander, ControlWithoutOtherReaders) { expect_no_loss_beside(0); }
+TEST_F(FloodedBystander, KeepsItsPlaceInAQueueThatIsShorterThanItsTimeout) {
+  for (const int flooders : {1, 2}) expect_beside(flooders, "ok");
+}
+
+TEST_F(FloodedBystander, ControlWithoutOtherReaders) { expect_beside(0, "ok"); }
 
 }  // namespace
 }  // namespace shardkeep::sim
