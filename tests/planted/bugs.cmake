@@ -291,9 +291,13 @@ plant(FailedRoundsMeanALostEnd AResumerThatIsPausedAgainAndAgainDoesNotCallTheSe
 plant(FalseAlarmsTeachNothing NoSilentHolderIsGivenUpEarlyWhileSuspicionsOfOthersKeepProvingWrong
   core/membership/member_list.cc [[last_false_alarm_ = clock_.now();]] [[{}]])
 plant(AVouchCountsForNothing AHolderThatAnswersOnlyAnotherClientIsGivenItsTenSeconds
-  core/membership/member_list.cc [[if (rumour.vouches() > 0) peer.vouched_at = clock_.now();]] [[]])
-plant(AVouchBeforeTheSuspicionIsDropped BytesThatCameJustBeforeTheSuspicionPutOffTheVerdict
-  core/membership/membership.cc [[if (rumour.accused()) repeat_early_vouch(rumour.member());]] [[]])
+  core/membership/member_list.cc [[= peer.vouched_at = clock_.now();]] [[= clock_.now();]])
+plant(OnlySuspectsAreVouchedFor AClientWaitsJustAsLongForAHolderThatNobodySuspects
+  core/membership/member_list.cc [[return peer.vouched_at <= now - kQuietVouchPeriod &&]] [[return false &&]])
+plant(AHolderThatSendsToOthersIsGivenUp IsNotToldOfALossWhileTheHolderSendsToOthers
+  core/stripe/sources.cc [[|| still_sends(view, source.node)]] [[]])
+plant(AReadLeavesTheQueueOfASlowHolder KeepsItsPlaceInAQueueThatIsShorterThanItsTimeout
+  core/session/read/reader.cc [[return is_awaited(node);]] [[return false && is_awaited(node);]])
 plant(VouchingNeedsTheBudget AClientWhoseBudgetIsSpentStillVouches
   core/flow/peers.cc [[if (!listener) return;]] [[if (!listener || !peers_.may_react(1, {})) return;]])
 plant(AFreedVersionReadsLost campaign core/session/read/reader.cc
