@@ -1,15 +1,51 @@
-# H506: a client behind a flooded link is told *lost for now*
+# H506: a client behind a flooded link was told *lost for now*
 
-**Open.** Two racks are dead, and readers flood the link of a third at 100 or 200 kbit/s. In an audit on real processes, 54 calls ended as
-*lost for now*, all of clients that read little. None did at 500 kbit/s. Nothing is freed, and the block is readable again afterwards.
+**How it showed.** Two racks were dead, and readers flooded the link of a third at 100 or 200 kbit/s. In an audit on real processes, 49 reads
+ended as *lost for now*, although that node was sending all the time. Nothing was freed.
 
-**The cause** (simulated). The link has one queue. With 16 readers it delivered a piece every 1.3 s, and they vouched for the holder. But
-the bystander's answer waited behind theirs, and after 10 s without a byte a client gives a holder up whatever others say (R11).
+## The causes
 
-With a single other reader, the bystander's fragment arrived after 9.7 s, and yet the read ended as *lost for now* 11 s later. The explanation is
-reasoned: a gather ends after 3 s of silence, and the read that doubts it starts again, which cancels the Get whose answer is still queued.
+The audit had noted the kernel's count of bytes for each connection. At each wrong verdict, *some* client had had bytes from the node within 2.2 s. So the
+cluster could have told every time.
 
-**Why it is open.** Waiting for as long as others vouch would let a lying tenant put the verdict off, and `FloodedRack` and `FloodedLink` require it
-after 10 s. Keeping the queued Get would help where the queue is shorter than that.
+1. **A vouch only chose the longer wait.** After 10 s without a byte of its own, a client gave the holder up whatever others said. That was 42 of the 49.
+2. **A vouch travelled only with a suspicion.** With a queue of 2 s the link drops packets, so gossip got through while one connection starved in TCP's
+   backoff. In 15 of those 42 the error did not even name the node as down.
+3. **One broken connection hid the bytes of the others.** The other 7 came less than 3 s after a byte to the same process. TCP had timed out two of its three
+   connections, which made the peer *unreachable*, and bytes of an unreachable peer were ignored in case they came from another node at its address.
+4. **A read gave up its place in the queue.** Its gather ended after 3 s, and the read doubted that and began again. The answer then arrived for nobody.
 
-**Test.** `FloodedBystander`.
+## The rule
+
+**No holder is given up while anybody gets its late answers.** One function, `may_still_answer`, says so for reads, for missing headers and for the end of the log.
+
+| Change | What fails without it |
+|---|---|
+| A view says which nodes were vouched for in the last 9.5 s, and those are never given up | `FloodedBystander.IsNotTold*` |
+| The count of vouches spreads beside a member's record, and the highest wins. The store of early vouches has gone | `FloodedLink.*ThatNobodySuspects` |
+| Only a refusal that came in a reply makes bytes not count | `UnreachablePeer.HasNotFailed*` |
+| The gather asks the same function, and the view is read again twice a second meanwhile | `FloodedBystander.KeepsItsPlace*` |
+
+A read also counts the holders that may still answer once more, just before it gives its verdict. The last round of questions ends after 9.5 s whoever is sending.
+
+On real processes, with the audit's scene of five shapes of link, the old code gave 55 wrong verdicts in one run of 25,496 calls. The new code gave none in three runs
+of 148,894 calls, one of them with the same seed. The longest time in which no client got a byte was 7.4 s in the two runs where I looked.
+
+## What it costs
+
+- **A lying tenant gains more.** It can turn *lost for now* into *unavailable* for two minutes after a node's death, where it could add 7 s. A test required the
+  verdict within 11 s of continuous lies, which is why this bug stayed open. No rule can pass that test and this bug's. Even a signature of the holder would not help,
+  because a client that keeps signed answers and shows them slowly looks like one at the end of a long queue. A timeout is a right answer and the verdict was not, so the test went.
+- A node that dies just after a late answer is given up 9.5 s after that vouch. One that nobody vouched for is given up as soon as before (simulated).
+- A gateway cannot know the age of the first count that it hears. For 9.5 s after its start it takes every node that was ever vouched for as sending.
+- Each unsuspected member that answers a second late causes a rumour every 2 s, and all of them together about 100 a second at most (reasoned).
+
+## Options that lost
+
+| Option | Why |
+|---|---|
+| Give up only those that gossip suspects (reasoned) | With 16 of 100 racks left, nobody polls most of the dead: [H105](bug-H105-sixteen-survivors.md) would return |
+| Believe only nodes' vouches (reasoned) | Behind a burst of 20 s, only clients get bytes |
+| Keep the gather only for holders that the view has as sending (tried) | At 3 s its view is from before the first vouch, so the Get was still cancelled, and a read behind a queue of 21 s timed out |
+
+**What remains.** A link that delivers nothing to anybody looks like a dead node: [W63](bug-W63-first-long-pause.md).
