@@ -10,7 +10,7 @@ cluster could have told every time.
 
 1. **A vouch only chose the longer wait.** After 10 s without a byte of its own, a client gave the holder up whatever others said. That was 42 of the 49.
 2. **A vouch travelled only with a suspicion.** With a queue of 2 s the link drops packets, so gossip got through while one connection starved in TCP's
-   backoff. In 15 of those 42 the error did not even name the node as down.
+   backoff. In 16 of those 42 the error did not even name the node as down.
 3. **One broken connection hid the bytes of the others.** The other 7 came less than 3 s after a byte to the same process. TCP had timed out two of its three
    connections, which made the peer *unreachable*, and bytes of an unreachable peer were ignored in case they came from another node at its address.
 4. **A read gave up its place in the queue.** Its gather ended after 3 s, and the read doubted that and began again. The answer then arrived for nobody.

@@ -11,7 +11,7 @@ set_tests_properties(Planted.EveryBugStillApplies PROPERTIES
 # The scenarios are linked as their own test programs compiled them.
 add_library(planted_scenarios INTERFACE)
 target_sources(planted_scenarios INTERFACE
-  $<TARGET_OBJECTS:scenarios_test> $<TARGET_OBJECTS:repair_test>)
+  $<TARGET_OBJECTS:scenarios_test> $<TARGET_OBJECTS:repair_test> $<TARGET_OBJECTS:flow_test>)
 target_link_libraries(planted_scenarios INTERFACE ${scenario_libraries} GTest::gmock_main)
 add_library(planted_campaign OBJECT EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/sim/main.cc)
 target_link_libraries(planted_campaign PUBLIC sim_histories sim_disks CLI11::CLI11)

@@ -281,8 +281,10 @@ plant(AReadForgetsWhoSaidNo AReadDoesNotWaitAnewForAHolderThatDiesAfterSayingNo
   core/session/read/reader.cc [[.lacking = &lacking_,]] [[]])
 plant(OnlyGossipEndsAWait AHolderThatOnlyThisClientCannotReachIsGivenUpAfterTenSeconds
   core/stripe/sources.cc [[!peer.is_long_unheard()]] [[true]])
-plant(AGatherGivesUpAHolderByItsOwnClock AHolderThatHasJustAnsweredIsNotCountedAsSilent core/stripe/sources.cc
-  [[holder.peer->has_failed(*searching_since_, clock_.now())]] [[holder.has != Has::kYes && clock_.now() - *searching_since_ >= 2s]])
+plant(ABrokenConnectionHidesTheOthersBytes HasNotFailedWhileAnotherOfItsConnectionsBringsBytes
+  core/flow/peers.cc [[if (was_turned_away_ ||]] [[if (unreachable_ ||]])
+plant(ASlowFormerHolderIsGivenUp KeepsABlockFromBeingLostForNowWhileSomebodyGetsItsBytes
+  core/session/read/reader.cc [[std::ranges::any_of(witnesses_, sends)]] [[false]])
 plant(AHoldersSilencesAddUp AHolderThatAnswersNowAndThenIsNotGivenUpThoughTheOthersPresumeItDead
   core/flow/peers.cc [[clear_silence();
   waiting_since_ =]] [[waiting_since_ =]])
