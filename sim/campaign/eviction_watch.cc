@@ -38,17 +38,17 @@ void EvictionWatch::on_manifest(const wire::Manifest& manifest) {
 
 void EvictionWatch::on_request(const Packet& packet) {
   const wire::Request& request = *packet.request;
-  // Only a client's deletion ends votes. An eviction never does.
+  const auto sent_it = [&](const Node& node) { return &node.host() == packet.from; };
+  // A client's deletion may end votes. A node that did so would still be evicting.
   if (const auto ended = session_of_.find(ExtentId{request.end().slot().extent()});
       ended != session_of_.end()) {
-    sessions_.at(ended->second).is_being_removed = true;
+    sessions_.at(ended->second).is_being_removed |= std::ranges::none_of(cluster_.nodes(), sent_it);
   }
   if (!request.accept().mark().deletion()) return;
   const auto found = session_of_.find(ExtentId{request.accept().slot().extent()});
   if (found == session_of_.end()) return;
   Session& session = sessions_.at(found->second);
   // A client may also be completing an eviction, which costs only the check of that one's time.
-  const auto sent_it = [&](const Node& node) { return &node.host() == packet.from; };
   session.is_being_removed |= std::ranges::none_of(cluster_.nodes(), sent_it);
   if (session.is_being_removed || std::exchange(session.is_being_evicted, true)) return;
   listeners_.at(session.name)();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "core/store/format.h"
 
 namespace shardkeep::sim {
 
@@ -85,7 +86,7 @@ void Node::wipe() {
 }
 
 void Node::set_memory(Memory memory) {
-  rolled_back_at_ = world_.now();
+  if (check_label(memory)) rolled_back_at_ = world_.now();  // A blank one brings nothing back.
   check(!is_up(), "memory is exchanged while the node is down");
   memory_ = std::move(memory);
 }

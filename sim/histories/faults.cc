@@ -81,8 +81,7 @@ void History::inject() {
       length / 1ms, victim_names);
   last_change_ = now();
   if (nodes.empty()) return;
-  // Changes that were on their way at the last such fault have yet to be excused (below).
-  if (destroys && now() - last_destruction_ > 20ms) check_that_nothing_is_destroyed();
+  if (destroys) check_before_destroying();
   const bool hits_messages =
       (kind >= kPause && kind <= kLateCommits) || kind == kFlap || kind == kFilter;
   hits_messages ? disturb_messages(kind, nodes, length) : disturb_nodes(kind, nodes, length);
@@ -318,11 +317,22 @@ void History::forget_nodes(bool even_if_they_return) {
   for (Node& node : cluster_.nodes()) {
     const bool is_dead = health_[&node.host()].is_dead;
     if (!is_dead && (!even_if_they_return || node.is_up())) continue;
-    steer([&](auto& to) { to.set_forget(node.name()); });
+    forget(node);
     if (is_dead) continue;
     // What the node still has is given up, and a session that awaits its retracing may need it.
     for (Session& session : sessions_) session.is_intact = session.must_be_whole = false;
   }
+}
+
+// The blocks that are gone afterwards are excused, so none may be gone before.
+void History::forget(const Node& node) {
+  check_before_destroying();
+  steer([&](auto& to) { to.set_forget(node.name()); });
+}
+
+// Changes that were on their way at the last destructive fault have yet to be excused.
+void History::check_before_destroying() {
+  if (now() - last_destruction_ > 20ms) check_that_nothing_is_destroyed();
 }
 
 void History::steer(std::function<void(wire::Steer&)> fill) {

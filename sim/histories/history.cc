@@ -31,6 +31,7 @@ std::string History::run() {
   wait(chance(random_, 0.05) ? 20min : 35s);
   check_status();
   for (Session& session : sessions_) check_at_the_end(session);
+  check_that_all_have_entered();
   say("ends");
   return violation_;
 }

@@ -163,6 +163,8 @@ class History {
   void disturb(std::vector<Host*> hosts, Duration length, std::function<void()> cure);
   // Only nodes that are off, as `forget` demands.
   void forget_nodes(bool even_if_they_return);
+  void forget(const Node& node);
+  void check_before_destroying();
   void undrain(const std::string& name);
 
   void heal_everything();
@@ -176,6 +178,7 @@ class History {
   // As incidents.md says, but applications go on. Nodes that are down stay so for a while.
   void roll_back_etcd();
   void calm_once_it_has_entered(Node& node, uint64_t epoch_of_the_snapshot);
+  void check_that_all_have_entered();
   void find_in_the_snapshot(Session& session);
   // Runs the operator's command until it has recovered every session, beside all other faults.
   void accept_rollback(int era, uint64_t epoch_of_the_snapshot, Duration taken_at);

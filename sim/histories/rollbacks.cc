@@ -78,6 +78,19 @@ void History::calm_once_it_has_entered(Node& node, uint64_t epoch_of_the_snapsho
   last_change_ = health_[&node.host()].since = now();
 }
 
+// A node that stayed outside would never count as calm, and so excuse every call that needs it.
+void History::check_that_all_have_entered() {
+  if (era_ == 0) return;
+  for (Node& node : cluster_.nodes()) {
+    const auto has_entered = [&] {
+      return !node.is_up() ||
+             (node.server().ready() && node.server().store().anchor().epoch() == cluster_.epoch());
+    };
+    if (!cluster_.world().run_until(has_entered, 5min))
+      return fail("hang", "{} never serves again after the rollback", node.name());
+  }
+}
+
 void History::find_in_the_snapshot(Session& session) {
   const auto before = std::exchange(session.manifest, cluster_.manifest(session.name));
   const bool is_same = before && session.manifest && before->id() == session.manifest->id();
@@ -124,7 +137,7 @@ void History::accept_rollback(int era, uint64_t epoch_of_the_snapshot, Duration 
     }
     for (Node& node : cluster_.nodes()) {
       if (accepted && is_named(*accepted, node.name()) && health_[&node.host()].is_dead) {
-        steer([&](auto& to) { to.set_forget(node.name()); });
+        forget(node);
       }
     }
     cluster_.world().scheduler().post(
