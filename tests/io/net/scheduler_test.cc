@@ -53,6 +53,20 @@ TEST_F(IdleTasks, RestForAThirdOfTheTimeThatTheyHaveWorked) {
   EXPECT_GE(*second_began - began, 4ms);
 }
 
+TEST_F(IdleTasks, RestForFourTimesAsLongAsTheyHaveWorkedJustAfterASessionsRead) {
+  const Time asked = now();
+  ask(numbered(0, wire::PACED));
+  Clock& clock = loop.runtime().clock;
+  const Pending first = clock.when_idle([&] {
+    for (const Time end = now() + 3ms; now() < end;) {
+    }
+  });
+  std::optional<Time> second_began;
+  const Pending second = clock.when_idle([&] { second_began = now(); });
+  run_until([&] { return second_began.has_value(); });
+  EXPECT_GE(*second_began - asked, 15ms);
+}
+
 // The share of a simulated second that an endless series of tasks gets, if every turn on a core
 // costs the thread this wait.
 double share_of_idle_tasks(Duration wait, const std::vector<wire::Priority>& requests = {}) {
