@@ -87,9 +87,9 @@ plant(AWitnessMatchesAnyArena campaign core/store/witness.cc
 plant(ACrashCostsTheVotes campaign core/store/witness.cc [[if (!unbroken) renew(fresh);]] [[renew(fresh);]])
 plant(ANodeIsReadyBeforeItsRepair campaign core/repair/steward/readiness.cc [[if (is_whole(*held_up_by_))]] [[]])
 plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile core/repair/steward/safety.cc
-  [[if (const char* why = why_short(ctx, *state, votes == open.slots_size()))]] [[if (const char* why = nullptr)]])
+  [[if (const char* why = why_short(ctx, condition, votes == open.slots_size()))]] [[if (const char* why = nullptr)]])
 plant(SafetyOverlooksRepairThatIsStuck NoHolderMayStopWhileAShortWriteCannotBeCompleted core/repair/steward/safety.cc
-  [[state.blocks.degraded > 0 && (is_stuck || is_paused)]] [[state.blocks.degraded > 0 && is_paused]])
+  [[condition.blocks().degraded > 0 && (is_stuck || is_paused)]] [[condition.blocks().degraded > 0 && is_paused]])
 plant(ASurveyMissesAHandover SaysYesOnlyAfterTwoPassesBetweenWhichNoObjectionHasLeftAMember core/repair/steward/safety.cc
   [[mix(sum.epoch(), part.epoch())]] [[0]])
 plant(AnObjectionLeavesWithItsSession AStewardStillObjectsJustAfterItHasHandedOverASessionThatMayBeShort
@@ -349,11 +349,11 @@ plant(AnEmptyExtentLeavesAFlappingNode StewardsThatDisagreeAboutWhoIsFlappingDoN
   core/repair/plan/slot_assignment.cc [[should = length_of(state.mark) > 0 &&]] [[should =]])
 plant(ATrimDoesNotVerify ATrimDoesNotCountOnACorruptFragment core/repair/rebuild/trim.cc [[{.verify = true}]] [[{}]])
 plant(AnExpiryGoesByTheOwner ASessionThatIsWonBackIsInUseEvenIfTheStewardMissedTheResumeInBetween
-  core/repair/steward/session_repair_state.cc [[other.ballot() == mark.ballot()]] [[other.owner() == mark.owner()]])
+  core/repair/steward/known_mark.cc [[other.ballot() == mark_.ballot()]] [[other.owner() == mark_.owner()]])
 plant(AHedgedWriteGetsAReceipt AHedgedAppendIsStillTrimmedWithinSeconds core/session/write/writer.cc
   [[has_no_more && ]] [[]])
 plant(AReceiptCoversWhatTheStewardMissed OneDoesNotCoverAnEarlierAppendThatTheStewardHasMissed
-  core/repair/steward/session_repair_state.cc [[receipts.size() != length_of(next)]] [[receipts.size() > length_of(next)]])
+  core/repair/steward/known_mark.cc [[receipts.size() != length_of(next)]] [[receipts.size() > length_of(next)]])
 plant(AMoveWeighsOnlyFragments ASessionThatIsMostlyHeadersIsNotMovedBackAndForth
   core/repair/rebuild/balance.cc [[load.bytes + entry_bytes_]] [[load.bytes]])
 plant(ATrimIgnoresTheStamp ALateTrimIsRefusedOnceAnotherInventoryHasCountedOnTheFragment core/holder/holder.cc
@@ -468,17 +468,17 @@ plant(ABacklogIsServedInOrder ALargeBatchIsServedAndANewCallDoesNotWaitForIt
 
 # What the operator finds
 plant(ANodeThatIsMerelyDownIsNoReasonToWait campaign core/repair/steward/safety.cc
-  [[return state.waiting ? kInGrace : kUnderRepair;]] [[return state.waiting ? nullptr : kUnderRepair;]])
+  [[return condition.is_waiting() ? kInGrace : kUnderRepair;]] [[return condition.is_waiting() ? nullptr : kUnderRepair;]])
 plant(ARepairWithoutRoomIsNoReasonToWait campaign core/repair/steward/safety.cc
-  [[if (is_stuck) return state.blocked_reason.c_str();]] [[if (is_stuck) return nullptr;]])
+  [[if (is_stuck) return condition.obstacle().c_str();]] [[if (is_stuck) return nullptr;]])
 plant(ASurveyTriesOnlySmallMessages LargePacketsWithinARackProveNothingOfItsUplink core/repair/steward/safety.cc
   [[set_tries_links(sum.has_margin())]] [[set_tries_links(false)]])
 plant(AStopMayTakeALastHope IsNotDestroyedByRebootsThatWereAllowed core/repair/steward/safety.cc
-  [[state->is_on_last_hope]] [[false]])
+  [[condition.is_on_last_hope()]] [[false]])
 plant(ALossThatHasEndedWaitsInTheQueue ALossThatHasEndedIsLookedAtBeforeOtherSessions
-  core/repair/steward/steward.cc [[state.lost_blocks > 0U]] [[false]])
+  core/repair/steward/steward.cc [[condition.lost_blocks() > 0U]] [[false]])
 plant(AGraceCountsAsARepair NothingMayStopBetweenTheEndOfAGraceAndTheEndOfTheRepair
-  core/repair/steward/repair_pass.cc [[ && !is_held_up]] [[]])
+  core/repair/steward/condition.cc [[ && !is_held_up]] [[]])
 plant(ASilentNodeIsEmpty campaign io/monitor/repair_totals.cc [[drain->second.silent_nodes +=]] [[]])
 plant(ANodeJoinsAClusterThatWasNeverFounded ANodeWaitsUntilItsClusterIsFounded core/catalog/catalog.cc
   [[cluster_in(reply->pages[0]) == cluster_]] [[true]])

@@ -17,20 +17,8 @@
 namespace shardkeep::repair {
 namespace {
 
-constexpr const char* kEndLost =
-    "most nodes of its open extent lost their memory or their votes, so the end of its log is "
-    "unknown: open it with `salvage`, `shardkeep recover` it, or delete it";
-constexpr const char* kEndUnreachable =
-    "most nodes of its open extent do not answer: bring them back";
-constexpr const char* kUnrevived =
-    "it is on its nodes' disks, and its revival needs etcd and racks with room for a new extent";
-constexpr const char* kBlind =
-    "some of its nodes are up, but do not answer its steward: check the network between them";
-constexpr const char* kNodesFull = "nodes are too full to take its fragments: free or add memory";
 constexpr const char* kRollsInVain =
     "each new extent has to be left again at once: check the network between the nodes";
-constexpr const char* kNoProgress =
-    "nodes keep failing to rebuild its fragments: check the network between them";
 
 Error no_answer_from_etcd() { return {ErrorCode::kUnavailable, "etcd does not answer"}; }
 
@@ -60,18 +48,19 @@ RepairPass::RepairPass(RepairContext& ctx, SessionRepairState& repair_state,
                        std::function<void()> done)
     : ctx_(ctx),
       repair_state_(repair_state),
+      condition_(repair_state.condition),
+      known_(repair_state.known),
       schedule_(repair_state.schedule),
       began_(ctx.now()),
-      changes_(repair_state.changes),
-      news_(repair_state.news),
+      changes_(condition_.changes()),
+      news_(known_.news()),
       on_tasks_(std::move(on_tasks)),
       done_(std::move(done)) {
   const Time now = began_;
   const bool full = schedule_.begin_pass(now);
-  const bool settle =
-      repair_state.orphans_since && now - *repair_state.orphans_since >= kOrphanGrace;
+  const bool settle = known_.orphans_since() && now - *known_.orphans_since() >= kOrphanGrace;
   if (settle) ctx.runtime.counters.add("repair.settles");
-  repair_state.busy |= full && repair_state.changes_repaired < changes_;
+  if (full && !condition_.is_repaired()) condition_.set_busy();
   scan_.emplace(ctx, repair_state, read, full, settle,
                 [this](const Status& status) { on_batch(status); });
 }
@@ -91,7 +80,7 @@ void RepairPass::on_batch(const Status& status) {
 // Empty unless the batch lacks something that they may have. A holder that has only just fallen
 // silent has more likely died, and no repair should wait for a search because of it.
 std::set<NodeId> RepairPass::holders_out_of_reach() {
-  if (scan_->end() != SessionScan::End::kUnreachable &&
+  if (scan_->end() != LogEndState::kUnreachable &&
       std::ranges::none_of(scan_->scan().extents, &ExtentState::silent_may_have_a_lost_block)) {
     return {};
   }
@@ -106,18 +95,13 @@ void RepairPass::plan() {
   ScanResult scan = scan_->scan();
   scan.helper = helper_ ? &*helper_ : nullptr;
   scan.may_swap = !without_catalog_;
-  scan.may_free = scan_->end() == SessionScan::End::kKnown;  // R8.
-  scan.may_roll = may_roll();
-  scan.may_take_out =
-      scan_->end() != SessionScan::End::kUnreachable || !has_a_window(scan.manifest);
+  scan.may_free = scan_->end() == LogEndState::kKnown;  // R8.
+  scan.may_roll = repair_state_.rolls.may_roll();
+  scan.may_take_out = scan_->end() != LogEndState::kUnreachable || !has_a_window(scan.manifest);
   scan.notice = repair_state_.window.notice_at(scan_->view().revision());
   scan.is_window_awaited = repair_state_.window.is_awaited();
   step_ = plan_batch(ctx_, scan, plan_, task_list_, [this] { on_planned(); });
 }
-
-// A pass that rolls runs no task, and if its roll fails it makes no swap either. So rolls that
-// fail, or that lead to no better extent, must not take every pass.
-bool RepairPass::may_roll() const { return repair_state_.rolls_in_a_row < kMaxRollsInARow; }
 
 // A batch's tasks point into the batch, so they run now or are left to the next pass. They are left
 // if the manifest has to change first, because one swap serves all batches.
@@ -129,8 +113,9 @@ void RepairPass::on_planned() {
     plan_.changes_after_tasks.clear();
   }
   had_tasks_ |= task_list_.has_tasks();
-  if (without_catalog_) plan_.blocked_reason = repair_state_.blocked_reason;
-  if (!scan_->has_more()) return without_catalog_ ? send_tasks() : confirm_window();
+  if (without_catalog_) plan_.blocked_reason = condition_.obstacle();
+  if (!scan_->has_more())
+    return without_catalog_ ? take(with_this_manifest(situation(), plan_)) : confirm_window();
 
   ctx_.runtime.counters.add("repair.further_batches");
   const auto go_on = [this] {
@@ -147,7 +132,7 @@ void RepairPass::on_planned() {
 
 void RepairPass::trim_batch(std::function<void()> then) {
   if (task_list_.surpluses.empty() || plan_.has_work || without_catalog_ ||
-      scan_->end() != SessionScan::End::kKnown) {
+      scan_->end() != LogEndState::kKnown) {
     return then();
   }
   step_ =
@@ -160,15 +145,16 @@ void RepairPass::trim_batch(std::function<void()> then) {
 }
 
 void RepairPass::run_batch(std::function<void()> then) {
-  runs_tasks_ = repair_state_.busy = true;
+  runs_tasks_ = true;
+  condition_.set_busy();
   on_tasks_();
   const auto after_rebuilds = [this, then = std::move(then)] {
     if (scan_->has_more()) runs_tasks_ = false;
     then();
   };
   const auto on_written = [this](uint64_t bytes) {
-    for (uint64_t* left : {&plan_.bytes_left, &repair_state_.bytes_left})
-      *left -= std::min(*left, bytes);
+    condition_.on_rebuilt(bytes);
+    plan_.bytes_left -= std::min(plan_.bytes_left, bytes);
   };
   const auto rebuild = [this, on_written, after_rebuilds] {
     step_ = run_tasks(ctx_, rebuilds_of(task_list_, ctx_), results_, on_written, after_rebuilds);
@@ -183,8 +169,7 @@ void RepairPass::confirm_window() {
   // A verdict on a window that moves is kept ready, since a truncation may have left an owner
   // waiting.
   const bool is_wanted = view.manifest().critical_last() > 0 || repair_state_.window.was_asked();
-  if (knew_all_notices_ || !is_wanted || !scan_->is_full() ||
-      scan_->end() != SessionScan::End::kKnown ||
+  if (knew_all_notices_ || !is_wanted || !scan_->is_full() || scan_->end() != LogEndState::kKnown ||
       scan_->summary().blocks.window_state() != WindowState::kProtected) {
     return on_scanned();
   }
@@ -216,101 +201,75 @@ void RepairPass::expire() {
 
 void RepairPass::note_mark() {
   const Time now = ctx_.now();
-  const auto since = [now](bool holds, std::optional<Time> before) {
-    return holds ? std::optional(before.value_or(now)) : std::nullopt;
-  };
   const ExtentId open{open_extent(scan_->view().manifest()).id()};
-  if (scan_->end() == SessionScan::End::kKnown && !repair_state_.knows(open, scan_->mark())) {
-    repair_state_.set_mark(open, scan_->mark(), now);
+  if (scan_->end() == LogEndState::kKnown && !known_.is(open, scan_->mark())) {
+    known_.set(open, scan_->mark(), now);
   }
-  repair_state_.orphans_since = since(plan_.has_orphans, repair_state_.orphans_since);
-  const bool is_reserved = !scan_->view().manifest().successors().empty();
-  repair_state_.reserved_since = since(is_reserved, repair_state_.reserved_since);
+  known_.note_orphans(plan_.has_orphans, now);
+  known_.note_successor(!scan_->view().manifest().successors().empty(), now);
   // Finish a roll whose successor has been reserved for a while, because its initiator may have
   // died.
-  if (repair_state_.reserved_since &&
-      now - *repair_state_.reserved_since >= kReservedSuccessorTimeout &&
-      scan_->end() == SessionScan::End::kKnown) {
-    (may_roll() ? plan_.roll : plan_.puts_off_a_roll) = true;
+  if (known_.reserved_since() && now - *known_.reserved_since() >= kReservedSuccessorTimeout &&
+      scan_->end() == LogEndState::kKnown) {
+    (repair_state_.rolls.may_roll() ? plan_.roll : plan_.puts_off_a_roll) = true;
     plan_.has_work |= plan_.roll;
   }
 }
 
-void RepairPass::note_plan() {
+ScanFindings RepairPass::findings() const {
   const BlockTable& table = scan_->summary().blocks;
-  repair_state_.end = scan_->end();
-  repair_state_.end_sought_in = ExtentId{open_extent(scan_->view().manifest()).id()};
-  if (plan_.puts_off_a_roll && plan_.blocked_reason.empty()) {
-    const std::string& known = repair_state_.blocked_reason;
-    plan_.blocked_reason = known.empty() ? kRollsInVain : known;
-  }
-  const bool is_empty_and_sound = scan_->is_full() && scan_->end() == SessionScan::End::kKnown &&
-                                  length_of(scan_->mark()) == 0 && !plan_.roll && !plan_.unsure &&
-                                  !plan_.has_orphans && !plan_.grace_ends &&
+  const wire::Manifest& manifest = scan_->view().manifest();
+  const wire::Extent& open = open_extent(manifest);
+  const bool is_unreachable = scan_->end() == LogEndState::kUnreachable;
+  return {
+      .changes = changes_,
+      .is_full = scan_->is_full(),
+      .end = scan_->end(),
+      .open = ExtentId{open.id()},
+      .length = std::max(table.size(), known_.mark().blocks()),
+      .blocks = table.counts(),
+      .untraced_blocks = table.untraced_blocks(),
+      // Only a recovery leaves a block without any record (R8). In any other session, such a block
+      // was written again after the scan's mark, and its old extent has been dropped.
+      .may_lack_records = table.has_gap() || manifest.recoveries() > 0,
+      .misses_live_holders =
+          scan_->end() != LogEndState::kLost && !scan_->missed_live_holders().empty(),
+      .is_steward_handicapped = ctx_.health.is_handicapped(ctx_.self()),
+      // A scan leaves out an open extent that is known to be empty, but its votes still matter.
+      .is_crowded = scan_->is_full() && SlotZones(*ctx_.health.topology(), open).is_crowded(),
+      .has_a_majority = has_a_majority(manifest, ctx_.membership),
+      .awaits_its_revival = is_unreachable && awaits_only_its_revival(open, ctx_.membership),
+      .has_lost_most_voters = is_unreachable && has_lost_most_voters(ctx_, open),
+  };
+}
+
+void RepairPass::note_plan() {
+  const ScanFindings found = findings();
+  const bool has_seen_all = found.is_full && found.end == LogEndState::kKnown;
+  if (plan_.puts_off_a_roll && plan_.blocked_reason.empty())
+    plan_.blocked_reason = condition_.obstacle().empty() ? kRollsInVain : condition_.obstacle();
+  const bool is_empty_and_sound = has_seen_all && length_of(scan_->mark()) == 0 && !plan_.roll &&
+                                  !plan_.unsure && !plan_.has_orphans && !plan_.grace_ends &&
                                   plan_.blocked_reason.empty();
-  repair_state_.news_when_empty = is_empty_and_sound && plan_.has_work ? news_ : 0;
-  if (scan_->is_full()) {
-    repair_state_.blocks = {};
-    repair_state_.untraced_blocks = 0;
-    repair_state_.bytes_left = plan_.bytes_left;
-    repair_state_.busy = plan_.has_work || plan_.unsure;
-    repair_state_.changes_scanned = changes_;
-    // A pass that waits for a node, or has nowhere to put fragments, has no work either.
-    const bool is_held_up =
-        plan_.grace_ends || (!plan_.blocked_reason.empty() && table.counts().degraded > 0);
-    if (!repair_state_.busy && !is_held_up) repair_state_.changes_repaired = changes_;
-    if (plan_.unsure) repair_state_.changes_repaired = 0;
-    repair_state_.is_on_last_hope = plan_.is_on_last_hope;
-    if (!repair_state_.busy) {
-      schedule_.on_nothing_to_do(began_);
-      repair_state_.gentle_roll_at.reset();
-    }
-    // A scan leaves out an open extent that is known to be empty, but its votes still matter.
-    const SlotZones open(*ctx_.health.topology(), open_extent(scan_->view().manifest()));
-    repair_state_.is_crowded = plan_.is_crowded || open.is_crowded();
-    repair_state_.waiting = plan_.grace_ends.has_value();
-    if (!plan_.has_work || !plan_.blocked_reason.empty())
-      repair_state_.blocked_reason = plan_.blocked_reason;
+  known_.note_empty(is_empty_and_sound && plan_.has_work, news_);
+  if (found.is_full && !plan_.has_work && !plan_.unsure) {
+    schedule_.on_nothing_to_do(began_);
+    repair_state_.rolls.on_nothing_to_do();
   }
-  // A scan that could not see every block has found no work for those, and vouches for nothing.
-  if (scan_->end() != SessionScan::End::kKnown || may_be_blind())
-    repair_state_.changes_repaired = 0;
+  const bool is_blind = condition_.may_be_blind(found);
+  condition_.on_scan(found, plan_);
   // The fault may be this node's own. It then leaves the session to another (detect/handicap.h).
-  if (scan_->end() == SessionScan::End::kUnreachable) ctx_.doubts_etcd = true;
-  if (may_be_blind() || table.untraced_blocks() + table.counts().lost > 0) {
+  if (found.end == LogEndState::kUnreachable) ctx_.doubts_etcd = true;
+  if (is_blind || found.untraced_blocks + found.blocks.lost > 0) {
     for (const NodeId node : scan_->missed_live_holders()) ctx_.health.note_needed(node);
   }
-  if (may_be_blind()) {
+  if (is_blind) {
     ctx_.runtime.counters.add("repair.verdicts_withheld");
-    repair_state_.changes_scanned = 0;
-    repair_state_.busy = plan_.unsure = true;
-    if (ctx_.health.is_handicapped(ctx_.self())) repair_state_.blocked_reason = kBlind;
-    if (!scan_->is_full()) schedule_.full_pass_by(ctx_.now());
-    return;
+    plan_.unsure = true;
+    if (!found.is_full) schedule_.full_pass_by(ctx_.now());
+  } else if (has_seen_all) {
+    judge_window();
   }
-  if (scan_->end() != SessionScan::End::kKnown) {
-    const bool lost = scan_->end() == SessionScan::End::kLost;
-    repair_state_.blocked_reason = lost ? kEndLost : kEndUnreachable;
-    if (!lost && awaits_only_its_revival(open_extent(scan_->view().manifest()), ctx_.membership)) {
-      repair_state_.blocked_reason = kUnrevived;
-      return;
-    }
-    // The length may never have been known here. Report at least one block, so that the alarm
-    // fires.
-    const uint32_t blocks = std::max({table.size(), repair_state_.mark.blocks(), 1U});
-    if (lost || has_lost_most_voters(ctx_, open_extent(scan_->view().manifest()))) {
-      repair_state_.untraced_blocks = blocks;
-      repair_state_.lost_blocks = std::max(blocks, repair_state_.lost_blocks.value_or(0));
-    }
-    return;
-  }
-  if (scan_->is_full()) judge_window();
-  repair_state_.blocks = table.counts();
-  // Only a recovery leaves a block without any record (R8). In any other session, such a block was
-  // written again after the scan's mark, and its old extent has been dropped.
-  const bool may_lack_records = table.has_gap() || scan_->view().manifest().recoveries() > 0;
-  repair_state_.untraced_blocks = may_lack_records ? table.untraced_blocks() : 0;
-  repair_state_.lost_blocks = repair_state_.untraced_blocks + table.counts().lost;
 }
 
 void RepairPass::judge_window() {
@@ -327,52 +286,79 @@ void RepairPass::judge_window() {
   repair_state_.window.judge({end, changes_, state, obstacle});
 }
 
-// Whether the scan has found a new harm that holders which are up, but silent towards this node,
-// may explain.
-bool RepairPass::may_be_blind() const {
-  if (scan_->end() == SessionScan::End::kLost || scan_->missed_live_holders().empty()) return false;
-  if (scan_->end() == SessionScan::End::kUnreachable)
-    return has_a_majority(scan_->view().manifest(), ctx_.membership);
-  const BlockTable& table = scan_->summary().blocks;
-  return table.untraced_blocks() + table.counts().lost > repair_state_.lost_blocks.value_or(0);
-}
-
 std::optional<Time> RepairPass::expiry() const {
   const std::optional<Duration> ttl = time_to_live(scan_->view().manifest(), scan_->mark());
-  if (!ttl || scan_->end() != SessionScan::End::kKnown) return std::nullopt;
-  return repair_state_.used_at + *ttl;
+  if (!ttl || scan_->end() != LogEndState::kKnown) return std::nullopt;
+  return known_.used_at() + *ttl;
+}
+
+Situation RepairPass::situation() const {
+  return {.is_full = scan_->is_full(),
+          .end = scan_->end(),
+          .has_tasks = had_tasks_,
+          .is_paused = ctx_.settings().paused(),
+          .without_catalog = without_catalog_,
+          .is_before_turn = schedule_.turn() > ctx_.now(),
+          .has_setback = schedule_.has_setback(),
+          .is_window_awaited = repair_state_.window.is_awaited(),
+          .window_goes_first = repair_state_.window.goes_first(),
+          .is_at_rest = condition_.is_at_rest()};
 }
 
 void RepairPass::act() {
-  const bool would_wait = plan_.roll || !plan_.changes.empty() || schedule_.turn() > ctx_.now();
-  if (would_wait && scan_->is_full() && repair_state_.window.goes_first()) {
-    repair_state_.window.on_gone_first();
-    schedule_.retry(ctx_.now(), ctx_.runtime.random);
-    return plan_without_catalog();
+  Situation now = situation();
+  now.helper_could_roll = could_helper_roll();
+  now.roll_may_wait = plan_.roll && ctx_.gives_way() && has_margin();
+  take(after_scan(now, plan_));
+}
+
+void RepairPass::take(NextStep step) {
+  using enum NextStep;
+  switch (step) {
+    case kProtectWindow:
+      repair_state_.window.on_gone_first();
+      schedule_.retry(ctx_.now(), ctx_.runtime.random);
+      return plan_without_catalog();
+    case kAwaitTurn:
+      return resume_at(schedule_.turn());
+    case kLeaveToFullPass:
+      return schedule_.is_retrying() ? end() : resume_at(ctx_.now());
+    case kRollThroughHelper:
+      return roll_through_helper();
+    case kRollGently:
+      return roll_gently();
+    case kRoll:
+      return roll_now();
+    case kKeepManifest:
+      repair_state_.rolls.on_other_work();
+      return take(with_this_manifest(situation(), plan_));
+    case kSwap:
+      repair_state_.rolls.on_other_work();
+      return swap(plan_.changes, [this](const Status& status) { on_changed(status); });
+    case kSendTasks:
+      return run_batch([this] { on_tasks_ended(); });
+    case kEndMoves:
+      std::ranges::move(plan_.changes_after_tasks, std::back_inserter(plan_.last_changes));
+      return make_last_changes();
+    case kMakeLastChanges:
+      return make_last_changes();
+    case kFindFreeMemory:
+      return find_free_memory();
+    case kScanAgain:
+      return retry_after_backoff();
+    case kBackOff:
+    case kInviteGuests:
+      if (plan_.grace_ends) schedule_.full_pass_by(*plan_.grace_ends);
+      schedule_.on_setback();
+      return step == kInviteGuests ? invite_guests() : retry_after_backoff();
+    case kTidyUp:
+    case kRest:
+      if (plan_.grace_ends) schedule_.full_pass_by(*plan_.grace_ends);
+      schedule_.on_progress();
+      return step == kTidyUp ? tidy_up() : end();
+    case kEnd:
+      return end();
   }
-  if (plan_.has_work && schedule_.turn() > ctx_.now()) {
-    schedule_.full_pass_by(schedule_.turn());
-    return end();
-  }
-  if (!scan_->is_full()) {
-    if (plan_.has_work && !schedule_.is_retrying()) schedule_.full_pass_by(ctx_.now());
-    return end();
-  }
-  if (rolls_through_helper()) return;
-  if (roll_gives_way()) {
-    schedule_.full_pass_by(*repair_state_.gentle_roll_at);
-    return end();
-  }
-  repair_state_.rolls_in_a_row = plan_.roll ? repair_state_.rolls_in_a_row + 1 : 0;
-  if (plan_.roll) {
-    return change_manifest(
-        roll(ctx_, scan_->view(), {}, plan_.changes, [this](const Status& status) {
-          if (status) note_new_extent();
-          on_changed(status);
-        }));
-  }
-  if (plan_.changes.empty()) return send_tasks();
-  swap(plan_.changes, [this](const Status& status) { on_changed(status); });
 }
 
 // The deadline for etcd begins after the clearance, because a large slot may take longer than that.
@@ -393,29 +379,36 @@ void RepairPass::swap(std::vector<SlotChange>& changes, std::function<void(const
   };
   if (std::ranges::none_of(changes, &SlotChange::takes_out_a_node)) return send({});
   step_ = get_clearance(ctx_, scan_->view(), scan_->summary().blocks, changes, scan_->silent(),
-                        scan_->end() == SessionScan::End::kLost, send);
+                        scan_->end() == LogEndState::kLost, send);
+}
+
+bool RepairPass::could_helper_roll() const {
+  return helper_ && !has_asked_to_roll_ && scan_->end() == LogEndState::kUnreachable &&
+         could_roll(ctx_, *helper_, open_extent(scan_->view().manifest()),
+                    scan_->missed_live_holders());
 }
 
 // If that fails, the pass goes on with the sealed extents.
-bool RepairPass::rolls_through_helper() {
-  const wire::Manifest& manifest = scan_->view().manifest();
-  if (!helper_ || has_asked_to_roll_ || scan_->end() != SessionScan::End::kUnreachable ||
-      !could_roll(ctx_, *helper_, open_extent(manifest), scan_->missed_live_holders())) {
-    return false;
-  }
+void RepairPass::roll_through_helper() {
   has_asked_to_roll_ = true;
-  step_ = ask_to_roll(ctx_, *helper_, manifest,
+  step_ = ask_to_roll(ctx_, *helper_, scan_->view().manifest(),
                       [this](bool has_rolled) { has_rolled ? retry_after_backoff() : act(); });
-  return true;
 }
 
 // If all sessions rolled at the news of a failure, every node would be busy with that at the same
 // time. The margin is that of this very scan, and a further failure brings another at once.
-bool RepairPass::roll_gives_way() {
-  if (!plan_.roll || !ctx_.gives_way() || !has_margin()) return false;
-  std::optional<Time>& due = repair_state_.gentle_roll_at;
-  if (!due) due = began_ + place_within(kGentleRollPeriod, raw(repair_state_.session));
-  return *due > ctx_.now();
+void RepairPass::roll_gently() {
+  const Time due = repair_state_.rolls.gentle_roll_at(
+      began_ + place_within(kGentleRollPeriod, raw(repair_state_.session)));
+  due > ctx_.now() ? resume_at(due) : roll_now();
+}
+
+void RepairPass::roll_now() {
+  repair_state_.rolls.on_roll();
+  change_manifest(roll(ctx_, scan_->view(), {}, plan_.changes, [this](const Status& status) {
+    if (status) note_new_extent();
+    on_changed(status);
+  }));
 }
 
 // Whether a further rack may fail, and the owner can write meanwhile.
@@ -435,9 +428,9 @@ void RepairPass::note_new_extent() {
   if (!read || !read->manifest) return;
   const wire::Extent& open = open_extent(*read->manifest);
   const HoldingView* own = own_slot_if_unused(ctx_, open);
-  if (ExtentId{open.id()} == repair_state_.open || !own || own->last_record()) return;
-  repair_state_.set_mark(ExtentId{open.id()}, open.mark(), ctx_.now());
-  repair_state_.news_when_empty = repair_state_.news;
+  if (ExtentId{open.id()} == known_.extent() || !own || own->last_record()) return;
+  known_.set(ExtentId{open.id()}, open.mark(), ctx_.now());
+  known_.note_empty(true, known_.news());
 }
 
 void RepairPass::change_manifest(Pending change) {
@@ -455,7 +448,7 @@ void RepairPass::on_changed(const Status& status) {
   if (status || status.is(ErrorCode::kNotFound) || !scan_->is_full()) return retry_after_backoff();
   ctx_.runtime.counters.add("repair.failed_changes");
   ctx_.doubts_etcd = true;
-  repair_state_.blocked_reason = "its manifest cannot be changed: " + status.error().message;
+  condition_.set_obstacle("its manifest cannot be changed: " + status.error().message);
   schedule_.on_setback();
   plan_without_catalog();
 }
@@ -468,35 +461,21 @@ void RepairPass::plan_without_catalog() {
   scan_->rewind([this](const Status& status) { on_batch(status); });
 }
 
-void RepairPass::send_tasks() {
-  if (had_tasks_) return run_batch([this] { end_after_tasks(); });
-  if (plan_.last_changes.empty()) return end_at_rest();
+void RepairPass::on_tasks_ended() {
+  if (results_.done > 0) {
+    schedule_.on_progress();
+    condition_.set_obstacle(plan_.blocked_reason);
+  }
+  if (const char* why = why_tasks_fail(situation(), results_)) condition_.set_obstacle(why);
+  take(after_tasks(situation(), plan_, results_));
+}
+
+void RepairPass::make_last_changes() {
+  if (had_tasks_) return swap(plan_.last_changes, [this](const Status&) { retry_after_backoff(); });
   // Like tasks, the clearance holds up no other session, and gives way to news of a failure.
   runs_tasks_ = true;
   on_tasks_();
   swap(plan_.last_changes, [this](const Status& status) { on_changed(status); });
-}
-
-void RepairPass::end_after_tasks() {
-  if (results_.done > 0) {
-    schedule_.on_progress();
-    repair_state_.blocked_reason = plan_.blocked_reason;
-  } else if (results_.failed > 0 && schedule_.has_setback()) {
-    repair_state_.blocked_reason = results_.met_full_node ? kNodesFull : kNoProgress;
-    if (results_.met_full_node && scan_->end() == SessionScan::End::kKnown &&
-        plan_.last_changes.empty())
-      return find_free_memory();
-  }
-  // The next pass may have the verdict that an owner waits for, and etcd may hold up a swap.
-  if (results_.done > 0 && repair_state_.window.is_awaited()) return retry_after_backoff();
-  // A rebuild leaves out the slots that are awaited, so a clearance would then be sought in vain.
-  if (!results_.is_complete() || without_catalog_ || plan_.unsure || plan_.grace_ends ||
-      !plan_.blocked_reason.empty()) {
-    plan_.changes_after_tasks.clear();
-  }
-  std::ranges::move(plan_.changes_after_tasks, std::back_inserter(plan_.last_changes));
-  if (plan_.last_changes.empty()) return retry_after_backoff();
-  swap(plan_.last_changes, [this](const Status&) { retry_after_backoff(); });
 }
 
 void RepairPass::find_free_memory() {
@@ -508,43 +487,28 @@ void RepairPass::find_free_memory() {
   });
 }
 
-void RepairPass::end_at_rest() {
-  if (plan_.grace_ends) schedule_.full_pass_by(*plan_.grace_ends);
-  if (plan_.unsure || !plan_.blocked_reason.empty() ||
-      scan_->end() == SessionScan::End::kUnreachable) {
-    schedule_.on_setback();
-    if (!is_time_for_guests()) return retry_after_backoff();
-    schedule_.retry(ctx_.now(), ctx_.runtime.random);
-    return spread([this] { end(); });
-  }
-  schedule_.on_progress();
-  if (!repair_state_.is_well() || ctx_.settings().paused()) return end();
+void RepairPass::invite_guests() {
+  const bool may_invite = repair_state_.spreading.is_due(ctx_.now()) &&
+                          could_invite_guests(ctx_, scan_->view().manifest());
+  schedule_.retry(ctx_.now(), ctx_.runtime.random);
+  may_invite ? spread([this] { end(); }) : end();
+}
+
+void RepairPass::tidy_up() {
   if (!could_spread(ctx_, scan_->view().manifest())) {
-    repair_state_.spreadings = 0;
-  } else if (is_time_to_spread()) {
+    repair_state_.spreading.on_needless();
+  } else if (repair_state_.spreading.is_due(ctx_.now())) {
     return spread(
         [this] { schedule_.is_routine_due(began_) && !has_changed() ? rebalance() : end(); });
   } else {
-    schedule_.full_pass_by(repair_state_.spread_again_at);
+    schedule_.full_pass_by(repair_state_.spreading.next_try());
   }
   schedule_.is_routine_due(began_) ? rebalance() : end();
 }
 
-bool RepairPass::is_time_to_spread() const {
-  return repair_state_.spreadings == 0 || repair_state_.spread_again_at <= ctx_.now();
-}
-
-// Guests need no free rack, so a repair or a drain that waits for one is no reason to do without.
-bool RepairPass::is_time_for_guests() const {
-  return !plan_.unsure && !plan_.grace_ends && !without_catalog_ && !ctx_.settings().paused() &&
-         scan_->end() == SessionScan::End::kKnown && is_time_to_spread() &&
-         could_invite_guests(ctx_, scan_->view().manifest());
-}
-
-// The other zones may be full, and a roll may crowd a zone again, so further tries come ever later.
 void RepairPass::spread(std::function<void()> then) {
-  repair_state_.spread_again_at = ctx_.now() + kSpreadBackoff.delay(repair_state_.spreadings++);
-  schedule_.full_pass_by(repair_state_.spread_again_at);
+  repair_state_.spreading.on_try(ctx_.now());
+  schedule_.full_pass_by(repair_state_.spreading.next_try());
   set_deadline([this] { end(); });
   step_ = spread_over_zones(ctx_, scan_->view(), plan_.loads, std::move(then));
 }
@@ -562,6 +526,11 @@ void RepairPass::rebalance() {
   });
 }
 
+void RepairPass::resume_at(Time time) {
+  schedule_.full_pass_by(time);
+  end();
+}
+
 void RepairPass::retry_after_backoff() {
   schedule_.retry(ctx_.now(), ctx_.runtime.random);
   end();
@@ -574,8 +543,8 @@ void RepairPass::end() {
   const auto remind = [&](std::optional<Time> since, Duration after) {
     if (since && *since + after > began_) schedule_.pass_by(*since + after);
   };
-  remind(repair_state_.orphans_since, kOrphanGrace);
-  remind(repair_state_.reserved_since, kReservedSuccessorTimeout);
+  remind(known_.orphans_since(), kOrphanGrace);
+  remind(known_.reserved_since(), kReservedSuccessorTimeout);
   remind(expiry(), {});
   if (schedule_.is_being_written()) scan_->save_cursor();
   finish(done_);

@@ -1,9 +1,11 @@
 // One pass of a steward over one session. It scans, frees garbage, and takes the next step: a roll,
 // a swap or some rebuilding. A repair is a series of passes, each of which starts from what the
 // holders and the manifest say. So any pass may be cut short, or be run by another steward.
+//
+// This class gathers facts and sends. condition.h judges the session, and next_step.h decides.
 #pragma once
 
-#include "core/repair/rebuild/repair_tasks.h"
+#include "core/repair/steward/next_step.h"
 #include "core/repair/steward/session_scan.h"
 
 namespace shardkeep::repair {
@@ -23,7 +25,6 @@ class RepairPass : public Operation {
   void on_batch(const Status& status);
   std::set<NodeId> holders_out_of_reach();
   void plan();
-  bool may_roll() const;
   void on_planned();
   void trim_batch(std::function<void()> then);
   void run_batch(std::function<void()> then);
@@ -31,35 +32,42 @@ class RepairPass : public Operation {
   void on_scanned();
   void expire();
   void note_mark();
+  ScanFindings findings() const;
   void note_plan();
   void judge_window();
-  bool may_be_blind() const;
   std::optional<Time> expiry() const;
+  Situation situation() const;
   void act();
+  void take(NextStep step);
   void swap(std::vector<SlotChange>& changes, std::function<void(const Status&)> then);
-  bool rolls_through_helper();
-  bool roll_gives_way();
+  bool could_helper_roll() const;
+  void roll_through_helper();
+  void roll_gently();
+  void roll_now();
   bool has_margin() const;
   void note_new_extent();
   void change_manifest(Pending change);
   void set_deadline(std::function<void()> on_timeout);
   void on_changed(const Status& status);
   void plan_without_catalog();
-  void send_tasks();
-  void end_after_tasks();
-  void end_at_rest();
-  bool is_time_to_spread() const;
-  bool is_time_for_guests() const;
+  void on_tasks_ended();
+  void make_last_changes();
+  void invite_guests();
+  void tidy_up();
   void spread(std::function<void()> then);
   bool has_changed() const;
   void rebalance();
   void find_free_memory();
+  void resume_at(Time time);
   void retry_after_backoff();
   void end();
 
   RepairContext& ctx_;
   SessionRepairState& repair_state_;
-  PassSchedule& schedule_;  // The repair state's.
+  // Parts of the repair state.
+  SessionCondition& condition_;
+  KnownMark& known_;
+  PassSchedule& schedule_;
   const Time began_;
   // The repair state's counts, when the pass began.
   const uint64_t changes_;

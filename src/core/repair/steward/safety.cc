@@ -45,26 +45,23 @@ void name_session(const std::string& name, const std::string& why, wire::Safety&
 }
 
 // Null if the session is whole.
-const char* why_short(const RepairContext& ctx, const SessionRepairState& state, bool has_votes) {
-  const bool is_stuck = !state.blocked_reason.empty();
+const char* why_short(const RepairContext& ctx, const SessionCondition& condition, bool has_votes) {
+  const bool is_stuck = !condition.obstacle().empty();
   const bool is_paused = ctx.settings().paused();
   // A busy session always has a few fragments on their way, so those count only if they cannot
   // arrive. What a failure or corruption has taken counts until a scan finds nothing more to do.
-  const bool lacks_fragments = state.blocks.degraded > 0 && (is_stuck || is_paused);
-  if (has_votes && state.end == LogEndState::kKnown && state.changes_repaired == state.changes &&
-      !state.waiting && !lacks_fragments) {
-    return nullptr;
-  }
-  if (is_stuck) return state.blocked_reason.c_str();
+  const bool lacks_fragments = condition.blocks().degraded > 0 && (is_stuck || is_paused);
+  if (has_votes && condition.is_whole() && !lacks_fragments) return nullptr;
+  if (is_stuck) return condition.obstacle().c_str();
   if (is_paused) return kPaused;
-  return state.waiting ? kInGrace : kUnderRepair;
+  return condition.is_waiting() ? kInGrace : kUnderRepair;
 }
 
 // A session without a majority has a reason to be stuck for good. But a salvage can read its sealed
 // extents, so a repair of those that is getting on holds up a stop as any other does.
 const char* why_remains_are_short(const SessionRepairState& state) {
-  if (state.waiting) return kInGrace;
-  return state.busy && !state.schedule.has_setback() ? kUnderRepair : nullptr;
+  if (state.condition.is_waiting()) return kInGrace;
+  return state.condition.is_busy() && !state.schedule.has_setback() ? kUnderRepair : nullptr;
 }
 
 // Such a session has lost its votes, but not for good (R18).
@@ -350,32 +347,33 @@ void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
                    const SessionRepairState* state, wire::Safety& safety) {
   const wire::Extent& open = open_extent(manifest);
   const int votes = votes_of(open, ctx.membership);
-  if (!state || state->changes_scanned < state->changes)
+  if (!state || !state->condition.is_scanned()) return add_unchecked(manifest.name(), safety);
+  const SessionCondition& condition = state->condition;
+  const LogEndState end = condition.end();
+  if (end != LogEndState::kKnown && condition.end_sought_in() != ExtentId{open.id()})
     return add_unchecked(manifest.name(), safety);
-  if (state->end != LogEndState::kKnown && state->end_sought_in != ExtentId{open.id()})
-    return add_unchecked(manifest.name(), safety);
-  if (state->end == LogEndState::kUnreachable)
+  if (end == LogEndState::kUnreachable)
     safety.set_unreachable_sessions(safety.unreachable_sessions() + 1);
-  if (state->end == LogEndState::kLost ||
-      (state->end == LogEndState::kUnreachable && !may_regain_a_majority(open, ctx.membership) &&
+  if (end == LogEndState::kLost ||
+      (end == LogEndState::kUnreachable && !may_regain_a_majority(open, ctx.membership) &&
        !has_disks_to_revive(open, ctx.membership))) {
     return add_short(manifest.name(), why_remains_are_short(*state), safety);
   }
 
-  if (const char* why = why_short(ctx, *state, votes == open.slots_size())) {
+  if (const char* why = why_short(ctx, condition, votes == open.slots_size())) {
     add_short(manifest.name(), why, safety);
-  } else if (state->is_on_last_hope) {
+  } else if (condition.is_on_last_hope()) {
     safety.set_sessions_on_last_hope(safety.sessions_on_last_hope() + 1);
     name_session(manifest.name(), kLastHope, safety);
   }
-  if (state->end == LogEndState::kUnreachable) return;
+  if (end == LogEndState::kUnreachable) return;
   lower_margin(votes - majority_of(open), safety);
   // The blocks that it has yet to count may be bulk ones.
   if (state->schedule.awaits_incremental_pass())
     lower_margin(static_cast<int>(open.code().bulk_parity()), safety);
   for (int margin = 0; margin < kMaxSlots; ++margin) {
-    if (state->blocks.by_margin[margin] > 0)
-      return lower_margin(std::min(margin, state->blocks.header_margin), safety);
+    if (condition.blocks().by_margin[margin] > 0)
+      return lower_margin(std::min(margin, condition.blocks().header_margin), safety);
   }
 }
 

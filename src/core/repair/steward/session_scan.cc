@@ -37,12 +37,12 @@ SessionScan::SessionScan(RepairContext& ctx, SessionRepairState& repair_state,
       view_(view_of(ctx, read)) {
   // A repair begins with a roll, so its further passes usually concern only sealed extents. To use
   // the last pass's mark is as safe as to have been slow since finding it.
-  skips_open_ = full && !settle && repair_state.news_when_empty == repair_state.news &&
-                repair_state.open == ExtentId{open_extent(view_.manifest()).id()} &&
+  skips_open_ = full && !settle &&
+                repair_state.known.is_still_empty(ExtentId{open_extent(view_.manifest()).id()}) &&
                 !repair_state.schedule.has_setback() &&
                 !repair_state.schedule.is_routine_due(ctx.now());
   if (skips_open_) {
-    on_end(repair_state.mark, End::kKnown);
+    on_end(repair_state.known.mark(), End::kKnown);
     return;
   }
   const auto action = settle ? log_end::Action(log_end::Settle{}) : log_end::Observe{};

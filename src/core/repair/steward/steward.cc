@@ -6,6 +6,7 @@
 #include "core/catalog/fleet_pace.h"
 #include "core/paxos/mark.h"
 #include "core/repair/context/stewardship.h"
+#include "core/repair/context/time_to_live.h"
 #include "core/repair/rebuild/balance.h"
 #include "core/repair/rebuild/zones.h"
 #include "core/repair/steward/safety.h"
@@ -39,6 +40,14 @@ void pass_on_penalties(RepairContext& ctx, const wire::Manifest& manifest) {
   }
 }
 
+// As after a scan of a session that has just been created.
+void start_empty(SessionRepairState& state, const wire::Manifest& manifest, Time now) {
+  const wire::Extent& open = open_extent(manifest);
+  state.known.set(ExtentId{open.id()}, open.mark(), now);
+  state.condition.on_scan({.changes = state.condition.changes(), .open = ExtentId{open.id()}}, {});
+  if (const auto ttl = time_to_live(manifest, open.mark())) state.schedule.pass_by(now + *ttl);
+}
+
 }  // namespace
 
 Steward::Steward(RepairContext& ctx, const LossNotes& loss_notes, DamageReporter& reporter)
@@ -58,7 +67,7 @@ Steward::Steward(RepairContext& ctx, const LossNotes& loss_notes, DamageReporter
 
 Duration Steward::patience_of(std::string_view session) const {
   if (!has_a_backlog_ || !passes_.contains(session)) return {};
-  const BlockCounts& blocks = managed_.find(session)->second.repair_state.blocks;
+  const BlockCounts& blocks = managed_.find(session)->second.repair_state.condition.blocks();
   const bool has_margin = blocks.by_margin[0] == 0 && blocks.header_margin > 0;
   return has_margin ? kLongestWaitForAGroup : kShortWaitForAGroup;
 }
@@ -70,7 +79,7 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
     const auto ours = managed_.find(session);
     if (ours == managed_.end()) continue;
     SessionRepairState& repair_state = ours->second.repair_state;
-    ++repair_state.changes;
+    repair_state.condition.on_change();
     repair_state.schedule.take_turn_by(turn_of(*ctx_.cache.find(session)->manifest), ctx_.now());
     schedule_pass_now(ours->second);
   }
@@ -94,11 +103,11 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
     const auto is_crowded = [&](const wire::Extent& extent) {
       return SlotZones(*ctx_.health.topology(), extent).is_crowded();
     };
-    return state.is_crowded ||
+    return state.condition.is_crowded() ||
            (read && read->manifest && std::ranges::any_of(read->manifest->extents(), is_crowded));
   };
   for (auto& [session, managed] : managed_) {
-    if (!managed.repair_state.blocked_reason.empty() || has_a_way_to_spread(session) ||
+    if (!managed.repair_state.condition.obstacle().empty() || has_a_way_to_spread(session) ||
         (has_other_zones && may_be_crowded(session, managed.repair_state))) {
       managed.repair_state.schedule.full_pass_by(ctx_.now() + kRetryBlockedAfter);
       enqueue(managed);
@@ -128,9 +137,8 @@ void Steward::on_settings() {
   for (auto& [session, managed] : managed_) {
     const ManifestRead* read = ctx_.cache.find(session);
     const auto is_drained = [&](NodeId node) { return ctx_.health.is_drained(node); };
-    const SessionRepairState& repair_state = managed.repair_state;
-    if (repair_state.busy || repair_state.waiting || !repair_state.blocked_reason.empty() ||
-        repair_state.is_crowded ||
+    const SessionCondition& condition = managed.repair_state.condition;
+    if (!condition.is_at_rest() || condition.is_crowded() ||
         (read && read->manifest && names_any(*read->manifest, is_drained))) {
       schedule_pass_now(managed);
     }
@@ -143,18 +151,25 @@ void Steward::observe(const std::string& session, const wire::Request& request) 
   if (ours == managed_.end()) return;
   SessionRepairState& repair_state = ours->second.repair_state;
   const Time now = ctx_.now();
-  ++repair_state.news;
-  if (request.peek().touch()) repair_state.used_at = now;
+  repair_state.known.on_news();
+  if (request.peek().touch()) repair_state.known.on_touch(now);
   if (!request.has_accept()) return;
   // An owner's reads send its mark again, unchanged.
   const wire::Accept& accept = request.accept();
-  if (repair_state.knows(ExtentId{accept.slot().extent()}, accept.mark()) &&
+  if (repair_state.known.is(ExtentId{accept.slot().extent()}, accept.mark()) &&
       !accept.mark().closed()) {
     return;
   }
+  const uint32_t known_length = length_of(repair_state.known.mark());
   // An empty extent is not moved off flapping nodes, so its first record gets a pass.
-  const bool may_have_to_roll = length_of(repair_state.mark) == 0 && names_a_flapping_node(session);
-  if (!ours->second.pass && !may_have_to_roll && repair_state.follow(accept, now)) {
+  const bool may_have_to_roll = known_length == 0 && names_a_flapping_node(session);
+  // A receipt says what was stored, not what has survived. So it counts only if no holder has
+  // changed since a scan last found all of them well.
+  SessionCondition& condition = repair_state.condition;
+  if (!ours->second.pass && !may_have_to_roll && condition.is_at_rest() &&
+      condition.is_repaired() && repair_state.known.follow(accept, now)) {
+    for (uint32_t i = 0; i < length_of(accept.mark()) - known_length; ++i)
+      condition.on_receipt(accept.receipts(static_cast<int>(i)));
     ctx_.runtime.counters.add("repair.marks_followed");
     return repair_state.schedule.on_write_with_receipt(now);  // It brings no pass forward.
   }
@@ -176,15 +191,16 @@ bool Steward::names_a_flapping_node(const std::string& session) const {
 wire::Reply Steward::alert(const wire::Alert& alert) {
   const auto ours = managed_.find(alert.session());
   if (ours == managed_.end() || ours->second.released) return reply_of(wire::Reply::NOT_FOUND);
-  if (alert.damaged()) ++ours->second.repair_state.changes;
+  if (alert.damaged()) ours->second.repair_state.condition.on_change();
   if (alert.look() || alert.fell_short()) {
-    ++ours->second.repair_state.news;
+    ours->second.repair_state.known.on_news();
     PassSchedule& schedule = ours->second.repair_state.schedule;
     alert.look() ? schedule.full_pass_by(ctx_.now()) : schedule.on_write(ctx_.now());
     enqueue(ours->second);
   }
   wire::Reply reply;
-  if (const auto lost = ours->second.repair_state.lost_blocks) reply.set_lost_blocks(*lost);
+  if (const auto lost = ours->second.repair_state.condition.lost_blocks())
+    reply.set_lost_blocks(*lost);
   return reply;
 }
 
@@ -202,18 +218,18 @@ wire::Reply Steward::protect(const wire::Protect& question) {
                           state.window.claim_interruption();
   if (is_overdue) end_pass(managed);
   if (is_new || is_overdue) {
-    ++state.news;
+    state.known.on_news();
     state.schedule.on_progress();
     state.schedule.full_pass_by(ctx_.now());
     enqueue(managed);
   }
-  return state.window.answer(end, state.changes);
+  return state.window.answer(end, state.condition.changes());
 }
 
 // The holders are told again when they may have changed, or have lost the note in a restart.
 void Steward::tell_of_loss(const std::string& session, ManagedSession& managed) {
-  const uint32_t lost = managed.repair_state.lost_blocks.value_or(0);
-  const std::tuple news(lost, managed.revision, managed.repair_state.changes);
+  const uint32_t lost = managed.repair_state.condition.lost_blocks().value_or(0);
+  const std::tuple news(lost, managed.revision, managed.repair_state.condition.changes());
   if (std::exchange(managed.told, news) == news || lost == 0) return;
   const ManifestRead* read = ctx_.cache.find(session);
   if (read && read->manifest && read->manifest->id() == raw(managed.repair_state.session)) {
@@ -262,28 +278,31 @@ bool Steward::needs_only_a_look(const wire::Manifest& manifest) const {
 int Steward::rank_of(const ManagedSession& managed) const {
   constexpr int kLast = 2 * kMaxSlots;
   const SessionRepairState& state = managed.repair_state;
-  const bool is_stale = state.changes_scanned < state.changes;
+  const SessionCondition& condition = state.condition;
+  const bool is_stale = !condition.is_scanned();
   // Its nodes may have returned, and a long queue would keep the loss on show.
-  if (state.lost_blocks > 0U && is_stale) return -kLast;
+  if (condition.lost_blocks() > 0U && is_stale) return -kLast;
   if (state.schedule.has_setback()) return kLast;
   const int undamaged = state.window.is_awaited() ? 2 : kLast;
-  const ManifestRead* read = state.busy ? ctx_.cache.find(std::string(managed.name)) : nullptr;
+  const ManifestRead* read =
+      condition.is_busy() ? ctx_.cache.find(std::string(managed.name)) : nullptr;
   if (!read || !read->manifest) return undamaged;
   const int lost = is_stale ? most_slots_lost(*read->manifest) : 0;
-  if (lost == 0 && state.blocks.degraded == 0) return undamaged;
-  const auto& counts = state.blocks.by_margin;
+  if (lost == 0 && condition.blocks().degraded == 0) return undamaged;
+  const auto& counts = condition.blocks().by_margin;
   const auto least = std::ranges::find_if(counts, [](uint32_t blocks) { return blocks > 0; });
-  const int margin = state.changes_scanned == 0
+  const int margin = !condition.has_a_verdict()
                          ? static_cast<int>(open_extent(*read->manifest).code().bulk_parity())
                          : static_cast<int>(least - counts.begin());
-  const bool may_be_better = state.changes_scanned == 0 || (lost > 0 && state.blocks.degraded > 0);
+  const bool may_be_better =
+      !condition.has_a_verdict() || (lost > 0 && condition.blocks().degraded > 0);
   return std::min(2 * (margin - lost) + (may_be_better ? 1 : 0), undamaged);
 }
 
 void Steward::schedule_pass_now(ManagedSession& managed) {
   if (managed.pass && managed.pass->runs_tasks()) end_pass(managed);
-  managed.repair_state.busy = true;
-  ++managed.repair_state.news;
+  managed.repair_state.condition.set_busy();
+  managed.repair_state.known.on_news();
   PassSchedule& schedule = managed.repair_state.schedule;
   schedule.on_progress();
   schedule.full_pass_by(std::max(ctx_.now(), schedule.turn()));
@@ -315,9 +334,8 @@ void Steward::reconsider(const std::string& session) {
     managed.released = same && !ours && managed.pass && !managed.pass->runs_tasks();
     if (managed.released) return;
     const bool is_deleted = read && !same;
-    const SessionRepairState& state = managed.repair_state;
-    const bool may_be_short = state.changes_repaired != state.changes || state.waiting ||
-                              state.blocks.degraded > 0 || state.end != LogEndState::kKnown;
+    const SessionCondition& condition = managed.repair_state.condition;
+    const bool may_be_short = !condition.is_whole() || condition.blocks().degraded > 0;
     if (!ours && !is_deleted && may_be_short) object_until_taken_on(session);
     if (!same || !ours) {
       passes_.erase(session);
@@ -335,7 +353,7 @@ void Steward::reconsider(const std::string& session) {
   if (is_new) {
     managed.name = entry->first;
     managed.repair_state.session = SessionId{read->manifest->id()};
-    managed.repair_state.lost_blocks = loss_notes_.lost_blocks(*read->manifest);
+    managed.repair_state.condition.inherit_lost_blocks(loss_notes_.lost_blocks(*read->manifest));
     // The last steward may have failed along with many others, so the start is staggered. A session
     // that has been rolled since has waited already.
     if (holders_down(open_extent(*read->manifest), ctx_.membership) > 0) {
@@ -346,19 +364,21 @@ void Steward::reconsider(const std::string& session) {
         (is_balancing() ? balancing_pause(ctx_) : ctx_.runtime.random.around(kRoutinePassPeriod)));
     if (is_newborn(*read->manifest)) {
       managed.revision = read->changed_at;
-      managed.repair_state.start_empty(*read->manifest, ctx_.now());
+      start_empty(managed.repair_state, *read->manifest, ctx_.now());
     }
   }
   if (std::exchange(managed.revision, read->changed_at) == read->changed_at)
     return enqueue(managed);
   // A recovery can make blocks live again whose fragments were partly released.
   const uint32_t recoveries = read->manifest->recoveries();
-  if (std::exchange(managed.recoveries, recoveries) != recoveries) ++managed.repair_state.changes;
+  if (std::exchange(managed.recoveries, recoveries) != recoveries)
+    managed.repair_state.condition.on_change();
   // A new reservation is normally followed by its seal at once, which brings a pass of its own.
   SessionRepairState& repair_state = managed.repair_state;
-  const bool is_rolling = !read->manifest->successors().empty() && !repair_state.reserved_since &&
-                          repair_state.open == ExtentId{open_extent(*read->manifest).id()};
-  if (is_rolling) repair_state.reserved_since = ctx_.now();
+  const bool is_rolling =
+      !read->manifest->successors().empty() && !repair_state.known.reserved_since() &&
+      repair_state.known.extent() == ExtentId{open_extent(*read->manifest).id()};
+  if (is_rolling) repair_state.known.note_successor(true, ctx_.now());
   repair_state.schedule.full_pass_by(ctx_.now() + (is_rolling ? kReservedSuccessorTimeout : 0s));
   enqueue(managed);
 }
@@ -500,27 +520,26 @@ void Steward::report(wire::RepairReport& report) const {
   std::map<int, uint64_t> by_margin;
   for (const auto& [session, managed] : managed_) {
     if (managed.released) continue;
-    const SessionRepairState& repair_state = managed.repair_state;
-    const uint32_t lost = repair_state.lost_blocks.value_or(0);
-    add_loss(report, repair_state.session, lost);
+    const SessionCondition& condition = managed.repair_state.condition;
+    const uint32_t lost = condition.lost_blocks().value_or(0);
+    add_loss(report, managed.repair_state.session, lost);
     for (int margin = 0; margin < kMaxSlots; ++margin) {
-      if (const uint32_t blocks = repair_state.blocks.by_margin[margin])
-        by_margin[margin] += blocks;
+      if (const uint32_t blocks = condition.blocks().by_margin[margin]) by_margin[margin] += blocks;
     }
-    report.set_degraded_blocks(report.degraded_blocks() + repair_state.blocks.degraded);
+    report.set_degraded_blocks(report.degraded_blocks() + condition.blocks().degraded);
     report.set_sessions(report.sessions() + 1);
-    report.set_busy_sessions(report.busy_sessions() + (repair_state.busy ? 1 : 0));
-    report.set_waiting_sessions(report.waiting_sessions() + (repair_state.waiting ? 1 : 0));
-    report.set_crowded_sessions(report.crowded_sessions() + (repair_state.is_crowded ? 1 : 0));
+    report.set_busy_sessions(report.busy_sessions() + (condition.is_busy() ? 1 : 0));
+    report.set_waiting_sessions(report.waiting_sessions() + (condition.is_waiting() ? 1 : 0));
+    report.set_crowded_sessions(report.crowded_sessions() + (condition.is_crowded() ? 1 : 0));
     report.set_lost_blocks(report.lost_blocks() + lost);
-    report.set_bytes_left(report.bytes_left() + repair_state.bytes_left);
-    if (lost == 0 && repair_state.blocked_reason.empty()) continue;
+    report.set_bytes_left(report.bytes_left() + condition.bytes_left());
+    if (lost == 0 && condition.obstacle().empty()) continue;
     report.set_troubled_sessions(report.troubled_sessions() + 1);
     if (report.troubles_size() == kMaxTroubles) continue;
     auto& trouble = *report.add_troubles();
     trouble.set_session(session);
     trouble.set_lost_blocks(lost);
-    trouble.set_why(repair_state.blocked_reason);
+    trouble.set_why(condition.obstacle());
     const ManifestRead* read = ctx_.cache.find(session);
     trouble.set_may_return(read && read->manifest &&
                            has_a_holder_down(*read->manifest, ctx_.membership));

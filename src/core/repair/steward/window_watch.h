@@ -17,7 +17,7 @@ class WindowWatch {
  public:
   struct Verdict {
     LogPlace end;          // Of the log, when the pass began.
-    uint64_t changes = 0;  // As in SessionRepairState, at that time.
+    uint64_t changes = 0;  // As in SessionCondition, at that time.
     WindowState state = WindowState::kShort;
     const char* obstacle = nullptr;  // Why the pass adds no parity now, if it does not.
   };
