@@ -12,7 +12,7 @@ was meant for new machines. An older member that restarts there says nothing abo
 carry that revision while the node keeps the address, and 0 once it has moved. So a member that takes its own address back replaces nobody either.
 
 The displaced member is then an ordinary one that is down, and every rule waits for it as usual. Two members may thus have one address.
-The node that is really there accuses the other once, because older releases do not poll it.
+The node that was really there also accused the other once, for older releases that did not poll it. That went with wire version 4.
 
 **Why it is safe.** Fewer members count as gone, so nothing new is freed or trusted. Requests name their node ([L5](bug-L5-whom-a-request-is-for.md)),
 so those for the displaced member are refused. Whom a record replaces still follows from the records alone.

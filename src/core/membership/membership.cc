@@ -116,8 +116,7 @@ void Membership::handle(const wire::Gossip& gossip, Responder respond) {
     hear_vouch(sender->member().address());
   }
   if (gossip.has_about_you()) hear(gossip.about_you());
-  displace_a_predecessor();
-  accuse_the_displaced();
+  replace_a_predecessor();
 
   const uint64_t number = ++requests_;
   Waiting& waiting = waiting_[number];
@@ -176,27 +175,12 @@ bool Membership::has_its_address() const {
   return own && member_list_.find_address(own->member().address()) == own;
 }
 
-// A poll has just arrived here, so no other member can be reached at this address. Their pollers
-// would find that out too, but those of older releases take them for replaced, and poll others.
-void Membership::accuse_the_displaced() {
-  if (!has_its_address()) return;
-  for (const KnownMember* known : member_list_.all_at(self().address())) {
-    if (known->id() == NodeId{self().node()} || known->rumour.accused() ||
-        !displaced_accused_.insert(known->id()).second) {
-      continue;
-    }
-    wire::Rumour accusation = known->rumour;
-    accusation.set_accused(true);
-    return hear(accusation);
-  }
-}
-
 // That a member was replaced at its address follows only from its successor's record. Once that had
 // moved on, a node that restarts would take the old member for a present one. So the successor
 // marks it as departed, when a poll has just proved whose address it is. If it has moved on before
 // etcd took that write, it makes up for it, unless the old member has registered since.
-void Membership::displace_a_predecessor() {
-  if (!may_have_predecessor_ || displacing_predecessor_ || !find(NodeId{self().node()})) return;
+void Membership::replace_a_predecessor() {
+  if (!may_have_predecessor_ || replacing_predecessor_ || !find(NodeId{self().node()})) return;
   for (const auto& [name, known] : member_list_.by_name()) {
     const wire::Member& member = known.member();
     const bool is_here = known.replaced && member.address() == self().address();
@@ -213,11 +197,11 @@ void Membership::displace_a_predecessor() {
     const auto on_done = [this, tried = known.sequence](const Status& status) {
       const bool is_settled = status || status.is(ErrorCode::kFenced);
       if (!is_settled) predecessors_tried_.erase(tried);
-      displacing_predecessor_ = runtime_.clock.after(is_settled ? 0s : kEtcdDeadline,
-                                                     [this] { displacing_predecessor_ = nullptr; });
+      replacing_predecessor_ = runtime_.clock.after(is_settled ? 0s : kEtcdDeadline,
+                                                    [this] { replacing_predecessor_ = nullptr; });
     };
-    displacing_predecessor_ = mark_departed_if(member, /*is_displaced=*/true, has_stayed, on_done,
-                                               is_here ? std::nullopt : std::optional(taken_at));
+    replacing_predecessor_ = mark_departed_if(member, /*is_replaced=*/true, has_stayed, on_done,
+                                              is_here ? std::nullopt : std::optional(taken_at));
     return;
   }
   may_have_predecessor_ = false;
@@ -358,15 +342,15 @@ Pending Membership::change_settings(std::function<void(wire::ClusterSettings&)> 
 Pending Membership::forget(const wire::Member& member, Callback<Ok> done,
                            std::optional<Revision> unless_changed_after) {
   return mark_departed_if(
-      member, /*is_displaced=*/false, [](const wire::Member&) { return true; }, std::move(done),
+      member, /*is_replaced=*/false, [](const wire::Member&) { return true; }, std::move(done),
       unless_changed_after);
 }
 
-Pending Membership::mark_departed_if(const wire::Member& member, bool is_displaced,
+Pending Membership::mark_departed_if(const wire::Member& member, bool is_replaced,
                                      std::function<bool(const wire::Member&)> still_applies,
                                      Callback<Ok> done,
                                      std::optional<Revision> unless_changed_after) {
-  auto mark = [member, is_displaced, epoch = epoch(), still_applies = std::move(still_applies),
+  auto mark = [member, is_replaced, epoch = epoch(), still_applies = std::move(still_applies),
                unless_changed_after](const Catalog::Item& item) -> std::optional<Catalog::Change> {
     if (is_newer(item, unless_changed_after)) return std::nullopt;
     wire::Member registered = member;
@@ -375,9 +359,9 @@ Pending Membership::mark_departed_if(const wire::Member& member, bool is_displac
       return std::nullopt;  // A new node has taken the name, which has the same effect.
     }
     if (!still_applies(registered)) return std::nullopt;
-    if (registered.departed() && is_displaced) return std::nullopt;
+    if (registered.departed() && is_replaced) return std::nullopt;
     registered.set_departed(true);
-    if (!is_displaced) registered.set_given_up_in(epoch);
+    if (!is_replaced) registered.set_given_up_in(epoch);
     // If it returns, it must not pass for a machine that was new at this write.
     registered.set_replaces_before(replaces_before(registered, item.changed_at));
     return Catalog::Change{registered.SerializeAsString()};

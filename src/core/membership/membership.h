@@ -103,11 +103,10 @@ class Membership : LocalMember {
   void announce_self(Revision registered_at, uint64_t epoch, Revision replaces_before) override;
   void reclaim_address_from(NodeId rival);
   bool has_its_address() const;  // It is a member, and no other has registered there since.
-  void accuse_the_displaced();
-  void displace_a_predecessor();
+  void replace_a_predecessor();
   Revision vacated_at(const Address& address) const;
   void on_change(const KnownMember& peer);
-  Pending mark_departed_if(const wire::Member& member, bool is_displaced,
+  Pending mark_departed_if(const wire::Member& member, bool is_replaced,
                            std::function<bool(const wire::Member&)> still_applies,
                            Callback<Ok> done, std::optional<Revision> unless_changed_after = {});
   bool has_updates_for(const Waiting& waiting) const;
@@ -136,8 +135,7 @@ class Membership : LocalMember {
   Pending twin_alarm_;
   bool may_have_predecessor_ = true;       // A member whose record has this node's address.
   std::set<uint64_t> predecessors_tried_;  // By their records' sequence.
-  Pending displacing_predecessor_;
-  std::set<NodeId> displaced_accused_;  // Once each, since one that is running refutes it.
+  Pending replacing_predecessor_;
 };
 
 }  // namespace shardkeep
