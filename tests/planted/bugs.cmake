@@ -112,11 +112,11 @@ plant(SlotsAcceptBelowTheirPromise campaign core/paxos/mark.cc
   [[if (mark.ballot() < vote.promised()) return false;]] [[]])
 plant(ALateMarkReplacesALongerOne ALateMarkDoesNotReplaceALongerOne core/paxos/mark.cc
   [[if (!vote.has_mark() || precedes(vote.mark(), mark))]] [[]] "a slot's mark never goes back")
-plant(AResumerDoesNotWriteTheMarkBack campaign core/session/log/log_end.cc
-  [[    write(mark);]] [[    on_chosen(mark);]])
+plant(AResumerDoesNotWriteTheMarkBack campaign core/session/log/proposer.cc
+  [[{NextStep::kWrite, mark}]] [[{NextStep::kChosen, mark}]])
 plant(AResumerTakesAClosedExtentForOpen AResumerWithAStaleManifestFollowsTheOwnerIntoTheNextExtent
-  core/session/log/log_end.cc [[if (!mark.closed()) apply_action(mark, tally);]]
-  [[mark.clear_sequel(), apply_action(mark, tally);]])
+  core/session/log/proposer.cc [[if (!mark.closed()) change(]]
+  [[mark.clear_sequel(), change(]])
 
 # R6
 plant(TheOwnerFollowsAMarkThatIsNotChosen campaign core/session/write/owner.cc
@@ -152,8 +152,8 @@ plant(ADeletionWhoseMarkWasSentFailsForSure ADeletionThatLosesItsMajorityAfterSe
   core/session/log/log_end.cc [[has_sent_deletion_ && result]] [[false && result]])
 
 # R7
-plant(ADeposedOwnerTakesItsBallotBack campaign core/session/log/log_end.cc
-  [[if (is_deposed_by(mark))]] [[if (false)]])
+plant(ADeposedOwnerTakesItsBallotBack campaign core/session/log/proposer.cc
+  [[if (is_deposed_by(*action_, mark))]] [[if (false)]])
 
 # R8
 plant(AMemberAdmitsWhateverEtcdSays AreNotAdmittedThroughAMemberThatReachesEtcd core/server/admission.cc
@@ -245,8 +245,8 @@ plant(ADemotionOutlivesAnOverwrite campaign core/session/records/table.cc
 plant(OwnersReadWithoutConfirming campaign core/session/handle.cc
   [[if (writer_) return writer_->owner().confirm(std::move(done));]] [[]])
 plant(ReadersDoNotWriteTheMarkBack AWriteThatAReaderFoundOnOneSlotOutlivesThatSlot
-  core/session/log/log_end.cc
-  [[tally.holding_highest >= majority_of(slots_->extent())]] [[true]])
+  core/session/log/proposer.cc
+  [[tally.holding_highest >= majority]] [[majority > 0]])
 
 # R11
 plant(FormerHoldersAreNotAsked KeepsABlockFromBeingCalledLostWhileItCanBringItBack
@@ -311,11 +311,11 @@ plant(EverySessionIsEvictable campaign core/repair/eviction/idle_sessions.cc
 plant(AnEvictionDoesNotWait campaign core/repair/eviction/idle_sessions.cc
   [[ctx_.now() - idle.since >= least_time()]] [[true]])
 plant(AnEvictionDoesNotLookAgain AWriteJustBeforeTheStewardClosesSavesTheSession
-  core/session/log/log_end.cc [[return mark.ballot() != unused->mark.ballot() ||]] [[return false &&]])
+  core/session/log/proposer.cc [[return mark.ballot() != unused.mark.ballot() ||]] [[return false &&]])
 plant(AnEvictionOverlooksATouch ATouchThatTheStewardMissedSavesTheSessionOverARestartOfTheOthers
   core/repair/rebuild/manifest_changes.cc [[idle_for - kTouchSpread]] [[0 * idle_for]])
 plant(ATouchIgnoresAnEvictionInProgress ATouchBetweenTheStewardsTwoRoundsEitherFailsOrSavesTheSession
-  core/session/log/log_end.cc [[raw(tally.promised) > tally.highest.ballot()]] [[false]])
+  core/session/log/proposer.cc [[raw(tally.promised) > tally.highest.ballot()]] [[false]])
 plant(AFullNodeEvictsWithoutAskingOthers FullNodesAmongEmptyOnesEvictNothing core/repair/eviction/evictor.cc
   [[std::min(in_cluster, bytes_lacking(ctx_))]] [[bytes_lacking(ctx_)]])
 plant(AStewardDoesNotCorrectIdleTimes
@@ -392,8 +392,8 @@ plant(RepairNeverHedges WaitsASecondForABusyHolderBeforeItAsksAnother
 plant(OnlyLiveHeadersAreCopied HeadersOfSupersededRecordsOutliveTheReplacementOfEveryHolder
   core/repair/plan/repair_plan.cc [[logged_.emplace_back(index, record);]]
   [[if (state.if_live(record)) logged_.emplace_back(index, record);]])
-plant(AnExpiryDoesNotLookAgain AWriteJustBeforeTheStewardClosesCallsTheExpiryOff core/session/log/log_end.cc
-  [[length_of(mark) != length_of(unused->mark)]] [[false]])
+plant(AnExpiryDoesNotLookAgain AWriteJustBeforeTheStewardClosesCallsTheExpiryOff core/session/log/proposer.cc
+  [[length_of(mark) != length_of(unused.mark)]] [[false]])
 plant(RebuildersIgnorePriorities NoMarginThenResumedThenCriticalThenBulkAcrossSessionsAndStewards
   core/repair/rebuild/rebuilder.cc [[request.priority(), wire::REPAIR_NO_MARGIN,]] [[request.priority(), wire::MAINTENANCE,]])
 plant(AnOlderDemotionOutlivesAnOverwrite campaign core/repair/scan/block_table.cc

@@ -33,6 +33,13 @@ TEST(EndVerdict, FollowsFromTheFacts) {
         .is_for_an_application = true,
         .awaits_recovery = true},
        kUnrecovered},
+      {{.slots = 14, .gone = 7, .may_be_revived = true}, kRevive},
+      {{.slots = 14, .gone = 7, .awaits_recovery = true, .may_be_revived = true}, kLost},
+      {{.slots = 14, .gone = 6, .may_be_revived = true, .presumed_dead = 1}, kRevive},
+      {{.slots = 14, .gone = 6, .has_waited = true, .presumed_dead = 1}, kKeepTrying},
+      {{.slots = 14, .gone = 6, .given_up = 1, .may_be_revived = true}, kKeepTrying},
+      {{.slots = 14, .gone = 6, .given_up = 1, .has_waited = true, .may_be_revived = true},
+       kRevive},
   };
   for (size_t i = 0; i < cases.size(); ++i) {
     EXPECT_EQ(verdict_on(cases[i].first), cases[i].second) << "case " << i;

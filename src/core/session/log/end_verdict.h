@@ -17,10 +17,12 @@ struct EndFacts {
   bool is_for_an_application = false;
   bool has_successors = false;   // A roll may have been chosen, and its seal be on its way.
   bool awaits_recovery = false;  // After a rollback of etcd.
+  bool may_be_revived = false;   // From disks (R18).
+  int presumed_dead = 0;         // Of those that are not gone. That suffices to try a revival.
 };
 
-// All but the first two are *lost for now*.
-enum class EndVerdict : uint8_t { kKeepTrying, kLost, kSilent, kUnsealed, kUnrecovered };
+// All but the first three are *lost for now*.
+enum class EndVerdict : uint8_t { kKeepTrying, kRevive, kLost, kSilent, kUnsealed, kUnrecovered };
 
 constexpr EndVerdict verdict_on(const EndFacts& facts) {
   const auto in_time = [&](EndVerdict verdict) {
@@ -29,12 +31,16 @@ constexpr EndVerdict verdict_on(const EndFacts& facts) {
   const auto leave_no_majority = [&](int missing) { return 2 * missing >= facts.slots; };
   if (facts.is_for_an_application && facts.awaits_recovery)
     return in_time(EndVerdict::kUnrecovered);
+  const bool is_silent = facts.has_waited && leave_no_majority(facts.gone + facts.given_up);
+  if (facts.may_be_revived && !facts.awaits_recovery &&
+      (is_silent || leave_no_majority(facts.gone + facts.presumed_dead))) {
+    return EndVerdict::kRevive;
+  }
   if (leave_no_majority(facts.gone)) {
     return facts.is_for_an_application && facts.has_successors ? in_time(EndVerdict::kUnsealed)
                                                                : EndVerdict::kLost;
   }
-  return leave_no_majority(facts.gone + facts.given_up) ? in_time(EndVerdict::kSilent)
-                                                        : EndVerdict::kKeepTrying;
+  return is_silent ? EndVerdict::kSilent : EndVerdict::kKeepTrying;
 }
 
 }  // namespace shardkeep

@@ -7,7 +7,6 @@
 #include "core/paxos/mark.h"
 #include "core/paxos/roll.h"
 #include "core/paxos/rounds.h"
-#include "core/paxos/ttl.h"
 #include "core/session/log/end_verdict.h"
 #include "core/session/log/revival.h"
 #include "core/session/log/witnesses.h"
@@ -18,56 +17,33 @@ namespace shardkeep {
 namespace {
 
 using namespace log_end;
-using Outcome = Tally::Outcome;
 
-Error silent_end() {
-  return {.code = ErrorCode::kLostForNow,
-          .message =
-              "most nodes of the session's open extent do not answer, so the end of its log is "
-              "unknown for now; wait and try again, as the session comes back if they return with "
-              "their memory. `shardkeep recover` names them"};
-}
-
-Error unrecovered_end() {
-  return {ErrorCode::kLostForNow,
-          "etcd was rolled back, and the session comes back once `shardkeep accept-restore` has "
-          "recovered it"};
-}
-
-Error lost_end() {
-  return {
-      ErrorCode::kLost,
-      "most nodes of the session's open extent lost their memory or their votes, so the end of "
-      "its log is unknown; open it with `salvage` to read what is left, or `shardkeep recover` it"};
-}
-
-Error unsealed_end() {
-  return {.code = ErrorCode::kLostForNow,
-          .message =
-              "most nodes of the session's open extent lost their memory or their votes while it "
-              "was moving to other nodes; it comes back if that move had been decided, and "
-              "otherwise open it with `salvage` to read what is left, or `shardkeep recover` it"};
-}
-
-Error unrevived_end(const Error& why) {
-  return {
-      ErrorCode::kLostForNow,
-      "most of the session's nodes have restarted, and it comes back from their disks by itself "
-      "once this is over: " +
-          why.message};
-}
-
-Error deletion_in_doubt() {
-  return {ErrorCode::kInDoubt,
-          "most of the session's nodes stopped answering while it was being deleted, so it may yet "
-          "be deleted; try again"};
-}
+constexpr const char* kSilentEnd =
+    "most nodes of the session's open extent do not answer, so the end of its log is unknown for "
+    "now; wait and try again, as the session comes back if they return with their memory. "
+    "`shardkeep recover` names them";
+constexpr const char* kUnrecoveredEnd =
+    "etcd was restored, and the session comes back once `shardkeep accept-restore` has "
+    "recovered it";
+constexpr const char* kLostEnd =
+    "most nodes of the session's open extent lost their memory or their votes, so the end of "
+    "its log is unknown; open it with `salvage` to read what is left, or `shardkeep recover` it";
+constexpr const char* kUnsealedEnd =
+    "most nodes of the session's open extent lost their memory or their votes while it "
+    "was moving to other nodes; it comes back if that move had been decided, and "
+    "otherwise open it with `salvage` to read what is left, or `shardkeep recover` it";
+constexpr const char* kUnrevivedEnd =
+    "most of the session's nodes have restarted, and it comes back from their disks by itself "
+    "once this is over: ";
+constexpr const char* kDeletionInDoubt =
+    "most of the session's nodes stopped answering while it was being deleted, so it may yet "
+    "be deleted; try again";
 
 class FindLogEnd : public Operation {
  public:
   FindLogEnd(Context& context, wire::SessionView view, Action action, Callback<LogEnd> done)
       : context_(context), action_(std::move(action)), done_(std::move(done)) {
-    if (const Retake* retake = as<Retake>()) promised_ = own_ = retake->ballot;
+    if (is<Retake>()) proposer_ = Proposer(action_, std::get<Retake>(action_).ballot);
     adopt(std::move(view));
     begin();
   }
@@ -75,18 +51,10 @@ class FindLogEnd : public Operation {
  private:
   template <typename... Actions>
   bool is() const {
-    return (std::holds_alternative<Actions>(action_) || ...);
-  }
-  template <typename T>
-  const T* as() const {
-    return std::get_if<T>(&action_);
+    return log_end::is<Actions...>(action_);
   }
   bool deletes() const { return is<Delete, DeleteIfUnused>(); }
-  bool recovers() const { return is<Observe>() && as<Observe>()->for_recovery; }
-  // Whether this is a Retake that has met another handle's mark.
-  bool is_deposed_by(const wire::Mark& mark) const {
-    return is<Retake>() && mark.owner() != raw(as<Retake>()->handle);
-  }
+  bool recovers() const { return is<Observe>() && std::get<Observe>(action_).for_recovery; }
 
   void adopt(wire::SessionView view) {
     step_ = nullptr;
@@ -97,120 +65,66 @@ class FindLogEnd : public Operation {
   }
 
   void begin() {
-    const auto on_peek = [this](const Tally& tally) { on_peeked(tally); };
-    if (is<Salvage>()) {
-      step_ = salvage_round(*slots_, on_peek);
-    } else if (is<Observe, Touch>()) {
-      step_ = is<Touch>() ? touch_round(*slots_, on_peek) : peek_round(*slots_, on_peek);
-      poll_during_the_round();
-    } else {
-      take_ballot();
-    }
-  }
-
-  void on_peeked(const Tally& tally) {
-    poll_ = nullptr;
-    if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
-    if (is<Touch>() && raw(tally.promised) > tally.highest.ballot()) {
-      return outlast(tally.promised);
-    }
-    if (tally.holding_highest >= majority_of(slots_->extent())) return on_chosen(tally.highest);
-    count("mark.reader_write_backs");
-    write(tally.highest);
-  }
-
-  // A proposer is between its two rounds. A reader needs no ballot if that proposer finishes, so it
-  // waits and looks again, and overtakes only one that has not moved since. Otherwise resumes and
-  // the many readers of one session would keep overtaking each other. A touch must see the outcome
-  // even if it was not refused, because the proposer may be an evictor that had its promises first.
-  void outlast(Ballot rival) {
-    const bool has_moved = rival > promised_;
-    if (!has_moved && is<Touch>()) count("mark.touches_overtaking");
-    promised_ = std::max(promised_, rival);
-    after_backoff([this, has_moved] { has_moved ? begin() : take_ballot(); });
-  }
-
-  void take_ballot() {
-    if (is<Claim>()) {
-      promised_ = std::max(promised_, ballot_at(context_.runtime.clock.wall_time()));
-    }
-    promised_ = ballot_above(promised_, context_.runtime.random);
-    step_ = promise_round(*slots_, promised_,
-                          [this, ballot = promised_](const Tally& t) { on_promised(ballot, t); });
+    if (!is<Observe, Touch, Salvage>()) return take_ballot();
+    const auto round = is<Salvage>() ? salvage_round : is<Touch>() ? touch_round : peek_round;
+    step_ = round(*slots_, [this](const Tally& tally) {
+      const NextStep next = proposer_.after_peek(tally, majority_of(slots_->extent()));
+      if (next.kind == NextStep::kWrite) count("mark.reader_write_backs");
+      carry_out(next, tally);
+    });
     poll_during_the_round();
   }
 
-  void on_promised(Ballot ballot, const Tally& tally) {
-    poll_ = nullptr;
-    if (tally.outcome == Outcome::kRefused) return on_refused(tally);
-    if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
-    wire::Mark mark = tally.highest;
-    if (is_deposed_by(mark)) {
-      return end(fenced_error());
-    }
-    if (!mark.closed()) apply_action(mark, tally);
-    mark.set_ballot(raw(ballot));
-    write(mark);
-  }
-
-  void apply_action(wire::Mark& mark, const Tally& promises) const {
-    if (is<Claim>()) {
-      mark.set_owner(raw(as<Claim>()->handle));
-      mark.clear_compacting();
-    }
-    if (is<Retake>() && as<Retake>()->ttl_ms)
-      change_ttl(view_.manifest(), mark, *as<Retake>()->ttl_ms);
-    if (is<Roll>()) *mark.mutable_successor() = as<Roll>()->successor;
-    if (deletes() && !is_spared(promises)) {
-      mark.set_deletion(true);
-      mark.set_expiry(is<DeleteIfUnused>() && as<DeleteIfUnused>()->is_expiry);
-    }
-    mark.set_closed(mark.has_successor() || mark.deletion());
-  }
-
-  // Every resume writes a new ballot. The owner would not do, because of two resumes that compete
-  // the one that had the session first may win it back.
-  bool is_spared(const Tally& promises) const {
-    const DeleteIfUnused* unused = as<DeleteIfUnused>();
-    if (!unused) return false;
-    if (promises.untouched_ms < static_cast<uint64_t>(unused->untouched_for / 1ms)) return true;
-    const wire::Mark& mark = promises.highest;
-    return mark.ballot() != unused->mark.ballot() || length_of(mark) != length_of(unused->mark);
+  void take_ballot() {
+    Runtime& runtime = context_.runtime;
+    const auto ballot = proposer_.next_ballot(ballot_at(runtime.clock.wall_time()), runtime.random);
+    step_ = promise_round(*slots_, ballot, [this](const Tally& tally) {
+      carry_out(proposer_.after_promises(tally, view_.manifest()), tally);
+    });
+    poll_during_the_round();
   }
 
   void write(const wire::Mark& mark) {
     last_answered_ = now();
     has_sent_deletion_ |= deletes() && mark.deletion();
     step_ = accept_round(*slots_, mark, [this, mark](const Tally& tally) {
-      poll_ = nullptr;
-      if (tally.outcome == Outcome::kRefused) return on_refused(tally);
-      if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
-      on_chosen(mark);
+      carry_out(proposer_.after_write(tally, mark), tally);
     });
     poll_during_the_round();
+  }
+
+  void carry_out(const NextStep& next, const Tally& tally) {
+    poll_ = nullptr;
+    if (tally.outcome == Tally::Outcome::kRefused && next.kind != NextStep::kNoMajority) {
+      count("mark.refusals");
+      // One slot can refuse. So once a round has found no majority, rivals must not put off the
+      // verdict.
+      if (last_failed_ <= last_answered_) last_answered_ = now();
+    }
+    switch (next.kind) {
+      case NextStep::kChosen:
+        return on_chosen(next.mark);
+      case NextStep::kWrite:
+        return write(next.mark);
+      case NextStep::kTakeBallot:
+        return take_ballot();
+      case NextStep::kTakeBallotLater:
+        if (is<Touch>()) count("mark.touches_overtaking");
+        return after_backoff([this] { take_ballot(); });
+      case NextStep::kPeekLater:
+        return after_backoff([this] { begin(); });
+      case NextStep::kNoMajority:
+        return on_no_majority(tally);
+      case NextStep::kFenced:
+        return end(fenced_error());
+      case NextStep::kCannotOutbid:
+        return end(Error{ErrorCode::kLost, kLostEnd});
+    }
   }
 
   void give_up_unless_sealed(const wire::Mark& mark) {
     step_ = nullptr;
     reload([this, mark](const auto&) { is<Salvage>() ? end_salvage_at(mark) : end(undone_end()); });
-  }
-
-  // The first refusal usually just reveals the current ballot. A second one means a competing
-  // proposer, so it backs off. The ballot that it saw may be out of date after that pause, so it
-  // then counts from the start. Otherwise later resumes could starve it.
-  void on_refused(const Tally& tally) {
-    count("mark.refusals");
-    // One slot can refuse. So once a round has found no majority, rivals must not put off the
-    // verdict.
-    if (last_failed_ <= last_answered_) last_answered_ = now();
-    if (is<Retake>() && deposes(tally.highest, as<Retake>()->handle, own_)) {
-      return end(fenced_error());
-    }
-    if (is<Delete>() && cannot_be_outbid(tally.promised)) return end(lost_end());
-    if (is<Observe, Touch, Salvage>()) return outlast(tally.promised);
-    promised_ = std::max(promised_, tally.promised);
-    if (refusals_++ % 2 == 0) return take_ballot();
-    after_backoff([this] { take_ballot(); });
   }
 
   // Reloads the manifest, which may be stale (R8). The rounds continue meanwhile, because etcd may
@@ -235,33 +149,29 @@ class FindLogEnd : public Operation {
                    .is_for_an_application = is_for_an_application(),
                    .has_successors = has_successors_,
                    .awaits_recovery = awaits_recovery(latest.manifest())};
-    int presumed_dead = 0;
+    // A deletion needs no revival, since it can do without a mark (R8).
+    facts.may_be_revived = slots_->may_be_revived() && !is_beyond_revival_ && !is<Delete>();
     for (const Source& source : sources_of(view_, slots_->extent())) {
       const bool is_gone = slots_->is_gone(source.slot);
       facts.gone += is_gone && gone_before[source.slot];
-      presumed_dead += !is_gone && !may_be_alive(view_, source.node);
+      facts.presumed_dead += !is_gone && !may_be_alive(view_, source.node);
       facts.given_up +=
           !is_gone && !may_still_answer(context_.peers, view_, source, last_answered_);
-    }
-    // A deletion needs no revival, since it can do without a mark (R8).
-    if (slots_->may_be_revived() && !is_beyond_revival_ && !facts.awaits_recovery &&
-        !is<Delete>() &&
-        (2 * (facts.gone + presumed_dead) >= facts.slots ||
-         verdict_on(facts) != EndVerdict::kKeepTrying)) {
-      return try_to_revive(latest, has_waited && facts.given_up > 0);
     }
     switch (verdict_on(facts)) {
       case EndVerdict::kKeepTrying:
         return;
+      case EndVerdict::kRevive:
+        return try_to_revive(latest, has_waited && facts.given_up > 0);
       case EndVerdict::kLost:
-        return end(lost_end());
+        return end(Error{ErrorCode::kLost, kLostEnd});
       case EndVerdict::kUnsealed:
-        return end(unsealed_end());
+        return end(Error{ErrorCode::kLostForNow, kUnsealedEnd});
       case EndVerdict::kUnrecovered:
-        return end(unrecovered_end());
+        return end(Error{ErrorCode::kLostForNow, kUnrecoveredEnd});
       case EndVerdict::kSilent:
         context_.got_a_verdict_at = now();
-        return end(silent_end());
+        return end(Error{ErrorCode::kLostForNow, kSilentEnd});
     }
   }
 
@@ -273,7 +183,8 @@ class FindLogEnd : public Operation {
       is_beyond_revival_ = view.is(ErrorCode::kLost);
       const bool is_overdue = (has_given_up && view.is(ErrorCode::kLostForNow)) ||
                               now() - last_answered_ >= kRevivalPatience;
-      if (!view && !is_beyond_revival_ && is_overdue) return end(unrevived_end(view.error()));
+      if (!view && !is_beyond_revival_ && is_overdue)
+        return end(Error{ErrorCode::kLostForNow, kUnrevivedEnd + view.error().message});
       after_backoff([this] { begin(); });
     };
     poll_ = nullptr;
@@ -361,7 +272,7 @@ class FindLogEnd : public Operation {
     reload_ = nullptr;
     if (mark.deletion()) return finish_deletion(mark.expiry());
     if (!can_follow(mark)) return give_up_unless_sealed(mark);
-    if (is<Roll>() && as<Roll>()->leaves_seal) return end(LogEnd{view_, mark});
+    if (is<Roll>() && std::get<Roll>(action_).leaves_seal) return end(LogEnd{view_, mark});
     // A deletion names the open extent to etcd, so etcd must know of that extent first.
     if (context_.trusts_marks && !deletes() && !recovers()) {
       count("mark.followed");
@@ -421,14 +332,9 @@ class FindLogEnd : public Operation {
   void move_to(wire::SessionView view) {
     const wire::Extent& extent = open_extent(view.manifest());
     if (extent.id() != slots_->extent().id()) {
-      if (is<Roll, DeleteIfUnused>()) {
-        return end(LogEnd{view, extent.mark()});
-      }
-      if (is_deposed_by(extent.mark())) {
-        return end(fenced_error());
-      }
-      promised_ = own_ = {};  // Ballots belong to one extent.
-      refusals_ = 0;
+      if (is<Roll, DeleteIfUnused>()) return end(LogEnd{view, extent.mark()});
+      if (is_deposed_by(action_, extent.mark())) return end(fenced_error());
+      proposer_ = Proposer(action_);  // Ballots belong to one extent.
       retries_ = 0;
     }
     reload_ = nullptr;
@@ -444,7 +350,7 @@ class FindLogEnd : public Operation {
   void count(std::string_view event) { context_.runtime.counters.add(event); }
 
   void end(Result<LogEnd> result) {
-    check(!result || !is<Claim>() || result->mark.owner() == raw(as<Claim>()->handle),
+    check(!result || !is<Claim>() || result->mark.owner() == raw(std::get<Claim>(action_).handle),
           "a resume ends with a chosen mark that names its handle");
     check(!result || !is<Claim, Retake, Observe, Touch, Settle>() || !result->mark.closed(),
           "the log does not end in an extent that is closed");
@@ -453,22 +359,21 @@ class FindLogEnd : public Operation {
     poll_ = nullptr;
     // The outcome is open, because whoever finds the mark on a returning slot finishes the
     // deletion.
-    if (has_sent_deletion_ && result.is_loss()) result = deletion_in_doubt();
+    if (has_sent_deletion_ && result.is_loss())
+      result = Error{ErrorCode::kInDoubt, kDeletionInDoubt};
     finish(done_, std::move(result));
   }
 
   Context& context_;
   const Action action_;
-  Ballot own_{};  // Of a Retake, while it is in the extent where it began.
-  Ballot promised_{};
+  Proposer proposer_{action_};
   Callback<LogEnd> done_;
   wire::SessionView view_;
   std::unique_ptr<Slots> slots_;
   std::unique_ptr<Slots> successor_;  // The one that a remembered mark names.
   bool has_sent_deletion_ = false;
   bool is_beyond_revival_ = false;
-  bool has_successors_ = false;  // Reserved ones, as of the last reload.
-  int refusals_ = 0;
+  bool has_successors_ = false;     // Reserved ones, as of the last reload.
   Time last_answered_{};            // By a majority.
   Time last_failed_ = Time::min();  // A round has ended without one.
   int retries_ = 0;
@@ -484,10 +389,6 @@ class FindLogEnd : public Operation {
 Pending find_log_end(Context& context, wire::SessionView view, Action action,
                      Callback<LogEnd> done) {
   return std::make_unique<FindLogEnd>(context, std::move(view), std::move(action), std::move(done));
-}
-
-bool deposes(const wire::Mark& seen, HandleId handle, Ballot ballot) {
-  return seen.ballot() > raw(ballot) && seen.owner() != raw(handle);
 }
 
 Error recovered_error() {

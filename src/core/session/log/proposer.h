@@ -1,0 +1,110 @@
+// Decides what follows each round on the mark of an open extent (R5, R7, R10). It has no network
+// and no clock: log_end.cc sends the rounds.
+#pragma once
+
+#include <variant>
+
+#include "core/paxos/rounds.h"
+
+namespace shardkeep {
+
+// The operations on a log's end.
+namespace log_end {
+
+// Reads the mark, and takes a ballot only if it must, so that the owner is not disturbed.
+struct Observe {
+  // A recovery works on the extent that etcd has as the open one, so it seals the rolls that it
+  // finds. It fences the reserved successors itself, and need not wait for a late seal.
+  bool for_recovery = false;
+};
+// As Observe, and counts as a use of the session (R12).
+struct Touch {};
+// As Observe, but without a majority it settles for the highest mark that any node remembers.
+struct Salvage {};
+// Takes a new ballot without changing the owner, so that no record outside the mark can enter it.
+struct Settle {};
+// As Settle, but ends with kFenced unless `handle` is still the owner (R7).
+struct Retake {
+  HandleId handle{};
+  Ballot ballot{};                      // The one under which it has been writing.
+  std::optional<uint64_t> ttl_ms = {};  // A time to live, which goes into the mark (R12).
+};
+// Makes `handle` the owner.
+struct Claim {
+  HandleId handle{};
+};
+// Closes the view's open extent, and ends as soon as it knows a later one. The result's mark is
+// then the one with which that extent started.
+struct Roll {
+  wire::Successor successor;
+  bool leaves_seal = false;  // It may end with the closed mark instead, for the caller to seal.
+};
+// Closes the open extent for good and removes the session from etcd. Success is kNotFound. It ends
+// with kLost if a slot has a ballot that cannot be outbid.
+struct Delete {};
+// As Delete, but it spares a session that has been written or resumed since `mark`, which is of the
+// view's open extent, or touched within `untouched_for`.
+struct DeleteIfUnused {
+  wire::Mark mark;
+  Duration untouched_for{};
+  bool is_expiry = false;
+};
+
+using Action =
+    std::variant<Observe, Touch, Salvage, Settle, Retake, Claim, Roll, Delete, DeleteIfUnused>;
+
+template <typename... Actions>
+bool is(const Action& action) {
+  return (std::holds_alternative<Actions>(action) || ...);
+}
+
+struct NextStep {
+  enum Kind : uint8_t {
+    kChosen,
+    kWrite,
+    kTakeBallot,
+    kTakeBallotLater,
+    kPeekLater,
+    kNoMajority,
+    kFenced,
+    kCannotOutbid
+  };
+  Kind kind;
+  wire::Mark mark = {};  // Of the first two.
+};
+
+// A mark counts as chosen only once a majority holds it. The mark to be written is the highest that
+// a majority has reported, and the action changes it only under a new ballot and if it is not
+// closed.
+class Proposer {
+ public:
+  // The action must outlive this. `own` is the ballot of a Retake, in the extent where it began.
+  explicit Proposer(const Action& action, Ballot own = {})
+      : action_(&action), own_(own), promised_(own) {}
+
+  Ballot next_ballot(Ballot of_the_time, Random& random);
+
+  NextStep after_peek(const Tally& tally, int majority);
+  NextStep after_promises(const Tally& tally, const wire::Manifest& manifest);
+  NextStep after_write(const Tally& tally, const wire::Mark& mark);
+
+ private:
+  NextStep after_failure(const Tally& tally);
+  NextStep outlast(Ballot rival);
+
+  const Action* action_;
+  Ballot own_;
+  Ballot promised_;  // The highest that it has taken or seen.
+  int refusals_ = 0;
+};
+
+// Whether this is a Retake that has met another handle's mark.
+bool is_deposed_by(const Action& action, const wire::Mark& mark);
+
+}  // namespace log_end
+
+// Whether a mark that a slot reports proves that the holder of `ballot` has been replaced. Its own
+// mark was chosen, so any higher one that names another handle comes from a later resume.
+bool deposes(const wire::Mark& seen, HandleId handle, Ballot ballot);
+
+}  // namespace shardkeep
