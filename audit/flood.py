@@ -14,10 +14,8 @@ from .storm import is_repaired
 
 FLAGS = ["--racks=14", "--memory=64MiB"]
 SESSIONS, BLOCKS, BLOCK_BYTES = 24, 4, 1 << 20
-# A rate, and the size of the link's queue, which then holds 8 s.
-LINKS = [("1mbit", "1mb"), ("500kbit", "500kb")]
-# Its queue holds 16 s, so a reader may get no byte for ten. The rack then counts as failed.
-CHOKED = ("100kbit", "200kb")
+# A rate, and the size of the link's queue, which then holds 8 s, or 16 s for the last.
+LINKS = [("1mbit", "1mb"), ("500kbit", "500kb"), ("100kbit", "200kb")]
 FAST = ("10gbit", "10mb")
 MARKS = "interactive=63,write=63,critical=63,bulk=63,background=63"
 
@@ -43,11 +41,9 @@ async def read_all(readers: list[Handle], promise: str, *outcomes: str) -> None:
     await asyncio.gather(*(reader.read(i, expect) for reader in readers for i in range(BLOCKS)))
 
 
-async def flood_and_relieve(
-    cluster: Cluster, readers: list[Handle], link: tuple[str, str], *excused: str
-) -> None:
+async def flood_and_relieve(cluster: Cluster, readers: list[Handle], link: tuple[str, str]) -> None:
     shape(cluster, *link)
-    await read_all(readers, "flooded-link", "ok", "unavailable", "overloaded", *excused)
+    await read_all(readers, "flooded-link", "ok", "unavailable", "overloaded")
     shape(cluster, *FAST)
     await asyncio.sleep(10)
     await read_all(readers, "flooded-link", "ok")
@@ -73,6 +69,5 @@ async def flood(cluster: Cluster) -> None:
     for link in LINKS:
         await flood_and_relieve(cluster, readers, link)
     cluster.declare_damage(3)
-    await flood_and_relieve(cluster, readers, CHOKED, "lost_for_now")
     cluster.send([slow], SIGSTOP)
     await read_all(readers, "lost", "ok", "lost_for_now")

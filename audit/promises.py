@@ -9,8 +9,6 @@ from .latency import judge_latency
 from .linearization import first_unexplained
 from .record import UNDECIDED, WRITES
 
-SHORTEST_WAIT_FOR_A_LIVE_HOLDER_S = 9  # The promise is about ten seconds without a byte.
-
 PROMISES = {
     "exact": "A read returns exactly the latest acknowledged bytes",
     "resume": "A resume shows every acknowledged write, in order, and no write that failed",
@@ -25,7 +23,7 @@ PROMISES = {
     "final": "A block that was called lost, and not just lost for now, does not come back",
     "no-wait-for-repair": "With 3 racks gone and repair paused, sessions resume and read",
     "slow-link": "With a node that crawls, sessions resume and read",
-    "flooded-link": "With 2 racks dead and the link of a third flooded, no block is called lost for good",
+    "flooded-link": "With 2 racks dead and the link of a third flooded, no block is lost, even for now",
     "partition": "With 2 racks cut off and a third crawling, sessions resume and read",
     "access": "Under TLS, a session opens to no forged or other tenant's token",
     "quota": "A tenant is stopped at about its quota, keeps its data, and stops nobody else",
@@ -109,9 +107,6 @@ def judge(calls: list[dict], findings: Findings) -> None:
 def judge_expectation(call: dict, findings: Findings) -> None:
     promise, outcomes, *words = call["expect"]
     findings.check(promise, call["outcome"] in outcomes, call, f"expected {outcomes}")
-    if (promise, call["outcome"]) == ("flooded-link", "lost_for_now"):
-        has_waited = call["end"] - call["start"] > SHORTEST_WAIT_FOR_A_LIVE_HOLDER_S
-        findings.check(promise, has_waited, call, "a holder that still sends was given up early")
     if words and call["outcome"] != "ok":
         says_why = any(word in call["message"] for word in words)
         findings.check(promise, says_why, call, f"the error says none of {words}")

@@ -178,15 +178,6 @@ def test_a_truncation_leaves_blocks_short_of_parity_only_while_three_racks_are_o
     assert (not broken(script)) == is_honest
 
 
-@pytest.mark.parametrize("seconds, verdict", [(3, {"flooded-link"}), (10, set())])
-def test_a_holder_on_a_flooded_link_is_given_ten_seconds(seconds, verdict):
-    script = honest()
-    script["loss"] |= {"outcome": "lost_for_now", "expect": ["flooded-link", ["lost_for_now"]]}
-    start = list(script).index("loss") + 1
-    script["loss"] |= {"end": start + seconds}
-    assert broken(script) == verdict
-
-
 @pytest.mark.parametrize("end, verdict", [(2.5, {"order"}), (3.2, set())])
 def test_two_deletions_both_succeed_only_if_they_race(end, verdict):
     script = {"a": {"op": "create"}, "one": {"op": "delete", "end": end}, "two": {"op": "delete"}}
