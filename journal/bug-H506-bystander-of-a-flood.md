@@ -40,6 +40,15 @@ of 148,894 calls, one of them with the same seed. The longest time in which no c
 - A gateway cannot know the age of the first count that it hears. For 9.5 s after its start it takes every node that was ever vouched for as sending.
 - Each unsuspected member that answers a second late causes a rumour every 2 s, and all of them together about 100 a second at most (reasoned).
 
+Verdicts on dead racks come about as soon as before. These are simulated, in ms, for seeds 1 to 4 with `--quick`. The storms' resumes took exactly as long.
+
+| | p99 before | p99 after | Longest before | Longest after |
+|---|---|---|---|---|
+| power | 4,422, 4,259, 5,226, 4,439 | 4,418, 3,959, 5,173, 4,548 | 5,562 | 5,183 |
+| storm | 6,493, 5,937, 6,613, 5,901 | 6,534, 6,270, 6,821, 5,936 | 12,603 | 12,585 |
+
+The 12.6 s are seed 1's, and I did not trace them.
+
 ## Options that lost
 
 | Option | Why |
