@@ -130,6 +130,8 @@ The next sections list all decisions by subject. [Logs of runs](#logs-of-runs) a
 - [performance-runs](performance-runs.md): the workloads on one machine, from the baseline on.
 - [storm-runs](storm-runs.md): storms beside 0.2.0.
 - [storm-traces](storm-traces.md): where a storm's slowest resume loses its time, and the floor of bare TCP.
+- [storm-trials](storm-trials.md): how much storms differ from run to run, and the small changes that gained less than that.
+- [storm-limits](storm-limits.md): what is known about the limit of each missed target of speed.
 - [comparison-runs](comparison-runs.md): beside Redis Cluster and Mooncake Store.
 - [scaling-runs](scaling-runs.md): up to 200 real machines, and 4,000 simulated nodes.
 
