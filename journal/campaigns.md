@@ -93,3 +93,22 @@ inputs a second while they started a cluster for each. With replies from a tape,
 Fresh seeds ran on several commits from `156b6018` to `6642ede7`, while fixes landed: 79,219 seeds, of which 3 failed, and 10,634
 histories, of which 10 failed. They found L440, W440, W441, H440 and a truncation that kept asking a steward's old address. Five
 failures were the checkers' own. On `6642ede7` itself, 9,219 seeds passed, and 2 of 1,634 histories failed, both with W440.
+
+## A review of the checkers' changes since 0.2.0
+
+Each new excuse had a cause in a changed promise or a traced seed. Four reached further than their cause, and were narrowed:
+
+| Gap | Now |
+|---|---|
+| A forget excused every block that was gone by then, even if repair had destroyed it earlier | A history looks for destroyed blocks before each forget |
+| After a rollback, a node counted as faulty until it had entered the epoch. One that never did would have excused calls for ever | Every node that is up must serve again by the end |
+| A reboot with a blank arena counted as putting an old one back, which suspends the check that *lost* is final | Only an arena with a label does |
+| Any request that ends votes suspended the check of an eviction's time | Only a client's does |
+
+With these, 2,000 seeds, 3,000 histories and 200 seeds with disks still pass, so no gap is known to have hidden a bug. No planted bug shows the four checks.
+
+Two wide excuses stay. A history's write may time out whenever two members of etcd are disturbed, whether or not it needed a roll. And a stream's *lost for now* of a block
+that was overwritten meanwhile is judged by the racks of the whole session.
+
+`RepairIsPacedWhileOtherSessionsWork` was inverted when repair's fixed pace gave way to a share of the node's thread. That was right, since the simulator has no such thread. But then nothing tested that
+a served read reaches the scheduler. `IdleTasks.RestForFourTimes*` does, and failed 20 of 20 runs without that line.

@@ -44,3 +44,34 @@ once each, beside other compilers:
 
 The large files spend their time on templates, so they gain a sixth at most. ccache would need looser checks to work with such a header, and
 it would hide missing includes. A whole build takes 50 minutes of one core, and a change to any `.proto` repeats nearly all of it.
+
+## Filing the tests by mechanism
+
+Fixed bugs had stayed in `tests/bugs`, so verdicts were tested in two programs, and 75 files of Python lay in one folder. Now `tests/scenarios` and `tests/processes` have a folder for each
+mechanism, and 288 tests have new names. Before and after the splits and renames there were 2,578 tests, with the same 18,122 assertions and numbers in C++.
+
+| Choice | Why |
+|---|---|
+| One program for all scenarios, and not one for each folder | A test is found by its name alone. Each planted bug links all of them, which takes 0.8 s, against about 5 s to compile its file |
+| `make check` leaves out what the sanitizers leave out | The fixed bugs were not part of it before, and those tests are about half of the scenarios' time |
+| An open bug on real processes stays in its mechanism's folder | It needs that suite's isolation |
+
+The merge had two traps. Two suites of one name but with different fixtures fail in one program, which would also have made a planted bug look caught. And a label that is set by a pattern
+caught one more test, which would have left the sanitizers unnoticed. A search of the names found the first, and comparing ctest's lists the second.
+
+## Repeating the newer tests of real time
+
+These ran on five cores beside five busy processes, on a machine with a load of up to 200. Those with a star also ran ten at a time beside twenty.
+
+| Tests | Runs |
+|---|--:|
+| The worker threads* | 300 |
+| Transfer and versions in Python* | 70 |
+| Eviction on real nodes | 60 |
+| Transfer on the command line* | 40 |
+| The chunk store* | 30 |
+| `ThreadedClient`, and all of `access_test` | 15 each |
+| C and Go, the full file system, all of `net_test`, open streams, and the commands for nodes, security and sessions | 10 each |
+| The lab's power cut of a site | 6 |
+
+One run failed. Its cluster did not start, within 52 ms, while a build was replacing the program. With so few runs, a test that fails once in a hundred may have been missed.
