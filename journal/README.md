@@ -113,6 +113,7 @@ The next sections list all decisions by subject. [Logs of runs](#logs-of-runs) a
 
 - [bugs](bugs.md): what the fault tests found, each with its regression test.
 - [ci](ci.md): stages side by side, with priorities in place of fixed cores.
+- [shape](shape.md): folders, words and a repair pass made plainer, and where the source has grown.
 - [campaigns](campaigns.md): what a million seeds, the soaks and the audits showed.
 - [histories](histories.md): long and severe faults, with each answer judged by what the nodes hold.
 - [simulated-operator](simulated-operator.md): maintenance in the simulator, and the defects that it finds.

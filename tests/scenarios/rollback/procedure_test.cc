@@ -352,6 +352,27 @@ TEST_F(RollbackAfterRolls, FollowsNoMarkIntoAnotherSessionsExtent) {
   EXPECT_THAT(recovered_blocks(s), Not(Contains("secret")));
 }
 
+// Slots that were erased look like slots that have moved to a node which the snapshot lacks.
+TEST_F(Rollback, NeedsTheOperatorsWordAfterThreeHoldersLostTheirMemoryThoughNoNodeHasJoined) {
+  ScriptedSession a = create_and_back_up();
+  append(a, 2);
+  a.close();
+  s.stop_etcd();
+  const std::vector<Node*> holders = s.holders();
+  for (Node* node : std::span(holders).first(3)) {
+    node->crash();
+    node->wipe();
+    node->start();
+  }
+  roll_etcd_back(s, backup);
+  s.thaw_etcd();
+  s.wait(5s);
+  EXPECT_TRUE((*accept_rollback(s)).awaits_newer_nodes);
+  EXPECT_TRUE(is_put_off(s.resume("b")));
+  EXPECT_THAT((*accept_rollback(s, {.without_newer_nodes = true})).cut_short, IsEmpty());
+  EXPECT_EQ(recovered_blocks(s), written);
+}
+
 // The session rolls onto nodes that joined after the snapshot, and those are down.
 class RollbackWithoutNewerNodes : public Rollback {
  protected:
