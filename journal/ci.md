@@ -47,7 +47,7 @@ it would hide missing includes. A whole build takes 50 minutes of one core, and 
 
 ## Filing the tests by mechanism
 
-Fixed bugs had stayed in `tests/bugs`, so verdicts were tested in two programs, and 75 files of Python lay in one folder. Now `tests/scenarios` and `tests/processes` have a folder for each
+Fixed bugs had stayed in `tests/bugs`, so verdicts were tested in two programs, and 76 files of Python lay in one folder. Now `tests/scenarios` and `tests/processes` have a folder for each
 mechanism, and 288 tests have new names. Before and after the splits and renames there were 2,578 tests, with the same 18,122 assertions and numbers in C++.
 
 | Choice | Why |
