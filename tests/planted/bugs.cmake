@@ -113,7 +113,7 @@ plant(SlotsAcceptBelowTheirPromise campaign core/paxos/mark.cc
 plant(ALateMarkReplacesALongerOne ALateMarkDoesNotReplaceALongerOne core/paxos/mark.cc
   [[if (!vote.has_mark() || precedes(vote.mark(), mark))]] [[]] "a slot's mark never goes back")
 plant(AResumerDoesNotWriteTheMarkBack campaign core/session/log/proposer.cc
-  [[{NextStep::kWrite, mark}]] [[{NextStep::kChosen, mark}]])
+  [[{Move::kWrite, mark}]] [[{Move::kChosen, mark}]])
 plant(AResumerTakesAClosedExtentForOpen AResumerWithAStaleManifestFollowsTheOwnerIntoTheNextExtent
   core/session/log/proposer.cc [[if (!mark.closed()) change(]]
   [[mark.clear_sequel(), change(]])

@@ -7,7 +7,7 @@ namespace shardkeep::log_end {
 namespace {
 
 using enum Tally::Outcome;
-using enum NextStep::Kind;
+using enum Move::Kind;
 
 constexpr int kMajorityOfSlots = 8;
 constexpr HandleId kOwner{1};
@@ -36,7 +36,7 @@ TEST(Proposer, TakesTheStepThatTheActionAndTheTallyCallFor) {
   enum Round : uint8_t { kPeek, kPromise, kAccept };
   const Retake retake{kOwner, kOwners};
   const wire::Mark others = mark_of(kOther, kRivals);
-  const std::vector<std::tuple<Action, Round, Tally, NextStep::Kind>> cases{
+  const std::vector<std::tuple<Action, Round, Tally, Move::Kind>> cases{
       {Observe{}, kPeek, tally_of(kMajority, kOwners), kChosen},
       {Observe{}, kPeek, tally_of(kMajority, kOwners, 7), kWrite},
       {Observe{}, kPeek, tally_of(kMajority, kRivals), kChosen},
@@ -59,9 +59,9 @@ TEST(Proposer, TakesTheStepThatTheActionAndTheTallyCallFor) {
   for (size_t i = 0; i < cases.size(); ++i) {
     const auto& [action, round, tally, expected] = cases[i];
     Proposer proposer(action, kOwners);
-    const NextStep step = round == kPeek      ? proposer.after_peek(tally, kMajorityOfSlots)
-                          : round == kPromise ? proposer.after_promises(tally, {})
-                                              : proposer.after_write(tally, tally.highest);
+    const Move step = round == kPeek      ? proposer.after_peek(tally, kMajorityOfSlots)
+                      : round == kPromise ? proposer.after_promises(tally, {})
+                                          : proposer.after_write(tally, tally.highest);
     EXPECT_EQ(step.kind, expected) << "case " << i;
   }
 }
@@ -105,7 +105,7 @@ TEST(Proposer, WritesTheHighestMarkUnderItsBallotAndChangesItOnlyIfItIsOpen) {
 TEST(Proposer, OfAResumePausesAfterEverySecondRefusal) {
   const Action action = Claim{kOther};
   Proposer proposer(action);
-  for (const NextStep::Kind expected : {kTakeBallot, kTakeBallotLater, kTakeBallot}) {
+  for (const Move::Kind expected : {kTakeBallot, kTakeBallotLater, kTakeBallot}) {
     EXPECT_EQ(proposer.after_promises(tally_of(kRefused, kRivals), {}).kind, expected);
   }
 }

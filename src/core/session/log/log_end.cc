@@ -68,8 +68,8 @@ class FindLogEnd : public Operation {
     if (!is<Observe, Touch, Salvage>()) return take_ballot();
     const auto round = is<Salvage>() ? salvage_round : is<Touch>() ? touch_round : peek_round;
     step_ = round(*slots_, [this](const Tally& tally) {
-      const NextStep next = proposer_.after_peek(tally, majority_of(slots_->extent()));
-      if (next.kind == NextStep::kWrite) count("mark.reader_write_backs");
+      const Move next = proposer_.after_peek(tally, majority_of(slots_->extent()));
+      if (next.kind == Move::kWrite) count("mark.reader_write_backs");
       carry_out(next, tally);
     });
     poll_during_the_round();
@@ -93,31 +93,31 @@ class FindLogEnd : public Operation {
     poll_during_the_round();
   }
 
-  void carry_out(const NextStep& next, const Tally& tally) {
+  void carry_out(const Move& next, const Tally& tally) {
     poll_ = nullptr;
-    if (tally.outcome == Tally::Outcome::kRefused && next.kind != NextStep::kNoMajority) {
+    if (tally.outcome == Tally::Outcome::kRefused && next.kind != Move::kNoMajority) {
       count("mark.refusals");
       // One slot can refuse. So once a round has found no majority, rivals must not put off the
       // verdict.
       if (last_failed_ <= last_answered_) last_answered_ = now();
     }
     switch (next.kind) {
-      case NextStep::kChosen:
+      case Move::kChosen:
         return on_chosen(next.mark);
-      case NextStep::kWrite:
+      case Move::kWrite:
         return write(next.mark);
-      case NextStep::kTakeBallot:
+      case Move::kTakeBallot:
         return take_ballot();
-      case NextStep::kTakeBallotLater:
+      case Move::kTakeBallotLater:
         if (is<Touch>()) count("mark.touches_overtaking");
         return after_backoff([this] { take_ballot(); });
-      case NextStep::kPeekLater:
+      case Move::kPeekLater:
         return after_backoff([this] { begin(); });
-      case NextStep::kNoMajority:
+      case Move::kNoMajority:
         return on_no_majority(tally);
-      case NextStep::kFenced:
+      case Move::kFenced:
         return end(fenced_error());
-      case NextStep::kCannotOutbid:
+      case Move::kCannotOutbid:
         return end(Error{ErrorCode::kLost, kLostEnd});
     }
   }

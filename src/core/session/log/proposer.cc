@@ -41,49 +41,48 @@ Ballot Proposer::next_ballot(Ballot of_the_time, Random& random) {
   return promised_ = ballot_above(promised_, random);
 }
 
-NextStep Proposer::after_peek(const Tally& tally, int majority) {
-  if (tally.outcome != Outcome::kMajority) return {NextStep::kNoMajority};
+Move Proposer::after_peek(const Tally& tally, int majority) {
+  if (tally.outcome != Outcome::kMajority) return {Move::kNoMajority};
   if (is<Touch>(*action_) && raw(tally.promised) > tally.highest.ballot()) {
     return outlast(tally.promised);
   }
-  return {tally.holding_highest >= majority ? NextStep::kChosen : NextStep::kWrite, tally.highest};
+  return {tally.holding_highest >= majority ? Move::kChosen : Move::kWrite, tally.highest};
 }
 
-NextStep Proposer::after_promises(const Tally& tally, const wire::Manifest& manifest) {
+Move Proposer::after_promises(const Tally& tally, const wire::Manifest& manifest) {
   if (tally.outcome != Outcome::kMajority) return after_failure(tally);
   wire::Mark mark = tally.highest;
-  if (is_deposed_by(*action_, mark)) return {NextStep::kFenced};
+  if (is_deposed_by(*action_, mark)) return {Move::kFenced};
   if (!mark.closed()) change(mark, *action_, tally, manifest);
   mark.set_ballot(raw(promised_));
-  return {NextStep::kWrite, mark};
+  return {Move::kWrite, mark};
 }
 
-NextStep Proposer::after_write(const Tally& tally, const wire::Mark& mark) {
-  return tally.outcome == Outcome::kMajority ? NextStep{NextStep::kChosen, mark}
-                                             : after_failure(tally);
+Move Proposer::after_write(const Tally& tally, const wire::Mark& mark) {
+  return tally.outcome == Outcome::kMajority ? Move{Move::kChosen, mark} : after_failure(tally);
 }
 
 // The first refusal usually just reveals the current ballot. A second one means a competing
 // proposer, so it backs off. The ballot that it saw may be out of date after that pause, so it
 // then counts from the start. Otherwise later resumes could starve it.
-NextStep Proposer::after_failure(const Tally& tally) {
-  if (tally.outcome != Outcome::kRefused) return {NextStep::kNoMajority};
+Move Proposer::after_failure(const Tally& tally) {
+  if (tally.outcome != Outcome::kRefused) return {Move::kNoMajority};
   const auto* retake = std::get_if<Retake>(action_);
-  if (retake && deposes(tally.highest, retake->handle, own_)) return {NextStep::kFenced};
-  if (is<Delete>(*action_) && cannot_be_outbid(tally.promised)) return {NextStep::kCannotOutbid};
+  if (retake && deposes(tally.highest, retake->handle, own_)) return {Move::kFenced};
+  if (is<Delete>(*action_) && cannot_be_outbid(tally.promised)) return {Move::kCannotOutbid};
   if (is<Observe, Touch, Salvage>(*action_)) return outlast(tally.promised);
   promised_ = std::max(promised_, tally.promised);
-  return {refusals_++ % 2 == 0 ? NextStep::kTakeBallot : NextStep::kTakeBallotLater};
+  return {refusals_++ % 2 == 0 ? Move::kTakeBallot : Move::kTakeBallotLater};
 }
 
 // A proposer is between its two rounds. A reader needs no ballot if that proposer finishes, so it
 // waits and looks again, and overtakes only one that has not moved since. Otherwise resumes and
 // the many readers of one session would keep overtaking each other. A touch must see the outcome
 // even if it was not refused, because the proposer may be an evictor that had its promises first.
-NextStep Proposer::outlast(Ballot rival) {
-  if (rival <= promised_) return {NextStep::kTakeBallotLater};
+Move Proposer::outlast(Ballot rival) {
+  if (rival <= promised_) return {Move::kTakeBallotLater};
   promised_ = rival;
-  return {NextStep::kPeekLater};
+  return {Move::kPeekLater};
 }
 
 bool is_deposed_by(const Action& action, const wire::Mark& mark) {

@@ -58,7 +58,7 @@ bool is(const Action& action) {
   return (std::holds_alternative<Actions>(action) || ...);
 }
 
-struct NextStep {
+struct Move {
   enum Kind : uint8_t {
     kChosen,
     kWrite,
@@ -84,13 +84,13 @@ class Proposer {
 
   Ballot next_ballot(Ballot of_the_time, Random& random);
 
-  NextStep after_peek(const Tally& tally, int majority);
-  NextStep after_promises(const Tally& tally, const wire::Manifest& manifest);
-  NextStep after_write(const Tally& tally, const wire::Mark& mark);
+  Move after_peek(const Tally& tally, int majority);
+  Move after_promises(const Tally& tally, const wire::Manifest& manifest);
+  Move after_write(const Tally& tally, const wire::Mark& mark);
 
  private:
-  NextStep after_failure(const Tally& tally);
-  NextStep outlast(Ballot rival);
+  Move after_failure(const Tally& tally);
+  Move outlast(Ballot rival);
 
   const Action* action_;
   Ballot own_;
