@@ -103,7 +103,7 @@ plant(ANodeVouchesFromAnOldManifest WaitsForASessionWhoseNewHoldersWereNotToldOf
 plant(AnExtentIsPublishedWithoutItsVotes ACreateThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect
   core/gateway/gateway.cc [[KvCondition::Is::kBelow, since + 1]] [[KvCondition::Is::kBelow, since + 1'000'000]])
 plant(ReadinessCountsOnAStoppedHolder DoesNotCountOnAStoppedHolderForFragmentsThatWereWrittenWithoutIt
-  core/repair/steward/safety.cc [[const bool is_stuck =]] [[if (state.waiting) return nullptr; const bool is_stuck =]])
+  core/repair/steward/safety.cc [[const bool is_stuck =]] [[if (condition.is_waiting()) return nullptr; const bool is_stuck =]])
 plant(TheWitnessMissesARemoval campaign core/store/format.cc
   [[witness.prepare(entry_digest(arena, place));]] [[]])
 

@@ -205,6 +205,24 @@ def test_each_release_refuses_the_other_and_names_both_versions(shell):
     assert "version 4 of shardkeep's protocol, and this program version 3" in refusal_of(OLD)
 
 
+# Names are neither sent nor stored. These have changed since the last release, but not in meaning.
+RENAMED = {
+    "forgotten": "departed",
+    "restore": "rebuild",
+    "restored": "rebuilt",
+    "restores": "rollbacks",
+    "closed_before_restore": "closed_before_rollback",
+    "restores_when_closed": "rollbacks_when_closed",
+    ".shardkeep.wire.Restore": ".shardkeep.wire.Rebuild",
+    ".shardkeep.wire.Restored": ".shardkeep.wire.Rebuilt",
+}
+
+
+def meaning_of(field):
+    name, type_name = (RENAMED.get(word, word) for word in (field.name, field.type_name))
+    return name, field.type, type_name, field.label, field.HasField("oneof_index")
+
+
 def definitions(source, folder):
     """Each message and enum, with what its numbers mean and the numbers that it has retired."""
     protos = [path.relative_to(source) for path in source.glob("wire/*.proto")]
@@ -217,10 +235,7 @@ def definitions(source, folder):
             retired = {n for r in enum.reserved_range for n in range(r.start, r.end + 1)}
             found[scope + enum.name] = {v.number: v.name for v in enum.value}, retired
         for message in messages:
-            fields = {
-                f.number: (f.name, f.type, f.type_name, f.label, f.HasField("oneof_index"))
-                for f in message.field
-            }
+            fields = {field.number: meaning_of(field) for field in message.field}
             retired = {n for r in message.reserved_range for n in range(r.start, r.end)}
             found[scope + message.name] = fields, retired
             visit(f"{scope}{message.name}.", message.nested_type, message.enum_type)
