@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "core/holder/tuning.h"
+#include "wire/draft.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
@@ -12,6 +13,11 @@ namespace {
 // Nobody votes or writes in an extent before it is in the manifest.
 bool has_been_used(const HoldingView& holding) {
   return holding.state.has_vote() || holding.last_record();
+}
+
+Duration grace_of(const HoldingState& state) {
+  const bool begins_a_draft = state.position() == 0 && is_draft_name(state.session());
+  return begins_a_draft ? kDraftCreationGrace : kCreationGrace;
 }
 
 // Tries the extent's position first, to avoid a linear search for each holding of a long session.
@@ -372,7 +378,7 @@ std::vector<GarbageCollector::HoldingSnapshot> GarbageCollector::snapshots_of(
   if (held == store_.sessions().end()) return snapshots;
   for (const HoldingKey key : held->second) {
     const HoldingView& holding = *store_.find(key);
-    const bool overdue = runtime_.clock.now() - holding.adopted_at > kCreationGrace;
+    const bool overdue = runtime_.clock.now() - holding.adopted_at > grace_of(holding.state);
     snapshots.push_back({key, holding.generation, has_been_used(holding), overdue});
   }
   return snapshots;

@@ -80,6 +80,9 @@ inline constexpr size_t kRecordsFreedPerStep = 512;
 // than any creation takes, because an unused extent costs little. A drained node waits as long for
 // any other extent.
 inline constexpr Duration kCreationGrace = 10min;
+// The same for a draft. One that is discarded before its first write, as in every import of a bad
+// file, leaves slots that look as if it were yet to be created.
+inline constexpr Duration kDraftCreationGrace = 30s;
 
 // Pauses that grow with the cluster assume at least this many members, so that the nodes of a small
 // cluster do not poll etcd constantly.

@@ -109,6 +109,26 @@ TEST(Draft, ReplacesOneSessionAfterAnotherAndLeavesNothingOnceItIsDeleted) {
   EXPECT_EQ(seen(s), "old");
 }
 
+TEST(Draft, ThatIsDiscardedBeforeItsFirstWriteLeavesNoSlotAfterAMinute) {
+  Scenario s;
+  ASSERT_TRUE(discard(s, s.create("owner", {.draft = true})).ok());
+  s.wait(1min);
+  for (Node& node : s.nodes()) EXPECT_TRUE(node.server().store().sessions().empty()) << node.name();
+}
+
+TEST(Draft, WhoseCreationIsHeldUpUntilItsSlotsHaveGoneIsNotCreatedOnThem) {
+  Scenario s;
+  GatePtr late = s.hold(requests(Request::kCreate));
+  const auto created = ScriptedSession::create(s.client("owner"), kName, {.draft = true});
+  ASSERT_TRUE(s.until_held(late));
+  s.wait(1min);
+  for (Node& node : s.nodes()) ASSERT_TRUE(node.server().store().sessions().empty()) << node.name();
+  late.reset();
+  s.wait(1s);
+  EXPECT_FALSE(created.ok());
+  EXPECT_EQ(keys_in_etcd(s), 0);
+}
+
 TEST(Draft, ThatWasRefusedIsNotPublishedByALateCopyOfTheRequest) {
   Scenario s;
   old_session(s);
