@@ -165,6 +165,7 @@ When a silent node may be given up. These led to [two errors](two-errors.md) in 
 - [H158](bug-H158-successor-at-the-address.md): an old handle never reported a loss if a holder's machine had been replaced.
 - [H240](bug-H240-no-verdict-on-a-damaged-block.md): a read of a damaged block could time out in place of a verdict.
 - [H506](bug-H506-bystander-of-a-flood.md): a client behind a flooded link was told *lost for now*.
+- [H510](bug-H510-a-proof-with-an-old-view.md): a verdict waited for a node that was already presumed dead.
 
 ### Recovering or deleting without a majority
 
@@ -305,6 +306,7 @@ These led to [one rule before every free](freeing.md).
 - [H130](bug-H130-truncation-beyond-the-share.md): a tenant at its quota could not truncate.
 - [H420, H421](bug-H420-holds-under-a-quota.md): a reader's hold kept its tenant full, and a drain from ending.
 - [H507, W530](bug-H507-overwrites-at-a-quota.md): quick overwrites met a quota, and a tenant at its quota was told to add nodes.
+- [H509](bug-H509-slots-of-an-empty-draft.md): the slots of a failed import held up a drain for ten minutes.
 
 ### Whether a node may stop
 

@@ -74,6 +74,26 @@ TEST(SixteenSurvivors, ControlFifteenReportALossWithinElevenSeconds) {
   EXPECT_LE(time_to_a_verdict_beside_stewards(100, 15, 1) / 1ms, 11'000);
 }
 
+// The read learns at once that too little is left, and waits only for the proof.
+TEST(SilentWitness, DelaysAVerdictOnlyUntilItIsPresumedDead) {
+  Scenario s;
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("a0", {.critical = false}).ok());
+  s.wait(10s);
+  const std::vector<Node*> holders = s.holders();
+  for (int slot = 0; slot < 4; ++slot) {
+    holders[slot]->crash();
+    holders[slot]->lose_witness();
+    holders[slot]->wipe();
+    holders[slot]->start();
+  }
+  s.wait(1min);
+  holders.back()->process().pause();
+  const Duration began = s.world().now();
+  EXPECT_EQ(a.read(0).outcome(), "lost_for_now");
+  EXPECT_LE((s.world().now() - began) / 1ms, 8'000);
+}
+
 // Most of these sessions never get a turn at asking for the verdict.
 TEST(ManySessionsOfOneClient, AllHearOfTheLossInTimeFromFewLookUps) {
   Scenario s;

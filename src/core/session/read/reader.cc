@@ -236,6 +236,7 @@ class Reader::Read : public Fetch, Backlog::Call {
     if (!extent) return fetch_again();
     Clock& clock = reader_.context_.runtime.clock;
     const auto on_asked = [this, &clock, began = clock.now()](Finding finding) {
+      reload_ = nullptr;
       const bool was_slow = clock.now() - began > 2 * flow::kPingPeriod;
       if (finding != Finding::kUnproven || !was_slow) return on_finding(finding);
       // Repair may have named new holders meanwhile.
@@ -243,6 +244,15 @@ class Reader::Read : public Fetch, Backlog::Call {
     };
     step_ = prove_loss(reader_.context_.peers, log_.view(), *extent, version_->header(), witnesses_,
                        lacking_, wanted_since_, on_asked);
+    watch_witnesses_after(flow::kSilenceBeforeLost);
+  }
+
+  // The proof waits for a silent witness until the view says that it is presumed dead.
+  void watch_witnesses_after(Duration pause) {
+    reload_ = reader_.context_.runtime.clock.after(pause, [this] {
+      reload_ =
+          reader_.holders_.join([this](const auto&) { watch_witnesses_after(flow::kPingPeriod); });
+    });
   }
 
   // The witnesses cannot bring the block back, and the mark has been read since they said so.
