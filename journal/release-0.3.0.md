@@ -23,7 +23,6 @@ It was given the machine's certificate authorities, and for the tests the compil
 |---|--:|---|
 | `make demo`, with no cache | 6 jobs | Passes, after 29 minutes of processor time |
 | `make test`, once built | 4 | 2,031 and 677 tests pass in 12 minutes |
-FINAL
 
 ## The upgrade
 
@@ -33,6 +32,7 @@ overwritten and truncated blocks, a file of 100 MiB, two LangGraph threads and t
 
 Every byte and name was there afterwards, every node kept its votes, and the tenant's old token worked. Steps 4 to 7 took 3 s. A seventh machine then joined, and all gained
 disks rack by rack. After all nodes and etcd were killed, and the nodes' shared memory was deleted, everything was whole again.
+A second run, with new data, had the same result. Both had builds from before the last fixes.
 
 **systemd did not run.** The unit's command was started directly and stopped with SIGTERM, so its new `Slice`, `CPUWeight` and `Nice` have passed only
 `systemd-analyze verify`. The steps for Kubernetes were not followed.
@@ -58,7 +58,7 @@ A first test of the flush, with a whole cluster, passed without the cure. The si
 A false index may still stop its node at an assertion, at every start. Discarding it, as after a bad checksum, would heal that node. But only bad memory or a bug
 writes such entries, and a bug would then erase all disks at once.
 
-Both fuzzers fail if fragments are not verified, and `fuzz-drive` fails without the links between commits. On the final code, each fuzzer ran for three minutes and found nothing:
+Both fuzzers fail if fragments are not verified, and `fuzz-drive` fails without the links between commits. On `2cf3e45d`, just before the last fixes, each fuzzer ran for three minutes and found nothing:
 
 | Fuzzer | Inputs | Fuzzer | Inputs | Fuzzer | Inputs |
 |---|--:|---|--:|---|--:|
