@@ -129,6 +129,7 @@ The next sections list all decisions by subject. [Logs of runs](#logs-of-runs) a
 ## Logs of runs
 
 - [performance-runs](performance-runs.md): the workloads on one machine, from the baseline on.
+- [earlier-benchmarks](earlier-benchmarks.md): the figures that were published with 0.2.0.
 - [storm-runs](storm-runs.md): storms beside 0.2.0.
 - [storm-traces](storm-traces.md): where a storm's slowest resume loses its time, and the floor of bare TCP.
 - [storm-trials](storm-trials.md): how much storms differ from run to run, and the small changes that gained less than that.

@@ -1,179 +1,182 @@
 #!/usr/bin/python3
-"""Writes docs/benchmarks.md and the chart in the README from docs/_tools/benchmarks.toml.
+"""Rewrites the marked tables of docs/benchmarks.md, and draws its chart.
 
-Given reports of the lab, it first replaces the figures in benchmarks.json by theirs.
+The figures are in benchmarks.txt, as bench/suite/play.py printed them. benchmarks.toml says which
+go into which table. The targets are the workloads' own.
 """
 
 import json
-import math
+import re
+import statistics
 import sys
 import tomllib
-from functools import reduce
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
+from typing import Any
 
 DOCS = Path(__file__).resolve().parents[1]
-DATA = tomllib.loads(Path(__file__).with_suffix(".toml").read_text())
-RUNS = Path(__file__).with_suffix(".json")
+sys.path.insert(0, str(DOCS.parent))
+
+from bench.suite.play import SUITE, bounds_of, workload_of
+
+LAYOUT = tomllib.loads(Path(__file__).with_suffix(".toml").read_text())
+OLD, NEW = LAYOUT["old"], LAYOUT["new"]
 PAGE = DOCS / "benchmarks.md"
 CHART = DOCS / "images/benchmarks.svg"
-BOUNDS = {"max": "at_most", "min": "at_least"}
-COLOURS = ["#2563eb", "#9aa5b1", "#ea8a1f", "#3f9d63"]
+MARKED_TABLE = re.compile(r"(<!-- table: (\S+) -->\n\n)(?:\|.*\n)*")
+NOISY_CORES = 0.5  # A run is marked if the host took away this many cores on average.
 
 
-def rounded_up(value):
-    """Upwards, so that rounding never hides a miss."""
-    if isinstance(value, float) and value < 10:
-        return math.ceil(round(value * 100, 6)) / 100
-    return math.ceil(value)
+@dataclass(frozen=True)
+class Run:
+    version: str
+    trial: str
+    seed: int
+    figures: dict[str, str]
+
+    @property
+    def is_noisy(self) -> bool:
+        return int(self.figures["stolen"]) >= NOISY_CORES * int(self.figures["s"])
 
 
-def figures_of(report):
-    """A percentile of calls that failed is null. So is one of no calls, which is left out."""
-    figures = {}
-    for key in DATA["figures"]:
-        *path, last = key.split(".")
-        table = reduce(dict.get, path, report)
-        if table.get("n") != 0 and last not in report["empty_ratios"]:
-            figures[key] = table[last] and rounded_up(table[last])
-    return figures
-
-
-def record(paths):
-    runs = {}
-    for report in (json.loads(Path(path).read_text()) for path in paths):
-        if report.get("simulated") or report["name"] not in DATA["workload"]:
-            sys.exit(f"{report['name']} is simulated, or has no [workload] in benchmarks.toml")
-        runs.setdefault(report["name"], {})[report["seed"]] = figures_of(report)
-    if DATA["chart"]["workload"] not in runs:
-        sys.exit(f"the chart needs a report of {DATA['chart']['workload']}")
-    RUNS.write_text(json.dumps(runs, indent=1) + "\n")
-
-
-def workload_tables():
-    """By the workload's name. Its rows also have their keys."""
-    tables, all_runs = {}, json.loads(RUNS.read_text())
-    for name, words in DATA["workload"].items():
-        if runs := all_runs.get(name):
-            expect = tomllib.loads((DOCS.parent / f"workloads/{name}.toml").read_text())["expect"]
-            rows = [
-                {"key": key, "name": label, "values": [run.get(key, "") for run in runs.values()]}
-                | {BOUNDS[side]: bound for side, bound in expect.get(key, {}).items()}
-                for key, label in DATA["figures"].items()
-                if any(key in run for run in runs.values())
-            ]
-            tables[name] = words | {
-                "text": f"[{name}.toml](../workloads/{name}.toml) {words['text']}",
-                "columns": [f"Seed {seed}" for seed in runs],
-                "rows": rows,
-            }
-    return tables
-
-
-def misses(row, value):
-    if value in (None, ""):
-        return value is None
-    return value > row.get("at_most", value) or value < row.get("at_least", value)
-
-
-def target_of(row):
-    if "at_most" in row:
-        return f"≤ {row['at_most']:,}" if row["at_most"] else "0"
-    return f"≥ {row['at_least']:,}" if "at_least" in row else ""
-
-
-def cells(row):
-    decimals = max(len(str(value).partition(".")[2]) for value in row["values"])
-    for value in row["values"]:
-        text = {None: "failed", "": ""}[value] if value in (None, "") else f"{value:,.{decimals}f}"
-        yield f"**{text}**" if misses(row, value) else text
-
-
-def section(table):
-    columns = table["columns"]
-    lines = [f"## {table['title']}", "", table["text"].strip(), ""]
-    lines += [f"| | {' | '.join(columns)} | Target |", "|---|" + "--:|" * (len(columns) + 1)]
-    for row in table["rows"]:
-        if len(row["values"]) != len(columns):
-            raise ValueError(f"{table['title']}: '{row['name']}' needs one value for each column")
-        lines.append(f"| {row['name']} | {' | '.join(cells(row))} | {target_of(row)} |")
-    if "remarks" in table:
-        lines += ["", table["remarks"].strip()]
-    return "\n".join(lines)
-
-
-def overview(tables):
-    columns = DATA["overview"]
-    lines = ["## At a glance", "", "Each cell has one ratio for each run. Less is better.", ""]
-    lines += [f"| | {' | '.join(columns.values())} |", "|---|" + "--:|" * len(columns)]
-    for table in tables:
-        rows = {row["key"]: ", ".join(filter(None, cells(row))) for row in table["rows"]}
-        link = f"[{table['title']}](#{table['title'].lower().replace(' ', '-')})"
-        lines.append(f"| {link} | {' | '.join(rows.get(key, '') for key in columns)} |")
-    return "\n".join(lines)
-
-
-def summary(tables):
-    bounded = [row for table in tables for row in table["rows"] if target_of(row)]
-    missed = [row for row in bounded if any(misses(row, value) for value in row["values"])]
-    for_speed = [row for row in bounded if row.get("at_most") != 0 or row in missed]
-    return (
-        f"Unless its table says otherwise, a figure is of commit `{DATA['commit']}`. "
-        f"Of the {len(for_speed)} targets for speed "
-        f"below, **{len(missed)} are missed** in at least one run. A figure that misses is in bold."
-    )
-
-
-def page():
-    workloads = list(workload_tables().values())
-    tables = workloads + DATA["table"]
-    parts = [
-        "<!-- Written by docs/_tools/benchmarks.py. Edit benchmarks.toml, which is beside it. -->",
-        "# Benchmarks",
-        summary(tables),
-        f"![{DATA['chart']['title']}](images/{CHART.name})",
-        DATA["introduction"].strip(),
-        overview(workloads),
-        *map(section, tables),
-        f"## How the storms were measured\n\n{DATA['method'].strip()}",
-        DATA["closing"].strip(),
+@cache
+def all_runs() -> list[Run]:
+    lines = Path(__file__).with_suffix(".txt").read_text().splitlines()
+    rows = (line.split() for line in lines if line and not line.startswith("#"))
+    runs = [
+        Run(version, trial, int(seed), dict(figure.split("=") for figure in figures))
+        for version, trial, seed, *figures in rows
     ]
-    return "\n\n".join(parts) + "\n"
+    return sorted(runs, key=lambda run: run.seed)
 
 
-def chart_data():
+def runs_of(version: str, trial: str) -> list[Run]:
+    return [run for run in all_runs() if (run.version, run.trial) == (version, trial)]
+
+
+def bound_of(trial: str, word: str) -> dict[str, float]:
+    if trial == "compare":
+        return {}
+    bounds = bounds_of(trial) | LAYOUT["more_bounds"].get(trial, {})
+    return dict(bounds.get(SUITE["figures"].get(word, word), {}))
+
+
+def misses(run: Run, word: str) -> bool:
+    if not (bound := bound_of(run.trial, word)) or word not in run.figures:
+        return False
+    if run.figures[word] == "none":
+        return True
+    value = float(run.figures[word])
+    return not bound.get("min", value) <= value <= bound.get("max", value)
+
+
+def cell(version: str, trial: str, word: str) -> str:
+    """The figure of each run, in the order of their seeds."""
+    runs, texts = runs_of(version, trial), []
+    for run in runs:
+        text = run.figures.get(word, "-")
+        text = f"**{text}**" if version == NEW and misses(run, word) else text
+        texts.append(text + "†" * run.is_noisy)
+    return ", ".join(texts) if any(word in run.figures for run in runs) else ""
+
+
+def table(heads: list[str], rows: Iterable[list[str]], text_columns: int) -> str:
+    rule = "|" + "---|" * text_columns + "--:|" * (len(heads) - text_columns) + "\n"
+    head, *body = (f"| {' | '.join(row)} |\n" for row in (heads, *rows))
+    return "".join([head, rule, *body])
+
+
+def versions_table(words_by_trial: dict[str, list[str]], describe: bool = True) -> str:
+    """A row for each figure of each trial, with both versions and the target."""
+    rows = []
+    for trial, words in words_by_trial.items():
+        title = trial
+        if describe:
+            title = f"[{trial}](../workloads/{workload_of(trial).name}): {LAYOUT['trials'][trial]}"
+        for word in words:
+            sides = bound_of(trial, word).items()
+            target = " ".join(f"{'≤' if side == 'max' else '≥'} {limit}" for side, limit in sides)
+            figures = [cell(version, trial, word) for version in (NEW, OLD)]
+            rows.append([title, LAYOUT["figures"][word], *figures, target])
+            title = ""
+    return table(["Workload", "Figure", NEW, OLD, "Target"], rows, text_columns=2)
+
+
+def grid_table(grid: dict[str, Any]) -> str:
+    """A row for each pair of a version and a trial, and a column for each figure."""
+    rows = [
+        [title, *(cell(version, trial, word) for word in grid["columns"])]
+        for title, (version, trial) in grid["rows"].items()
+    ]
+    return table(["", *grid["columns"].values()], rows, text_columns=1)
+
+
+def other_misses() -> dict[str, list[str]]:
+    """The figures that missed their target in any run, and that no other table holds to it."""
+    shown = {trial: words for each in LAYOUT["tables"].values() for trial, words in each.items()}
+    return {
+        trial: sorted(
+            {word for run in runs_of(NEW, trial) for word in run.figures if misses(run, word)}
+            - set(shown.get(trial, ()))
+        )
+        for trial in SUITE["trials"]
+    }
+
+
+def table_named(name: str) -> str:
+    if name == "other-misses":
+        return versions_table(other_misses(), describe=False)
+    if name in LAYOUT["grids"]:
+        return grid_table(LAYOUT["grids"][name])
+    return versions_table(LAYOUT["tables"][name])
+
+
+def page() -> str:
+    return MARKED_TABLE.sub(lambda match: match[1] + table_named(match[2]), PAGE.read_text())
+
+
+def chart_data() -> dict[str, Any]:
     """All that the chart shows. The picture keeps a copy, so a test can tell when it is stale."""
-    chart = DATA["chart"]
-    table = workload_tables()[chart["workload"]]
-    values = {row["key"]: row["values"] for row in table["rows"]}
-    series = {label: values[row] for label, row in chart["series"].items()}
-    return {**chart, "commit": DATA["commit"], "columns": table["columns"], "series": series}
+
+    def values(version: str, trial: str, word: str) -> list[float]:
+        return [float(run.figures[word]) for run in runs_of(version, trial)]
+
+    def storm(trial: str) -> dict[str, Any]:
+        pairs = zip(values(NEW, trial, "p99"), values(NEW, trial, "p99x"), strict=True)
+        return {"wire": round(statistics.median(ms / ratio for ms, ratio in pairs))} | {
+            word: {version: values(version, trial, word) for version in (NEW, OLD)}
+            for word in LAYOUT["chart"]["panels"]
+        }
+
+    return {**LAYOUT["chart"], "storms": {name: storm(name) for name in LAYOUT["tables"]["storms"]}}
 
 
-def draw(data):
+def draw(data: dict[str, Any]) -> None:
     import matplotlib.pyplot as plt
 
-    plt.rcParams.update({"svg.hashsalt": "shardkeep", "svg.fonttype": "none"})
-    columns, series = data["columns"], data["series"]
-    size = (7.6, 1.3 + 0.3 * len(columns) * len(series))
-    figure, axes = plt.subplots(figsize=size, layout="constrained")
-    height = 0.8 / len(series)
-    for i, (label, values) in enumerate(series.items()):
-        positions = [column - 0.4 + (i + 0.5) * height for column in range(len(columns))]
-        bars = axes.barh(positions, values, height * 0.92, label=label, color=COLOURS[i])
-        axes.bar_label(bars, [f"{value:,}" for value in values], padding=3)
-    axes.set_yticks(range(len(columns)), columns)
-    axes.invert_yaxis()
-    axes.margins(x=0.1)
-    axes.set_xlabel(f"{data['unit']} (commit {data['commit']})")
-    axes.spines[["top", "right"]].set_visible(False)
+    plt.rcParams.update({"svg.hashsalt": "shardkeep", "svg.fonttype": "none", "font.size": 9})
+    storms = list(data["storms"].values())
+    figure, panels = plt.subplots(1, 2, figsize=(7.6, 4.4), sharey=True, layout="constrained")
+    for axes, (word, title) in zip(panels, data["panels"].items(), strict=True):
+        for version, colour, offset in ((NEW, "#2563eb", -0.16), (OLD, "#9aa5b1", 0.16)):
+            dots = [(ms, i + offset) for i, each in enumerate(storms) for ms in each[word][version]]
+            axes.scatter(*zip(*dots, strict=True), s=16, color=colour, alpha=0.85, label=version)
+        axes.set(xscale="log", title=title, xlabel="ms, with a dot for each run")
+        axes.xaxis.set_major_formatter("{x:,.0f}")
+        axes.grid(color="#e5e7eb")
+        axes.set_axisbelow(True)
+        axes.spines[["top", "right"]].set_visible(False)
+    wire_ms, rows = [each["wire"] for each in storms], range(len(storms))
+    panels[0].scatter(wire_ms, rows, s=110, marker="|", color="#ea8a1f", label="wire time")
+    panels[0].set_yticks(rows, data["storms"])
+    panels[0].invert_yaxis()
+    panels[0].legend(loc="upper left")
     figure.suptitle(data["title"], fontweight="bold")
-    if len(series) > 1:
-        axes.legend(loc="lower center", bbox_to_anchor=(0.5, 1), ncol=len(series), frameon=False)
     figure.savefig(CHART, metadata={"Date": None, "Description": json.dumps(data)})
 
 
 if __name__ == "__main__":
-    if sys.argv[1:]:
-        record(sys.argv[1:])
     PAGE.write_text(page())
     draw(chart_data())
