@@ -115,6 +115,8 @@ The next sections list all decisions by subject. [Logs of runs](#logs-of-runs) a
 - [ci](ci.md): stages side by side, with priorities in place of fixed cores.
 - [shape](shape.md): folders, words and a repair pass made plainer, and where the source has grown.
 - [campaigns](campaigns.md): what a million seeds, the soaks and the audits showed.
+- [release-0.3.0](release-0.3.0.md): the packages, the upgrade and the fuzzers before that release.
+- [long-runs-0.3.0](long-runs-0.3.0.md): 100,000 seeds and 10,000 histories, and the cause of each failure.
 - [histories](histories.md): long and severe faults, with each answer judged by what the nodes hold.
 - [simulated-operator](simulated-operator.md): maintenance in the simulator, and the defects that it finds.
 - [model](model.md): what model checking found.
@@ -167,6 +169,7 @@ When a silent node may be given up. These led to [two errors](two-errors.md) in 
 - [H240](bug-H240-no-verdict-on-a-damaged-block.md): a read of a damaged block could time out in place of a verdict.
 - [H506](bug-H506-bystander-of-a-flood.md): a client behind a flooded link was told *lost for now*.
 - [H510](bug-H510-a-proof-with-an-old-view.md): a verdict waited for a node that was already presumed dead.
+- [H512](bug-H512-a-stranger-that-greets.md), open: a few bytes from another program count as a dead node's life.
 
 ### Recovering or deleting without a majority
 
