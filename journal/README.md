@@ -102,6 +102,7 @@ The next sections list all decisions by subject. [Logs of runs](#logs-of-runs) a
 - [one-rule-for-threads](one-rule-for-threads.md): a LangGraph run writes only if its thread is as it read it, and one record commits an erasure.
 - [monitoring](monitoring.md): metrics and the status page on the node's own thread, with figures that do not jump.
 - [packaging](packaging.md): one wheel for most systems, and a chart that updates rack by rack.
+- [release-0.3.0](release-0.3.0.md): what the checks of the packages, the upgrade and the parsers found.
 - [upgrades](upgrades.md): what a release must do already, so that the next can run beside it.
 - [security](security.md): a guard in front of the node, with tokens and quotas.
 - [handshakes](handshakes.md): most of TLS's cost was the host's choice of key exchange.
