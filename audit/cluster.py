@@ -46,6 +46,10 @@ class Process:
     def has_died(self) -> bool:
         return self._pidfd is not None and bool(select.select([self._pidfd], [], [], 0)[0])
 
+    def exit_code(self) -> int | None:
+        """It is known only of a process that the audit has started itself."""
+        return self._child.poll() if self._child else None
+
     def wait(self) -> None:
         if self._pidfd is not None:
             if not select.select([self._pidfd], [], [], 60)[0]:
@@ -119,7 +123,12 @@ class Cluster:
     def start_worker(self, role: str) -> None:
         name = f"{role}-{self.rng.getrandbits(32):08x}"
         arguments = [self.seeds, str(self.folder), name, name]
-        command = [*self.worker_prefix, sys.executable, "-m", "audit.worker", *arguments]
+        python = [
+            sys.executable,
+            "-X",
+            "faulthandler",
+        ]  # So that a crash leaves a trace in the log.
+        command = [*self.worker_prefix, *python, "-m", "audit.worker", *arguments]
         self.workers.append(Process(name, command, self.folder / "logs" / f"{name}.log"))
         self.workers[-1].start()
 
@@ -127,7 +136,8 @@ class Cluster:
         self.record.note("fault", what=number.name, to=[process.name for process in processes])
         for process in processes:
             if process.has_died():
-                self.record.note("death", who=process.name, log=str(process.log))
+                said = f"{process.name} ended with {process.exit_code()}: see {process.log}"
+                self.record.note("death", message=said)
         for process in processes:
             process.send(number)
 
