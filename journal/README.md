@@ -115,6 +115,7 @@ The next sections list all decisions by subject. [Logs of runs](#logs-of-runs) a
 - [bugs](bugs.md): what the fault tests found, each with its regression test.
 - [ci](ci.md): stages side by side, with priorities in place of fixed cores.
 - [shape](shape.md): folders, words and a repair pass made plainer, and where the source has grown.
+- [audit-of-0.3.0](audit-of-0.3.0.md): the promises on the final code, with every flag and its cause.
 - [campaigns](campaigns.md): what a million seeds, the soaks and the audits showed.
 - [release-0.3.0](release-0.3.0.md): the packages, the upgrade and the fuzzers before that release.
 - [long-runs-0.3.0](long-runs-0.3.0.md): 100,000 seeds and 10,000 histories, and the cause of each failure.
