@@ -313,6 +313,7 @@ These led to [one rule before every free](freeing.md).
 - [H420, H421](bug-H420-holds-under-a-quota.md): a reader's hold kept its tenant full, and a drain from ending.
 - [H507, W530](bug-H507-overwrites-at-a-quota.md): quick overwrites met a quota, and a tenant at its quota was told to add nodes.
 - [H509](bug-H509-slots-of-an-empty-draft.md): the slots of a failed import held up a drain for ten minutes.
+- [H511](bug-H511-repair-stalls-beside-lost-blocks.md), open: repair stalls for want of a rack, although other blocks need none.
 
 ### Whether a node may stop
 

@@ -8,7 +8,7 @@ All ran on `7f13f3ad`, from the fresh seed 56838285000.
 | 10,000 histories | 1,482 | 3 |
 | 5,000 seeds with disks | 262 | 0 |
 
-In all six, more had been destroyed than the tolerance covers. Histories 56838287328 and 56838291796 left a block unrepaired, which is H511.
+In all six, more had been destroyed than the tolerance covers. Histories 56838287328 and 56838291796 left a block unrepaired, which is [H511](bug-H511-repair-stalls-beside-lost-blocks.md).
 The other four were traced by reading their messages. In each the checker demands more than the documents promise. **The checkers were left as they
 are,** so these seeds still fail on that commit.
 
