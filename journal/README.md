@@ -134,6 +134,7 @@ The next sections list all decisions by subject. [Logs of runs](#logs-of-runs) a
 
 - [performance-runs](performance-runs.md): the workloads on one machine, from the baseline on.
 - [earlier-benchmarks](earlier-benchmarks.md): the figures that were published with 0.2.0.
+- [release-runs](release-runs.md): how 0.3.0 was measured, what went wrong, and what got worse.
 - [storm-runs](storm-runs.md): storms beside 0.2.0.
 - [storm-traces](storm-traces.md): where a storm's slowest resume loses its time, and the floor of bare TCP.
 - [storm-trials](storm-trials.md): how much storms differ from run to run, and the small changes that gained less than that.
