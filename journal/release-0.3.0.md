@@ -23,6 +23,9 @@ It was given the machine's certificate authorities, and for the tests the compil
 |---|--:|---|
 | `make demo`, with no cache | 6 jobs | Passes, after 29 minutes of processor time |
 | `make test`, once built | 4 | 2,031 and 677 tests pass in 12 minutes |
+| `make demo` and `make test` on `7f13f3ad`, once built | 2 | The demo passes, and so do 2,053 tests in 18 minutes and 675 in 5 |
+
+The Python half of that last row ran twice. The first run was suspended for ten minutes by mistake, and the two tests that were under way missed their deadlines.
 
 ## The upgrade
 
