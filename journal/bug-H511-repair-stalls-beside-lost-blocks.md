@@ -6,7 +6,10 @@ can still be read stays in 6 racks of 8, or in 1 of 3, for half an hour. The ste
 In the first, three holders of the block's extent have come back empty. They answer and are fit, yet the steward sends them no task in any pass.
 The missing rack is another extent's. In the second, two moves begin and never end.
 
-The cause is not known. `after_scan` puts a change of the manifest before all tasks, so a change that is planned in every pass and never made
-would explain both. That is a guess.
+A pass changes the manifest before it sends any task. In both histories every pass plans to cancel a move, the clearance refuses that,
+and the pass ends there. By reading, the two disagree about the headers of lost blocks.
+
+`b6a3bfd9`, on the branch `h511-trial`, lets such a pass plan again without changes, and both histories then pass. It was not taken, because 600
+other histories did not end within three times their usual time, and that was not traced.
 
 The test is `RepairBesideLostBlocks.GivesTheOtherBlocksTheirParityBack`.
