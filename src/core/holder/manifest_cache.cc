@@ -22,8 +22,12 @@ int64_t parsed_bytes(const ManifestRead& read) {
 }  // namespace
 
 ManifestCache::ManifestCache(Runtime runtime, const Storage& store, Manifests& manifests,
-                             const Membership& membership)
-    : runtime_(runtime), store_(store), manifests_(manifests), membership_(membership) {
+                             const Membership& membership, Duration least_sweep_period)
+    : runtime_(runtime),
+      store_(store),
+      manifests_(manifests),
+      membership_(membership),
+      least_sweep_period_(least_sweep_period) {
   for (const auto& [session, keys] : store.sessions()) unsettled_.insert(unsettled_.end(), session);
   sweep_after(kFirstRefreshDelay);
 }
@@ -347,6 +351,10 @@ std::vector<std::string> ManifestCache::unknown_sessions() {
 }
 
 std::vector<std::string> ManifestCache::next_sessions() {
+  if (swept_up_to_.empty()) {
+    if (runtime_.clock.now() < next_sweep_at_) return {};
+    next_sweep_at_ = runtime_.clock.now() + least_sweep_period_;
+  }
   std::vector<std::string> next;
   auto at = known_.upper_bound(swept_up_to_);
   for (; at != known_.end() && next.size() < kManifestsPerRefresh; ++at) next.push_back(at->first);

@@ -20,7 +20,7 @@ namespace shardkeep {
 class ManifestCache {
  public:
   ManifestCache(Runtime runtime, const Storage& store, Manifests& manifests,
-                const Membership& membership);
+                const Membership& membership, Duration least_sweep_period = {});
 
   // Null until the session has first been read. A result without a manifest means that it did not
   // exist then. To keep it beyond this event, copy it.
@@ -113,6 +113,8 @@ class ManifestCache {
   const Storage& store_;
   Manifests& manifests_;
   const Membership& membership_;
+  const Duration least_sweep_period_;
+  Time next_sweep_at_ = runtime_.clock.now() + least_sweep_period_;
   ManifestShelf shelf_;
   std::map<std::string, Entry> known_;
   // These five change when a manifest is parsed, or that copy is dropped, which no caller can tell.

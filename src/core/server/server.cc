@@ -108,7 +108,7 @@ Status check_input(const ServerSettings& settings, const NodeIdentity& identity,
 struct Server::Roles {
   // The catalog is open, and `self` carries the incarnation.
   Roles(Runtime& runtime, Transport& transport, Catalog& catalog, Storage& store,
-        const wire::Member& self, uint32_t repair_batch_records)
+        const wire::Member& self, const ServerSettings& settings)
       : client(runtime, transport, {self.address()}),
         membership(client.peers, catalog),
         clerks(client.peers, catalog, membership),
@@ -122,13 +122,13 @@ struct Server::Roles {
             }),
         write_probe(runtime, catalog),
         holder(runtime, store, as_holder(self)),
-        cache(runtime, store, manifests, membership),
+        cache(runtime, store, manifests, membership, settings.least_manifest_sweep_period),
         admission(client.peers, catalog, membership),
         signs_of_life(client.peers, catalog, membership),
         epoch_service(catalog, manifests, store),
         collector(client.peers, NodeId{self.node()}, store, cache, manifests, membership,
                   holder.held()),
-        repair(client, catalog, membership, manifests, cache, store, repair_batch_records),
+        repair(client, catalog, membership, manifests, cache, store, settings.repair_batch_records),
         readiness(runtime, transport, membership) {
     holder.vote_only_if([this] { return admission.may_vote(); });
     holder.on_adoption([this](const std::string& session) { cache.on_adoption(session); });
@@ -208,8 +208,7 @@ Server::Server(Runtime runtime, Transport& transport, std::vector<Kv*> etcd,
                const ServerSettings& settings, const NodeIdentity& identity, IdentityStore& disk,
                std::unique_ptr<Storage> store, Witness& witness)
     : runtime_(runtime),
-      repair_batch_records_(settings.repair_batch_records),
-      expected_settings_(settings.founding),
+      settings_(settings),
       disk_(disk),
       witness_(witness),
       self_(member_of(identity, store->memory_use().capacity_bytes())),
@@ -227,8 +226,7 @@ Server::~Server() = default;
 
 void Server::serve() {
   keep_saving_anchor();
-  roles_ = std::make_unique<Roles>(runtime_, transport_, catalog_, *store_, self_,
-                                   repair_batch_records_);
+  roles_ = std::make_unique<Roles>(runtime_, transport_, catalog_, *store_, self_, settings_);
   roles_->usage.emplace(runtime_, transport_, roles_->membership, *store_, add_quota_);
   // A forget is final: sessions may have been recovered or deleted on the strength of it (R8).
   roles_->membership.on_exclusion([this](bool by_an_operator) {
@@ -355,7 +353,7 @@ wire::NodeReport Server::report() const {
     if (const auto* safety = held_up_by()) *report.mutable_held_up_by() = *safety;
     if (std::string alarm = roles_->membership.alarm(); !alarm.empty())
       report.add_alarms(std::move(alarm));
-    if (const Status same = check_expected(expected_settings_, roles_->membership.settings());
+    if (const Status same = check_expected(settings_.founding, roles_->membership.settings());
         ready() && !same) {
       report.add_alarms(same.error().message);
     }

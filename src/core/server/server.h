@@ -31,6 +31,9 @@ struct ServerSettings {
   // bounds its memory, at about 4 MB for each repair pass. A session of 8 GB in blocks of 2 MiB
   // fits, including its dead records.
   uint32_t repair_batch_records = 16'384;
+  // A node's sweeps of its manifests begin at least this far apart. Among 60,000 sessions one takes
+  // 14 minutes anyway, and no verdict of safety may depend on its being quicker.
+  Duration least_manifest_sweep_period{};
   // What the node is told that its cluster was founded with. It raises an alarm if that is wrong.
   wire::ClusterSettings founding;
 };
@@ -121,8 +124,7 @@ class Server : public Service {
   void list_when_idle(const wire::Request& request, Responder respond);
 
   Runtime runtime_;
-  const uint32_t repair_batch_records_;
-  const wire::ClusterSettings expected_settings_;
+  const ServerSettings settings_;
   IdentityStore& disk_;
   Witness& witness_;
   std::string disk_alarm_;
