@@ -14,8 +14,9 @@ from typing import Any, NamedTuple, TypeVar
 from .. import _arguments as check
 from .. import aio
 from .._arguments import Buffer, Seconds
-from .._errors import Invalid, needing_descriptors
+from .._errors import Invalid
 from ._branch import Chunk, Key, Rows, seconds_until
+from ._loop import Loop
 from ._outcomes import Outcomes
 from ._request import Request
 from ._stretch import Shared
@@ -75,8 +76,7 @@ class KvStore:
         # Set while the last search for a prompt timed out. Requests then do not wait for theirs, or
         # each of them would spend its whole timeout on a dead cluster.
         self._is_unreachable = False
-        with needing_descriptors():
-            self._loop = asyncio.new_event_loop()
+        self._loop = Loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="kvstore", daemon=True)
         self._thread.start()
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import gc
 import inspect
 import resource
 import tempfile
@@ -77,7 +78,7 @@ def test_an_iterator_without_a_descriptor_keeps_the_block_of_a_cancelled_wait():
         asyncio.run(main(shardkeep.aio.connect(cluster.seeds)))
 
 
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")  # asyncio's own.
+@pytest.mark.filterwarnings("error::pytest.PytestUnraisableExceptionWarning")
 def test_local_clusters_and_the_kv_store_are_unavailable_without_a_descriptor(
     tmp_path, monkeypatch
 ):
@@ -91,6 +92,7 @@ def test_local_clusters_and_the_kv_store_are_unavailable_without_a_descriptor(
             lambda: fingerprint(str(tmp_path), "1", {}),
         ):
             with refused():
+                gc.collect()  # What the last call left must go quietly, even without a descriptor.
                 call()
         assert cluster.racks == racks
         assert not list(tmp_path.iterdir())
