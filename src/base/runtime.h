@@ -75,13 +75,16 @@ class Clock {
 
 class Random {
  public:
-  explicit Random(uint64_t seed) : engine_(seed) {}
+  // The engine's numbers can be predicted from earlier ones, so a real process has `entropy` for
+  // ids.
+  explicit Random(uint64_t seed, uint64_t (*entropy)() = nullptr)
+      : engine_(seed), entropy_(entropy) {}
 
   uint64_t next() { return engine_(); }
   uint64_t below(uint64_t bound) { return engine_() % bound; }
   template <typename Id>
   Id id() {
-    return Id{engine_() | 1};
+    return Id{(entropy_ ? entropy_() : engine_()) | 1};
   }
   // Returns a uniformly random duration between 0.5 and 1.5 times `mean`.
   Duration around(Duration mean) { return mean / 2 + Duration(below(mean.count() + 1)); }
@@ -89,6 +92,7 @@ class Random {
 
  private:
   std::mt19937_64 engine_;
+  uint64_t (*entropy_)();
 };
 
 // Counts events. They become metrics, and the simulator uses them to confirm that rare branches are

@@ -110,6 +110,7 @@ wire::SlotRef slot_ref(const wire::Extent& extent, int slot) {
   ref.set_extent(extent.id());
   ref.set_slot(slot);
   ref.set_incarnation(extent.slots(slot).holder().incarnation());
+  if (!extent.entered_for().empty()) ref.set_session(extent.entered_for());
   return ref;
 }
 

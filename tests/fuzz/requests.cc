@@ -59,7 +59,8 @@ class Scene {
     Guard& guard = *guards_.emplace_back(*Guard::open(
         node.process().runtime(), node.server(), node.server().store(),
         [&node] { return node.server().fleet_size(); },
-        std::bind_front(&Server::cached_extents, &node.server()), keys_file));
+        std::bind_front(&Server::cached_extents, &node.server()),
+        std::bind_front(&Server::address_of_member, &node.server()), keys_file));
     const std::array<std::string, 5> tokens = {
         "", *keys.issue({}), *keys.issue({kTenant, 32 * kKiB}), *keys.issue({"rival"}), ""};
     auto& services = services_.emplace_back();

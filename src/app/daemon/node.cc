@@ -145,6 +145,7 @@ class Node {
       guard_ = or_throw(Guard::open(
           loop_.runtime(), *server_, server_->store(), [this] { return server_->fleet_size(); },
           std::bind_front(&Server::cached_extents, server_.get()),
+          std::bind_front(&Server::address_of_member, server_.get()),
           std::filesystem::path(config_.tls) / kTokenKeysFile));
       server_->count_by_tenant([this](auto& entry) { guard_->add_quota(entry); });
     }

@@ -62,7 +62,9 @@ wire::Roll roll_of(const wire::SessionView& view, const wire::Mark& closed) {
 
 wire::SessionView rolled(wire::SessionView view, const wire::Mark& closed) {
   *view.mutable_unsealed() = roll_of(view, closed);
-  apply_roll(*view.mutable_manifest(), view.unsealed().final_mark(), closed.successor().extent());
+  wire::Extent successor = closed.successor().extent();
+  successor.set_entered_for(view.manifest().name());
+  apply_roll(*view.mutable_manifest(), view.unsealed().final_mark(), std::move(successor));
   for (const wire::Contact& contact : closed.successor().contacts()) {
     if (contact.address().empty() || !address_of(view, NodeId{contact.node()}).empty()) continue;
     // A node that the view has as departed may have returned before it got this slot.

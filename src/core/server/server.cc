@@ -319,6 +319,11 @@ std::vector<ExtentSize> Server::cached_extents(const std::string& session) const
   return serving() ? roles_->cache.extents_of(session) : std::vector<ExtentSize>();
 }
 
+Address Server::address_of_member(NodeId node) const {
+  const KnownMember* known = serving() ? roles_->membership.find(node) : nullptr;
+  return known ? known->member().address() : Address();
+}
+
 std::string Server::waiting_for() const {
   const wire::Safety* refusal = held_up_by();
   return refusal ? repair::why_not_safe(*refusal, /*with_names=*/true) : "";

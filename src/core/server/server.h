@@ -76,6 +76,8 @@ class Server : public Service {
   size_t fleet_size() const;
   // The extents of a session of which this node holds a part. They may be stale, or missing.
   std::vector<ExtentSize> cached_extents(const std::string& session) const;
+  // Empty if this node does not know that member.
+  Address address_of_member(NodeId node) const;
 
   // Stops answering, then leaves a notice that makes repair wait longer for this node. Gives up on
   // the notice after a few seconds without the catalog.

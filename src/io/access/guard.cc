@@ -28,6 +28,23 @@ Responder telling_clock_and_keys(uint64_t keys, Responder respond) {
   };
 }
 
+// A tenant has written the contacts in a closed mark, and must not choose what an administrator
+// dials.
+Responder with_own_contacts(const FindAddress& find_address, Responder respond) {
+  return [&find_address, respond = std::move(respond)](const Reply& stored, Bytes payload) {
+    if (!stored.vote().mark().has_successor()) return respond(stored, std::move(payload));
+    Reply reply = stored;
+    wire::Successor& successor = *reply.mutable_vote()->mutable_mark()->mutable_successor();
+    successor.clear_contacts();
+    for (const wire::Slot& slot : successor.extent().slots()) {
+      wire::Contact& contact = *successor.add_contacts();
+      contact.set_node(slot.holder().node());
+      contact.set_address(find_address(NodeId{contact.node()}));
+    }
+    respond(reply, std::move(payload));
+  };
+}
+
 Reply at_quota(const std::string& why) {
   Reply reply = reply_of(Reply::FULL, why);
   reply.set_at_quota(true);
@@ -73,6 +90,7 @@ class Guard::GuardedService final : public ConnectionService {
         guard_.refresh_keys();
         respond = telling_clock_and_keys(guard_.keys_.digest(), std::move(respond));
       }
+      if (claims_) respond = with_own_contacts(guard_.find_address_, std::move(respond));
       if (request.has_slot_limit()) return place(request, std::move(respond));
       return guard_.node_.handle(request, std::move(payload), std::move(respond));
     }
@@ -126,6 +144,10 @@ class Guard::GuardedService final : public ConnectionService {
     const Requirement requirement = requirement_of(request);
     const Role role = this->role();
     if (role < requirement.role) return reply_of(Reply::DENIED, why_not(role, requirement.role));
+    if (requirement.slot != nullptr && !requirement.slot->session().empty()) {
+      const std::string* session = session_of(*requirement.slot);
+      if (!session || *session != requirement.slot->session()) return reply_of(Reply::NO_SLOT);
+    }
     if (role != Role::kTenant) return std::nullopt;
     if ((request.has_put() || request.has_batch() || request.has_prepare()) && has_quota() &&
         !guard_.quotas_.knows_shares()) {
@@ -133,15 +155,18 @@ class Guard::GuardedService final : public ConnectionService {
     }
     const std::string* session = requirement.session;
     if (requirement.slot != nullptr) {
-      const auto* holding =
-          guard_.store_.find({ExtentId{requirement.slot->extent()}, requirement.slot->slot()});
+      session = session_of(*requirement.slot);
       // Refuse here, because the node's repair also serves fragments of slots that it does not
       // hold.
-      if (holding == nullptr) return reply_of(Reply::NO_SLOT);
-      session = &holding->state.session();
+      if (session == nullptr) return reply_of(Reply::NO_SLOT);
     }
     if (session == nullptr || session->starts_with(prefix_)) return std::nullopt;
     return reply_of(Reply::DENIED, "that is not this tenant's");
+  }
+
+  const std::string* session_of(const wire::SlotRef& slot) const {
+    const auto* holding = guard_.store_.find({ExtentId{slot.extent()}, slot.slot()});
+    return holding ? &holding->state.session() : nullptr;
   }
 
   const char* why_not(Role role, Role needed) const {
@@ -214,9 +239,11 @@ class Guard::GuardedService final : public ConnectionService {
 
 Result<std::unique_ptr<Guard>> Guard::open(Runtime runtime, Service& node, const Storage& store,
                                            FleetSize fleet_size, FindExtents find_extents,
+                                           FindAddress find_address,
                                            const std::filesystem::path& keys_file) {
-  std::unique_ptr<Guard> guard(
-      new Guard(runtime, node, store, std::move(fleet_size), std::move(find_extents), keys_file));
+  std::unique_ptr<Guard> guard(new Guard(runtime, node, store, std::move(fleet_size),
+                                         std::move(find_extents), std::move(find_address),
+                                         keys_file));
   auto keys = TokenKeys::load(keys_file);
   if (!keys) return keys.error();
   guard->keys_ = *std::move(keys);
@@ -224,10 +251,12 @@ Result<std::unique_ptr<Guard>> Guard::open(Runtime runtime, Service& node, const
 }
 
 Guard::Guard(Runtime runtime, Service& node, const Storage& store, FleetSize fleet_size,
-             FindExtents find_extents, const std::filesystem::path& keys_file)
+             FindExtents find_extents, FindAddress find_address,
+             const std::filesystem::path& keys_file)
     : runtime_(runtime),
       node_(node),
       store_(store),
+      find_address_(std::move(find_address)),
       keys_file_(keys_file),
       watch_({keys_file}),
       quotas_(runtime.clock, store, std::move(fleet_size), std::move(find_extents)) {}

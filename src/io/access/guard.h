@@ -12,12 +12,16 @@
 
 namespace shardkeep {
 
+// Where the member list has a node. It is empty if that does not know the node.
+using FindAddress = std::function<Address(NodeId)>;
+
 // Lets through only what each caller may ask. It must outlive its connections.
 class Guard final : public Authenticator {
  public:
   // `store` is the one behind `node`. The keys are loaded again whenever their file changes.
   static Result<std::unique_ptr<Guard>> open(Runtime runtime, Service& node, const Storage& store,
                                              FleetSize fleet_size, FindExtents find_extents,
+                                             FindAddress find_address,
                                              const std::filesystem::path& keys_file);
 
   std::unique_ptr<ConnectionService> admit(std::function<bool()> is_node) override;
@@ -30,12 +34,13 @@ class Guard final : public Authenticator {
   class GuardedService;
 
   Guard(Runtime runtime, Service& node, const Storage& store, FleetSize fleet_size,
-        FindExtents find_extents, const std::filesystem::path& keys_file);
+        FindExtents find_extents, FindAddress find_address, const std::filesystem::path& keys_file);
   void refresh_keys();
 
   Runtime runtime_;
   Service& node_;
   const Storage& store_;
+  FindAddress find_address_;
   std::filesystem::path keys_file_;
   WatchedFiles watch_;
   TokenKeys keys_;

@@ -1,10 +1,10 @@
 #include "io/net/event_loop.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
-#include <random>
 
 #include "base/check.h"
 #include "io/net/rpc_client.h"
@@ -16,9 +16,10 @@
 namespace shardkeep {
 namespace {
 
-uint64_t fresh_seed() {
-  std::random_device device;
-  return uint64_t{device()} << 32 | device();
+uint64_t entropy() {
+  uint64_t bits = 0;
+  check(getentropy(&bits, sizeof bits) == 0, "the kernel gives random numbers");
+  return bits;
 }
 
 // A new process reads into fresh memory, and a fault for every 4 KiB of it costs as much as all the
@@ -51,7 +52,7 @@ struct EventLoop::Impl {
   // No concurrency hint: with one, posts from the loop itself could be overtaken by later ones.
   boost::asio::io_context io;
   net::Timers timers{io, [this](bool begins) { workers.allow_watches(!begins); }};
-  Random random{fresh_seed()};
+  Random random{entropy(), entropy};
   Counters counters;
   BufferPool buffers = options.has_huge_buffers ? BufferPool(allocate_buffer) : BufferPool();
   net::WorkerPool workers{io, timers, counters, options.threads, net::read_core_waits};

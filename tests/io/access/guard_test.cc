@@ -62,7 +62,8 @@ class GuardTest : public testing::Test {
     EXPECT_TRUE(keys_.save(keys_file_));
     guard_ = *Guard::open(
         runtime_, inside_, *store_, [this] { return fleet_size_; },
-        [](const std::string&) { return std::vector<ExtentSize>(); }, keys_file_);
+        [](const std::string&) { return std::vector<ExtentSize>(); },
+        [](NodeId) { return Address(); }, keys_file_);
     hold(kAlicesExtent, "alice/s");
     hold(kBobsExtent, "bob/s");
   }

@@ -16,7 +16,8 @@ class SecureCluster : public Cluster {
       Guard& guard = *guards_.emplace_back(*Guard::open(
           node.process().runtime(), node.server(), node.server().store(),
           [&node] { return node.server().fleet_size(); },
-          std::bind_front(&Server::cached_extents, &node.server()), folder_.path / "keys"));
+          std::bind_front(&Server::cached_extents, &node.server()),
+          std::bind_front(&Server::address_of_member, &node.server()), folder_.path / "keys"));
       node.process().serve_by_caller([this, &node, &guard](const Host& caller) -> Service& {
         auto& service = services_[{node.name(), caller.name}];
         if (!service) service = admit(guard, caller.name.starts_with("node-"));

@@ -19,7 +19,8 @@ inline constexpr int kRacks = 18;
 
 inline constexpr uint64_t kMallorysQuota = kRacks * 512 * kKiB;
 
-// A guard is in front of each node. The client "mallory" is that tenant, and all others are "acme".
+// A guard is in front of each node. The client "mallory" is that tenant, "admin" is an
+// administrator, and all others are "acme".
 class TwoTenants : public testing::Test {
  protected:
   TwoTenants() {
@@ -31,15 +32,18 @@ class TwoTenants : public testing::Test {
     guard_of_[&node] = *Guard::open(
         node.process().runtime(), node.server(), node.server().store(),
         [&node] { return node.server().fleet_size(); },
-        std::bind_front(&Server::cached_extents, &node.server()), folder_.path / "keys");
+        std::bind_front(&Server::cached_extents, &node.server()),
+        std::bind_front(&Server::address_of_member, &node.server()), folder_.path / "keys");
     node.process().serve_by_caller([this, &node](const Host& caller) -> Service& {
       Guard& guard = *guard_of_.at(reached_(caller, &node));
       auto& service = services_[{&guard, caller.name}];
       if (service) return *service;
       service = guard.admit([is_node = caller.name.starts_with("node-")] { return is_node; });
       Request hello;
-      hello.mutable_hello()->set_token(*keys_.issue(
-          caller.name == "mallory" ? Claims{"mallory", kMallorysQuota} : Claims{"acme"}));
+      hello.mutable_hello()->set_token(*keys_.issue(caller.name == "mallory"
+                                                        ? Claims{"mallory", kMallorysQuota}
+                                                    : caller.name == "admin" ? Claims{}
+                                                                             : Claims{"acme"}));
       service->handle(hello, {}, [](const Reply&, const Bytes&) {});
       return *service;
     });

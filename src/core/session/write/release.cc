@@ -14,10 +14,8 @@ void tell_all(Peers& peers, const Log& log, ExtentId id, wire::Request& request)
   const wire::Extent* extent = find_extent(log.manifest(), id);
   if (!extent) return;
   request.mutable_release()->set_recoveries(log.manifest().recoveries());
-  wire::SlotRef& slot = *request.mutable_release()->mutable_slot();
-  slot.set_extent(raw(id));
   for (const Source& source : sources_of(log.view(), *extent)) {
-    slot.set_slot(source.slot);
+    *request.mutable_release()->mutable_slot() = slot_ref(*extent, source.slot);
     peers.at(source.address, source.node).tell(request);
   }
 }
