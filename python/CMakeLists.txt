@@ -2,7 +2,8 @@
 find_package(Python 3.11 REQUIRED COMPONENTS Interpreter Development.Module)
 find_package(nanobind CONFIG REQUIRED)
 
-nanobind_add_module(_native NB_SUPPRESS_WARNINGS binding/call.cc binding/module.cc)
+nanobind_add_module(_native NB_SUPPRESS_WARNINGS binding/call.cc binding/module.cc
+  binding/output_file.cc)
 target_link_libraries(_native PRIVATE sk_client)
 target_link_options(_native PRIVATE LINKER:--exclude-libs,ALL)
 

@@ -39,7 +39,9 @@ shardkeep_layer(core/epoch sk_holder sk_session)
 
 shardkeep_layer(core/server sk_repair sk_gateway sk_epoch sk_disk)
 
-shardkeep_layer(io/crypto sk_base OpenSSL::SSL)
+shardkeep_layer(io/file sk_base)
+
+shardkeep_layer(io/crypto sk_file OpenSSL::SSL)
 if(IPSEC_MB)
   include(CheckLibraryExists)
   check_library_exists(${IPSEC_MB} aes_gcm_pre_128_vaes_avx512 "" IPSEC_MB_EXPORTS_VAES)

@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "call.h"
+#include "output_file.h"
 #include "shardkeep/transfer.h"
 
 namespace shardkeep::python {
@@ -579,6 +580,7 @@ NB_MODULE(_native, module) {
   bind_client(module);
   bind_session(module);
   bind_transfers(module);
+  bind_output_file(module);
 }
 
 }  // namespace shardkeep::python

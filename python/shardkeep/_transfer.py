@@ -3,16 +3,16 @@
 from __future__ import annotations
 
 import contextlib
+import errno
 import io
 import os
-import shutil
-import tempfile
+import threading
 from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 from typing import IO, Any, TypeAlias
 
-from ._errors import Error
-from ._native import Exporter, Importer
+from ._errors import Error, needing_descriptors
+from ._native import Exporter, Importer, OutputFile
 from ._waiting import Wait
 
 File: TypeAlias = str | os.PathLike[str] | IO[bytes] | io.BufferedIOBase
@@ -35,27 +35,28 @@ def _output(file: File) -> Iterator[tuple[Any, Callable[[], object]]]:
     if not isinstance(file, str | os.PathLike):
         yield _binary(file, "write"), getattr(file, "flush", lambda: None)
         return
-    if os.path.exists(file) and not os.path.isfile(file):
-        with open(file, "wb") as output:
-            yield output, output.flush
-        return
-    target = os.path.realpath(file)
-    descriptor, draft = tempfile.mkstemp(prefix=".shardkeep-", dir=os.path.dirname(target))
+    native = OutputFile()
+    in_use = threading.Lock()  # A cancelled task may have left a step in its thread.
 
-    def replace() -> None:
+    def take(step: Callable[[], int]) -> None:
+        with in_use, needing_descriptors():
+            while (code := step()) == errno.EINTR:
+                pass
+            if code:
+                raise OSError(code, os.strerror(code), os.fspath(file))
+
+    def commit() -> None:
         output.flush()
-        os.fsync(descriptor)
-        with contextlib.suppress(FileNotFoundError):
-            shutil.copymode(target, draft)
-        os.replace(draft, target)
+        take(native.commit)
 
     try:
-        # Closing a buffered file waits for a write that a cancelled task has left in its thread.
-        with open(descriptor, "wb") as output:
-            yield output, replace
+        take(partial(native.open, os.fsencode(file)))
+        # Closing a buffered file waits for a write that such a task has left.
+        with open(native.fileno(), "wb", closefd=False) as output:
+            yield output, commit
     finally:
-        with contextlib.suppress(FileNotFoundError):
-            os.unlink(draft)
+        with in_use:
+            native.close()
 
 
 def _write_all(output: Any, pieces: list[memoryview]) -> None:

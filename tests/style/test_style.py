@@ -17,6 +17,7 @@ LAYERS = [
     {"core/session", "core/holder", "core/gateway"},
     {"core/repair", "core/epoch"},
     {"core/server"},
+    {"io/file"},
     {"io/crypto"},
     {"io/net"},
     {"io/access", "io/etcd", "io/monitor", "io/drive"},

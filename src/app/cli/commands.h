@@ -34,7 +34,7 @@ struct UpOptions {
   int etcd_members = 1;
   std::string tls;  // The folder of credentials, if any.
   // Returns once the cluster is ready, as a script needs. It is off so that Ctrl-C leaves nothing
-  // behind. There is no gain to measure, and no entry in the journal.
+  // running. There is no gain to measure, and no entry in the journal.
   bool detach = false;
 };
 

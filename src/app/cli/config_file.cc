@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "app/cli/commands.h"
+#include "app/cli/paths.h"
 #include "app/daemon/fatal_error.h"
 #include "io/crypto/watched_files.h"
 
@@ -28,13 +29,20 @@ void add_value(CLI::Option& option, const toml::node& value) {
   }
 }
 
-void apply_setting(const std::string& key, const toml::node& value, CLI::App& command) {
+void apply_setting(const std::string& key, const toml::node& value,
+                   const std::filesystem::path& file, CLI::App& command) {
   CLI::Option* option = command.get_option_no_throw("--" + key);
   if (option == nullptr || key == "config" || key == "help") {
     throw CLI::ValidationError(key, "there is no such setting; see --help");
   }
   if (option->count() > 0) return;
-  add_value(*option, value);
+  const bool is_path = key == "dir" || key == "disk-dir" || key == "arena" || key == "tls";
+  if (is_path && !value.is_string()) throw CLI::ValidationError(key, "give a path, in quotes");
+  if (is_path) {
+    option->add_result(resolve_path(value.as_string()->get(), file.parent_path()));
+  } else {
+    add_value(*option, value);
+  }
   option->run_callback();
 }
 
@@ -54,7 +62,7 @@ void apply_keys(const std::string& path, CLI::App& command,
     std::ranges::replace(name, '_', '-');
     if (is_left_out("--" + name)) continue;
     try {
-      apply_setting(name, value, command);
+      apply_setting(name, value, path, command);
     } catch (const CLI::Error& error) {
       throw bad(key.source(), error.what());
     }

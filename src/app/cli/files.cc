@@ -9,10 +9,9 @@
 
 #include "app/cli/commands.h"
 #include "app/cli/progress.h"
-#include "app/cli/replace_file.h"
 #include "app/cli/sessions.h"
 #include "app/daemon/fatal_error.h"
-#include "app/daemon/file.h"
+#include "io/file/output_file.h"
 #include "shardkeep/transfer.h"
 
 namespace shardkeep::cli {
@@ -50,17 +49,15 @@ using Write = std::function<Status(ByteView)>;
 
 // A regular file is replaced only if `fill` succeeds.
 void write_output(const std::string& path, const std::function<void(const Write&)>& fill) {
-  const auto fill_stream = [&](FILE* output) {
-    if (output == nullptr) throw FatalError(file_error("write", path));
-    fill([&](ByteView data) {
-      const bool is_written = data.empty() || fwrite(data.data(), data.size(), 1, output) == 1;
-      return is_written ? Status(Ok{}) : file_error("write", path);
-    });
-    if (fflush(output) != 0) throw FatalError(file_error("write", path));
+  const auto outcome = [&](bool succeeded) {
+    return succeeded ? Status(Ok{}) : file_error("write", path);
   };
-  if (path == "-") return fill_stream(stdout);
-  if (const auto target = replaceable_file(path)) return replace_file(*target, fill_stream);
-  fill_stream(Stream(fopen(path.c_str(), "we"), fclose).get());
+  const bool is_standard = path == "-";
+  OutputFile file;
+  or_throw(outcome(is_standard || file.open(path)));
+  const int descriptor = is_standard ? STDOUT_FILENO : file.descriptor();
+  fill([&](ByteView data) { return outcome(write_all(descriptor, data)); });
+  or_throw(outcome(is_standard ? flush_to_disk(descriptor) : file.commit()));
 }
 
 // The data is stored even if this line is lost, and a failure would have it stored again.

@@ -5,7 +5,7 @@
 
 #include "app/cli/commands.h"
 #include "app/cli/local_cluster.h"
-#include "app/daemon/file.h"
+#include "io/file/file.h"
 
 namespace shardkeep::cli {
 

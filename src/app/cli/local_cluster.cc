@@ -7,8 +7,8 @@
 
 #include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
-#include "app/daemon/file.h"
 #include "app/daemon/witness_segment.h"
+#include "io/file/output_file.h"
 #include "wire/cluster_id.h"
 
 namespace shardkeep::cli {
@@ -34,8 +34,11 @@ LocalCluster LocalCluster::load(const std::filesystem::path& file) {
   try {
     const json::value root = json::parse(std::string(std::istreambuf_iterator(input), {}));
     const json::value* id = root.as_object().if_contains("id");
+    // `down` deletes this folder.
+    const std::filesystem::path data = json::value_to<std::string>(root.at("data"));
+    if (!data.filename().string().starts_with("shardkeep-")) throw std::invalid_argument("data");
     return LocalCluster{.id = id ? or_throw(parse_cluster_id(id->as_string())) : ClusterId{},
-                        .data = json::value_to<std::string>(root.at("data")),
+                        .data = data,
                         .etcd = json::value_to<std::vector<LocalProcess>>(root.at("etcd")),
                         .nodes = json::value_to<std::vector<LocalProcess>>(root.at("nodes"))};
   } catch (const std::exception&) {
@@ -50,7 +53,7 @@ void LocalCluster::save(const std::filesystem::path& file) const {
                     {"etcd", json::value_from(etcd)},
                     {"data", data}};
   if (id != ClusterId{}) root["id"] = text_of(id);
-  or_throw(write_durably(file, json::serialize(root) + "\n"));
+  or_throw(replace_file(file, json::serialize(root) + "\n", kPrivateIfNew));
 }
 
 std::vector<Address> LocalCluster::seeds() const {
@@ -67,11 +70,13 @@ bool LocalCluster::has_remains() const {
                              [](const auto& node) { return std::filesystem::exists(node.arena); });
 }
 
-bool LocalCluster::is_switched_off() const {
-  return processes_of(*this).empty() && std::ranges::any_of(nodes, [this](const auto& node) {
-           return std::filesystem::exists(data + "/" + node.name + "/disk");
-         });
+bool LocalCluster::has_disks() const {
+  return std::ranges::any_of(nodes, [this](const auto& node) {
+    return std::filesystem::exists(data + "/" + node.name + "/disk");
+  });
 }
+
+bool LocalCluster::is_switched_off() const { return processes_of(*this).empty() && has_disks(); }
 
 void LocalCluster::switch_off() const { kill_and_wait(processes_of(*this)); }
 

@@ -28,8 +28,12 @@ struct LocalCluster {
   std::vector<Address> seeds() const;
   std::string seeds_with_id() const;
 
+  // Where `up` made it. All its paths lead there, even if the record has been moved or copied.
+  std::filesystem::path home() const { return std::filesystem::path(data).parent_path(); }
+
   // Whether a process still runs, or an arena or a disk still holds data.
   bool has_remains() const;
+  bool has_disks() const;
   // Whether no process runs, and the disks are there to start from.
   bool is_switched_off() const;
   void switch_off() const;

@@ -7,11 +7,13 @@
 #include <CLI/CLI.hpp>
 
 #include "app/cli/commands.h"
+#include "app/cli/paths.h"
 #include "app/cli/size_flag.h"
 #include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
 #include "app/daemon/node.h"
 #include "io/crypto/watched_files.h"
+#include "io/monitor/log.h"
 #include "wire/cluster_id.h"
 
 namespace shardkeep::cli {
@@ -258,6 +260,9 @@ void add_node(CLI::App& app, Invocation& in) {
     if (const std::string& file = in.node.file; !file.empty()) {
       if (node.count("--etcd") == 0) in.node.read_etcd_again = [file] { return etcd_in(file); };
       apply_config_file(file, node);
+    }
+    for (std::string* path : {&in.node.dir, &in.node.disk_dir, &in.node.arena, &in.node.tls}) {
+      *path = resolve_path(*path);
     }
     run_node(in.node);
   });
@@ -513,6 +518,7 @@ int run(int argc, char** argv) {
   add_secret_commands(app);
 
   allow_many_connections();
+  log_to_standard_error();
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

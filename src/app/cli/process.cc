@@ -12,8 +12,8 @@
 #include <thread>
 
 #include "app/daemon/fatal_error.h"
-#include "app/daemon/file.h"
 #include "base/runtime.h"
+#include "io/file/file.h"
 
 namespace shardkeep::cli {
 namespace {

@@ -16,9 +16,9 @@
 #include "app/client/settings.h"
 #include "app/daemon/config.h"
 #include "app/daemon/fatal_error.h"
-#include "app/daemon/file.h"
 #include "io/crypto/tls.h"
 #include "io/etcd/etcd.h"
+#include "io/file/file.h"
 #include "io/net/dial.h"
 
 namespace shardkeep::cli {
@@ -62,6 +62,20 @@ std::optional<fs::path> record_in(const fs::path& dir) {
   return std::nullopt;
 }
 
+bool is_at_home(const LocalCluster& cluster, const fs::path& record) {
+  std::error_code missing;
+  return fs::equivalent(cluster.home(), fs::absolute(record).parent_path(), missing);
+}
+
+LocalCluster load_at_home(const fs::path& record) {
+  auto cluster = LocalCluster::load(record);
+  if (is_at_home(cluster, record)) return cluster;
+  throw FatalError(ErrorCode::kInvalid,
+                   fmt::format("{} was moved or copied from {}, and its cluster works only there: "
+                               "move it back. Nothing was changed",
+                               record.parent_path().string(), cluster.home().string()));
+}
+
 void take_down(const LocalCluster& cluster, const fs::path& record) {
   cluster.destroy();
   fs::remove(record);
@@ -77,7 +91,7 @@ File lock(const fs::path& dir) {
 void clear_for_start(const fs::path& dir) {
   const auto record = record_in(dir);
   if (!record) return;
-  const auto old = LocalCluster::load(*record);
+  const auto old = load_at_home(*record);
   if (!old.has_remains()) return take_down(old, *record);
   throw FatalError(
       ErrorCode::kExists,
@@ -174,8 +188,8 @@ void launch(LocalCluster& cluster, const UpOptions& options, const StopSignals& 
   const fs::path dir = options.dir;
   const auto tls = tls_of(options);
   cluster.save(dir / kStartingFile);
-  make_directories(dir / "logs");
-  make_directories(cluster.data);
+  or_throw(make_directories(dir / "logs"));
+  or_throw(make_directories(cluster.data));
   start_processes(cluster, options.tolerance, tls, signals);
   cluster.save(dir / kStartingFile);
   fs::rename(dir / kStartingFile, dir / kReadyFile);
@@ -201,10 +215,10 @@ void switch_on(LocalCluster& cluster, UpOptions& options, const StopSignals& sig
 
 LocalCluster start(UpOptions& options, const StopSignals& signals) {
   const fs::path dir = options.dir;
-  make_directories(dir);
+  or_throw(make_directories(dir));
   const auto locked = lock(dir);
   if (fs::exists(dir / kReadyFile)) {
-    if (auto old = LocalCluster::load(dir / kReadyFile); old.is_switched_off()) {
+    if (auto old = load_at_home(dir / kReadyFile); old.is_switched_off()) {
       switch_on(old, options, signals);
       return old;
     }
@@ -232,9 +246,10 @@ void announce(const LocalCluster& cluster, const UpOptions& options) {
   }
   fmt::print("The status page is at http://{}/\n", cluster.nodes.back().http);
   fmt::print("Try `shardkeep status`. {} stops the cluster and deletes its data.\n",
-             !options.detach ? "Ctrl-C"
-             : is_default    ? "`shardkeep down`"
-                             : "`shardkeep down --dir " + options.dir + "`");
+             !options.detach && !cluster.has_disks() ? "Ctrl-C"
+             : is_default                            ? "`shardkeep down`"
+                          : "`shardkeep down --dir " + options.dir + "`");
+  if (!options.detach && cluster.has_disks()) fmt::print("Ctrl-C stops it and keeps its disks.\n");
   std::fflush(stdout);
 }
 
@@ -248,7 +263,11 @@ void stay_with(const LocalCluster& cluster, const fs::path& dir, const StopSigna
     }
     if (taken_down) return;
   }
-  take_down(cluster, dir / kReadyFile);
+  if (cluster.has_disks()) {
+    cluster.switch_off();
+  } else {
+    take_down(cluster, dir / kReadyFile);
+  }
   while (reap(cluster) != nullptr) continue;
 }
 
@@ -260,7 +279,7 @@ void kill_nodes(const fs::path& dir, const std::vector<std::string>& names,
                      "there is no cluster in " + dir.string() + ": start one with `shardkeep up`");
   }
   const auto locked = lock(dir);
-  auto cluster = LocalCluster::load(dir / kReadyFile);
+  auto cluster = load_at_home(dir / kReadyFile);
   std::set<std::string> unknown(names.begin(), names.end());
   std::vector<LocalProcess*> nodes;
   std::vector<Command> commands;
@@ -308,7 +327,17 @@ void run_down(const std::string& dir) {
     return;
   }
   const auto locked = lock(dir);
-  take_down(LocalCluster::load(*record), *record);
+  // The processes and arenas of a copy are the original's. If the original has gone, they may be
+  // this folder's, and nobody could end them once its record is deleted.
+  if (const auto cluster = LocalCluster::load(*record);
+      !is_at_home(cluster, *record) && (fs::exists(cluster.data) || !cluster.has_remains())) {
+    fs::remove_all(dir / fs::path(cluster.data).filename());
+    fs::remove(*record);
+    fmt::print("The data in {} is gone. It came from {}, which was left alone.\n", dir,
+               cluster.home().string());
+    return;
+  }
+  take_down(load_at_home(*record), *record);
   fmt::print("The cluster in {} has stopped, and its data is gone.\n", dir);
 }
 

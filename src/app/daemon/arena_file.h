@@ -3,9 +3,9 @@
 
 #include <filesystem>
 
-#include "app/daemon/file.h"
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "io/file/file.h"
 
 namespace shardkeep {
 

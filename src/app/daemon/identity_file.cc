@@ -8,8 +8,8 @@
 #include <sstream>
 
 #include "app/daemon/fatal_error.h"
-#include "app/daemon/file.h"
 #include "base/hash.h"
+#include "io/file/output_file.h"
 
 namespace shardkeep {
 namespace {
@@ -61,7 +61,7 @@ uint64_t read_etcd_id(const std::filesystem::path& path) {
 }
 
 File locked(const std::filesystem::path& folder) {
-  make_directories(folder);
+  or_throw(make_directories(folder));
   File lock = or_throw(File::open(folder, O_RDONLY | O_DIRECTORY));
   if (!lock.try_lock()) {
     throw FatalError(
@@ -88,9 +88,10 @@ IdentityFile::IdentityFile(const std::filesystem::path& folder, Random& random)
 Status IdentityFile::write(const IdentityRecord& record) {
   if (record.etcd_id != record_.etcd_id) {
     const auto path = path_.parent_path() / "etcd-id";
-    if (Status written = write_durably(path, text_of_id(record.etcd_id)); !written) return written;
+    if (Status written = replace_file(path, text_of_id(record.etcd_id), kPrivateIfNew); !written)
+      return written;
   }
-  return write_durably(path_, text_of(record));
+  return replace_file(path_, text_of(record), kPrivateIfNew);
 }
 
 }  // namespace shardkeep

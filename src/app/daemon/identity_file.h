@@ -6,9 +6,9 @@
 
 #include <filesystem>
 
-#include "app/daemon/file.h"
 #include "base/runtime.h"
 #include "core/server/identity.h"
+#include "io/file/file.h"
 
 namespace shardkeep {
 

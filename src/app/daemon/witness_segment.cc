@@ -12,7 +12,7 @@
 #include <optional>
 #include <vector>
 
-#include "app/daemon/file.h"
+#include "io/file/file.h"
 
 namespace shardkeep {
 namespace {

@@ -9,6 +9,7 @@
 #include <array>
 
 #include "io/crypto/tls.h"
+#include "io/file/output_file.h"
 
 namespace shardkeep {
 namespace {
@@ -87,8 +88,8 @@ Status save(const Identity& identity, const std::string& stem) {
       PEM_write_bio_X509(certificate.get(), identity.certificate.get()) != 1) {
     return failure("write " + stem);
   }
-  const Status saved = replace_file(stem + ".key", text_in(key), Secrecy::kSecret);
-  return saved ? replace_file(stem + ".pem", text_in(certificate), Secrecy::kPublic) : saved;
+  const Status saved = replace_file(stem + ".key", text_in(key), kSecret);
+  return saved ? replace_file(stem + ".pem", text_in(certificate), {.if_new = 0644}) : saved;
 }
 
 Result<Identity> load(const std::string& stem) {

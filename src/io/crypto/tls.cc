@@ -1,6 +1,7 @@
 #include "io/crypto/tls.h"
 
 #include <openssl/x509v3.h>
+#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
@@ -124,7 +125,10 @@ std::shared_ptr<SSL_CTX> Tls::current_context() {
   const std::lock_guard lock(mutex_);
   if (watch_.changed(std::chrono::steady_clock::now())) {
     if (const Status loaded = load(); !loaded) {
-      spdlog::warn("keeping the old certificates: {}", loaded.error().message);
+      // In an application, spdlog's default logger would write into its standard output.
+      spdlog::logger clients("shardkeep", std::make_shared<spdlog::sinks::stderr_sink_st>());
+      spdlog::logger& log = files_.size() > 1 ? *spdlog::default_logger_raw() : clients;
+      log.warn("keeping the old certificates: {}", loaded.error().message);
     }
   }
   return context_;

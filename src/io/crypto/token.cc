@@ -14,6 +14,7 @@
 #include "base/check.h"
 #include "base/hash.h"
 #include "io/crypto/watched_files.h"
+#include "io/file/output_file.h"
 
 namespace shardkeep {
 namespace {
@@ -102,7 +103,7 @@ Result<TokenKeys> TokenKeys::load(const std::filesystem::path& path) {
 }
 
 Status TokenKeys::save(const std::filesystem::path& path) const {
-  return replace_file(path, fmt::format("{}\n", fmt::join(keys_, "\n")), Secrecy::kSecret);
+  return replace_file(path, fmt::format("{}\n", fmt::join(keys_, "\n")), kSecret);
 }
 
 Status TokenKeys::add_key() {

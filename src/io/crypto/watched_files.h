@@ -1,4 +1,4 @@
-// Reads, replaces and watches the small files that hold certificates and keys.
+// Reads and watches the small files that hold certificates and keys.
 #pragma once
 
 #include <filesystem>
@@ -14,10 +14,6 @@ inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 // For text, which it gives without a byte order mark.
 Result<std::string> read_small_file(const std::filesystem::path& path);
-// `replace_file` is atomic: readers see the old text or the new. A kSecret file is readable only by
-// this user.
-enum class Secrecy : uint8_t { kPublic, kSecret };
-Status replace_file(const std::filesystem::path& path, std::string_view text, Secrecy secrecy);
 
 // Detects that files have changed and should be loaded again. It checks only when it is asked, and
 // at most once a second.

@@ -31,6 +31,8 @@ void log_event(spdlog::level::level_enum level, const std::string& event,
 
 }  // namespace
 
+void log_to_standard_error() { spdlog::set_default_logger(spdlog::stderr_logger_mt("shardkeep")); }
+
 void start_log(const std::string& node, const std::string& rack, const std::string& level) {
   auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
   // Names of nodes and racks need no escaping: see app/daemon/config.cc.

@@ -12,6 +12,9 @@
 
 namespace shardkeep {
 
+// spdlog's default is the standard output, which is for a command's data alone.
+void log_to_standard_error();
+
 // From here on, whatever goes to spdlog has this form. Its event is "node".
 void start_log(const std::string& node, const std::string& rack, const std::string& level);
 

@@ -5,6 +5,7 @@
 #include "coding/checksum.h"
 #include "core/holder/holder.h"
 #include "core/store/store.h"
+#include "io/file/output_file.h"
 #include "sim/world/world.h"
 #include "tests/io/access/folder.h"
 #include "wire/extent.h"
@@ -284,7 +285,7 @@ TEST_F(GuardTest, EndsATokenOnOpenConnectionsWhenItsKeyIsRetired) {
 }
 
 TEST_F(GuardTest, KeepsItsKeysIfTheirFileIsDamaged) {
-  ASSERT_TRUE(replace_file(keys_file_, "half a fi", Secrecy::kSecret));
+  ASSERT_TRUE(replace_file(keys_file_, "half a fi", kSecret));
   world_.run_for(2s);
   EXPECT_EQ(ping(*as({"alice"})), Reply::OK);
 }

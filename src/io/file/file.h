@@ -1,7 +1,8 @@
-// An open file that closes itself, durable writes, and the error messages for file operations.
+// An open file that closes itself, and the error messages for file operations.
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <string_view>
 #include <utility>
 
@@ -34,9 +35,9 @@ class File {
 // "cannot <action> <path>: <what errno says>"
 Error file_error(std::string_view action, const std::filesystem::path& path);
 
-void make_directories(const std::filesystem::path& path);
+Status make_directories(const std::filesystem::path& path);
 
-// After a power loss the file is as it was before, or has all of `text`.
-Status write_durably(const std::filesystem::path& path, std::string_view text);
+// Returns false and sets errno if it fails.
+bool write_all(int descriptor, std::span<const std::byte> bytes);
 
 }  // namespace shardkeep

@@ -1,4 +1,4 @@
-#include "app/daemon/file.h"
+#include "io/file/file.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -7,8 +7,6 @@
 #include <unistd.h>
 
 #include <system_error>
-
-#include "app/daemon/fatal_error.h"
 
 namespace shardkeep {
 
@@ -36,26 +34,21 @@ Error file_error(std::string_view action, const std::filesystem::path& path) {
                                            std::generic_category().message(errno))};
 }
 
-void make_directories(const std::filesystem::path& path) {
+Status make_directories(const std::filesystem::path& path) {
   std::error_code error;
   std::filesystem::create_directories(path, error);
-  if (!error) return;
+  if (!error) return Ok{};
   errno = error.value();
-  throw FatalError(file_error("create", path));
+  return file_error("create", path);
 }
 
-Status write_durably(const std::filesystem::path& path, std::string_view text) {
-  const std::string draft = path.string() + ".new";
-  const auto file = File::open(draft, O_WRONLY | O_CREAT | O_TRUNC);
-  if (!file) return file.error();
-  if (write(file->descriptor(), text.data(), text.size()) != std::ssize(text) ||
-      fsync(file->descriptor()) != 0 || rename(draft.c_str(), path.c_str()) != 0) {
-    return file_error("write", path);
+bool write_all(int descriptor, std::span<const std::byte> bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written = write(descriptor, bytes.data(), bytes.size());
+    if (written < 0 && errno != EINTR) return false;
+    if (written > 0) bytes = bytes.subspan(written);
   }
-  const auto folder = File::open(path.parent_path(), O_RDONLY | O_DIRECTORY);
-  if (!folder) return folder.error();
-  if (fsync(folder->descriptor()) != 0) return file_error("sync", path.parent_path());
-  return Ok{};
+  return true;
 }
 
 }  // namespace shardkeep
