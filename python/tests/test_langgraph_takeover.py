@@ -20,6 +20,7 @@ from langgraph.graph import END, START, StateGraph
 from langgraph.runtime import RunControl
 from langgraph.types import Command, Send, StateUpdate, interrupt
 from shardkeep.langgraph import ShardkeepSaver
+from shardkeep.langgraph._log import Log
 
 THREAD = {"configurable": {"thread_id": "t"}}
 DURABILITIES = ["sync", "async", "exit"]
@@ -216,11 +217,18 @@ def test_a_read_begins_again_if_another_worker_gets_in_between(worker, other):
 
 
 @pytest.mark.parametrize("is_async", [False, True])
-def test_a_delta_channel_whose_ancestor_is_gone_is_not_rebuilt_without_it(worker, is_async):
+def test_a_delta_channel_whose_ancestor_is_gone_is_not_rebuilt_without_it(
+    worker, client, name, is_async
+):
+    """Release 0.3.0 left such threads, since its `delete_for_runs` spared no checkpoint."""
     compiled = graph(worker(), "A", state_type=DeltaState)
     for run in ("first", "second"):
         compiled.invoke({"log": []}, {**THREAD, "metadata": {"run_id": run}})
-    worker().delete_for_runs(["first"])
+    ids = tuple(it.checkpoint["id"] for it in worker().list(THREAD, filter={"run_id": "first"}))
+    stored = Log(client.resume(name + "t"))
+    stored.erase(
+        {at for at, key in stored.key_of.items() if key.endswith(ids)}, set(), is_inert=False
+    )
     with pytest.raises(shardkeep.NotFound, match="pruned or deleted"):
         asyncio.run(compiled.aget_state(THREAD)) if is_async else compiled.get_state(THREAD)
 
@@ -385,6 +393,7 @@ def test_a_lone_run_is_not_fenced_by_its_own_calls_of_a_subgraph(worker, thread_
 
 @pytest.mark.parametrize("durability", DURABILITIES)
 @pytest.mark.parametrize("thread_id", ["t", 7])
+@pytest.mark.filterwarnings("ignore:ShardkeepSaver cannot see")
 def test_the_rule_needs_no_look_at_the_stack(worker, monkeypatch, thread_id, durability):
     config, saver, control = {"configurable": {"thread_id": thread_id}}, worker(), RunControl()
     other, currentframe = graph(saver, "B", subgraph=subgraph(True)), inspect.currentframe
@@ -399,7 +408,8 @@ def test_the_rule_needs_no_look_at_the_stack(worker, monkeypatch, thread_id, dur
                 return other.invoke({"log": []}, config, control=control)
 
     monkeypatch.setattr(inspect, "currentframe", hidden_from_the_saver)
-    other.invoke({"log": []}, config)
+    with pytest.warns(RuntimeWarning, match="cannot see the run"):
+        other.invoke({"log": []}, config)
     stalled = graph(saver, "A", at_step(3, overtake), subgraph=subgraph(True))
     with pytest.raises(shardkeep.Fenced):
         stalled.invoke({"log": []}, config, durability=durability, control=control)

@@ -8,6 +8,10 @@ try:
 except ImportError as error:
     raise ImportError("shardkeep.langgraph needs LangGraph: pip install langgraph") from error
 
+from . import _internals
+
+_internals.check()
+
 from ._saver import ShardkeepSaver
 
 __all__ = ["ShardkeepSaver"]

@@ -8,21 +8,23 @@ Say that a thread waits at "a", and a stream answers that and shows "b". Another
 the next answer finds the stream open and "a" older than it. It waits for "b", and else refuses. A
 refusal stores nothing, so the same answer is refused again, also after "a" has been asked anew.
 
-A stream whose worker has died stays open until another run stores a checkpoint. Meanwhile the thread
-takes any input that is no answer, and an answer that names a stored question. Neither may give an
-old answer to the next question, which LangGraph by itself does: see `_is_spent` and `_check_ids`.
+A stream whose worker has died stays open until another run of the graph stores a checkpoint. An
+update does not end it. Meanwhile the thread takes any input that is no answer, and an answer that
+names a stored question. _delivery.py keeps an answer that is taken from any other question.
 """
 
 import re
 import time
 from collections.abc import Iterable, Iterator, Sequence
-from typing import NamedTuple
+from contextlib import suppress
+from typing import Any, NamedTuple
 
 from langgraph.checkpoint.base import WRITES_IDX_MAP, PendingWrite
 from langgraph.checkpoint.serde.base import SerializerProtocol
-from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
+from langgraph.checkpoint.serde.types import INTERRUPT, RESUME, TASKS
 
-from .. import Invalid, Unavailable
+from .. import Invalid, Lost, LostForNow, Unavailable
+from ._contents import loader, metadata_at
 from ._thread import NULL_TASK, TOP, Thread
 
 # A live worker stores a question within milliseconds, and a dead one makes the answer wait this long.
@@ -35,12 +37,21 @@ class TooEarly(Unavailable):
     """The read is to be repeated after a pause."""
 
 
+def ids_in(resume: object) -> set[str]:
+    """The questions that an answer names."""
+    keys = set(resume) if isinstance(resume, dict) else set()
+    return keys if all(isinstance(it, str) and _ID.fullmatch(it) for it in keys) else set()
+
+
+def questions_in(write: Any) -> Sequence[Any]:
+    return write if isinstance(write, Sequence) else [write]
+
+
 class Answer:
     """What a run was given as `Command(resume=...)`. A bare one names no questions."""
 
     def __init__(self, resume: object, silent_runs: set[str]):
-        keys = set(resume) if isinstance(resume, dict) else set()
-        self.ids = keys if all(isinstance(it, str) and _ID.fullmatch(it) for it in keys) else set()
+        self.ids = ids_in(resume)
         self.silent_runs = silent_runs  # Those of the same saver with no question to store.
         self._began = time.monotonic()
 
@@ -60,26 +71,30 @@ class _Question(NamedTuple):
 
 
 class Questions:
-    """Those at the checkpoint from which a run begins, as the thread was when the run found it.
+    """Those at the checkpoint from which a graph or subgraph begins, as the thread was when the run found it.
 
     The top graph's tasks repeat the questions of their subgraphs.
     """
 
-    def __init__(self, serde: SerializerProtocol, thread: Thread, start: str | None):
-        self._serde, self._thread, self._log = serde, thread, thread.log
-        self._place = thread.checkpoint(TOP, start).start if start and thread.has(TOP, start) else 0
-        self._is_the_head = start == thread.head(TOP)
+    def __init__(self, serde: SerializerProtocol, thread: Thread, space: str, start: str | None):
+        self._serde, self._thread, self._log, self._space = serde, thread, thread.log, space
+        self._start = start if thread.has(space, start) else None
+        self._place = thread.checkpoint(space, self._start).start if self._start else 0
+        self._is_the_head = start == thread.head(space)
         self._streams = thread.log.streams.copy()
-        self._writes = thread.writes(TOP, start) if start else []
+        self._writes = thread.writes(space, start) if start else []
 
     def check(self, answer: Answer) -> None:
         """Raises if the answer could go to another question than its own."""
         streams = {run: at for run, at in self._streams.items() if run not in answer.silent_runs}
         if answer.ids and self._is_the_head:  # Whoever goes back may answer anew.
             self._check_ids(answer.ids)
-        if not streams or _are_among(answer.ids, asked := list(self._asked_in(self._writes))):
+        if not streams:
             return
-        if not answer.ids and _are_the_latest(self._waiting(asked, self._writes), asked, streams):
+        _, writes = self._before_updates()
+        if _are_among(answer.ids, asked := list(self._asked_in(writes))):
+            return
+        if not answer.ids and _are_the_latest(self._waiting(asked, writes), asked, streams):
             return
         if answer.may_wait():
             raise TooEarly("the answer's question has not been stored yet")
@@ -94,8 +109,71 @@ class Questions:
             "with Command(resume={interrupt.id: answer})"
         )
 
+    def shown_by_streams(self) -> set[str]:
+        """A stream may show a subgraph's question, and be left before the top graph repeats it."""
+        waiting = self._waiting(list(self._asked_in(self._writes)), self._writes)
+        return {it.id for it in waiting if it.run in self._log.streamers}
+
+    def asked_afresh(self, *, is_forked: bool) -> set[str] | None:
+        """The node that will ask a stored question again under a new id, or None if none is stored.
+
+        An update or a fork makes a task start again without its answers. So a bare answer is for
+        its first question only if it has asked no other.
+        """
+        origin, writes = self._before_updates()
+        if origin and not self._has_begun(writes):
+            return None
+        asked = {it.id: it.task for it in self._asked_in(writes)}
+        if not origin or len(asked) != 1 or (origin == self._start and not is_forked):
+            return set()
+        headers = [self._log.header(it) for it in writes]
+        first = next(n for n, it in enumerate(writes) if INTERRUPT in self._channels(it))
+        if any(it.get("answered") for it in headers[: first + 1]):
+            return set()  # An earlier question got its answer without having been stored here.
+        tasks = (it["task"] for it in headers)
+        kind, _, rest = next(path for path, id_ in tasks if id_ in asked.values()).partition(", ")
+        if kind.endswith("pull"):
+            return {rest}
+        sends = self._sends(origin)
+        return {it.node for n, it in enumerate(sends) if rest.startswith(f"{n:010}")}
+
+    def _before_updates(self) -> tuple[str | None, list[range]]:
+        """The checkpoint that its sender saw, and the writes on it. None, if that is gone."""
+        thread, space, id_, writes = self._thread, self._space, self._start, self._writes
+        if not id_:
+            return None, writes
+        with suppress(Lost, LostForNow):
+            while id_ and thread.has(space, id_):
+                if self._has_begun(writes) or not (earlier := self._updated(id_)):
+                    return id_, writes
+                id_, writes = earlier, thread.writes(space, earlier)
+        return None, []
+
+    def _updated(self, checkpoint_id: str) -> str | None:
+        """The checkpoint of which this one is an update or a copy."""
+        thread, space = self._thread, self._space
+        record = thread.checkpoint(space, checkpoint_id)
+        if metadata_at(self._serde, self._log, record).get("source") not in ("update", "fork"):
+            return None
+        header = self._log.header(record)
+        if "origin" not in header:
+            return header["parent"] and str(header["parent"])
+        keys = self._log.erased | self._log.key_of
+        originals = (key for at, key in keys.items() if at.start == header["origin"][0])
+        return next((key.split(" ", 2)[2] for key in originals), None)
+
+    def _has_begun(self, writes: list[range]) -> bool:
+        """Whether a task has asked or failed there, or an answer has come."""
+        return any(self._channels(it) & WRITES_IDX_MAP.keys() for it in writes)
+
+    def _sends(self, checkpoint_id: str) -> Sequence[Any]:
+        with suppress(Lost, LostForNow):
+            if loaded := loader(self._serde, self._thread, self._space, checkpoint_id)():
+                return list(loaded.checkpoint["channel_values"].get(TASKS, ()))
+        return ()
+
     def _check_ids(self, ids: set[str]) -> None:
-        """LangGraph takes the id of a task's first question for each of its later ones."""
+        """Tells the sender of an old answer that its task has asked another question since."""
         writes, thread = self._writes.copy(), self._thread
         for space in set(thread.spaces()) - {TOP}:
             on_head = thread.writes(space, thread.head(space) or "")
@@ -150,7 +228,7 @@ class Questions:
             where = self._task(record), record.start, header.get("run")
             for (channel, kind), blob in zip(header["writes"], blobs):
                 value = self._serde.loads_typed((kind, blob)) if channel == INTERRUPT else ()
-                for asked in value if isinstance(value, Sequence) else [value]:
+                for asked in questions_in(value):
                     yield _Question(asked.id, *where, RESUME in self._channels(record))
 
     def _read_ahead(self, writes: list[range]) -> list[range]:

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from langgraph.checkpoint.base import (
     WRITES_IDX_MAP,
@@ -14,14 +14,15 @@ from langgraph.checkpoint.base import (
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
 from .. import Lost
+from ._fixed_values import FixedValues, Typed
 from ._log import Log, digest
-from ._runs import Run
 from ._thread import NULL_TASK, Origin, Thread
+
+if TYPE_CHECKING:
+    from ._runs import Run
 
 # A value this small is cheaper to repeat in every checkpoint than to write, demote and read apart.
 _INLINE_BYTES = 16 * 1024
-
-_Typed = tuple[str, bytes]
 
 
 class Loaded(NamedTuple):
@@ -56,9 +57,12 @@ def loader(
     space: str,
     wanted: str | None,
     filter: Mapping[str, Any] = {},
+    *,
+    even_if_spared: bool = False,
 ) -> Callable[[], Loaded | None]:
     """Notes where the checkpoint is now, so that it can be read while the thread changes."""
-    if not (thread and wanted and thread.has(space, wanted)):
+    exists = Thread.is_stored if even_if_spared else Thread.has
+    if not (thread and wanted and exists(thread, space, wanted)):
         return lambda: None
     log, record = thread.log, thread.checkpoint(space, wanted)
     writes = thread.writes(space, wanted)
@@ -144,13 +148,13 @@ def delta_histories(
     return histories
 
 
-def _values(header: Any, blobs: Sequence[bytes]) -> dict[str, _Typed | range]:
+def _values(header: Any, blobs: Sequence[bytes]) -> dict[str, Typed | range]:
     """The bytes or the place of each of a checkpoint's values."""
     small = dict(zip(header["inline"], zip(header["types"][2:], blobs[2:])))
     return {**small, **{channel: range(*place) for channel, place in header["apart"].items()}}
 
 
-def _bytes_of(log: Log, value: _Typed | range) -> _Typed:
+def _bytes_of(log: Log, value: Typed | range) -> Typed:
     if not isinstance(value, range):
         return value
     kind, (blob,) = log.read(value)
@@ -159,8 +163,9 @@ def _bytes_of(log: Log, value: _Typed | range) -> _Typed:
 
 def store_checkpoint(
     serde: SerializerProtocol,
+    fixed: FixedValues,
     thread: Thread,
-    run: Run,
+    run: "Run",
     namespace: str,
     parent: str | None,
     checkpoint: Checkpoint,
@@ -171,8 +176,8 @@ def store_checkpoint(
     space, log = digest(namespace), thread.log
     values, versions = checkpoint["channel_values"], checkpoint["channel_versions"]
     deltas = set(metadata.get("counters_since_delta_snapshot") or ())
-    inherited: dict[str, _Typed | range] = {}
-    if parent and thread.has(space, parent):
+    inherited: dict[str, Typed | range] = {}
+    if parent and thread.is_stored(space, parent):
         with suppress(Lost):  # Nothing can be rebuilt from it then, and a read will say so.
             header, blobs = log.read(thread.checkpoint(space, parent))
             # The counters are only of this graph's channels, and another release may have more.
@@ -208,9 +213,11 @@ def store_checkpoint(
         if isinstance(known, range) and log.critical.issuperset(known):
             stored[channel] = known
             continue
-        # A run is at its next step by now, and may have changed the object in place. So it never
-        # serialises a stored value again. An update can do without history, which may be lost.
-        typed = serde.dumps_typed(value) if run.is_an_update or not known else _bytes_of(log, known)
+        # An unchanged value keeps its bytes. An update can do without history, which may be lost.
+        if known and not run.is_an_update:
+            typed = _bytes_of(log, known)
+        else:
+            typed = fixed.typed(channel, value)
         if len(typed[1]) <= _INLINE_BYTES or version is None:
             stored[channel] = typed
         else:
@@ -226,8 +233,8 @@ def store_checkpoint(
 
 
 def serialise(
-    serde: SerializerProtocol, writes: Sequence[tuple[str, Any]]
+    fixed: FixedValues, writes: Sequence[tuple[str, Any]]
 ) -> tuple[list[tuple[str, str]], list[bytes]]:
     """The channel and the type of each of a task's writes, and their bytes."""
-    typed = [(channel, *serde.dumps_typed(value)) for channel, value in writes]
+    typed = [(channel, *fixed.typed(channel, value)) for channel, value in writes]
     return [(channel, kind) for channel, kind, _ in typed], [blob for _, _, blob in typed]

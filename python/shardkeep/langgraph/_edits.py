@@ -1,10 +1,14 @@
-"""Prunes, deletions of runs, copies, and the marks of streams. One write commits each."""
+"""Prunes, deletions of runs, copies, and the marks of streams. One write commits each.
+
+An erasure first looks whether it has work. Taking a thread over would disturb its owner, and count
+as a use that keeps the thread from expiring.
+"""
 
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from collections.abc import Set as AbstractSet
 from contextlib import suppress
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
@@ -13,7 +17,7 @@ from ._contents import metadata_at
 from ._log import UnfinishedCopy
 from ._ownership import Handle, Hold
 from ._runs import Run
-from ._thread import Origin, Thread
+from ._thread import Ancestor, Origin, Pruned, Thread, without_value
 
 _COPY_TRIES = 3
 _ERASE_TRIES = 10
@@ -24,8 +28,8 @@ _OnErased = Callable[[], None]
 
 class _Erasure(NamedTuple):
     erased: set[range]
-    # Writes of deleted runs from which a checkpoint that stays is rebuilt. They go with the last
-    # such checkpoint, or they would be pending again.
+    # What is gone for readers, but a checkpoint that stays is rebuilt from. It goes with the last
+    # such checkpoint.
     spared: AbstractSet[range] = frozenset()
     next_heads: Iterable[tuple[str, str]] = ()  # (space, id), where the head is erased.
     is_inert: bool = True  # Whether it leaves the latest state as it is, so that runs may go on.
@@ -64,15 +68,13 @@ def delete_thread(hold: Hold, on_erased: _OnErased) -> None:
 
 
 def prune(hold: Hold, on_erased: _OnErased) -> None:
-    _erase(hold, _of_history, on_erased)
+    if hold.look(lambda it: it and (it.log.unswept() or it.leftovers() or _of_history(it))):
+        _erase(hold, _of_history, on_erased)
 
 
 def delete_runs(serde: SerializerProtocol, ids: set[str], hold: Hold, on_erased: _OnErased) -> None:
-    def has_work(thread: Thread | None) -> bool:
-        return bool(thread and (thread.log.unswept() or _of_runs(serde, thread, ids)))
-
     with suppress(UnfinishedCopy):
-        if hold.look(has_work):  # Most threads have none, and their owners are left alone.
+        if hold.look(lambda it: it and (it.log.unswept() or _of_runs(serde, it, ids))):
             _erase(hold, lambda thread: _of_runs(serde, thread, ids), on_erased)
 
 
@@ -98,6 +100,7 @@ def close_stream(hold: Hold, run: Run) -> None:
             hold.write(
                 lambda it: bool(it and run.id in it.log.streams),
                 lambda it: it.log.set_stream(run.id, is_open=False),
+                sets_ttl=False,  # Another saver may have run the thread since.
             )
 
 
@@ -159,7 +162,21 @@ def _erase(hold: Hold, plan: Callable[[Thread], _Erasure], on_erased: _OnErased)
 
 def _of_history(thread: Thread) -> _Erasure:
     """All that the next step of no namespace needs."""
-    return _Erasure(thread.log.key_of.keys() - _needed(thread))
+    kept = {(id_, space) for space in thread.spaces() for id_ in _latest_line(thread, space)}
+    return _all_but(thread, kept, set())._replace(is_inert=True)
+
+
+def _latest_line(thread: Thread, space: str) -> Iterator[str]:
+    """The head, and those of the ancestors that it needs which need no older ones themselves."""
+    if not (head := thread.head(space)):
+        return
+    yield head
+    line = list(_ancestors(thread, space, head))
+    lacking = {name for it in line if line[-1].header["parent"] for name in _deltas(it.header)}
+    for ancestor in reversed(line):
+        lacking = without_value(ancestor.header, lacking)
+        if thread.has(space, ancestor.id) and lacking.isdisjoint(_deltas(ancestor.header)):
+            yield ancestor.id
 
 
 def _of_runs(serde: SerializerProtocol, thread: Thread, run_ids: set[str]) -> _Erasure:
@@ -175,28 +192,48 @@ def _of_runs(serde: SerializerProtocol, thread: Thread, run_ids: set[str]) -> _E
     doomed = {record for record in writes if str(log.header(record).get("run_id")) in run_ids}
     if len(kept) == len(checkpoints) and doomed <= log.spared:
         return _Erasure(set())
-
-    doomed |= log.spared
-    spared = doomed & _writes_built_on(thread, kept)
-    stay = {record for id_, space in kept for record in thread.parts(space, id_)}
-    stay.update(*map(thread.written_ahead, thread.spaces()))
-    erased = keys.keys() - (stay - (doomed - spared))
-    moved = [space for space in thread.spaces() if (thread.head(space), space) not in kept]
-    heads = {space: id_ for space in moved for id_ in thread.ids(space) if (id_, space) in kept}
-    return _Erasure(erased, spared - log.spared, heads.items(), erased.isdisjoint(_needed(thread)))
+    return _all_but(thread, kept, doomed)
 
 
-def _needed(thread: Thread) -> set[range]:
-    return {record for space in thread.spaces() for record in thread.needed(space)}
+def _all_but(thread: Thread, kept: set[tuple[str, str]], doomed: set[range]) -> _Erasure:
+    """Decides what every erasure keeps: the checkpoints `kept`, as (id, space), with their values
+    and their writes that are not `doomed`. All else that they are rebuilt from is spared."""
+    log, keys = thread.log, thread.log.key_of.copy()
+    ahead = set[range]().union(*map(thread.written_ahead, thread.spaces()))
+    shown = ahead.union(*(thread.parts(space, id_) for id_, space in kept)) - doomed - log.spared
+    bases = _bases(thread, kept) - shown
+    erased = keys.keys() - shown - bases
+    spared = {it for it in bases if it in doomed or keys.get(it, "").startswith("c ")} - log.spared
+
+    heads = {space: head for space in thread.spaces() if (head := thread.head(space))}
+    latest = ahead.union(*(thread.parts(space, head) for space, head in heads.items()))
+    moved = [space for space, head in heads.items() if (head, space) not in kept]
+    next_heads = {it: id_ for it in moved for id_ in thread.ids(it) if (id_, it) in kept}
+    return _Erasure(erased, spared, next_heads.items(), latest.isdisjoint(erased | spared))
 
 
-def _writes_built_on(thread: Thread, kept: set[tuple[str, str]]) -> set[range]:
-    """Those from which one of these checkpoints rebuilds a DeltaChannel."""
-    writes: set[range] = set()
+def _bases(thread: Thread, kept: set[tuple[str, str]]) -> set[range]:
+    """The records from which these checkpoints rebuild their DeltaChannels."""
+    records: set[range] = set()
+    walked: dict[range, set[str]] = {}  # The channels that have been followed past each ancestor.
     for id_, space in kept:
-        header = thread.header(space, id_)
-        if header["from_ancestors"] and (header["parent"], space) in kept:
-            child = Origin.of(thread.checkpoint(space, id_), header)
-            on_parent = thread.writes(space, header["parent"])
-            writes.update(it for it in on_parent if child.builds_on(it, thread.log.header(it)))
-    return writes
+        child = Origin.of(thread.checkpoint(space, id_), thread.header(space, id_))
+        for it in _ancestors(thread, space, id_):
+            records.update(thread.state(space, it.id))
+            writes = thread.writes(space, it.id)
+            records.update(at for at in writes if child.builds_on(at, thread.log.header(at)))
+            if it.channels <= walked.setdefault(it.record, set()):
+                break
+            walked[it.record] |= it.channels
+            child = Origin.of(it.record, it.header)
+    return records
+
+
+def _ancestors(thread: Thread, space: str, checkpoint_id: str) -> Iterator[Ancestor]:
+    header = thread.header(space, checkpoint_id)
+    with suppress(Pruned):  # An earlier release has erased the rest.
+        yield from thread.ancestors(space, header, _deltas(header))
+
+
+def _deltas(header: Any) -> set[str]:
+    return without_value(header, header["from_ancestors"])

@@ -22,6 +22,8 @@ from typing import Any, NamedTuple
 
 from .. import USUAL_BLOCK_BYTES, Error, InDoubt, Lost, LostForNow, NotFound, Session, Unavailable
 
+UPDATE = "u"  # The writer of an update begins with this, and that of a graph's run does not.
+
 _INERT = "i"
 _ERASURE = "e"
 _OPENS = "s opens"
@@ -86,12 +88,15 @@ class Log:
         self._erased_keys: set[str] = set()
         self._spared_blocks: set[int] = set()
         self.key_of: dict[range, str] = {}  # Of the records that exist, in their order.
-        self.streams: dict[str, int] = {}  # Where each began that is neither closed nor overtaken.
+        self.streams: dict[str, int] = {}  # Where each began that is neither closed nor replaced.
+        self.streamers: set[str] = set()  # Every run that was a stream.
         for index, name in enumerate(self._names):
             self._note(index, name)
+        self.erased: dict[range, str] = {}  # Their names stay, and so they keep their places.
         for record in list(self.key_of):
             if record.start in self._erased_blocks or not self.sizes[record[-1]]:
-                self._erased_keys.add(digest(self.key_of.pop(record)))
+                self.erased[record] = self.key_of.pop(record)
+        self._erased_keys.update(map(digest, self.erased.values()))
         self.spared = {record for record in self.key_of if record.start in self._spared_blocks}
         self.headers: dict[range, Any] = {}
         if earlier and earlier.version.commits and self._continues(earlier.version):
@@ -112,11 +117,14 @@ class Log:
                 self._note_erasure(self._names[int(first) : index + 1])
             elif key == _OPENS:
                 self.streams[writer] = index
+                self.streamers.add(writer)
             elif key == _CLOSES:
                 self.streams.pop(writer, None)
             else:
                 self.key_of[range(int(first), index + 1)] = key
-                if self.streams and key.startswith(_TOP_CHECKPOINT):
+                # An update asks nothing, so a stream that it overtakes still has the latest question.
+                is_a_run = writer and not writer.startswith(UPDATE)
+                if self.streams and is_a_run and key.startswith(_TOP_CHECKPOINT):
                     self.streams = {run: at for run, at in self.streams.items() if run == writer}
 
     def _note_erasure(self, names: Sequence[str]) -> None:
@@ -155,6 +163,10 @@ class Log:
         return next(
             (it.first for it in self._commits if writer and it.writer == writer), record.start
         )
+
+    def writers(self) -> dict[int, str]:
+        """By the first block of each record."""
+        return {it.first: it.writer for it in self._commits}
 
     def was_erased(self, key: str) -> bool:
         return digest(key) in self._erased_keys

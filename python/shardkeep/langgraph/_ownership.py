@@ -180,7 +180,9 @@ class Hold:
         with suppress(Fenced, InDoubt), self._turn() as handle:  # Another worker is using it then.
             handle.keep_alive()
 
-    def write(self, is_allowed: Condition, change: Callable[[Thread], None]) -> None:
+    def write(
+        self, is_allowed: Condition, change: Callable[[Thread], None], *, sets_ttl: bool = True
+    ) -> None:
         """Makes a change that is harmless to repeat, or raises Fenced if it is not allowed.
 
         The test and the change are atomic, because both are made as the owner: if another worker
@@ -191,7 +193,7 @@ class Hold:
             began = time.monotonic()
             for tries in itertools.count(1):
                 try:
-                    if _write_once(handle, is_allowed, change):
+                    if _write_once(handle, is_allowed, change, sets_ttl):
                         return
                     break
                 except Error as error:
@@ -226,7 +228,9 @@ class Hold:
             self._client.delete(self.name)
 
 
-def _write_once(handle: Handle, is_allowed: Condition, change: Callable[[Thread], None]) -> bool:
+def _write_once(
+    handle: Handle, is_allowed: Condition, change: Callable[[Thread], None], sets_ttl: bool
+) -> bool:
     # Only an up-to-date view may refuse. It is asked before the resume as well, so that a stale run
     # does not disturb the worker that has replaced it.
     if not (handle.is_owner and is_allowed(handle.thread)) and not is_allowed(handle.catch_up()):
@@ -234,7 +238,8 @@ def _write_once(handle: Handle, is_allowed: Condition, change: Callable[[Thread]
     thread = handle.own(create=is_allowed(None))
     if not (thread and is_allowed(thread)):
         return False
-    handle.set_ttl(thread)
+    if sets_ttl:
+        handle.set_ttl(thread)
     try:
         change(thread)
     except Pruned:

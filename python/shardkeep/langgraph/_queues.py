@@ -3,95 +3,65 @@
 LangGraph streams an interrupt without waiting until it is stored, and goes on saving a stream that
 was left. Whoever begins at once would read an older state, and give its answer to an older question.
 
-LangGraph shows a saver no queue, so this file finds and looks at its loop. It only delays or refuses
-runs, and the rule of _runs.py holds without it. The loop also tells what _answers.py needs: whether
-a run is an answer or a stream, and when it ends. If a later LangGraph hides it, no answer is held back.
+Nor may a stream that was left fence the run that follows it. One that is closed or cancelled is
+given up. One whose reader is only away may have been left or not, so its saves wait: until it is
+read again, or the later run has changed the thread or ended.
+
+This file only delays or refuses runs, and the rule of _runs.py holds without it.
 """
 
 import asyncio
-import inspect
-import threading
 import time
+import warnings
 import weakref
 from collections.abc import Callable, Coroutine, Iterator, Sequence
 from concurrent.futures import Future
-from contextlib import AsyncExitStack, ExitStack, suppress
-from types import FrameType
+from contextlib import AsyncExitStack, contextmanager, suppress
+from itertools import takewhile
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
+from langgraph.checkpoint.serde.base import SerializerProtocol
 from langgraph.checkpoint.serde.types import INTERRUPT
+from langgraph.types import Command
 
 from .. import Unavailable
 from ._answers import Answer
-from ._live_values import part_from_checkpoints
-from ._runs import Run, runtime_of
+from ._loop import Entering, Reader, Watch
+from ._runs import Run, namespace_of, runtime_of
 
 _PAUSE_S = 0.002
 # asyncio takes several turns of its loop to close a stream that was left, which queues more saves.
 _TURNS_TO_CLOSE = 20
-
-
-def _entering_loop() -> tuple[Any, bool]:
-    """LangGraph's loop for the graph that is starting with this read, and whether it streams."""
-    frame = inspect.currentframe()
-    while frame:
-        is_entering = frame.f_code.co_name in ("__enter__", "__aenter__")
-        if is_entering and hasattr(loop := frame.f_locals.get("self"), "checkpoint_config"):
-            return loop, not _is_read_by_invoke(frame.f_back)
-        frame = frame.f_back
-    return None, False
-
-
-def _is_read_by_invoke(stream: FrameType | None) -> bool:
-    if not (stream and (reader := stream.f_back)):
-        return False
-    return reader.f_code.co_name in ("invoke", "ainvoke") and reader.f_globals is stream.f_globals
-
-
-def _askers_in(loop: Any) -> set[str]:
-    return {
-        task
-        for task, channel, _ in list(getattr(loop, "checkpoint_pending_writes", ()))
-        if channel == INTERRUPT and task in getattr(loop, "_written_task_ids", ())
-    }
-
-
-def _unfinished_saves(loop: Any) -> list[Any]:
-    """Only under asyncio are all known, since nodes are marked there as jobs to be cancelled."""
-    jobs = getattr(getattr(getattr(loop, "submit", None), "__self__", None), "tasks", {}).copy()
-    saves = [job for job, (is_node, *_) in jobs.items() if asyncio.isfuture(job) and not is_node]
-    last_checkpoint = getattr(loop, "_put_checkpoint_fut", None)  # It waits for earlier ones.
-    return [save for save in (*saves, last_checkpoint) if save and not save.done()]
-
-
-def _caller() -> asyncio.Task[Any] | threading.Thread:
-    with suppress(RuntimeError):  # This thread runs no event loop.
-        return asyncio.current_task() or threading.current_thread()
-    return threading.current_thread()
+_UNSEEN = (
+    "ShardkeepSaver cannot see the run that reads it, so it checks none of that run's answers: a "
+    "wrapper must call get_tuple and aget_tuple in its caller's thread or task"
+)
 
 
 class _Queue:
     """The saves of one run and its subgraphs. One that is cancelled may outlast the top graph."""
 
-    def __init__(self, *, is_blocking: bool):
-        self.loops: dict[int, weakref.ref[Any]] = {}  # Those that have not ended, by id.
+    def __init__(self, run: Run, top: Watch, reader: Reader, *, is_blocking: bool):
+        self.run = run
+        self.loops: set[Watch] = set()  # Those that have not ended.
         self.tried: set[str] = set()  # The tasks whose writes have been stored, or have failed.
         self.stored: set[str] = set()
         self.askers: set[str] = set()  # Those whose subgraphs have asked, and which will so too.
         self.past_askers: set[str] = set()  # Those of its loops that have ended.
+        self.under_way: set[object] = set()  # The saves that no longer wait for a later run.
         self.closing: Future[None] | None = None
+        self.lacks_a_checkpoint = False
         self.is_heeded = False  # Its caller has acted on a question.
-        self.is_followed = False
-        self._caller = weakref.ref(_caller())
+        self.has_ended = False
+        self.followers: list[_Queue] = []
         self.events = None if is_blocking else asyncio.get_running_loop()
-
-    def _loops(self) -> list[Any]:
-        return [loop for ref in self.loops.copy().values() if (loop := ref())]
+        self._top, self._reader = top, reader
+        self._requests_when_followed = -1
 
     def questions(self) -> set[str]:
         """The tasks that have raised an interrupt in this run."""
-        return self.askers.union(*map(_askers_in, self._loops()))
+        return self.askers.union(*(it.askers for it in self.loops.copy()))
 
     async def wait_until_closed(self) -> None:
         if self.closing:
@@ -99,33 +69,39 @@ class _Queue:
 
     def pauses(self, *, is_blocking: bool) -> Iterator[float]:
         """Goes on until what is queued now has been saved."""
-        saves, tasks, is_eager = [], set[str](), False
-        for loop in self._loops():
-            saves += _unfinished_saves(loop)
-            if getattr(loop, "durability", "exit") != "exit":
-                tasks |= getattr(loop, "_written_task_ids", set())
-                is_eager = True
-        while self.loops and self._can_go_on(is_blocking):
-            awaited = tasks | self.askers if is_eager else tasks
+        loops = self.loops.copy()
+        saves = [save for it in loops for save in it.unfinished_saves()]
+        is_eager = not all(it.stores_at_exit for it in loops)
+        while self._can_go_on(is_blocking) and not self.gives_way():
+            awaited = self.questions() if is_eager else set()
             if awaited <= self.tried and all(save.done() for save in saves):
                 return
             yield _PAUSE_S
 
+    def be_followed(self, later: "_Queue", *, is_blocking: bool) -> Iterator[float]:
+        """Goes on until no save that should give way can land after the later run's read."""
+        self._requests_when_followed = self._reader.requests if self._reader.is_away else -1
+        self.followers = [*(it for it in self.followers if not it.has_ended), later]
+        while (self.gives_way() or self.run.is_given_up) and self.under_way:
+            if not self._can_go_on(is_blocking):
+                return
+            yield _PAUSE_S
+
+    def gives_way(self) -> bool:
+        """Whether its saves have to wait. Gives the run up once it is certain that it was left."""
+        is_unread = self._reader.requests == self._requests_when_followed
+        is_in_the_way = any(not (it.has_ended or it.run.has_changed) for it in self.followers)
+        if self._top.is_left and (is_unread or is_in_the_way):
+            self.run.is_given_up = True
+        is_overtaken = any(it.run.has_changed for it in self.followers)
+        return is_unread and is_in_the_way and not (self.run.is_given_up or is_overtaken)
+
     def _can_go_on(self, is_blocking: bool) -> bool:
-        """Its event loop may have stopped, or be blocked by the wait."""
+        """It may have ended, and its event loop may have stopped, or be blocked by the wait."""
         with suppress(RuntimeError):  # This thread runs no event loop.
             if is_blocking and self.events is asyncio.get_running_loop():
                 return False
-        return not self.events or self.events.is_running()
-
-    def is_left(self) -> bool:
-        """Whether its caller has gone, or is the one that now begins another run."""
-        caller = self._caller()
-        if caller is None or caller is _caller():
-            return True
-        if isinstance(caller, threading.Thread):
-            return not caller.is_alive()
-        return caller.done() or caller.cancelling() > 0
+        return not self.has_ended and (not self.events or self.events.is_running())
 
 
 class Queues:
@@ -142,70 +118,107 @@ class Queues:
         self._of: dict[Run, _Queue] = {}
         self._closing: set[str] = set()  # Runs that have ended well, until the log says so.
 
-    def pauses(self, run: Run, *, is_blocking: bool) -> Iterator[float]:
+    def pauses(
+        self, run: Run, config: RunnableConfig, serde: SerializerProtocol, *, is_blocking: bool
+    ) -> Iterator[float]:
         """Yields the seconds to sleep before a read."""
-        loop, is_streaming = _entering_loop() if run.runtime else (None, False)
-        part_from_checkpoints(loop)
-        if run.version is None and (loop or run.is_an_update):
-            queues = self._of.copy()
-            earlier = {it: queues[it] for it in queues if it.thread_id == run.thread_id}
-            yield from [0] * _TURNS_TO_CLOSE if earlier and not is_blocking else ()
-            deadline = time.monotonic() + self._longest_wait_s
-            for queue in earlier.values():
-                for pause in queue.pauses(is_blocking=is_blocking):
-                    if time.monotonic() > deadline:
-                        break
-                    yield pause
-            resume = getattr(getattr(loop, "input", None), "resume", None)
-            self._follow(earlier, loop, is_an_answer=resume is not None)
-            if resume is not None:
-                silent = {
-                    it.id for it, of in earlier.items() if not of.questions() | of.past_askers
-                }
-                run.answer = Answer(resume, silent | self._closing)
-            if loop:
-                run.is_streaming = is_streaming
-                self._of[run] = _Queue(is_blocking=is_blocking)
-        if loop and (own := self._of.get(run)) and id(loop) not in own.loops:
-            own.loops[id(loop)] = weakref.ref(loop)
-            end = weakref.finalize(loop, self._end, run, own, id(loop))
+        entering = Entering.find() if runtime_of(config) else None
+        if not entering:
+            if run.version is None and run.runtime:
+                warnings.warn(_UNSEEN, RuntimeWarning, stacklevel=1)
+            if run.version is None and run.is_an_update:  # It may be a read, so it ends no run.
+                yield from self._after(earlier := self._earlier_than(run), is_blocking)
+                for queue in earlier:
+                    queue.is_heeded |= bool(queue.questions())
+            return
+        loop = entering.loop
+        watch = Watch.of(loop) or Watch(loop, serde, namespace_of(config), run.targets)
+        if run.version is None and run.runtime:
+            own = _Queue(run, watch, Reader(entering), is_blocking=is_blocking)
+            is_streaming = entering.is_streaming()
+            try:
+                yield from self._begin(own, loop.input, is_blocking)
+            except BaseException:
+                own.has_ended = True
+                raise
+            run.is_streaming, self._of[run] = is_streaming, own
+        if (known := self._of.get(run)) and watch not in known.loops:
+            known.loops.add(watch)
+            end = weakref.finalize(loop, self._end, known, watch)
             end.atexit = False  # A stream that is still open has not ended.
-            if isinstance(stack := getattr(loop, "stack", ExitStack()), AsyncExitStack):
-                stack.push_async_callback(own.wait_until_closed)
-            stack.callback(end)
+            if isinstance(loop.stack, AsyncExitStack):
+                loop.stack.push_async_callback(known.wait_until_closed)
+            loop.stack.callback(end)
 
-    def _follow(self, earlier: dict[Run, _Queue], loop: Any, *, is_an_answer: bool) -> None:
-        """What looks like an update may be only a read, which has no loop and ends no run."""
-        for queue in earlier.values() if is_an_answer else ():
-            if not queue.is_followed and not queue.questions() <= queue.stored:
+    def _earlier_than(self, run: Run) -> list[_Queue]:
+        return [it for it in self._of.copy().values() if it.run.thread_id == run.thread_id]
+
+    def _after(self, earlier: list[_Queue], is_blocking: bool) -> Iterator[float]:
+        yield from [0] * _TURNS_TO_CLOSE if earlier and not is_blocking else ()
+        yield from self._bounded(s for it in earlier for s in it.pauses(is_blocking=is_blocking))
+
+    def _bounded(self, pauses: Iterator[float]) -> Iterator[float]:
+        deadline = time.monotonic() + self._longest_wait_s
+        return takewhile(lambda _: time.monotonic() < deadline, pauses)
+
+    def _begin(self, own: _Queue, given: object, is_blocking: bool) -> Iterator[float]:
+        earlier = self._earlier_than(own.run)
+        yield from self._after(earlier, is_blocking)
+        if isinstance(given, Command) and given.resume is not None:
+            if any(not it.followers and not it.questions() <= it.stored for it in earlier):
                 raise Unavailable(
                     "the thread's latest question has not been stored, so the answer would go to "
                     "another: read the stream that showed it to its end first"
                 )
-        for run, queue in earlier.items():
-            queue.is_heeded |= (is_an_answer or not loop) and bool(queue.questions())
-            if loop:
-                queue.is_followed = True
-                run.is_given_up |= queue.is_left()
+            silent = {it.run.id for it in earlier if not it.questions() | it.past_askers}
+            own.run.answer = Answer(given.resume, silent | self._closing)
+            for queue in earlier:
+                queue.is_heeded |= bool(queue.questions())
+        for queue in earlier:
+            yield from self._bounded(queue.be_followed(own, is_blocking=is_blocking))
 
-    def _end(self, run: Run, queue: _Queue, loop_id: int) -> None:
-        loop = queue.loops[loop_id]()
-        if saves := _unfinished_saves(loop):  # A loop that is cancelled leaves them running.
-            saves[0].add_done_callback(lambda _, kept=loop: self._end(run, queue, loop_id))
+    @contextmanager
+    def saving(self, run: Run) -> Iterator[Iterator[float]]:
+        """Gives the seconds to sleep before the save that is made inside."""
+        queue, save = self._of.get(run), object()
+        try:
+            yield self._give_way(queue, save) if queue else iter(())
+        finally:
+            if queue:
+                queue.under_way.discard(save)
+
+    def _give_way(self, queue: _Queue, save: object) -> Iterator[float]:
+        deadline = time.monotonic() + self._longest_wait_s
+        queue.under_way.add(save)  # Before the test, so that a run which begins now sees it.
+        while queue.gives_way():
+            queue.under_way.discard(save)
+            if time.monotonic() > deadline:
+                queue.run.is_given_up = True
+            yield _PAUSE_S
+            queue.under_way.add(save)
+
+    def _end(self, queue: _Queue, loop: Watch) -> None:
+        if saves := loop.unfinished_saves():  # A loop that is cancelled leaves them running.
+            saves[0].add_done_callback(lambda _: self._end(queue, loop))
             return
-        queue.past_askers |= _askers_in(loop)
-        if getattr(loop, "durability", None) == "exit":  # The top graph may have stored nothing.
+        queue.past_askers |= loop.askers
+        queue.lacks_a_checkpoint |= loop.lacks_a_checkpoint()
+        if loop.stores_at_exit:  # The top graph may have stored nothing.
             queue.past_askers |= queue.askers
-        del queue.loops[loop_id]
+        queue.loops.remove(loop)
         if not queue.loops:
-            self.finish(run)
+            self.finish(queue.run)
 
     def finish(self, run: Run) -> None:
         """The run will show and store nothing more."""
-        if not ((queue := self._of.pop(run, None)) and run.is_streaming):
+        if not (queue := self._of.pop(run, None)):
+            return
+        queue.has_ended = True
+        if not run.is_streaming:
             return
         run.is_streaming = False
-        if queue.past_askers and (run.failures or not queue.past_askers <= queue.stored):
+        is_whole = not (run.failures or queue.lacks_a_checkpoint)
+        if queue.past_askers and not (is_whole and queue.past_askers <= queue.stored):
             return  # Its caller may hold a question that the thread does not ask.
         if queue.events and queue.events.is_running():
             self._closing.add(run.id)

@@ -26,7 +26,8 @@ from langgraph.runtime import Runtime
 
 from .. import Error, Fenced, InDoubt, Unavailable
 from ._answers import Answer
-from ._log import Version, digest
+from ._delivery import Targets
+from ._log import UPDATE, Version, digest
 from ._thread import TOP, Origin, Thread
 
 # In the config of a checkpoint that was read though it was not the head: the head at that time.
@@ -63,19 +64,23 @@ class Run:
         self.thread_id = thread_id
         self.runtime = runtime
         self.is_an_update = is_an_update
-        self.id = secrets.token_hex(8) if runtime or is_an_update else ""
+        self.id = UPDATE * is_an_update + secrets.token_hex(8) if runtime or is_an_update else ""
         self.version: Version | None = None
         self.origin_read: Origin | None = None
         self.answer: Answer | None = None
+        self.targets = Targets()
+        self.spaces_read: set[str] = set()
         self.is_streaming = False  # Its caller may see a question before it is stored.
         self.is_given_up = False  # Its caller has gone on to another run (_queues.py).
-        self.failures: dict[str, Error] = {}  # By space, since its last checkpoint there.
+        self.failures: dict[str, Exception] = {}  # By space, since its last checkpoint there.
+        self.has_changed = False  # It has stored something that fences other runs.
         self._has_written = False
         self._may_show = False  # A later run may have acted on what this one has written.
         self._start: tuple[str, str] | None = None  # Until it has stored a checkpoint on it.
         self._parents: set[str | None] = set()  # Of its checkpoints.
 
     def note_read(self, version: Version, space: str, checkpoint_id: str | None) -> None:
+        self.spaces_read.add(space)
         if self.id and self.version is None:
             self.version, self._start = version, (space, checkpoint_id) if checkpoint_id else None
 
@@ -110,6 +115,7 @@ class Run:
                 raise Unavailable(f"an earlier save of this run has failed: {error}") from error
 
     def note_checkpoint(self, space: str, parent: str | None) -> None:
+        self.has_changed = True
         self._parents.add(parent)
         self.failures.pop(space, None)
         if self._start and self._start[0] == space:

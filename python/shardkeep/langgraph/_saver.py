@@ -28,12 +28,14 @@ from .. import Client, Error, Fenced, Full, InDoubt, Invalid, Lost, LostForNow
 from .. import _arguments as check
 from .._arguments import Seconds
 from . import _contents, _edits
-from ._answers import Questions, TooEarly
+from ._answers import TooEarly
 from ._contents import Loaded
-from ._log import UnfinishedCopy, Version, digest
+from ._fixed_values import FixedValues
+from ._log import UnfinishedCopy, digest
 from ._ownership import Hold, Holds
 from ._queues import Queues
-from ._runs import HEAD_WHEN_READ, Run, Runs, namespace_of, runtime_of, stands_for_a_task
+from ._reads import config_of, read, tuple_of
+from ._runs import Run, Runs, namespace_of, runtime_of, stands_for_a_task
 from ._thread import Thread, missing_ancestor
 from ._workers import IS_A_WORKER, Workers
 
@@ -41,23 +43,8 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 
-def _config(thread_id: Any, namespace: str, checkpoint_id: str) -> RunnableConfig:
-    keys = {"thread_id": thread_id, "checkpoint_ns": namespace, "checkpoint_id": checkpoint_id}
-    return {"configurable": keys}
-
-
-def _tuple(thread_id: Any, loaded: Loaded) -> CheckpointTuple:
-    config = _config(thread_id, loaded.namespace, loaded.checkpoint["id"])
-    parent = _config(thread_id, loaded.namespace, loaded.parent) if loaded.parent else None
-    return CheckpointTuple(config, loaded.checkpoint, loaded.metadata, parent, loaded.writes)
-
-
-def _start_of(run: Run, loaded: Loaded | None, questions: Questions) -> Loaded | None:
-    if run.answer:
-        questions.check(run.answer)
-    if loaded is None:
-        return None
-    return loaded._replace(writes=questions.without_old_answer(loaded.writes, run.answer))
+def _new_values(checkpoint: Checkpoint, new_versions: ChannelVersions) -> list[tuple[str, Any]]:
+    return [it for it in checkpoint["channel_values"].items() if it[0] in new_versions]
 
 
 def _ids(given: Sequence[object], what: str) -> list[str]:
@@ -69,7 +56,7 @@ def _ids(given: Sequence[object], what: str) -> list[str]:
 def _in_a_thread(
     method: Callable[Concatenate[Any, P], T],
 ) -> Callable[Concatenate[Any, P], Coroutine[Any, Any, T]]:
-    """A method's async form. Serialising is work for the CPU, so it does not belong on the loop."""
+    """A method's async form. It waits for the cluster and decodes, so it does not run on the loop."""
 
     @functools.wraps(method)
     async def run(self: ShardkeepSaver, /, *arguments: P.args, **options: P.kwargs) -> T:
@@ -133,7 +120,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         run = self._runs.of(config, may_begin=True)
         if IS_A_WORKER.get():  # `aget_tuple` does the waiting.
             return self._read(run, config)
-        self._wait_for_earlier_runs(run)
+        self._wait_for_earlier_runs(run, config)
         with self._beginning(run):
             while True:
                 try:
@@ -154,34 +141,8 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             raise
 
     def _read(self, run: Run, config: RunnableConfig) -> CheckpointTuple | None:
-        hold, named = self._hold(run.thread_id), get_checkpoint_id(config)
-        space, is_first = digest(namespace_of(config)), run.version is None
-        if run.runtime and is_first:
-            hold.keep_alive()  # The run may store nothing until its end.
-        version, head = Version(), None
-
-        def find(thread: Thread | None) -> Callable[[], Loaded | None]:
-            nonlocal version, head
-            version = thread.log.version if thread else Version()
-            head = thread.head(space) if thread else None
-            load = _contents.loader(self.serde, thread, space, named or head)
-            if thread and run.runtime and is_first:
-                questions = Questions(self.serde, thread, named or head)
-                return lambda: _start_of(run, load(), questions)
-            return load
-
-        with run.doubting():
-            loaded = hold.read(find)
-        run.note_read(version, space, named or head)
-        if run.is_streaming and is_first:
-            _edits.open_stream(hold, run)
-        if loaded is None:
-            return None
-        run.origin_read = loaded.origin
-        found = _tuple(self._runs.thread_id_for(run, config["configurable"]["thread_id"]), loaded)
-        if named and named != head:
-            found.config["configurable"][HEAD_WHEN_READ] = head
-        return found
+        thread_id = self._runs.thread_id_for(run, config["configurable"]["thread_id"])
+        return read(self.serde, self._hold(run.thread_id), run, config, thread_id)
 
     def get_delta_channel_history(
         self, *, config: RunnableConfig, channels: Sequence[str]
@@ -211,9 +172,9 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         # This is how a run that names a checkpoint asks for the state of a subgraph.
         is_one = limit == 1 and not filter
         if config and keys and below and is_one and runtime_of(config) and namespace_of(config):
-            self._wait_for_earlier_runs(self._runs.of(config))
+            self._wait_for_earlier_runs(self._runs.of(config), config)
             for state in self._state_before(keys["thread_id"], namespace_of(config), below):
-                yield _tuple(keys["thread_id"], state)
+                yield tuple_of(keys["thread_id"], state)
             return
         thread_ids = [keys["thread_id"]] if "thread_id" in keys else self._thread_ids()
         found = (it for id_ in thread_ids for it in self._history(id_, keys, filter or {}, below))
@@ -231,6 +192,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         contents = namespace, parent, checkpoint, get_checkpoint_metadata(config, metadata)
         hold, has_tried = self._hold(run.thread_id), False
         is_allowed = run.condition_for_checkpoint(config, id_, metadata.get("source"))
+        fixed = FixedValues.of_this_save(self.serde).fix(_new_values(checkpoint, new_versions))
 
         def store(thread: Thread) -> None:
             nonlocal has_tried
@@ -238,7 +200,9 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             if not (thread.has(space, id_) and (has_tried or run.id)):
                 has_tried = not thread.has(space, id_)
                 with run.writing(thread):
-                    _contents.store_checkpoint(self.serde, thread, run, *contents, new_versions)
+                    _contents.store_checkpoint(
+                        self.serde, fixed, thread, run, *contents, new_versions
+                    )
             run.note_checkpoint(space, parent)
             try:
                 thread.set_classes(space)
@@ -246,15 +210,15 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
                 raise InDoubt(f"the checkpoint is stored, but not its classes: {error}") from error
 
         try:
-            with run.doubting():
+            with self._saving(run), run.doubting():
                 hold.write(is_allowed, store)
-        except Error as error:
+        except Exception as error:
             run.failures[space] = error
             if isinstance(error, Full):
                 _edits.drop_writes_ahead(hold, run.id, space)
             raise
         thread_id = self._runs.thread_id_for(run, config["configurable"]["thread_id"])
-        return _config(thread_id, namespace, id_)
+        return config_of(thread_id, namespace, id_)
 
     def put_writes(
         self,
@@ -267,25 +231,28 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         hold, base = self._hold(run.thread_id), config["configurable"]["checkpoint_id"]
         run_id = get_checkpoint_metadata(config, {}).get("run_id")
         channels, is_stored = [channel for channel, _ in writes], False
+        fixed = FixedValues.of_this_save(self.serde).fix(writes := [*writes])
 
         def store(thread: Thread) -> None:
             run.check_failures(space, channels, is_ahead=not thread.has(space, base))
-            kinds, blobs = _contents.serialise(self.serde, writes)
+            kinds, blobs = _contents.serialise(fixed, writes)
             header = {
                 "task": (task_path, task_id),
                 "writes": kinds,
                 "run": run.id,
                 "run_id": run_id,
+                "answered": base in run.targets.answered_at,
             }
             is_inert = run.are_inert(base, channels)
             with run.writing(thread, may_show=stands_for_a_task(base, task_id)):
                 thread.add(f"w {space} {base}", header, blobs, run.id, is_inert=is_inert)
+            run.has_changed |= not is_inert
 
         try:
-            with run.doubting():
+            with self._saving(run), run.doubting():
                 hold.write(run.condition_for_writes(space, base), store)
             is_stored = True
-        except Error as error:
+        except Exception as error:
             is_needless = run.has_gone_past(base) or self._queues.is_moot(run, channels)
             if not (is_needless and isinstance(error, Fenced)):
                 run.failures.setdefault(space, error)
@@ -324,7 +291,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
 
     async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         run = self._runs.of(config, may_begin=True)
-        for pause in self._queues.pauses(run, is_blocking=False):
+        for pause in self._queues.pauses(run, config, self.serde, is_blocking=False):
             await asyncio.sleep(pause)
         with self._beginning(run):
             while True:
@@ -334,10 +301,32 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
                     assert run.answer
                     await asyncio.sleep(run.answer.pause_s())
 
+    async def aput(
+        self,
+        config: RunnableConfig,
+        checkpoint: Checkpoint,
+        metadata: CheckpointMetadata,
+        new_versions: ChannelVersions,
+    ) -> RunnableConfig:
+        save = functools.partial(self._aput, config, checkpoint, metadata, new_versions)
+        return await self._asave(config, _new_values(checkpoint, new_versions), save)
+
+    async def aput_writes(
+        self,
+        config: RunnableConfig,
+        writes: Sequence[tuple[str, Any]],
+        task_id: str,
+        task_path: str = "",
+    ) -> None:
+        writes = [*writes]
+        await self._asave(
+            config, writes, functools.partial(self._aput_writes, config, writes, task_id, task_path)
+        )
+
     _aget_tuple = _in_a_thread(get_tuple)
     aget_delta_channel_history = _in_a_thread(get_delta_channel_history)
-    aput = _in_a_thread(put)
-    aput_writes = _in_a_thread(put_writes)
+    _aput = _in_a_thread(put)
+    _aput_writes = _in_a_thread(put_writes)
     adelete_thread = _in_a_thread(delete_thread)
     adelete_for_runs = _in_a_thread(delete_for_runs)
     acopy_thread = _in_a_thread(copy_thread)
@@ -352,16 +341,37 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         limit: int | None = None,
     ) -> AsyncIterator[CheckpointTuple]:
         if config and "thread_id" in config.get("configurable", {}) and runtime_of(config):
-            for pause in self._queues.pauses(self._runs.of(config), is_blocking=False):
+            run = self._runs.of(config)
+            for pause in self._queues.pauses(run, config, self.serde, is_blocking=False):
                 await asyncio.sleep(pause)
         found = self.list(config, filter=filter, before=before, limit=limit)
         while item := await self._workers.run(lambda: next(found, None), is_history=True):
             yield item
 
-    def _wait_for_earlier_runs(self, run: Run) -> None:
+    def _wait_for_earlier_runs(self, run: Run, config: RunnableConfig) -> None:
         """An async call has waited already: its worker may be one that the queued saves need."""
-        for pause in () if IS_A_WORKER.get() else self._queues.pauses(run, is_blocking=True):
-            time.sleep(pause)
+        if not IS_A_WORKER.get():
+            for pause in self._queues.pauses(run, config, self.serde, is_blocking=True):
+                time.sleep(pause)
+
+    @contextmanager
+    def _saving(self, run: Run) -> Iterator[None]:
+        with self._queues.saving(run) as pauses:
+            for pause in () if IS_A_WORKER.get() else pauses:
+                time.sleep(pause)
+            yield
+
+    async def _asave(
+        self,
+        config: RunnableConfig,
+        values: Sequence[tuple[str, Any]],
+        save: Callable[[], Coroutine[Any, Any, T]],
+    ) -> T:
+        fixed = FixedValues.of_this_save(self.serde).fix(values)
+        with fixed.handed_on(), self._queues.saving(self._runs.of(config)) as pauses:
+            for pause in pauses:
+                await asyncio.sleep(pause)
+            return await save()
 
     def _hold(self, thread_id: Any) -> Hold:
         return self._holds.get(f"{self._prefix}{thread_id}")
@@ -383,7 +393,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
     ) -> Iterator[CheckpointTuple]:
         hold = self._hold(thread_id)
         try:
-            checkpoints = hold.look(lambda it: it.checkpoints() if it else [])
+            checkpoints = hold.look(lambda it: it.checkpoints(below) if it else [])
         except UnfinishedCopy:
             if "thread_id" in keys:
                 raise
@@ -392,13 +402,13 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         for id_, space in checkpoints:
             if namespace is not None and space != digest(namespace):
                 continue
-            if (only and id_ != only) or (below and id_ >= below):
+            if only and id_ != only:
                 continue
             try:
                 if loaded := hold.read(
                     lambda it: _contents.loader(self.serde, it, space, id_, filter)
                 ):
-                    yield _tuple(thread_id, loaded)
+                    yield tuple_of(thread_id, loaded)
             except (Lost, LostForNow):
                 if not self._skip_lost_history:
                     raise

@@ -6,12 +6,16 @@
 
 A space is the digest of a namespace: a name has room for that, whatever its length. Everything is
 written critical, and is demoted once the next step no longer needs it.
+
+A checkpoint that an erasure has spared is gone for every reader. It only serves to rebuild the
+DeltaChannels of its descendants.
 """
 
+import heapq
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import nullcontext, suppress
-from itertools import islice, takewhile
+from itertools import groupby, islice, takewhile
 from typing import Any, NamedTuple
 
 from .. import Lost, LostForNow, NotFound
@@ -65,7 +69,7 @@ class Thread:
     def __init__(self, log: Log):
         self.log = log
         self._by_key: dict[str, list[range]] = {}
-        self._ids: dict[str, dict[str, None]] = {}  # In the order in which they were first stored.
+        self._ids: dict[str, dict[str, int]] = {}  # Where each was first stored, in that order.
         self._heads: dict[str, str] = {}
         self._steps: dict[str, list[range]] = {}  # Checkpoints and writes, in their order.
         self._critical: dict[str, set[range]] = {}
@@ -75,8 +79,8 @@ class Thread:
     def _note(self, key: str, record: range) -> None:
         kind, space, rest = key.split(" ", 2)
         self._by_key.setdefault(key, []).append(record)
-        if kind == "c" and not self.has(space, rest):
-            self._ids.setdefault(space, {})[rest] = None
+        if kind == "c" and not self.has(space, rest) and record not in self.log.spared:
+            self._ids.setdefault(space, {})[rest] = record.start
             self._heads[space] = rest
         if kind != "v":
             self._steps.setdefault(space, []).append(record)
@@ -115,19 +119,53 @@ class Thread:
     def has(self, space: str, checkpoint_id: str | None) -> bool:
         return checkpoint_id in self._ids.get(space, ())
 
+    def is_stored(self, space: str, checkpoint_id: str | None) -> bool:
+        """Unlike `has`, this counts one that is spared."""
+        return f"c {space} {checkpoint_id}" in self._by_key
+
     def was_pruned(self, space: str, checkpoint_id: str | None) -> bool:
         key = f"c {space} {checkpoint_id}"
-        return key not in self._by_key and self.log.was_erased(key)
+        return not self.has(space, checkpoint_id) and (
+            key in self._by_key or self.log.was_erased(key)
+        )
 
-    def checkpoints(self) -> list[tuple[str, str]]:
-        """(id, space) of each, the newest first."""
-        return sorted(((id_, it) for it in self.spaces() for id_ in self.ids(it)), reverse=True)
+    def checkpoints(self, before: str | None = None) -> list[tuple[str, str]]:
+        """(id, space) of each, the newest first. Only a bound that was never stored goes by its id."""
+        order = list(self._in_order())
+        ids = [id_ for id_, _ in order]
+        if before in ids:
+            order = order[: ids.index(before)]
+        elif before:
+            order = [it for it in order if it[0] < before]
+        return [(id_, space) for id_, space in reversed(order) if self.has(space, id_)]
+
+    def _in_order(self) -> Iterator[tuple[str, str]]:
+        """All that were ever stored, by place, since ids come from the workers' clocks.
+
+        Only between the namespaces of one run do ids decide: it stores those in any order.
+        """
+        places: dict[tuple[str, str], int] = {}
+        for record, key in (self.log.erased | self.log.key_of).items():
+            kind, space, id_ = key.split(" ", 2)
+            if kind == "c":
+                places[id_, space] = self._ids.get(space, {}).get(id_, record.start)
+        writers = self.log.writers()
+        for _, of_a_run in groupby(
+            sorted(places, key=places.__getitem__), lambda it: writers[places[it]]
+        ):
+            by_space: dict[str, list[tuple[str, str]]] = {}
+            for id_, space in of_a_run:
+                by_space.setdefault(space, []).append((id_, space))
+            yield from heapq.merge(*by_space.values())
 
     def state_before(self, namespace: str, bound: str) -> str | None:
         """The checkpoint that a subgraph had when the top graph made its checkpoint `bound`."""
         space, found, next_one = digest(namespace), None, None
+        # A bound that was never stored is the asking run's own, which follows all others.
+        is_known = self.has(TOP, bound) or self.was_pruned(TOP, bound)
+        earlier = set(self.checkpoints(bound if is_known else None))
         for id_ in reversed(self.ids(space)):
-            if self._precedes(space, id_, bound):
+            if self._precedes(space, id_, bound, is_listed_before=(id_, space) in earlier):
                 found = id_
                 break
             next_one = id_
@@ -140,23 +178,22 @@ class Thread:
             )
         return found
 
-    def _precedes(self, space: str, checkpoint_id: str, bound: str) -> bool:
-        """Runs take turns, but their clocks differ. One run has one clock, but stores in any order."""
-        by_id = checkpoint_id < bound
+    def _precedes(self, space: str, id_: str, bound: str, *, is_listed_before: bool) -> bool:
+        """The order of `checkpoints`. But 0.2.0 named a record's run only in its header."""
         if not self.has(TOP, bound):
-            # One that was never stored is the asking run's own, which follows all others.
-            return by_id or not self.was_pruned(TOP, bound)
-        own, top = self.checkpoint(space, checkpoint_id), self.checkpoint(TOP, bound)
+            return is_listed_before
+        own, top = self.checkpoint(space, id_), self.checkpoint(TOP, bound)
         by_place = own.start < top.start
-        if by_id == by_place or self.log.header(own).get("run") == self.log.header(top).get("run"):
-            return by_id
-        return by_place
+        if by_place == is_listed_before:
+            return by_place
+        is_one_run = self.log.header(own).get("run") == self.log.header(top).get("run")
+        return is_listed_before if is_one_run else by_place
 
     def ancestors(self, space: str, header: Any, channels: set[str]) -> Iterator[Ancestor]:
         """Those from which a checkpoint rebuilds these DeltaChannels, the nearest first."""
         passed = 0
         while channels and (parent := header["parent"]):
-            if not self.has(space, parent):
+            if not self.is_stored(space, parent):
                 raise missing_ancestor(parent)
             record, passed = self.checkpoint(space, parent), passed + 1
             if record not in self.log.headers:
@@ -173,13 +210,17 @@ class Thread:
         self.log.read_ahead(islice(alike, count))
 
     def parts(self, space: str, checkpoint_id: str) -> Iterator[range]:
-        yield from self._by_key[f"c {space} {checkpoint_id}"]
+        yield from self.state(space, checkpoint_id)
         yield from self.writes(space, checkpoint_id)
+
+    def state(self, space: str, checkpoint_id: str) -> Iterator[range]:
+        """The checkpoint and its values."""
+        yield from self._by_key[f"c {space} {checkpoint_id}"]
         for place in self.header(space, checkpoint_id)["apart"].values():
             yield range(*place)
 
     def needed_ancestors(self, space: str, header: Any, *, all_or_none: bool = False) -> set[range]:
-        """Unless `all_or_none`, it passes over those that `delete_for_runs` has erased."""
+        """Unless `all_or_none`, it passes over those that are missing. A read reports them."""
         needed, channels = set[range](), without_value(header, header["from_ancestors"])
         with nullcontext() if all_or_none else suppress(Pruned):
             for ancestor in self.ancestors(space, header, channels):
@@ -219,7 +260,7 @@ class Thread:
 
     def leftovers(self) -> list[int]:
         """The blocks of a write that failed: its values too, since their checkpoint is missing."""
-        keys = self.log.key_of
+        keys = self.log.key_of.copy()
         values = takewhile(lambda record: keys[record].startswith("v "), reversed(keys))
         return self.log.unfinished() + [index for record in values for index in record]
 

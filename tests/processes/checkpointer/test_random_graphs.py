@@ -4,144 +4,22 @@ SEEDS=first:count chooses the graphs (default 0:30).
 """
 
 import asyncio
-import copy
-import operator
 import os
 import random
 import re
-import time
 import uuid
-from collections import Counter
-from types import SimpleNamespace
-from typing import Annotated, TypedDict
+from contextlib import nullcontext
 
 import pytest
 import shardkeep
-from langchain_core.messages import AIMessage, BaseMessage
-from langgraph.channels.delta import DeltaChannel
-from langgraph.checkpoint.base import BaseCheckpointSaver
-from langgraph.checkpoint.memory import InMemorySaver
-from langgraph.func import entrypoint, task
-from langgraph.graph import END, START, StateGraph, add_messages
-from langgraph.pregel import _executor
-from langgraph.types import Command, Interrupt, Send, StateSnapshot, interrupt
+from langchain_core.messages import BaseMessage
+from langgraph.graph import END
+from langgraph.types import Command, Interrupt, StateSnapshot
+from random_graphs import is_crowded, random_function, random_graph, update
+from reference_saver import Reference, without_langgraphs_own_faults
 from shardkeep.langgraph import ShardkeepSaver
 
 FIRST, COUNT = map(int, os.environ.get("SEEDS", "0:30").split(":"))
-ADDRESS = ("thread_id", "checkpoint_ns", "checkpoint_id")
-
-
-class State(TypedDict):
-    log: Annotated[list, operator.add]
-    in_place: Annotated[list, operator.iadd]
-    delta: Annotated[
-        list, DeltaChannel(lambda log, writes: sum(writes, log or []), snapshot_frequency=4)
-    ]
-    messages: Annotated[list, add_messages]
-    large: Annotated[str, lambda old, new: new]
-
-
-def update(rng, word):
-    values = {
-        "in_place": [word],
-        "delta": [word],
-        "large": word.ljust(20_000),
-        "messages": [AIMessage(word, id=str(rng.randrange(4)))],
-    }
-    return {"log": [word]} | {key: value for key, value in values.items() if rng.random() < 0.4}
-
-
-def random_graph(rng, failures, saver, depth=0, alone=True):
-    """A chain of stages. Only a node that runs `alone` may fail, since that cancels its
-    neighbours."""
-    builder = StateGraph(State)
-
-    def node(alone, then=None):
-        name, kind, seed = f"n{depth}{len(builder.nodes)}", rng.random(), rng.random()
-        inner = None
-        if (
-            kind < 0.25 and depth < 2
-        ):  # LangGraph lets a subgraph remember only if its calls take turns.
-            inner = random_graph(rng, failures, rng.choice([None, alone or None]), depth + 1, alone)
-
-        def run(state):
-            word = f"{name}.{len(state['log'])}.{len(state['in_place'])}.{len(state['delta'])}"
-            if inner:
-                word += str(
-                    [
-                        len(value)
-                        for value in inner.invoke({"log": [name]}, {"recursion_limit": 40}).values()
-                    ]
-                )
-            for question in range((kind > 0.75) + (kind > 0.92)):
-                word += interrupt(f"{word} asks {question}")
-            if alone and 0.65 < kind < 0.78 and word not in failures:
-                failures.add(word)
-                raise ZeroDivisionError
-            values = update(random.Random(f"{seed}{word}"), word)
-            return Command(update=values, goto=then) if then else values
-
-        builder.add_node(name, run, defer=not alone and rng.random() < 0.1)
-        return name
-
-    last = START
-    for _ in range(rng.randint(1, 3 - depth)):
-        shape, end = rng.choice(["step", "fork", "fork", "send", "loop", "goto"]), node(alone)
-        if shape == "fork":
-            branches = [
-                [node(False) for _ in range(rng.randint(1, 3))]
-                for _ in range(rng.randint(2, 3 - depth // 2))
-            ]
-            for branch in branches:
-                for edge in zip([last, *branch], branch):
-                    builder.add_edge(*edge)
-            builder.add_edge([branch[-1] for branch in branches], end)
-        elif shape == "send":
-            each = node(False)
-            builder.add_conditional_edges(
-                last,
-                lambda s, each=each: [
-                    Send(each, copy.deepcopy(s) | {"log": [0] * n}) for n in (1, 2)
-                ],
-            )
-            builder.add_edge(each, end)
-        elif shape == "loop":
-            builder.add_edge(last, body := node(alone))
-            builder.add_conditional_edges(
-                body, lambda s, ways=(end, body, body): ways[len(s["log"]) % 3]
-            )
-        else:
-            builder.add_edge(last, node(alone, then=end) if shape == "goto" else end)
-        last = end
-    before, after = ([name for name in builder.nodes if rng.random() < 0.08] for _ in range(2))
-    return builder.add_edge(last, END).compile(
-        checkpointer=saver, interrupt_before=before, interrupt_after=after
-    )
-
-
-def random_function(rng, failures, saver):
-    rounds = [(rng.randint(1, 3), rng.random()) for _ in range(rng.randint(1, 4))]
-    inner = random_graph(rng, failures, rng.choice([None, True]), depth=1)
-
-    @task
-    def work(word):
-        return word.ljust(20_000 * (len(word) % 2))
-
-    @entrypoint(checkpointer=saver)
-    def main(given, previous=None):
-        log = (previous or []) + given["log"]
-        for width, kind in rounds:
-            log += [done.result() for done in [work(f"{len(log)}" + "." * n) for n in range(width)]]
-            log += (
-                [interrupt(f"after {len(log)}")]
-                if kind < 0.5
-                else inner.invoke({"log": []}, {"recursion_limit": 40})["log"]
-                if kind < 0.7
-                else []
-            )
-        return entrypoint.final(value={"log": log}, save=log[-3:])
-
-    return main
 
 
 def plain(value):
@@ -178,39 +56,53 @@ def plain(value):
     return re.sub(" {9,}", "...", value) if isinstance(value, str) else value
 
 
-def story(seed, savers):
-    """Yields what a user does and sees. Each call goes to one of the workers."""
+def story(seed, savers, is_wide):
+    """Yields what a user does and sees. Each call goes to one of the workers.
+
+    A wide story also streams, deletes runs, repeats an answer after an error, and leaves out the id
+    of a lone question. The reference always gets the id, which says what the answer was meant for.
+    """
     rng, failures, thread = (
         random.Random(seed),
         set(),
         {"configurable": {"thread_id": uuid.uuid4().hex}},
     )
     make = random_function if seed % 5 == 4 else random_graph
-    workers = [make(random.Random(seed), failures, saver) for saver in savers]
+    workers = [make(random.Random(seed), failures, saver, is_wide) for saver in savers]
 
     def call(method, *arguments, **options):
         async def asynchronously():
             result = getattr(worker, "a" + method)(*arguments, **options)
-            return [item async for item in result] if "history" in method else await result
+            return [item async for item in result] if is_listing else await result
 
-        worker = rng.choice(workers)
+        worker, is_listing = rng.choice(workers), method in ("get_state_history", "stream")
         result = (
             asyncio.run(asynchronously())
             if rng.random() < 0.3
             else getattr(worker, method)(*arguments, **options)
         )
-        return list(result) if "history" in method else result
+        return list(result) if is_listing else result
 
     state, history = call("get_state", thread), []
-    for turn in range(15):
+    is_ours, failed, edited = isinstance(savers[0], ShardkeepSaver), None, set()
+    runs = [f"{seed}.{turn}" for turn in range(20 if is_wide else 15)]
+    for turn, run in enumerate(runs):
         prunes = turn >= 12  # Pruning keeps what is critical, and that must be enough to go on.
-        if prunes and isinstance(savers[0], ShardkeepSaver):
+        if is_wide and 12 <= turn < 17:
+            savers[turn % 2].delete_for_runs(rng.sample(runs[:turn], 2))
+            yield "after a deletion", plain(state := call("get_state", thread, subgraphs=True))
+            yield (
+                "runs",
+                [past.metadata.get("run_id") for past in call("get_state_history", thread)],
+            )
+            failed = None
+        elif prunes and is_ours:
             savers[turn % 2].prune([thread["configurable"]["thread_id"]])
         named = [("head", state), ("past", rng.choice(history or [state]))]
         named += [("subgraph", t.state) for t in state.tasks if t.state and t.state.metadata]
         where, at = rng.choice([("thread", state)] * 4 + named * (not prunes))
         config = (thread if where == "thread" else at.config) | {
-            "metadata": {"turn": turn},
+            "metadata": {"turn": turn} | ({"run_id": run} if is_wide else {}),
             "recursion_limit": rng.choice([3, 40, 40, 40]),
         }
         what = rng.choice(
@@ -218,11 +110,26 @@ def story(seed, savers):
             + ["go on"] * 6 * bool(at.tasks)
             + ["command", "update", "copy"] * (turn > 0 and make is random_graph)
         )
+        if is_wide and (what, where) == ("update", "subgraph"):
+            what = "copy"
+        if is_wide and any(is_crowded(workers[0], it) for it in (at, state)):
+            what = "input"  # To go on would be a race.
         values, durability = (
-            update(rng, f"user{turn}"),
+            update(rng, f"user{turn}", is_wide),
             rng.choice(["sync", "async", "async", "exit"]),
         )
         answers = {asked.id: f"={turn}" for asked in at.interrupts}
+        if is_wide and where == "past":
+            answers = {}  # The reference keeps a task's first result, even if it now has another.
+        if failed and where == "thread":
+            what, answers = "go on", failed
+        resume, failed = answers or None, None
+        head = state.config["configurable"].get("checkpoint_id")
+        is_lone = len(answers) == 1 and where == "thread" and not prunes and head not in edited
+        if is_wide and is_lone and rng.random() < 0.7 and is_ours:
+            (resume,) = answers.values()
+        if what in ("update", "copy", "command") or where == "subgraph":
+            edited.add(head)  # An id and a bare answer differ after these.
         try:
             if what in ("update", "copy"):
                 as_node = (
@@ -239,14 +146,19 @@ def story(seed, savers):
                     )
                 )
             else:
-                go_on = Command(resume=answers) if answers else None
+                go_on = Command(resume=resume) if answers else None
                 given = {
                     "input": values,
                     "go on": go_on,
-                    "command": Command(update=values, resume=answers or None),
+                    "command": Command(update=values, resume=resume),
                 }[what]
-                result = call("invoke", given, config, durability=durability)
+                method = rng.choice(["invoke", "stream"]) if is_wide else "invoke"
+                result = call(method, given, config, durability=durability)
+                if method == "stream":
+                    result = sorted(q.value for it in result for q in it.get("__interrupt__", ()))
         except Exception as error:
+            if is_wide and (what, where, type(error)) == ("go on", "thread", ZeroDivisionError):
+                failed = answers
             result = repr(error) if isinstance(error, shardkeep.Error) else type(error).__name__
         yield f"turn {turn}: {what} at {where}, {durability}", plain(result)
         yield "state", plain(state := call("get_state", thread, subgraphs=True))
@@ -272,76 +184,6 @@ def story(seed, savers):
     savers[0].delete_thread(thread["configurable"]["thread_id"])
 
 
-class Reference(InMemorySaver):
-    """Where LangGraph's savers disagree, this follows SqliteSaver: a checkpoint has only the values
-    that it was stored with, and its config has only its address.
-
-    All of them let a later write change an older checkpoint. Here one is rebuilt only from the
-    writes that its parent had when it was stored, or for a copy, when its original was.
-    """
-
-    def __init__(self, delay=0):
-        super().__init__()
-        self.delay, self.channels, self.built_on, self.originals = delay, {}, {}, {}
-
-    def put(self, config, checkpoint, *more):
-        time.sleep(random.uniform(0, self.delay))
-        self.channels[checkpoint["id"]] = list(checkpoint["channel_values"])
-        parent = tuple(map(config["configurable"].get, ADDRESS))
-        writes = Counter(write[:2] for write in self.writes.get(parent, {}).copy().values())
-        state = parent, frozenset(checkpoint["channel_versions"].items())  # A copy has the same.
-        self.built_on[checkpoint["id"]] = self.originals.setdefault(state, writes)
-        return super().put(config, checkpoint, *more)
-
-    def get_delta_channel_history(self, **options):
-        left = Counter()
-
-        def get_tuple(config):
-            nonlocal left
-            if not (found := self.get_tuple(config)):
-                return None
-            writes = []
-            for write in found.pending_writes:
-                left[write[:2]] -= 1
-                writes += [write] * (left[write[:2]] >= 0)
-            left = self.built_on[found.checkpoint["id"]].copy()
-            return found._replace(pending_writes=writes)
-
-        walker = SimpleNamespace(get_tuple=get_tuple)
-        return BaseCheckpointSaver.get_delta_channel_history(walker, **options)
-
-    def get_tuple(self, config):
-        return next(
-            self.list({"configurable": {"checkpoint_ns": ""} | config["configurable"]}, limit=1),
-            None,
-        )
-
-    def list(self, *arguments, **options):
-        for found in super().list(*arguments, **options):
-            values = found.checkpoint["channel_values"]
-            found.checkpoint["channel_values"] = {
-                key: values[key] for key in self.channels[found.checkpoint["id"]] if key in values
-            }
-            yield found
-
-
-@pytest.fixture(autouse=True)
-def without_langgraphs_own_race(monkeypatch):
-    """LangGraph may change a value while any saver is storing it. That is ruled out for the values
-    that a saver is asked to store, which are those of `new_versions`."""
-    for executor in (_executor.BackgroundExecutor, _executor.AsyncBackgroundExecutor):
-
-        def submit(self, function, *arguments, submit=executor.submit, **options):
-            if "put_checkpoint" in getattr(function, "__name__", ""):
-                values, new_versions = arguments[3]["channel_values"], arguments[5]
-                values.update(
-                    {key: copy.deepcopy(values[key]) for key in new_versions if key in values}
-                )
-            return submit(self, function, *arguments, **options)
-
-        monkeypatch.setattr(executor, "submit", submit)
-
-
 @pytest.fixture(scope="module", params=["shardkeep", "control"])
 def savers(request):
     """The control is the reference, made slow and uneven."""
@@ -353,11 +195,14 @@ def savers(request):
 
 
 @pytest.mark.parametrize("seed", range(FIRST, FIRST + COUNT))
-def test_a_random_graph_behaves_as_with_langgraphs_own_saver(savers, seed):
+@pytest.mark.parametrize("is_wide", [False, True], ids=["narrow", "wide"])
+def test_a_random_graph_behaves_as_with_langgraphs_own_saver(savers, is_wide, seed):
+    with without_langgraphs_own_faults():
+        reference = list(story(seed, [Reference()] * 2, is_wide))
+    with without_langgraphs_own_faults() if isinstance(savers[0], Reference) else nullcontext():
+        tested = list(story(seed, savers, is_wide))
     done = []
-    for (what, expected), (_, found) in zip(
-        story(seed, [Reference()] * 2), story(seed, savers), strict=True
-    ):
+    for (what, expected), (_, found) in zip(reference, tested, strict=True):
         done += [what] * what.startswith("turn")
         assert found == expected, "\n".join(
             [*done, f"{what} is", str(found), "and not", str(expected)]

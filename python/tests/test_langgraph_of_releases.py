@@ -1,13 +1,14 @@
-"""Threads that release 0.2.0 stored open whole, and go on as they did with that release.
+"""Threads that releases 0.2.0 and 0.3.0 stored open whole, and go on as they did with those.
 
-langgraph_of_0_2.json.gz has their blocks, and what that release then read and returned. To make it
-again, run this file with 0.2.0's package, which `make last-release` builds, on PYTHONPATH.
+Each langgraph_of_*.json.gz has their blocks, and what the release then read and returned. To make
+one, run this file with that release's package on PYTHONPATH, and "0_3" or the like as its argument.
 """
 
 import base64
 import gzip
 import json
 import operator
+import sys
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, TypedDict
@@ -20,8 +21,11 @@ from langgraph.graph import START, StateGraph
 from langgraph.types import Command, StateSnapshot, interrupt
 from shardkeep.langgraph import ShardkeepSaver
 
-RECORDED = Path(__file__).with_name("langgraph_of_0_2.json.gz")
 THREAD = {"configurable": {"thread_id": "t"}}
+
+
+def file_of(release):
+    return Path(__file__).with_name(f"langgraph_of_{release}.json.gz")
 
 
 def joined(old, batches):
@@ -143,15 +147,16 @@ def read_and_go_on(saver):
 
 
 @pytest.mark.parametrize("ending", ENDINGS)
-def test_a_thread_of_0_2_opens_whole_and_goes_on(client, name, ending):
-    recorded = json.loads(gzip.decompress(RECORDED.read_bytes()))[ending]
+@pytest.mark.parametrize("release", ["0_2", "0_3"])
+def test_a_thread_of_a_release_opens_whole_and_goes_on(client, name, release, ending):
+    recorded = json.loads(gzip.decompress(file_of(release).read_bytes()))[ending]
     with client.create(name + "t") as session:
         for block_name, is_critical, data in recorded["blocks"]:
             session.append(base64.b64decode(data), critical=is_critical, name=block_name)
     assert read_and_go_on(ShardkeepSaver(client, prefix=name)) == recorded["seen"]
 
 
-def record():
+def record(release):
     recorded = {}
     with shardkeep.LocalCluster(racks=9) as cluster, cluster.connect() as client:
         for ending, end in ENDINGS.items():
@@ -165,8 +170,8 @@ def record():
             ]
             seen = read_and_go_on(ShardkeepSaver(client, prefix=ending))
             recorded[ending] = {"blocks": blocks, "seen": seen}
-    RECORDED.write_bytes(gzip.compress(json.dumps(recorded).encode(), mtime=0))
+    file_of(release).write_bytes(gzip.compress(json.dumps(recorded).encode(), mtime=0))
 
 
 if __name__ == "__main__":
-    record()
+    record(sys.argv[1])

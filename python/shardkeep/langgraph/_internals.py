@@ -1,0 +1,65 @@
+"""What _loop.py and _delivery.py use of LangGraph beyond its public interface.
+
+Overriding a method that has been renamed raises nothing, and would only turn a check off. So each
+name is looked for in LangGraph's own code when this package is imported.
+"""
+
+from importlib import metadata, util
+from types import CodeType
+from typing import Any
+
+_LOOP = """_first _suppress_interrupt put_writes after_tick submit input config durability nodes
+    checkpoint checkpoint_pending_writes checkpointer checkpointer_put_writes
+    _checkpointer_put_after_previous interrupt_before interrupt_after"""
+_ENTERING = "self stack submit _first _suppress_interrupt"
+_STREAMING = "stream put_writes after_tick"
+
+_NAMES_IN = {
+    "pregel._loop:PregelLoop": _LOOP,
+    "pregel._loop:SyncPregelLoop.__enter__": f"{_ENTERING} get_tuple",
+    "pregel._loop:AsyncPregelLoop.__aenter__": f"{_ENTERING} aget_tuple",
+    "pregel.main:Pregel.stream": f"{_STREAMING} SyncPregelLoop get",
+    "pregel.main:Pregel.astream": f"{_STREAMING} AsyncPregelLoop get_nowait",
+    "pregel.main:Pregel.invoke": "stream",
+    "pregel.main:Pregel.ainvoke": "astream",
+    "pregel._algo:_scratchpad": "resume_map next_id parent_scratchpad get_null_resume",
+    "pregel._algo:prepare_single_task": "CONFIG_KEY_SCRATCHPAD CONFIG_KEY_CHECKPOINT_MAP",
+    "types:interrupt": "CONFIG_KEY_SCRATCHPAD _interrupt_id get_null_resume resume",
+}
+
+
+def check() -> None:
+    """Raises ImportError unless LangGraph has all of them."""
+    missing = [
+        f"{name} in {place}"
+        for place, names in _NAMES_IN.items()
+        for name in sorted(set(names.split()) - _names_at(place))
+    ]
+    if missing:
+        raise ImportError(
+            f"shardkeep.langgraph cannot work with langgraph {metadata.version('langgraph')}, "
+            f"which lacks {', '.join(missing)}: install the release that shardkeep[langgraph] names"
+        )
+
+
+def _names_at(place: str) -> set[str]:
+    """In the module's code as it was installed, since tracing libraries wrap these functions."""
+    module, _, path = place.partition(":")
+    found = _code_of(f"langgraph.{module}")
+    for name in path.split("."):
+        found = [it for outer in found for it in _inside(outer) if it.co_name == name]
+    return set[str]().union(*map(_names_in, found))
+
+
+def _code_of(module: str) -> list[CodeType]:
+    loader: Any = (spec := util.find_spec(module)) and spec.loader
+    return [loader.get_code(module)] if loader else []
+
+
+def _inside(code: CodeType) -> list[CodeType]:
+    return [it for it in code.co_consts if isinstance(it, CodeType)]
+
+
+def _names_in(code: CodeType) -> set[str]:
+    own = {*code.co_names, *code.co_varnames, *code.co_cellvars}
+    return own.union(*map(_names_in, _inside(code)))

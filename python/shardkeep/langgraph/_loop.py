@@ -1,0 +1,180 @@
+"""Watches the loop in which LangGraph runs a graph or a subgraph.
+
+A saver's interface does not tell when a save is queued, whether a run is an answer or a stream, or
+when it ends. So the loop is found on the stack of its first read, and that one object gets a
+subclass which reports to a `Watch`. _internals.py lists the private names that this relies on.
+"""
+
+import asyncio
+import functools
+import inspect
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future
+from types import FrameType
+from typing import Any, NamedTuple
+
+from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.types import INTERRUPT
+from langgraph.pregel._loop import PregelLoop
+
+from ._delivery import BareAnswer, Targets, nodes_at_a_breakpoint, with_exact_ids
+from ._fixed_values import FixedValues
+
+Save = Future[Any] | asyncio.Future[Any]
+
+
+class Entering(NamedTuple):
+    """The loop that is starting with this read."""
+
+    loop: Any
+    stream: FrameType  # Of the generator that runs it, which `invoke` reads too.
+
+    @classmethod
+    def find(cls) -> "Entering | None":
+        frame = inspect.currentframe()
+        while frame and frame.f_back:
+            is_entering = frame.f_code.co_name in ("__enter__", "__aenter__")
+            if is_entering and isinstance(loop := frame.f_locals.get("self"), PregelLoop):
+                return cls(loop, frame.f_back)
+            frame = frame.f_back
+        return None
+
+    def is_streaming(self) -> bool:
+        reader = self.stream.f_back
+        is_langgraph = reader and reader.f_globals is self.stream.f_globals
+        return not (reader and is_langgraph and reader.f_code.co_name in ("invoke", "ainvoke"))
+
+
+class Reader:
+    """How far a stream has been read. Which thread or task asks for a chunk says nothing."""
+
+    def __init__(self, entering: Entering):
+        self.requests = 0
+        self.is_away = False  # It has been given a chunk, and has not asked for the next.
+        chunks = entering.stream.f_locals["stream"]
+        chunks.__class__, chunks.shardkeep_reader = _counted(chunks.__class__), self
+
+
+@functools.cache
+def _counted(base: Any) -> type:
+    name = "get_nowait" if issubclass(base, asyncio.Queue) else "get"
+
+    def get(chunks: Any, *arguments: Any, **options: Any) -> Any:
+        reader: Reader = chunks.shardkeep_reader
+        reader.is_away = False
+        reader.requests += 1
+        chunk = getattr(base, name)(chunks, *arguments, **options)
+        reader.is_away = True
+        return chunk
+
+    return type(base.__name__, (base,), {name: get})
+
+
+class Watch:
+    """What one loop has done. It does not keep the loop alive."""
+
+    def __init__(self, loop: Any, serde: SerializerProtocol, namespace: str, targets: Targets):
+        self.stores_at_exit: bool = loop.durability == "exit"
+        self.askers: set[str] = set()  # The tasks that have raised an interrupt in this step.
+        self.is_left = False  # Its stream has been closed or cancelled.
+        self._serde, self._namespace, self._targets = serde, namespace, targets
+        self._checkpoint = FixedValues(serde)
+        self._saves: dict[Save, bool] = {}  # Whether each is of a checkpoint.
+        self._has_failed = False
+        self._answer: BareAnswer | None = None
+        loop.input = with_exact_ids(loop.input)
+        loop.__class__, loop.shardkeep_watch = _watched(loop.__class__), self
+
+    @staticmethod
+    def of(loop: Any) -> "Watch | None":
+        return getattr(loop, "shardkeep_watch", None)
+
+    def unfinished_saves(self) -> list[Save]:
+        return [save for save in self._saves.copy() if not save.done()]
+
+    def lacks_a_checkpoint(self) -> bool:
+        """Whether the save of one has failed, even if that never reached the saver."""
+        for save in self._saves.copy():
+            self._note_end(save)
+        return self._has_failed
+
+    def _note_end(self, save: Save) -> None:
+        if save.done():
+            if self._saves.get(save) and (save.cancelled() or save.exception()):
+                self._has_failed = True
+            self._saves.pop(save, None)
+
+    def hand_over(self, queue: Callable[..., Save], given: list[Any], is_checkpoint: bool) -> Save:
+        if is_checkpoint:
+            *_, checkpoint, _, new_versions = given
+            values = self._checkpoint = self._checkpoint.for_next(checkpoint, new_versions)
+        else:
+            writes = given[1] = list(given[1])
+            values = FixedValues(self._serde).fix(writes)
+        with values.handed_on():
+            save = queue(*given)
+        self._saves[save] = is_checkpoint
+        save.add_done_callback(self._note_end)
+        return save
+
+    def note_start(self, loop: Any) -> None:
+        self._targets.checkpoints.add(loop.checkpoint["id"])
+        if not self._namespace:
+            self._answer = BareAnswer(loop, self._targets)
+        if not self._targets.ids:
+            self._targets.nodes.setdefault(self._namespace, nodes_at_a_breakpoint(loop))
+
+    def note_writes(self, task: str, writes: Sequence[tuple[str, Any]]) -> None:
+        if any(channel == INTERRUPT for channel, _ in writes):
+            self.askers.add(task)
+        else:
+            self.askers.discard(task)
+
+    def note_end_of_step(self, loop: Any) -> None:
+        self._targets.checkpoints.add(loop.checkpoint["id"])
+        self.askers = set()
+        self._targets.nodes.pop(self._namespace, None)
+        if self._answer:
+            self._answer.expire()
+
+
+@functools.cache
+def _watched(base: Any) -> type:
+    class Watched(base):  # type: ignore[misc]
+        shardkeep_watch: Watch
+
+        @property
+        def submit(self) -> Callable[..., Any]:
+            return self._shardkeep_submit
+
+        @submit.setter
+        def submit(self, of_the_executor: Callable[..., Any]) -> None:
+            self._shardkeep_queue = of_the_executor
+
+        def _shardkeep_submit(self, job: Any, /, *arguments: Any, **options: Any) -> Any:
+            queue = functools.partial(self._shardkeep_queue, job, **options)
+            is_checkpoint = job is self._checkpointer_put_after_previous
+            if is_checkpoint or job is self.checkpointer_put_writes:
+                return self.shardkeep_watch.hand_over(queue, list(arguments), is_checkpoint)
+            return queue(*arguments)
+
+        def _first(self, **options: Any) -> Any:
+            updated = super()._first(**options)
+            self.shardkeep_watch.note_start(self)
+            return updated
+
+        def put_writes(self, task_id: str, writes: Any, **options: Any) -> None:
+            self.shardkeep_watch.note_writes(task_id, writes)
+            super().put_writes(task_id, writes, **options)
+
+        def after_tick(self) -> None:
+            try:
+                super().after_tick()
+            finally:  # It raises at a breakpoint.
+                self.shardkeep_watch.note_end_of_step(self)
+
+        def _suppress_interrupt(self, kind: Any, error: Any, traceback: Any) -> Any:
+            self.shardkeep_watch.is_left = isinstance(error, GeneratorExit | asyncio.CancelledError)
+            return super()._suppress_interrupt(kind, error, traceback)
+
+    return Watched

@@ -1,0 +1,136 @@
+"""A save stores the values that it had when LangGraph handed it over, whatever changes them later."""
+
+import asyncio
+import collections
+import copy
+import dataclasses
+import threading
+from typing import Annotated, Any, TypedDict
+
+import pytest
+import shardkeep
+from graph_parts import Wrapper, chain, new_thread
+from langgraph.channels import AnyValue, DeltaChannel, Topic
+from langgraph.checkpoint.base import empty_checkpoint
+from langgraph.graph import START
+from langgraph.types import Command, interrupt
+from shardkeep.langgraph import ShardkeepSaver
+
+
+@pytest.fixture(scope="module")
+def client():
+    with shardkeep.LocalCluster(racks=9, memory="64MiB") as cluster:
+        yield cluster.connect(timeout=60)
+
+
+class Stalled(ShardkeepSaver):
+    def __init__(self, client):
+        super().__init__(client)
+        self.may_store = threading.Event()
+
+    def put(self, *arguments):
+        assert self.may_store.wait(120)
+        return super().put(*arguments)
+
+    def put_writes(self, config, writes, task_id, task_path=""):
+        assert self.may_store.wait(120)
+        super().put_writes(config, writes, task_id, task_path)
+
+
+@dataclasses.dataclass
+class Basket:
+    items: list
+
+
+def extend(log, writes):
+    for write in writes:
+        log.extend(write)
+    return log
+
+
+def in_place(add):
+    return lambda state, word: add(state["value"], word) or state
+
+
+def written(_, word):
+    return {"value": [word]}
+
+
+# The channel, its input, and how a node adds a word.
+KINDS = {
+    "topic": (Annotated[list, Topic(str, accumulate=True)], ["0"], written),
+    "snapshots": (Annotated[list, DeltaChannel(extend, snapshot_frequency=2)], ["0"], written),
+    "reducer": (Annotated[collections.deque, lambda old, new: extend(old, [new])], ["0"], written),
+    "any value": (Annotated[list, AnyValue], [], in_place(list.append)),
+    "list": (list, [], in_place(list.append)),
+    "nested": (dict, {"in": []}, in_place(lambda it, word: it["in"].append(word))),
+    "object": (Any, Basket([]), in_place(lambda it, word: it.items.append(word))),
+    "bytearray": (bytearray, bytearray(), in_place(lambda it, word: it.extend(word.encode()))),
+}
+
+
+@pytest.mark.parametrize("how", ["invoke", "ainvoke", "wrapped"])
+@pytest.mark.parametrize("kind", KINDS)
+def test_each_checkpoint_has_what_the_next_step_began_with(client, kind, how):
+    (channel, given, add), seen, results = KINDS[kind], {}, {}
+    saver, thread = Stalled(client), new_thread()
+
+    def step(word):
+        def node(state):
+            seen[word] = copy.deepcopy(state)
+            results[word] = copy.deepcopy(result := add(state, word))
+            if word == "d":
+                saver.may_store.set()
+            return result
+
+        return node
+
+    builder = chain(TypedDict("State", {"value": channel}), **{it: step(it) for it in "abcd"})
+    graph = builder.compile(Wrapper(saver) if how == "wrapped" else saver)
+    arguments = {"value": copy.deepcopy(given)}, thread | {"max_concurrency": 32}
+    asyncio.run(graph.ainvoke(*arguments)) if how == "ainvoke" else graph.invoke(*arguments)
+    history = list(graph.get_state_history(thread))[1:-1]
+    assert {it.next[0]: it.values for it in history} == seen
+    assert {it.next[0]: it.tasks[0].result for it in history} == results
+
+
+@pytest.mark.parametrize("durability", ["sync", "async", "exit"])
+def test_a_topic_gets_a_write_once_if_its_neighbour_asks(client, durability):
+    class Orders(TypedDict):
+        value: Annotated[list, Topic(str, accumulate=True)]
+
+    builder = chain(Orders, charge=lambda _: {"value": ["charge"]})
+    builder.add_node("ask", lambda _: interrupt("go on?") and None).add_edge(START, "ask")
+    graph, thread = builder.compile(ShardkeepSaver(client)), new_thread()
+    graph.invoke({"value": ["order"]}, thread, durability=durability)
+    assert graph.invoke(Command(resume="yes"), thread) == {"value": ["order", "charge"]}
+
+
+def test_a_direct_async_call_takes_its_values_before_it_waits(client):
+    saver, thread, value = Stalled(client), new_thread(), ["before"]
+    checkpoint = empty_checkpoint() | {"channel_values": {"x": value}, "channel_versions": {"x": 1}}
+    on_it = {"configurable": thread["configurable"] | {"checkpoint_id": checkpoint["id"]}}
+
+    async def change():
+        value.append("after")
+        saver.may_store.set()
+
+    async def main():
+        put = saver.aput(thread, checkpoint, {}, {"x": 1})
+        await asyncio.gather(put, saver.aput_writes(on_it, [("x", value)], "task"), change())
+
+    asyncio.run(main())
+    found = saver.get_tuple(thread)
+    assert found.checkpoint["channel_values"] == {"x": ["before"]}
+    assert found.pending_writes == [("task", "x", ["before"])]
+
+
+def test_a_subclass_may_replace_a_value_that_cannot_be_serialised(client):
+    class Redacting(ShardkeepSaver):
+        def put(self, config, checkpoint, *more):
+            checkpoint["channel_values"]["log"] = ["redacted"]
+            return super().put(config, checkpoint, *more)
+
+    graph = chain(step=lambda _: {"log": [threading.Lock()]}).compile(Redacting(client))
+    graph.invoke({"log": []}, thread := new_thread(), durability="exit")
+    assert graph.get_state(thread).values == {"log": ["redacted"]}
