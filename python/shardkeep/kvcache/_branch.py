@@ -13,12 +13,15 @@ from typing import NamedTuple
 
 from .. import aio
 from .._arguments import Buffer, writable
-from .._errors import Error, Invalid, Lost
+from .._errors import Error, Fenced, Invalid, Lost, NotFound
 from .._handles import BlockInfo
 from .._native import USUAL_BLOCK_BYTES
 from ._outcomes import Outcomes
 
-_ANSWER = " answer"  # Ends the names of a chunk that was generated, and not part of a prompt.
+_ANSWER = " answer"  # Up to release 0.3.0, it ended the names of a chunk that was generated.
+# A session that is in use is opened again this often, which keeps it from eviction and expiry.
+# By default the cluster spares a session for three times as long.
+_RENEWAL_S = 20
 
 
 class Key(NamedTuple):
@@ -36,6 +39,10 @@ class Chunk(NamedTuple):
 
 def seconds_until(deadline: float) -> float:
     return max(0.0, deadline - time.monotonic())
+
+
+def needs_renewal(used_at: float, ttl: float | None) -> bool:
+    return time.monotonic() - used_at > (min(_RENEWAL_S, ttl / 10) if ttl else _RENEWAL_S)
 
 
 class Rows:
@@ -57,20 +64,19 @@ class Rows:
         starts = (chunk.row * self._row_bytes for chunk in chunks)
         return [self._memory[at + begin : at + end] for at in starts for begin, end in self._spans]
 
-    def names(self, key: Key, is_answer: bool) -> list[str]:
-        ending = _ANSWER if is_answer else ""
-        return [f"{key.prefix.hex()}.{key.group}.{part}{ending}" for part in range(self.parts)]
+    def names(self, key: Key) -> list[str]:
+        return [f"{key.prefix.hex()}.{key.group}.{part}" for part in range(self.parts)]
 
     def key_of(self, blocks: Sequence[BlockInfo]) -> Key | None:
         """The key of the chunk that these blocks make up, if they make up a whole one."""
         try:
-            prefix, group, part = blocks[0].name.split(".")
+            prefix, group, _ = blocks[0].name.split(".")
             key = Key(bytes.fromhex(prefix), int(group))
         except ValueError:
             return None
-        names = self.names(key, part.endswith(_ANSWER))
-        expected = [(name, end - begin) for name, (begin, end) in zip(names, self._spans)]
-        return key if [(block.name, block.size) for block in blocks] == expected else None
+        expected = [(name, end - begin) for name, (begin, end) in zip(self.names(key), self._spans)]
+        listed = [(block.name.removesuffix(_ANSWER), block.size) for block in blocks]
+        return key if listed == expected else None
 
     def release(self) -> None:
         self._memory.release()
@@ -91,8 +97,14 @@ class Branch:
         self._rows, self._outcomes, parts = rows, outcomes, rows.parts
         #: The key at each place, or None where the blocks there are unusable.
         self.keys = [rows.key_of(blocks[at : at + parts]) for at in range(0, len(blocks), parts)]
-        #: Whether the chunk at each place is part of an answer.
-        self.is_answer = [block.name.endswith(_ANSWER) for block in blocks[::parts]]
+
+    async def has_changed(self, deadline: float) -> bool:
+        """Whether another handle has extended, cut or deleted the session."""
+        try:
+            await self._session.refresh(timeout=seconds_until(deadline))
+        except (Fenced, Lost, NotFound):
+            return True
+        return len(self._session) != len(self.keys) * self._rows.parts
 
     async def load(self, chunks: Sequence[Chunk], lost: set[Key], deadline: float) -> list[Key]:
         """Reads chunks into their rows, and returns the keys of those that came."""
@@ -125,23 +137,20 @@ class Branch:
     async def cut(self, place: int, deadline: float) -> None:
         await self._session.truncate(place * self._rows.parts, timeout=seconds_until(deadline))
         self._outcomes.add("free", "ok", len(self.keys) - place)
-        del self.keys[place:], self.is_answer[place:]
+        del self.keys[place:]
 
-    async def append(self, chunks: Sequence[Chunk], prompt_tokens: int, deadline: float) -> None:
+    async def append(self, chunks: Sequence[Chunk], deadline: float) -> None:
         """If this raises, some of the first chunks may be stored, and the handle is of no use."""
-        entries = [(chunk.key, chunk.end > prompt_tokens) for chunk in chunks]
         results = await self._session.append_batch(
             self._rows.buffers(chunks),
             return_errors=True,
-            names=[name for entry in entries for name in self._rows.names(*entry)],
+            names=[name for chunk in chunks for name in self._rows.names(chunk.key)],
             critical=True,  # An engine cannot use the chunks that follow a missing one.
             timeout=seconds_until(deadline),
         )
         errors = [result for result in results if isinstance(result, Error)]
         stored = (len(results) - len(errors)) // self._rows.parts
-        for key, is_answer in entries[:stored]:
-            self.keys.append(key)
-            self.is_answer.append(is_answer)
+        self.keys.extend(chunk.key for chunk in chunks[:stored])
         self._outcomes.add("store", "ok", stored)
         if errors:
             raise errors[0]

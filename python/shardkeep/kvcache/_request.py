@@ -5,18 +5,46 @@ from __future__ import annotations
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent import futures
+from contextlib import contextmanager
 from typing import Any
 
 from .._errors import Unavailable
-from ._branch import Branch, Chunk, Key
+from ._branch import Branch, Chunk, Key, seconds_until
 from ._stretch import Shared, Stretch
 
 
+class Allowance:
+    """The time for which the store may still hold a request up."""
+
+    def __init__(self, seconds: float):
+        self.left_s, self._longest_step_s = seconds, seconds / 10
+        self._offered_at: float | None = None
+
+    @contextmanager
+    def spending(self) -> Iterator[float]:
+        """Gives the deadline for a call to the cluster."""
+        deadline, self._offered_at = time.monotonic() + self.left_s, None
+        try:
+            yield deadline
+        finally:
+            self.left_s = min(self.left_s, seconds_until(deadline))
+
+    def note_offer(self) -> None:
+        """A hit that the engine asks for again and again, with no room to load it, takes time too.
+
+        After a long gap the request was in the engine's queue, so little of that counts.
+        """
+        now, last = time.monotonic(), self._offered_at
+        self.left_s = max(0.0, self.left_s - min(now - (last or now), self._longest_step_s))
+        self._offered_at = now
+
+
 class Request:
-    def __init__(self, shared: Shared, prompt: Mapping[bytes, int], deadline: float):
-        self.deadline = deadline  # For finding and loading the prompt's chunks.
+    def __init__(self, shared: Shared, prompt: Mapping[bytes, int], timeout_s: float):
+        #: For finding and loading the prompt's chunks. The time in the engine's queue is free.
+        self.allowance = Allowance(timeout_s)
         # The engine's thread writes these.
         self.opening: futures.Future[None]
         self.jobs: list[futures.Future[Any]] = []
@@ -26,15 +54,16 @@ class Request:
         self.found: dict[Key, Branch] = {}
         self._shared, self._outcomes, self._prompt = shared, shared.outcomes, prompt
         self._lost: set[Key] = set()
-        tokens, lost = max(prompt.values(), default=0), self._lost
-        self._stretches: dict[int, Stretch] = defaultdict(lambda: Stretch(shared, tokens, lost))
+        lost = self._lost
+        self._stretches: dict[int, Stretch] = defaultdict(lambda: Stretch(shared, lost))
 
     async def open(self) -> bool:
         """Finds the prompt's chunks, and returns whether the cluster answered."""
         for prefix, end in self._prompt.items():
             self._stretch_at(end).ends[prefix] = end
-        searches = [stretch.find(self.deadline) for stretch in self._stretches.values()]
-        errors = await asyncio.gather(*searches, return_exceptions=True)
+        with self.allowance.spending() as deadline:
+            searches = [stretch.find(deadline) for stretch in self._stretches.values()]
+            errors = await asyncio.gather(*searches, return_exceptions=True)
         for error in errors:
             if isinstance(error, Exception):
                 self._outcomes.add_failure("open", error)
@@ -48,6 +77,9 @@ class Request:
         deadline = time.monotonic() + seconds
         await asyncio.gather(*(its.apply_ttl(deadline) for its in self._stretches.values()))
 
+    async def renew(self, deadline: float) -> None:
+        await asyncio.gather(*(stretch.renew(deadline) for stretch in self._stretches.values()))
+
     async def load(self, chunks: Sequence[Chunk]) -> list[Key]:
         by_branch = defaultdict(list)
         for chunk in chunks:
@@ -57,9 +89,10 @@ class Request:
         # All reads must have ended before the rows are given back, so none may raise.
         async def load_from(branch: Branch) -> None:
             with self._outcomes.counting_failure("load", len(by_branch[branch])):
-                loaded.extend(await branch.load(by_branch[branch], self._lost, self.deadline))
+                loaded.extend(await branch.load(by_branch[branch], self._lost, deadline))
 
-        await asyncio.gather(*map(load_from, by_branch))
+        with self.allowance.spending() as deadline:
+            await asyncio.gather(*map(load_from, by_branch))
         return loaded
 
     async def store(self, chunks: Sequence[Chunk], deadline: float) -> list[Key]:

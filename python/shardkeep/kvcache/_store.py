@@ -15,7 +15,7 @@ from .. import _arguments as check
 from .. import aio
 from .._arguments import Buffer, Seconds
 from .._errors import Invalid
-from ._branch import Chunk, Key, Rows, seconds_until
+from ._branch import Chunk, Key, Rows
 from ._loop import Loop
 from ._outcomes import Outcomes
 from ._request import Request
@@ -85,7 +85,7 @@ class KvStore:
 
         `prompt` has the prefix of each chunk's key, and how many tokens that is a hash of.
         """
-        request = self._requests[request_id] = Request(self._shared, prompt, self._deadline())
+        request = self._requests[request_id] = Request(self._shared, prompt, self._timeout_s)
 
         async def search() -> None:
             if prompt:
@@ -97,8 +97,9 @@ class KvStore:
     def lookup(self, request_id: str, key: Key) -> Lookup:
         """Says whether `load` could fetch this chunk for the request.
 
-        A request is offered each chunk once, and none after its deadline. So an engine that asks
-        again after a failed load, or after dropping a chunk to make room, cannot go on for ever.
+        A request is offered each chunk once, and none once it has waited for `timeout`. So an
+        engine that asks again after a failed load, or after dropping a chunk to make room, cannot
+        go on for ever.
         """
         request = self._requests.get(request_id)
         if request is None or key in request.tried:
@@ -106,7 +107,9 @@ class KvStore:
         is_open = request.opening.done()
         if is_open and key not in request.found:
             return Lookup.MISS
-        if seconds_until(request.deadline) and (is_open or not self._is_unreachable):
+        if is_open:
+            request.allowance.note_offer()
+        if request.allowance.left_s and (is_open or not self._is_unreachable):
             return Lookup.HIT if is_open else Lookup.RETRY
         if not request.has_given_up:
             request.has_given_up = True
@@ -130,6 +133,7 @@ class KvStore:
         if request is None:
             return self.skip(job, ok=True)
         self._submit(job, "store", request, chunks, request.store(chunks, self._deadline()))
+        request.jobs.append(self._start(request.renew(self._deadline())))
 
     def skip(self, job: int, *, ok: bool) -> None:
         """Reports a job that has nothing to move."""

@@ -24,7 +24,7 @@ from typing import Any, NamedTuple
 from .. import aio
 from .._errors import Exists, Fenced, InDoubt, Lost, NotFound
 from .._handles import BlockInfo
-from ._branch import Branch, Chunk, Key, Rows, seconds_until
+from ._branch import Branch, Chunk, Key, Rows, needs_renewal, seconds_until
 from ._outcomes import Outcomes
 from ._route import Route
 
@@ -55,11 +55,11 @@ async def _describe_blocks(session: aio.Session, deadline: float) -> Sequence[Bl
 
 
 class Stretch:
-    def __init__(self, shared: Shared, prompt_tokens: int, lost: set[Key]):
+    def __init__(self, shared: Shared, lost: set[Key]):
         self.ends: dict[bytes, int] = {}  # The request's prefixes that end in this stretch.
         self.branches: dict[int, Branch] = {}  # By the end of the prefix that names each.
         self.handles: list[aio.Session] = []  # A load may be using one that has been replaced.
-        self._shared, self._prompt_tokens, self._lost = shared, prompt_tokens, lost
+        self._shared, self._lost, self._used_at = shared, lost, time.monotonic()
         self._has_failed = False  # Nothing more is stored.
         self._writing = asyncio.Lock()
 
@@ -86,12 +86,25 @@ class Stretch:
                         await self._attach("resume", start, deadline)
                         await self.branches[start].set_ttl(ttl, deadline)
 
+    async def renew(self, deadline: float) -> None:
+        """Keeps the branches from expiry and eviction during a long request."""
+        shared = self._shared
+        if not needs_renewal(self._used_at, shared.ttl):
+            return
+        self._used_at = time.monotonic()
+        for name in list(map(self._name, self.branches)):
+            with shared.outcomes.counting_failure("open"), suppress(NotFound):
+                async with shared.client.open(name, touch=True, timeout=seconds_until(deadline)):
+                    pass
+
     async def store(self, chunks: Sequence[Chunk], deadline: float) -> set[Chunk]:
         """Adds the sorted chunks that the branches lack, and returns all that they then have."""
         self.ends.update((chunk.key.prefix, chunk.end) for chunk in chunks)
         async with self._writing:
             began = time.monotonic()
             try:
+                if not self._has_failed and len(self._missing(chunks)) < len(chunks):
+                    await self._catch_up(deadline)
                 while (missing := self._missing(chunks)) and not self._has_failed:
                     await self._try_a_step(missing, began, deadline)
                 self._shared.outcomes.add("store", "skipped", len(missing))
@@ -99,6 +112,12 @@ class Stretch:
                 self._has_failed, missing = True, self._missing(chunks)
                 self._shared.outcomes.add_failure("store", error, len(missing))
         return set(chunks).difference(missing)
+
+    async def _catch_up(self, deadline: float) -> None:
+        """A chunk that was found a while ago is not confirmed unless it is still there."""
+        changes = [branch.has_changed(deadline) for branch in self.branches.values()]
+        if any(await asyncio.gather(*changes, return_exceptions=True)):
+            await self.find(deadline)
 
     async def _look_for(self, start: int, deadline: float) -> None:
         try:
@@ -132,33 +151,24 @@ class Stretch:
             return
         branch, reach = self.branches[start], route.reach(start)
         sound = self._sound(branch)
-        foreign = [place for place, key in enumerate(sound) if key and key.prefix not in self.ends]
-        kept, is_new = len(sound), position < first.end
+        is_foreign = any(key and key.prefix not in self.ends for key in sound)
         # That option is fixed, so new chunks get theirs in a branch of their own.
         is_alike = not sound or branch.options.evictable == self._shared.evictable
-        if is_new and (foreign or position < reach or not is_alike):
-            # Only a prompt may replace chunks, and only those of an answer. Chat templates drop a
-            # model's reasoning from later prompts, and each turn would otherwise begin a branch.
-            replaces = is_alike and position == reach and first.end <= self._prompt_tokens
-            if not (replaces and all(branch.is_answer[place] for place in foreign)):
-                await self._create(route.after(position), deadline)
-                if any(branch.is_answer):  # A prompt may have taken its place meanwhile.
-                    await self._look_for(start, deadline)
-                return
-            kept = foreign[0]
-        if not branch.is_owned:
+        if position < first.end and (is_foreign or position < reach or not is_alike):
+            await self._create(route.after(position), deadline)
+        elif not branch.is_owned:
             await self._attach("resume", start, deadline)
-        elif kept < len(branch.keys):
-            await branch.cut(kept, deadline)
-            # Whoever has begun a branch beside those chunks either sees the cut, or is seen here.
+        elif len(sound) < len(branch.keys):
+            await branch.cut(len(sound), deadline)
+            # Somebody may have begun a branch beside those chunks.
             route = self._route()
             if (turn := route.after(route.reach(start))) and turn not in self.branches:
                 await self._look_for(turn, deadline)
         else:
-            far_end = (reach, start) if is_alike and not foreign else None
+            far_end = (reach, start) if is_alike and not is_foreign else None
             batch = [c for c in missing if route.nearest(c.end) in ((c.end, start), far_end)]
             self._lost.difference_update(chunk.key for chunk in batch)
-            await branch.append(batch, self._prompt_tokens, deadline)
+            await branch.append(batch, deadline)
 
     async def _create(self, start: int, deadline: float) -> None:
         shared = self._shared
