@@ -12,7 +12,7 @@ import faults
 import pytest
 import shardkeep
 from shardkeep.kvcache import ChunkStore, _index
-from test_kvcache import until
+from test_kvcache import note_touches, until
 
 
 def keys_of(text):
@@ -299,6 +299,94 @@ def test_clearing_deletes_only_its_own_space(engine):
     assert [each.turn("ab") for each in (a, b, other)] == [0, 2, 0]
     a.space.clear()
     assert a.find(["a"]) == b.load(["a"]) == [] and other.turn("ab") == 2
+
+
+@pytest.mark.parametrize("is_owner", [True, False])
+def test_after_anothers_clear_a_save_stores_its_chunks_again(engine, stored, is_owner):
+    a, b = engine(), engine()
+    assert [each.turn("ab") for each in ((a, b) if is_owner else (b, a))] == [0, 2]
+    engine().space.clear()
+    assert b.find(keys_of("ab")) == []
+    assert a.save(keys_of("ab")) and stored()["a"] == "ab"
+
+
+def test_a_save_notices_a_pack_that_was_cut_and_filled_to_the_same_length(engine, client, name):
+    a = engine()
+    assert [engine().turn("abc"), a.turn("abc")] == [0, 3]
+    client.resume(*client.sessions(name)).truncate(2)
+    engine().turn("aXY")
+    assert a.save(keys_of("abc")) and engine().turn("abc") == 3
+
+
+@pytest.mark.parametrize("ttl", [None, 3600])
+def test_saving_a_chunk_again_hides_none_behind_it(make, ttl):
+    a, keys = make(True), keys_of("abcdef")
+    assert a.save(keys[:2]) and make(True, ttl=ttl).save(keys[2:], keys[:2])
+    assert a.save(keys[2:3], keys[:2]) and make(True).find(keys) == keys
+
+
+@pytest.mark.parametrize("use", [Engine.find, Engine.save])
+def test_a_server_that_alone_knows_the_way_into_a_pack_posts_it(make, use):
+    a, keys = make(True), keys_of("abcdef")
+    assert a.save(keys[2:], keys[:2]) and make(True).save(keys[:4])
+    assert use(a, keys) and make(True).find(keys) == keys
+
+
+def test_chunks_behind_a_hole_are_found_by_the_call_that_saved_them(make):
+    a, keys = make(True), keys_of("abcdef")
+    for first in (2, 4):
+        assert a.save(some := keys[first : first + 2], keys[:first])
+        assert make(True).load(some, keys[:first]) == some
+
+
+def test_a_chunk_whose_signpost_failed_is_not_confirmed(make, monkeypatch):
+    def create(client, name, really_create=shardkeep.Client.create, **options):
+        if ">" in name:
+            raise shardkeep.Full("etcd is full")
+        return really_create(client, name, **options)
+
+    monkeypatch.setattr(shardkeep.Client, "create", create)
+    assert not make(False).save(["x", "y"])
+
+
+def test_a_prompt_that_is_longer_than_the_index_is_found_whole(engine, monkeypatch):
+    monkeypatch.setattr(_index, "_MOST_BLOCKS", 8)
+    assert [engine(pack_chunks=2).turn("abcdefghij") for _ in range(2)] == [0, 10]
+
+
+@pytest.fixture
+def renewed_by(monkeypatch):
+    """The sessions that a call renews, if it comes some time after the engine's last."""
+
+    def renewed_by(engine, call):
+        touched, monotonic = note_touches(monkeypatch, shardkeep.Client), time.monotonic
+        monkeypatch.setattr(time, "monotonic", lambda: monotonic() + 21)
+        assert call()
+        engine.store.close()
+        return {session.rpartition("/")[2] for session in touched}
+
+    return renewed_by
+
+
+@pytest.mark.parametrize("use", [Engine.load, Engine.save])
+def test_loads_and_saves_renew_the_packs_before_their_keys(make, stored, renewed_by, use):
+    a, keys = make(True, pack_chunks=3), keys_of("aXYZW")
+    assert [a.turn("ab"), a.turn("aXYZQ"), a.turn("aXYZW")] == [0, 1, 4]
+    assert renewed_by(a, lambda: use(a, keys[4:], keys[:4])) == {*stored()}
+
+
+@pytest.mark.parametrize("asked", [["x", "y"], ["y"], ["a", "y"]])
+def test_a_signpost_is_renewed_with_its_chunk(make, renewed_by, asked):
+    a = make(False)
+    assert a.save(["a"]) and a.save(["x", "y"])
+    assert "y>x" in renewed_by(a, lambda: a.find(asked) == asked)
+
+
+@pytest.mark.parametrize(("any_key", "asked"), [(False, ["y"]), (True, ["x", "y"])])
+def test_so_is_one_that_this_server_has_never_needed(make, renewed_by, any_key, asked):
+    b = make(False, any_key=any_key)
+    assert make(False).save(["x", "y"]) and b.find(["x"])
+    assert "y>x" in renewed_by(b, lambda: b.find(asked) == asked)
 
 
 def test_wrong_arguments_are_named_and_store_nothing(make, stored):

@@ -4,13 +4,34 @@ from __future__ import annotations
 
 import threading
 from collections.abc import Sequence
+from typing import Generic, TypeVar
 
 from ._pack import Pack
 
 # A handle keeps a header for each block, so these limits come to some tens of MB.
 _MOST_PACKS = 2048
 _MOST_BLOCKS = 1 << 17
-_MOST_AWAITED = 1 << 16
+_MOST_NOTES = 1 << 16
+
+T = TypeVar("T")
+
+
+class Notes(Generic[T]):
+    """Something about each of the latest keys. Any thread may use it."""
+
+    def __init__(self) -> None:
+        self._generations: tuple[dict[str, T], dict[str, T]] = {}, {}  # The newer first.
+        self._lock = threading.Lock()
+
+    def update(self, notes: dict[str, T]) -> None:
+        with self._lock:
+            if len(newer := self._generations[0]) > _MOST_NOTES:
+                self._generations = {}, newer
+            self._generations[0].update(notes)
+
+    def get(self, key: str) -> T | None:
+        newer, older = self._generations
+        return newer.get(key, older.get(key))
 
 
 class Index:
@@ -19,10 +40,25 @@ class Index:
     def __init__(self, blocks_of_a_chunk: int) -> None:
         #: The pack that holds each key. Reading it needs no lock.
         self.homes: dict[str, Pack] = {}
+        #: What came before keys that were not found, since they may soon be saved. It is empty for
+        #: the first key of a search.
+        self.predecessors = Notes[str]()
+        #: When all the packs of a stretch were last renewed, by its last key.
+        self.renewals = Notes[float]()
         self._most_keys = _MOST_BLOCKS // blocks_of_a_chunk
-        self._packs: dict[str, Pack] = {}  # By head, in the order in which they were opened.
-        self._predecessors: tuple[dict[str, str], dict[str, str]] = {}, {}  # The newer first.
+        self._packs: dict[str, Pack] = {}  # By head, in the order of their last use.
         self._lock = threading.Lock()
+
+    def pack(self, head: str) -> Pack | None:
+        with self._lock:
+            return self._packs.get(head)
+
+    def prefer(self, pack: Pack, keys: Sequence[str]) -> None:
+        """A search has found these keys in this pack, so the next one should go on from there."""
+        with self._lock:
+            if self._packs.get(pack.head) is pack:
+                self._packs[pack.head] = self._packs.pop(pack.head)
+                self.homes.update(dict.fromkeys(keys, pack))
 
     def add(self, pack: Pack, appended: Sequence[str] = ()) -> None:
         """The pack replaces another handle on its session, unless that has overtaken it."""
@@ -35,6 +71,7 @@ class Index:
             self._packs[pack.head] = pack
             self.homes.update(dict.fromkeys(appended if old is pack else pack.places, pack))
             if old and old is not pack:
+                pack.signposts = old.signposts
                 self._drop(old)
             while len(self._packs) > (1 if len(self.homes) > self._most_keys else _MOST_PACKS):
                 self._drop(next(iter(self._packs.values())))
@@ -49,18 +86,6 @@ class Index:
         with self._lock:
             self._packs.clear()
             self.homes.clear()
-
-    def note_predecessors(self, of_keys: dict[str, str]) -> None:
-        """Remembers what came before keys that were not found, since they may soon be saved."""
-        with self._lock:
-            if len(newer := self._predecessors[0]) > _MOST_AWAITED:
-                self._predecessors = {}, newer
-            self._predecessors[0].update(of_keys)
-
-    def predecessor(self, key: str) -> str | None:
-        """It is empty for the first key of a search, and None for a key that was in none."""
-        newer, older = self._predecessors
-        return newer.get(key, older.get(key))
 
     def _drop(self, pack: Pack) -> None:
         if self._packs.get(pack.head) is pack:

@@ -44,8 +44,8 @@ class Link:
         for error in filter(None, errors):
             raise error
 
-    def run_later(self, call: str, tasks: Sequence[Callable[[float], object]]) -> None:
-        """Each task is given a deadline of its own. Those beyond a limit are left out."""
+    def run_later(self, call: str, tasks: Sequence[Callable[[float], object]]) -> bool:
+        """Each task is given a deadline of its own. Returns False if there was no room for all."""
 
         def run(task: Callable[[float], object]) -> None:
             with self.counting_failure(call):
@@ -57,6 +57,7 @@ class Link:
         for task in taken:
             self._later.add(future := self._later_pool.submit(run, task))
             future.add_done_callback(self._later.discard)
+        return len(taken) == len(tasks)
 
     def deadline(self) -> float:
         return time.monotonic() + self.timeout_s

@@ -24,6 +24,8 @@ from ._branch import seconds_until
 _MOST_BLOCKS = 4096
 _MOST_BYTES = 4 << 30
 
+NEVER = float("-inf")
+
 _name_of, _version_of, _bytes_of = map(attrgetter, ("name", "version", "nbytes"))
 _is_contiguous = attrgetter("c_contiguous")
 
@@ -63,6 +65,9 @@ class Pack:
         self.head, self.is_owned, self.options = head, is_owned, session.options
         self._session, self._layout = session, layout
         self.used_at = 0.0  # The start of its last call that counted as a use of the session.
+        self.checked_at = 0.0  # And of the last that showed the session as it is known here.
+        #: The keys that are known to have a signpost to this pack, and when each was last used.
+        self.signposts: dict[str, float] = {}
         self.writing = threading.Lock()
         self.has_failed = False  # Nothing more is written, and the next user opens another handle.
         #: The place of each key, in order. Blocks behind these are unusable.
@@ -81,12 +86,18 @@ class Pack:
         return self.places.get(key or "") == self.length - 1
 
     def has_changed(self, deadline: float) -> bool:
-        """Whether another handle may have added to the session."""
+        """Whether another handle may have extended, cut or deleted the session."""
+        began, session, timeout = time.monotonic(), self._session, seconds_until(deadline)
         try:
-            self._session.refresh(timeout=seconds_until(deadline))
+            session.refresh(timeout=timeout)
+            if not self.is_owned:  # Any change gives the session another last block.
+                last = [session.info(at, timeout=timeout) for at in range(len(session))[-1:]]
+                if list(map(_version_of, last)) != self._versions[-1:]:
+                    return True
         except (Fenced, Lost, NotFound):
             return True
-        return not self.is_owned and len(self._session) != self.length * self._layout.parts
+        self.checked_at = began
+        return False
 
     def read(
         self, keys: Sequence[str], blocks: Sequence[memoryview], deadline: float
@@ -117,7 +128,7 @@ class Pack:
             critical=True,  # An engine cannot use the chunks that follow a missing one.
             timeout=seconds_until(deadline),
         )
-        self.used_at = began
+        self.used_at = self.checked_at = began
 
     def cut(self, place: int, deadline: float) -> None:
         if len(self._session) > (blocks := place * self._layout.parts):

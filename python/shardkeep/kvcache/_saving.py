@@ -1,4 +1,4 @@
-"""Adds chunks to packs, such that a search finds them. `_finder` has the rule.
+"""Adds chunks to packs, such that a search finds them. `_search` has the rule.
 
 Writers do not coordinate. One that meets a rival looks again at what is there, and takes the
 rival's pack over only once that has stopped growing. At worst a chunk is stored or computed twice.
@@ -8,39 +8,45 @@ from __future__ import annotations
 
 import random
 import time
-from collections.abc import Sequence
-from itertools import takewhile
+from collections.abc import Iterable, Sequence
+from itertools import repeat, takewhile
 
 from .._errors import Exists, Fenced, InDoubt, Lost, NotFound
 from ._branch import seconds_until
 from ._finder import Finder
 from ._pack import Pack
+from ._search import Search
 
 _LEAST_PAUSE_S = 0.05  # In which a rival that is alive usually adds a block.
 
 
 class Saving:
-    """Chunks that may lie one after another. The first follows `previous`, unless that is empty."""
+    """Chunks that may lie one after another. `lead` has the keys by which a search comes to them.
+
+    It looks for `patience` of them before it concludes that they are new.
+    """
 
     def __init__(
         self,
         finder: Finder,
-        previous: str | None,
+        lead: Sequence[str],
         keys: Sequence[str],
         blocks: Sequence[memoryview],
+        patience: int,
         deadline: float,
     ):
         self._finder, self._link, self._index = finder, finder.link, finder.index
-        self._previous, self._keys, self._blocks = previous or "", keys, blocks
+        self._lead, self._keys, self._blocks, self._patience = lead, keys, blocks, patience
         self._began, self._deadline = time.monotonic(), deadline
         self._done = 0
-        #: The head of the pack of each key that is stored.
-        self.heads: dict[str, str] = {}
+        #: The pack of each key that is stored.
+        self.homes: dict[str, Pack] = {}
+        #: The keys without whose signposts another process would not find those, and their packs.
+        self.turns: dict[str, Pack] = {}
         self._head = ""  # Of the pack that was tried last.
 
     def run(self) -> None:
         try:
-            self._finder.renew(self._keys, self._deadline)
             while self._done < len(self._keys):
                 try:
                     self._step()
@@ -53,21 +59,28 @@ class Saving:
             self._link.add_failure("store", error, len(self._keys) - self._done)
 
     def _step(self) -> None:
-        homes, rest = self._index.homes, self._keys[self._done :]
-        if home := homes.get(rest[0]):
-            held = list(takewhile(home.places.__contains__, rest))
-            self._finish(held, home)
+        search = self._search(rest := self._keys[self._done :])
+        if held := list(takewhile(search.homes.__contains__, rest)):
+            self._finish(held, map(search.homes.__getitem__, held))
             return
-        previous = self._keys[self._done - 1] if self._done else self._previous
-        pack = self._own_pack(previous, rest[0])
+        previous = self._lead[-1] if self._lead else ""
+        pack = self._own_pack(search.homes.get(previous), previous, rest[0])
         with pack.writing:  # Another thread may have been quicker, and the next step looks again.
             if not pack.has_failed and (
                 pack.ends_with(previous) if pack.length else pack.head == rest[0]
             ):
                 self._append(pack, rest[: self._finder.layout.pack_chunks - pack.length])
 
-    def _own_pack(self, previous: str, key: str) -> Pack:
-        finder, pack = self._finder, self._index.homes.get(previous)
+    def _search(self, rest: Sequence[str]) -> Search:
+        search = Search(self._finder, self._began, self._deadline, expects_new=True)
+        search.follow(rest, self._patience, self._lead)
+        self.turns |= search.turns
+        if pack := search.starts.get(rest[0]):
+            self.turns[rest[0]] = pack
+        return search
+
+    def _own_pack(self, pack: Pack | None, previous: str, key: str) -> Pack:
+        finder = self._finder
         if pack and self._may_extend(pack, previous):
             self._head = pack.head
             is_ours = pack.is_owned and not pack.has_failed
@@ -76,7 +89,8 @@ class Saving:
         return (finder.resume if is_abandoned else finder.create)(key, self._deadline)
 
     def _append(self, pack: Pack, keys: Sequence[str]) -> None:
-        keys = keys[: [*map(self._index.homes.__contains__, keys), True].index(True)]
+        # It stops at a key that may be stored, which the next step looks for.
+        keys = keys[: [False, *map(self._index.homes.__contains__, keys[1:]), True].index(True)]
         if len(set(keys)) < len(keys):  # A session cannot have two blocks of one name.
             keys = keys[:1]
         blocks = self._blocks[self._finder.layout.span(self._done, len(keys))]
@@ -87,7 +101,7 @@ class Saving:
             raise
         self._index.add(pack, keys)
         self._link.outcomes.add("store", "ok", len(keys))
-        self._finish(keys, pack)
+        self._finish(keys, repeat(pack))
 
     def _may_extend(self, pack: Pack, previous: str) -> bool:
         return (
@@ -107,6 +121,7 @@ class Saving:
             time.sleep(min(pause, seconds_until(self._deadline)))
         self._head = ""
 
-    def _finish(self, keys: Sequence[str], pack: Pack) -> None:
-        self.heads.update(dict.fromkeys(keys, pack.head))
+    def _finish(self, keys: Sequence[str], packs: Iterable[Pack]) -> None:
+        self.homes.update(zip(keys, packs))
+        self._lead = keys[-1:]
         self._done += len(keys)

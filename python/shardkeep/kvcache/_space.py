@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import hashlib
+import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial, reduce
-from itertools import groupby, pairwise
+from itertools import filterfalse, groupby, pairwise
 from operator import attrgetter, ior
 
 from .. import _arguments as check
@@ -16,8 +17,9 @@ from .._blocking import Client
 from .._errors import Fenced, Invalid, Lost, NotFound
 from ._finder import Finder
 from ._link import Link
-from ._pack import Layout, Pack
+from ._pack import NEVER, Layout, Pack
 from ._saving import Saving
+from ._search import Search
 
 # `find` gives up after so many missing keys in a row. Each costs a read of etcd.
 _PATIENCE = 16
@@ -54,6 +56,11 @@ class ChunkStore:
         self._link = Link(client, timeout_s, *options)
         self._spaces: dict[str, Space] = {}
 
+    @property
+    def timeout(self) -> float:
+        """The seconds that a call may take, unless it is given its own."""
+        return self._link.timeout_s
+
     def space(self, model: str, piece_bytes: Sequence[int], pack_chunks: int = 256) -> Space:
         """The chunks of a model, which is a `fingerprint`. Each lies in pieces of these sizes.
 
@@ -89,25 +96,30 @@ class Space:
         """Says which keys are stored, and keeps them and those `before` from eviction."""
         found = [False] * len(keys)
         if self._link.admits("open", 1):
-            self._search(keys, before, self._link.deadline())
-            found = list(map(self._index.homes.__contains__, keys))
+            homes = self._search(keys, before, time.monotonic(), self._link.deadline())
+            found = list(map(homes.__contains__, keys))
         if before is None:
             noted = zip(keys, ["", *keys], found)
-            self._index.note_predecessors({key: other for key, other, has in noted if not has})
+            self._index.predecessors.update({key: other for key, other, has in noted if not has})
         return found
 
     def load(
-        self, keys: Sequence[str], pieces: Sequence[memoryview], before: Sequence[str] | None = None
+        self,
+        keys: Sequence[str],
+        pieces: Sequence[memoryview],
+        before: Sequence[str] | None = None,
+        *,
+        timeout: Seconds | None = None,
     ) -> list[bool]:
         """Reads chunks into their pieces, and says which came. The others' pieces are undefined."""
-        blocks, deadline = self._layout.blocks(pieces, len(keys)), self._link.deadline()
+        blocks, deadline = self._layout.blocks(pieces, len(keys)), self._deadline(timeout)
         if any(map(attrgetter("readonly"), pieces)):
             raise Invalid("a piece is read-only: give views of a bytearray or a writable array")
-        loaded, homes = [False] * len(keys), self._index.homes
+        loaded = [False] * len(keys)
         if not self._link.admits("load", len(keys)):
             return loaded
-        if not all(map(homes.__contains__, keys)):
-            self._search(keys, before, deadline)
+        is_known = all(map(self._index.homes.__contains__, keys))  # The reads will check that.
+        homes = self._search(keys, before, NEVER if is_known else time.monotonic(), deadline)
 
         def read(pack: Pack, first: int, count: int) -> None:
             with self._link.counting_failure("load", count):
@@ -126,25 +138,34 @@ class Space:
         return loaded
 
     def save(
-        self, keys: Sequence[str], pieces: Sequence[memoryview], before: Sequence[str] | None = None
+        self,
+        keys: Sequence[str],
+        pieces: Sequence[memoryview],
+        before: Sequence[str] | None = None,
+        *,
+        timeout: Seconds | None = None,
     ) -> list[bool]:
         """Writes the chunks that the cluster lacks, and says which it then has."""
-        blocks, deadline = self._layout.blocks(pieces, len(keys)), self._link.deadline()
+        blocks, deadline = self._layout.blocks(pieces, len(keys)), self._deadline(timeout)
         if keys and not (all(keys) and max(map(len, keys)) <= 64 and _is_plain("".join(keys))):
             raise Invalid("a key must have from 1 to 64 letters or digits, as a hash in hex does")
         if not keys or not self._link.admits("store", len(keys)):
             return [False] * len(keys)
-        starts, to_post = self._divide(keys, before)
-        savings = []
-        for first, end in pairwise([*sorted(starts), len(keys)]):
+        leads, to_post = self._divide(keys, before)
+        savings, patience = [], _PATIENCE if to_post else 1
+        for first, end in pairwise([*sorted(leads), len(keys)]):
             its = keys[first:end], blocks[self._layout.span(first, end - first)]
-            savings.append(Saving(self._finder, starts[first], *its, deadline))
+            savings.append(Saving(self._finder, leads[first], *its, patience, deadline))
         with self._link.counting_failure("store"):
-            self._link.run_all([saving.run for saving in savings])
-        heads = reduce(ior, (saving.heads for saving in savings))
-        with self._link.counting_failure("signpost"):
-            self._post({key: heads[key] for key in to_post if heads.get(key, key) != key}, deadline)
-        return list(map(heads.__contains__, keys))
+            self._link.run_all([*(each.run for each in savings), *self._renewal(before, deadline)])
+        homes = reduce(ior, (saving.homes for saving in savings))
+        turns = {key: homes[key] for key in to_post if key in homes and homes[key].head != key}
+        for first, saving in zip(sorted(leads), savings):
+            turns |= saving.turns | _turn_behind_overlap(keys, first, homes)
+        if not self._post(turns, deadline):
+            hidden = {pack.head for pack in turns.values()}
+            homes = {key: pack for key, pack in homes.items() if pack.head not in hidden}
+        return list(map(homes.__contains__, keys))
 
     def clear(self) -> None:
         """Deletes all of the space's chunks, whoever saved them. This call does raise."""
@@ -158,51 +179,112 @@ class Space:
         self._link.run_all([partial(delete, name) for name in names])
         self._index.clear()
 
-    def _post(self, heads: dict[str, str], deadline: float) -> None:
-        posts = [partial(self._finder.post, key, head) for key, head in heads.items()]
-        if len(posts) <= _MOST_AWAITED_POSTS:
+    def _deadline(self, timeout: Seconds | None) -> float:
+        if timeout is None:
+            return self._link.deadline()
+        return time.monotonic() + check.milliseconds(timeout, "timeout") / 1000
+
+    def _post(self, turns: dict[str, Pack], deadline: float) -> bool:
+        """Makes or renews these keys' signposts. Returns False if any is known to be missing."""
+        posts = [partial(self._finder.post, key, pack) for key, pack in turns.items()]
+        with self._link.counting_failure("signpost"):
+            if len(posts) > _MOST_AWAITED_POSTS:
+                return self._link.run_later("signpost", posts)
             self._link.run_all([partial(post, deadline) for post in posts])
-        else:
-            self._link.run_later("signpost", posts)
+            return True
+        return False
 
-    def _search(self, keys: Sequence[str], before: Sequence[str] | None, deadline: float) -> None:
-        def search(some: Sequence[str], patience: int) -> None:
+    def _search(
+        self, keys: Sequence[str], before: Sequence[str] | None, since: float, deadline: float
+    ) -> dict[str, Pack]:
+        homes: dict[str, Pack] = {}
+        patience = 1 if before is not None else len(keys) if self._any_key else _PATIENCE
+
+        def find(lead: Sequence[str], some: Sequence[str]) -> None:
+            search = Search(self._finder, since, deadline)
             with self._link.counting_failure("open"):
-                self._finder.search(some, patience, deadline)
+                search.follow(some, patience, lead)
+            homes.update(search.homes)
+            self._renew_signposts(search, deadline)
 
-        if before is None:
-            return search(keys, len(keys) if self._any_key else _PATIENCE)
-        # A pack begins at each multiple of `pack_chunks`, so these stretches are searched at once.
-        chain, step = [*before, *keys], self._layout.pack_chunks
-        stretches = [chain[at : at + step] for at in range(0, len(chain), step)]
+        leads = {0: ()} if before is None else self._leads(keys, before)
+        spans = pairwise([*leads, len(keys)])
+        finds = [partial(find, leads[first], keys[first:end]) for first, end in spans]
         with self._link.counting_failure("open"):
-            self._link.run_all([partial(search, stretch, 0) for stretch in stretches])
+            self._link.run_all([*finds, *self._renewal(before, deadline)])
+        return homes
+
+    def _leads(self, keys: Sequence[str], before: Sequence[str]) -> dict[int, Sequence[str]]:
+        """Where the keys enter each stretch, and the keys of that stretch that come before them.
+
+        A pack begins at each multiple of `pack_chunks`, so each stretch can be searched by itself.
+        """
+        step = self._layout.pack_chunks
+        taken = len(before) % step
+        return {0: before[len(before) - taken :]} | dict.fromkeys(
+            range(step - taken, len(keys), step), ()
+        )
+
+    def _renewal(self, before: Sequence[str] | None, deadline: float) -> list[Callable[[], None]]:
+        """The task that renews the whole stretches among these keys, if any of them is due."""
+        keys, step, renewals = before or (), self._layout.pack_chunks, self._index.renewals
+        ends = range(step, len(keys) + 1, step)
+        due = [end for end in ends if self._finder.is_due(renewals.get(keys[end - 1]) or NEVER)]
+
+        def renew() -> None:
+            began, search = time.monotonic(), Search(self._finder, NEVER, deadline)
+            with self._link.counting_failure("open"):
+                search.follow([key for end in due for key in keys[end - step : end]], 1)
+                renewals.update({keys[end - 1]: began for end in due})
+            self._renew_signposts(search, deadline)
+
+        return [renew] if due else []
+
+    def _renew_signposts(self, search: Search, deadline: float) -> None:
+        """A signpost is in use with its chunk, although this process no longer needs it."""
+        finder, homes, now = self._finder, search.homes, time.monotonic()
+        known = [key for pack in set(homes.values()) for key in [*pack.signposts] if key in homes]
+        used = homes if self._any_key else {k: homes[k] for k in known if k in homes[k].signposts}
+        due = {
+            key: pack
+            for key, pack in (used | search.turns).items()
+            if key != pack.head and finder.is_due(pack.signposts.get(key, NEVER))
+        }
+        for key, pack in due.items():  # So that the next search does not queue them again.
+            pack.signposts[key] = now
+        self._post(due, deadline)
+        unknown = [(key, pack) for key, pack in search.starts.items() if key not in pack.signposts]
+        self._link.run_later("signpost", [partial(finder.renew_signpost, *its) for its in unknown])
 
     def _divide(
         self, keys: Sequence[str], before: Sequence[str] | None
-    ) -> tuple[dict[int, str | None], list[str]]:
-        """Where each sequence starts, with the key that it follows, and the keys to post."""
-        step = self._layout.pack_chunks
+    ) -> tuple[dict[int, Sequence[str]], list[str]]:
+        """Where each sequence starts, with the keys that lead to it, and the keys to post."""
         if before is not None:
-            heads = dict.fromkeys(range(-len(before) % step, len(keys), step))
-            return {0: before[-1] if before else None, **heads}, []
-        known = list(map(self._index.predecessor, keys))
+            return self._leads(keys, before), []
+        known, step = list(map(self._index.predecessors.get, keys)), self._layout.pack_chunks
         starts = {at: k for at, k in enumerate(known) if not at or k not in (None, keys[at - 1])}
         # A long sequence is cut where its packs will be full, so that all are written at once.
         for first, end in pairwise([*starts, len(keys)]):
             pack = self._index.homes.get(starts[first] or "")
             taken = pack.length % step if pack and pack.ends_with(starts[first]) else 0
             starts |= dict.fromkeys(range(first + step - taken, end, step))
-        return starts, [key for key, k in zip(keys, known) if k is None or self._any_key]
+        leads: dict[int, Sequence[str]] = {at: [key] if key else [] for at, key in starts.items()}
+        # A key that is posted may have another copy, behind which nobody would find the next one.
+        posted: dict[str, None] = {}
+        for key, previous in zip(keys, known):
+            if previous is None or previous in posted or self._any_key:
+                posted[key] = None
+        return leads, list(posted)
 
     def _read(
         self, pack: Pack, keys: Sequence[str], blocks: Sequence[memoryview], deadline: float
     ) -> list[bool]:
         failures = pack.read(keys, blocks, deadline)
-        if pack.is_owned and any(isinstance(error, Fenced) for error in failures.values()):
+        if any(isinstance(error, Fenced | NotFound) for error in failures.values()):
             reader = self._finder.open(pack.head, deadline)
             if reader and all(key in reader.places for key in keys):
-                return self._read(reader, keys, blocks, deadline)
+                pack, failures = reader, reader.read(keys, blocks, deadline)
         if not failures:
             return [True] * len(keys)
         pack.has_failed = True
@@ -216,6 +298,15 @@ class Space:
             with self._link.counting_failure("free"):
                 self._finder.cut_off(pack.head, lost, deadline)
         return [key not in failures for key in keys]
+
+
+def _turn_behind_overlap(keys: Sequence[str], cut: int, homes: dict[str, Pack]) -> dict[str, Pack]:
+    """Where others leave the pack before a cut, if that has turned out to reach beyond it."""
+    pack = homes.get(keys[cut - 1]) if cut else None
+    if not pack or keys[cut] not in pack.places:
+        return {}
+    key = next(filterfalse(pack.places.__contains__, keys[cut:]), "")
+    return {key: homes[key]} if key in homes and homes[key].head != key else {}
 
 
 def _is_plain(text: str) -> bool:
