@@ -58,6 +58,8 @@ def test_pages_reach_their_places_in_another_pool_and_touch_no_others(start, lay
 def test_no_two_models_layouts_or_ranks_share_a_page(start):
     flags = {"model_path": "other", "quantization": "fp8", "context_length": 99}
     flags |= {"json_model_override_args": '{"rope_theta": 1}', "weight_version": "2"}
+    flags |= {"decrypted_config_file": "other.json", "enable_tf32_matmul": True}
+    flags |= {"model_loader_extra_config": '{"a": 1}', "kt_weight_path": "other"}
     kinds = [
         {},
         {"settings": {"revision": "v2"}},
@@ -119,6 +121,33 @@ def test_a_prefix_is_a_hit_only_where_every_pool_has_its_part(start):
         assert pages_of(targets[name], 80, 20) == pages_of(sources[name], 80, 20)
     alone = start(targets).batch_get_v2([transfer("swa", 175, 190)], after(KEYS[:175]))
     assert alone == {"swa": [True] * 15}
+
+
+def test_a_variable_keeps_servers_apart_unless_it_is_harmless(start, monkeypatch):
+    start().batch_set_v1(KEYS[:1], tokens_of(0, 1), after([]))
+    for name, hits in {
+        "SGLANG_LOG_MS": 1,
+        "SGLANG_SERVICE_HOST": 1,
+        "SGLANG_INT4_WEIGHT": 0,
+    }.items():
+        monkeypatch.setenv(name, "1")
+        assert start().batch_exists(KEYS[:1], after([])) == hits
+
+
+def test_servers_whose_weights_were_written_after_their_start_share_nothing(start, tmp_path):
+    (tmp_path / "model.safetensors").write_text("new")
+    first, second = (start(with_flags={"model_path": str(tmp_path)}) for _ in range(2))
+    first.batch_set_v1(KEYS[:1], tokens_of(0, 1), after([]))
+    assert [each.batch_exists(KEYS[:1], after([])) for each in (first, second)] == [1, 0]
+
+
+def test_clearing_deletes_windows_too(start, cluster):
+    prefix, policy = uuid.uuid4().hex, PoolHitPolicy.TRAILING_PAGES
+    backend = start({"kv": host_pool(), "swa": host_pool()}, {"prefix": prefix})
+    window = PoolTransfer("swa", host_indices=tokens_of(0, 2), keys=KEYS[:2], hit_policy=policy)
+    assert backend.batch_set_v2([window], after([])) == {"swa": [True, True]}
+    backend.clear()
+    assert cluster.connect().sessions(prefix) == []
 
 
 def test_clearing_deletes_what_any_server_has_saved(start):

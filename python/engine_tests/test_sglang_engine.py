@@ -147,3 +147,16 @@ def test_an_engine_that_would_hide_the_prefixes_does_not_start(start, tmp_path):
     engine = start(make_model(tmp_path / "model"), hicache_storage_pass_prefix_keys=False)
     with pytest.raises(RuntimeError, match='needs "hicache_storage_pass_prefix_keys": true'):
         engine.generate([3])
+
+
+def test_an_engine_whose_weights_were_updated_shares_no_page_with_the_others(
+    start, own_cluster, tmp_path
+):
+    old, new = (make_model(tmp_path / f"model-{seed}", seed=seed) for seed in (0, 1))
+    updated, other, client = start(old), start(old), own_cluster.connect()
+    other.generate(theirs := tokens(1, 40 * PAGE + 1), 1)
+    until_stored(client, 40)
+    assert updated.call("update_weights_from_disk", model_path=str(new))[0]
+    updated.generate(ours := tokens(2, 40 * PAGE + 1), 1)
+    until_stored(client, 80)
+    assert [updated.cached(theirs), other.cached(ours)] == [0, 0]

@@ -42,9 +42,9 @@ def content(key):
     return random.Random(key).randbytes(ROW_BYTES)
 
 
-def engine_config(model, prefix_caching=True, workers=1, machines=1, by="mp"):
+def engine_config(model, prefix_caching=True, workers=1, machines=1, by="mp", **flags):
     return SimpleNamespace(
-        model_config=SimpleNamespace(**model),
+        model_config=SimpleNamespace(**model | flags),
         cache_config=SimpleNamespace(enable_prefix_caching=prefix_caching),
         parallel_config=SimpleNamespace(
             world_size=workers, nnodes_within_dp=machines, distributed_executor_backend=by
@@ -175,6 +175,25 @@ def test_another_revision_of_the_model_misses(scheduler):
 def test_a_server_with_another_longest_context_misses(scheduler):
     """The KV cache of a model with LongRoPE depends on it."""
     assert [scheduler(max_model_len=n).turn("abc") for n in (4096, 8192, 4096)] == [0, 0, 3]
+
+
+def test_any_flag_keeps_servers_apart_unless_it_is_harmless(scheduler):
+    flags = [{}, {"dtype": "bfloat16"}, {"hf_overrides": {"rope_theta": 1}}, {"of_tomorrow": 1}]
+    flags += [{"served_model_name": "other", "seed": 2}]
+    assert [scheduler(engine=each).turn("abc") for each in flags] == [0, 0, 0, 0, 3]
+
+
+def test_so_does_any_of_vllms_variables(scheduler, monkeypatch):
+    scheduler().turn("abc")
+    for name, hits in {"VLLM_DP_RANK": 3, "VLLM_SERVICE": 3, "VLLM_BATCH_INVARIANT": 0}.items():
+        monkeypatch.setenv(name, "1")
+        assert scheduler().turn("abc") == hits
+
+
+def test_servers_whose_files_were_written_after_their_start_share_nothing(scheduler, tmp_path):
+    (tmp_path / "config.json").write_text("{}")
+    engine = {"hf_config_path": str(tmp_path)}
+    assert [scheduler(engine=engine).turn("abc") for _ in range(2)] == [0, 0]
 
 
 def test_a_load_that_fails_in_part_keeps_the_chunks_before_the_hole(scheduler, cluster):

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import hashlib
 import json
+import os
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -24,16 +25,25 @@ def fingerprint(model: str, revision: str | None, layout: Mapping[str, object]) 
     must stand for those: an engine that streams them from an object store keeps only the small
     files in its folder. `layout` has the engine's own facts, such as its version and data types.
     """
-    folder = Path(model)
-    files = [path for path in folder.iterdir() if path.is_file()] if folder.is_dir() else []
-    if not revision and not any(path.suffix in _WEIGHTS for path in files):
+    contents = samples_of(model) if os.path.isdir(model) else {}
+    if not revision and not any(Path(name).suffix in _WEIGHTS for name in contents):
         raise Invalid(
             f"the model {model!r} is not a folder with weights, so they cannot be identified: set "
             '"revision" to a string that changes whenever they do, such as their commit'
         )
-    contents = {path.name: _sample(path) for path in files}
     facts = json.dumps([model, revision, contents, layout], sort_keys=True)
     return hashlib.sha256(facts.encode()).hexdigest()[:24]
+
+
+def files_of(path: str) -> list[Path]:
+    """The file of that name, or those in the folder."""
+    entries = Path(path).iterdir() if os.path.isdir(path) else [Path(path)]
+    return [entry for entry in entries if os.path.isfile(entry)]
+
+
+@needing_descriptors()
+def samples_of(path: str) -> dict[str, str]:
+    return {file.name: _sample(file) for file in files_of(path)}
 
 
 def _sample(path: Path) -> str:

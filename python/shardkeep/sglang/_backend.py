@@ -12,6 +12,7 @@ from ..kvcache import Space
 from ..kvcache._settings import open_store
 from ._identity import identify, is_shared_by_ranks, refuse_what_cannot_be_served
 from ._pool import Pool
+from ._updates import keys_of
 
 _OF_SGLANG = "backend_name", "module_path", "class_name", "interface_v1", "file_storage_path"
 # A window or a recurrent state is saved only where a request ended. It is looked for backwards from
@@ -50,13 +51,13 @@ class ShardkeepStorage(HiCacheStorage):
         self, keys: list[str], host_indices: Any, extra_info: Any = None
     ) -> list[bool]:
         pool = self._pools["kv"]
-        return pool.space.load(keys, pool.pieces(host_indices), _before(extra_info))
+        return pool.space.load(keys_of(keys), pool.pieces(host_indices), _before(extra_info))
 
     def batch_set_v1(
         self, keys: list[str], host_indices: Any, extra_info: Any = None
     ) -> list[bool]:
         pool = self._pools["kv"]
-        return pool.space.save(keys, pool.pieces(host_indices), _before(extra_info))
+        return pool.space.save(keys_of(keys), pool.pieces(host_indices), _before(extra_info))
 
     def batch_exists_v2(
         self, keys: list[str], pool_transfers: Sequence[Any] | None = None, extra_info: Any = None
@@ -71,7 +72,7 @@ class ShardkeepStorage(HiCacheStorage):
                 its = set(range(1, self._leading(name, keys[:pages], extra_info) + 1))
             elif transfer.hit_policy == PoolHitPolicy.TRAILING_PAGES:
                 space, window = self._pools[name].windows, len(transfer.keys or ()) or 1
-                its = _ends_of_windows(space, keys[: max(lengths, default=0)], window)
+                its = _ends_of_windows(space, keys_of(keys[: max(lengths, default=0)]), window)
             else:
                 continue  # SGLang can do without the other kind of pool.
             hits[name] = max(its, default=0)
@@ -81,7 +82,7 @@ class ShardkeepStorage(HiCacheStorage):
     def batch_get_v2(self, transfers: Sequence[Any], extra_info: Any = None) -> Any:
         for transfer in transfers:  # SGLang may have left the lookup out.
             if transfer.keys and transfer.hit_policy == PoolHitPolicy.TRAILING_PAGES:
-                chain = [*_before(extra_info), *transfer.keys]
+                chain = [*_before(extra_info), *keys_of(transfer.keys)]
                 _ends_of_windows(self._pools[transfer.name].windows, chain, len(transfer.keys))
         return self._move(Space.load, transfers, extra_info)
 
@@ -91,6 +92,7 @@ class ShardkeepStorage(HiCacheStorage):
     def clear(self) -> None:
         for pool in self._pools.values():
             pool.space.clear()
+            pool.windows.clear()
 
     def close(self) -> None:
         self._store.close()
@@ -103,7 +105,7 @@ class ShardkeepStorage(HiCacheStorage):
     ) -> dict[str, list[bool]]:
         results: dict[str, list[bool]] = {}
         for transfer in transfers:
-            pool, keys = self._pools[transfer.name], transfer.keys or []
+            pool, keys = self._pools[transfer.name], keys_of(transfer.keys or [])
             space = pool.space if transfer.hit_policy == PoolHitPolicy.ALL_PAGES else pool.windows
             pieces = pool.pieces(transfer.host_indices) if keys else []
             moved = how(space, keys, pieces, _before(extra_info))
@@ -111,13 +113,14 @@ class ShardkeepStorage(HiCacheStorage):
         return results
 
     def _leading(self, pool: str, keys: list[str], extra_info: Any) -> int:
-        return [*self._pools[pool].space.find(keys, _before(extra_info)), False].index(False)
+        found = self._pools[pool].space.find(keys_of(keys), _before(extra_info))
+        return [*found, False].index(False)
 
     batch_get = batch_set = exists = set = get
 
 
 def _before(extra_info: Any) -> list[str]:
-    return getattr(extra_info, "prefix_keys", None) or []
+    return keys_of(getattr(extra_info, "prefix_keys", None) or [])
 
 
 def _ends_of_windows(space: Space, keys: list[str], window: int) -> set[int]:

@@ -3,26 +3,20 @@
 
 from __future__ import annotations
 
-import json
-import re
+import os
 from collections.abc import Mapping
 from typing import Any
 
 import sglang
+from sglang.srt.environ import envs
 from sglang.srt.runtime_context import get_context
 
 from .._errors import Invalid
-from ..kvcache import fingerprint
+from ..kvcache._identity import identify_engine
 from ..kvcache._settings import values_of_callers
+from ._flags import HARMLESS
 
 _RELEASE = "1.0"
-# The server's flags that change the bytes of a page, or which part of them a rank holds.
-_DECISIVE = re.compile(
-    r"[a-z].*(_dtype|_quantization|_revision)|dtype|revision|weight_version|load_format"
-    r"|quantization(_param_path)?|modelopt_(quant|checkpoint_restore_path)|model_impl"
-    r"|context_length|json_model_override_args|mm_process_config|cp_strategy|cp_kv_layout"
-    r"|speculative_(algorithm|draft_model_path)"
-)
 _SHAPE = [
     "layout",
     "dtype",
@@ -60,14 +54,16 @@ def is_shared_by_ranks(config: Any, pools: Mapping[str, Any]) -> bool:
 
 def identify(config: Any, pools: Mapping[str, Any]) -> str:
     flags = get_context().resolved_server_args_dict()
-    layout = {
+    known = (name for name in os.environ if name.startswith("SGLANG_") and hasattr(envs, name))
+    settings = {
         "sglang": sglang.__version__,
         "served": config.model_name,  # SGLang has added the format and the type of the KV cache.
-        "flags": {name: value for name, value in flags.items() if _DECISIVE.fullmatch(name)},
+        "flags": flags,
+        "env": {name: os.environ[name] for name in known},
         "pools": {name: [getattr(pool, f, None) for f in _SHAPE] for name, pool in pools.items()},
         "tp": None if is_shared_by_ranks(config, pools) else [config.tp_rank, config.tp_size],
         "pp": [config.pp_rank, config.pp_size],
         "cp": [config.attn_cp_rank, config.attn_cp_size, config.dcp_rank, config.dcp_size],
     }
-    plain = json.loads(json.dumps(layout, default=str))
-    return fingerprint(flags["model_path"], config.extra_config.get("revision"), plain)
+    revision = config.extra_config.get("revision")
+    return identify_engine(flags["model_path"], revision, settings, HARMLESS)

@@ -10,7 +10,6 @@ from collections.abc import Sequence
 from dataclasses import asdict
 from typing import Any
 
-import vllm
 from vllm.distributed.kv_transfer.kv_connector.v1.offloading.metrics import OffloadingConnectorStats
 from vllm.v1.kv_offload import base
 from vllm.v1.kv_offload.base import Locality, LookupResult, OffloadingCounterMetadata
@@ -18,7 +17,8 @@ from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager
 
 from .. import aio
 from .._errors import Invalid
-from ..kvcache import Chunk, Key, KvStore, Lookup, fingerprint
+from ..kvcache import Chunk, Key, KvStore, Lookup
+from ._identity import identify
 
 _METRIC = "vllm:shardkeep_outcomes"
 _ANSWERS = {
@@ -50,13 +50,14 @@ class TierBase(SecondaryTierManager):
         config = self._offloading_spec.config
         engine = _engine_config()
         _refuse_what_gives_wrong_answers(engine)
-        layout = _layout(config, self.block_size_bytes, int(engine.model_config.max_model_len))
+        layout = _layout(config, self.block_size_bytes)
+        model = identify(config.model.name, engine, revision, layout)
         # There is no setting for the token, because vLLM logs its settings. SHARDKEEP_TOKEN has it.
         self._store = KvStore(
             aio.connect(seeds, tls=tls, dscp=dscp),
             self._primary_kv_view,
             self.block_size_bytes,
-            model=fingerprint(config.model.name, revision, layout),
+            model=model,
             prefix=prefix,
             timeout=timeout,
             evictable=evictable,
@@ -161,13 +162,11 @@ def _chunks_of(job: Any) -> list[Chunk]:
     return [Chunk(_key(key), end_of(key) or 0, int(row)) for key, row in listed]
 
 
-def _layout(config: Any, row_bytes: int, max_model_len: int) -> dict[str, object]:
+def _layout(config: Any, row_bytes: int) -> dict[str, object]:
     """What decides the meaning of a row's bytes. Replicas of a server must agree on all of it."""
     sizes = ("world_size", "tp_size", "pp_size", "pcp_size", "dcp_size")
     return {
-        "vllm": vllm.__version__,
         "dtype": config.model.dtype,
-        "max_model_len": max_model_len,  # LongRoPE chooses its frequencies by this.
         "row_bytes": row_bytes,
         "groups": [asdict(group) for group in config.groups],
         "cache": asdict(config.cache),

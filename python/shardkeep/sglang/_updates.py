@@ -1,0 +1,40 @@
+# mypy: disable-error-code="import-not-found"
+"""Keeps a server's pages to itself once its weights have been updated while it runs.
+
+The fingerprint stands for the weights of the start, and SGLang tells no backend of an update. All
+kinds of update pass through one method, which is therefore wrapped.
+"""
+
+from __future__ import annotations
+
+import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
+
+
+class _Weights:
+    def __init__(self) -> None:
+        self._mark = ""
+        observe = SchedulerWeightUpdaterManager._observe_weight_load
+
+        @contextmanager
+        def updating(manager: Any, source: str) -> Iterator[None]:
+            self._mark = secrets.token_hex(8)  # For the old pages that are still being saved.
+            try:
+                with observe(manager, source):
+                    yield
+            finally:  # Even an update that failed may have changed some weights.
+                self._mark = secrets.token_hex(8)
+
+        SchedulerWeightUpdaterManager._observe_weight_load = updating
+
+    def keys(self, hashes: list[str]) -> list[str]:
+        """The keys under which pages with these hashes are stored."""
+        mark = self._mark
+        return [mark + each[len(mark) :] for each in hashes] if mark else hashes
+
+
+keys_of = _Weights().keys

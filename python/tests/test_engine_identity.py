@@ -1,0 +1,78 @@
+"""The fingerprint that the adapters take after their engine has loaded its model."""
+
+import enum
+import time
+from dataclasses import dataclass
+
+import pytest
+from shardkeep.kvcache._identity import identify_engine
+
+# The engine has read its files by the time that the command changes them.
+ENGINE = """
+    import logging, subprocess, sys
+    from shardkeep.kvcache._identity import identify_engine
+
+    logging.disable()
+    subprocess.run(sys.argv[1], shell=True, check=True)
+    print(identify_engine("site/current", None, {"config_file": "other.json"}, "port"))
+"""
+
+
+@pytest.fixture
+def start(script, tmp_path):
+    """site/current leads through site/stable to site/v1, whose weights are a link to a blob."""
+    for site in (tmp_path / "site", tmp_path / "next"):
+        for version in ("v1", "v2"):
+            (site / version).mkdir(parents=True)
+            (site / version / "config.json").write_text("{}")
+            (site / f"{version}.blob").write_text(f"{site.name} {version}")
+            (site / version / "model.safetensors").symlink_to(f"../{version}.blob")
+        for link, target in {"current": "stable", "stable": "v1", "following": "v2"}.items():
+            (site / link).symlink_to(target)
+    (tmp_path / "other.json").write_text("{}")
+
+    def start(meanwhile="true"):
+        time.sleep(0.03)  # The start of a process is known only to a hundredth of a second.
+        return script(ENGINE, meanwhile)
+
+    return start
+
+
+@pytest.mark.parametrize(
+    "rollout",
+    [
+        "mv -T site/following site/current",
+        "mv -T site/following site/stable",
+        "mv site/v1 site/v0 && mv site/v2 site/v1",
+        "mv site old && mv next site",
+        "mv site/v2.blob site/v1.blob",
+        "cp --preserve=timestamps site/v2.blob site/v1.blob",
+        "rm site/v1/config.json",
+        "echo [] > other.json",
+    ],
+)
+def test_an_engine_whose_files_changed_while_it_started_shares_with_no_other(start, rollout):
+    before, during, after = start(), start(rollout), start()
+    assert len({before, during, after}) == 3 and start() == after
+
+
+def test_files_beside_the_model_may_come_and_go(start):
+    assert start("touch log site/log && rm -r site/v2 && cat site/current/* > copy") == start()
+
+
+@dataclass
+class Config:
+    port: int = 1
+    value: object = None
+
+
+def test_every_setting_but_the_harmless_keeps_engines_apart():
+    def of(**fields):
+        return identify_engine("a/model", "v1", {"config": Config(**fields)}, "*.port *.host")
+
+    kind = enum.Enum("Kind", "A B")
+    values = [None, 1, "1", [1], [1, 2], {"a": 1}, {"b": 1}, {3}, kind.A, kind.B, int, Config(), 1j]
+    identities = [of(value=value) for value in values]
+    assert len(set(identities)) == len(values)
+    assert [of(value=value, port=2) for value in values] == identities
+    assert of(value=(opaque := object())) != of(value=opaque)
