@@ -21,9 +21,9 @@ def ours(seeds, **settings):
     }
 
 
-def configure(adapter, l1_gb=0.05):
+def configure(adapter, *more_flags, l1_gb=0.05):
     flags = [f"--l1-size-gb={l1_gb}", "--no-l1-use-lazy", "--eviction-policy=LRU"]
-    config = parse_args([*flags, f"--l2-adapter={json.dumps(adapter)}"])
+    config = parse_args([*flags, *more_flags, f"--l2-adapter={json.dumps(adapter)}"])
     config.l1_manager_config.memory_config.shm_name = ""  # All in one process would have the same.
     return config
 

@@ -3,6 +3,8 @@
 import json
 import random
 import re
+import sys
+import threading
 import time
 import uuid
 from contextlib import ExitStack, closing
@@ -15,6 +17,7 @@ import torch
 from lmcache.v1.distributed.api import GroupedObjectKeys, MemoryLayoutDesc, PrefetchTaskSpec
 from lmcache.v1.distributed.storage_manager import StorageManager, l1_owners_of
 from lmcache_parts import Direct, configure, keys_of, layout_of, ours
+from shardkeep.lmcache import ShardkeepAdapter
 
 LAYOUT = layout_of(64 << 10)
 
@@ -36,13 +39,13 @@ def until(condition):
 
 
 class Server:
-    def __init__(self, adapter):
-        self.manager, self._stores_ended = StorageManager(configure(adapter)), 0
+    def __init__(self, adapter, *flags):
+        self.manager, self.stores_ended = StorageManager(configure(adapter, *flags)), 0
         self.manager.register_l2_listener(self)
         self.close = self.manager.close
 
     def on_l2_keys_stored(self, keys, sizes):
-        self._stores_ended += 1
+        self.stores_ended += 1
 
     def on_l2_keys_accessed(self, keys):
         pass
@@ -50,12 +53,18 @@ class Server:
     def outcomes(self):
         return self.manager.report_status()["l2_adapters"][0]["outcomes"]
 
-    def store(self, keys, layout=LAYOUT):
-        objects, ended = self.manager.reserve_write(keys, layout), self._stores_ended
+    def write(self, keys, layout=LAYOUT):
+        """Puts chunks into L1, from where LMCache stores them, and returns their objects."""
+        objects = self.manager.reserve_write(keys, layout)
         for key, memory in objects.items():
             memoryview(memory.byte_array).cast("B")[:] = content(key, memory.get_size())
         self.manager.finish_write(keys, l1_owners_of(objects))
-        until(lambda: self._stores_ended > ended)
+        return list(objects.values())
+
+    def store(self, keys, layout=LAYOUT):
+        ended = self.stores_ended
+        self.write(keys, layout)
+        until(lambda: self.stores_ended > ended)
 
     def fetch(self, *rows, layouts=(LAYOUT,)):
         """Returns how many chunks of each row came from the cluster, having checked their bytes."""
@@ -82,8 +91,9 @@ class Server:
 
 @pytest.fixture
 def start(cluster):
-    def start(on=cluster, **settings):
-        return stack.enter_context(closing(Server(ours(on.seeds, prefix=prefix, **settings))))
+    def start(on=cluster, flags=(), **settings):
+        adapter = ours(on.seeds, prefix=prefix, **settings)
+        return stack.enter_context(closing(Server(adapter, *flags)))
 
     prefix = uuid.uuid4().hex
     with ExitStack() as stack:
@@ -166,6 +176,77 @@ def test_on_a_dead_cluster_every_task_ends(start, own_cluster):
     with faults.frozen(own_cluster):
         assert server.turn("XY") == 0 and "store.ok" not in server.outcomes()
     until(lambda: server.fetch(chunks("ab")) == 2)
+
+
+@pytest.fixture
+def stall(monkeypatch, start):
+    """Holds up a method of every session, as a slow link does. Returns two events."""
+
+    def stall(name):
+        method = getattr(shardkeep.Session, name)
+
+        def slowly(*arguments, **options):
+            reached.set()
+            released.wait()
+            return method(*arguments, **options)
+
+        monkeypatch.setattr(shardkeep.Session, name, slowly)
+        return reached, released
+
+    reached, released = threading.Event(), threading.Event()
+    yield stall
+    released.set()
+
+
+def free_all_memory(server, by_force):
+    """Without force, LMCache frees a task's memory once its lock has timed out."""
+    until(lambda: server.manager.clear(by_force) or server.manager.get_l1_usage()[0] == 0)
+
+
+@pytest.mark.parametrize("by_force", [False, True])
+def test_a_store_whose_memory_has_been_reused_saves_no_other_chunk(
+    start, stall, monkeypatch, by_force
+):
+    monkeypatch.setattr(sys.modules[ShardkeepAdapter.__module__], "_THREADS", 1)
+    server = start(flags=[] if by_force else ["--l1-read-ttl-seconds=4"])
+    reached, released = stall("append_batch")
+    old = server.write(chunks("a"))
+    until(lambda: reached.is_set() or server.stores_ended)
+    old += server.write(chunks("b"))  # This one waits for its turn.
+    status = server.manager.report_status
+    until(lambda: status()["store_controller"]["in_flight_task_count"] + server.stores_ended >= 2)
+    free_all_memory(server, by_force)
+    new = server.write(chunks("XY"))
+    assert {memory.data_ptr for memory in new} == {memory.data_ptr for memory in old}
+    released.set()
+    until(lambda: sum(server.outcomes().get(f"store.{how}", 0) for how in ("ok", "late")) == 4)
+    other = start()
+    other.fetch(chunks("a"))
+    assert other.fetch(chunks("b")) == 0
+
+
+def test_a_task_ends_with_its_lock_although_its_transfer_goes_on(start, stall):
+    server = start(flags=["--l1-read-ttl-seconds=2"])
+    stall("append_batch")
+    server.store(chunks("a"))
+    assert "store.ok" not in server.outcomes()
+
+
+@pytest.mark.parametrize("by_force", [False, True])
+def test_a_load_whose_memory_has_been_reused_overwrites_no_other_chunk(start, stall, by_force):
+    start().turn("a")
+    server = start(flags=[] if by_force else ["--l1-write-ttl-seconds=8"])
+    reached, released = stall("read_batch")
+    task = server.manager.submit_prefetch_task(
+        PrefetchTaskSpec([GroupedObjectKeys(chunks("a"), 0, LAYOUT)])
+    )
+    until(lambda: reached.is_set() or server.manager.wait_prefetch_status(task, 0.01))
+    free_all_memory(server, by_force)
+    (memory,) = server.manager.reserve_write(chunks("X"), LAYOUT).values()
+    memoryview(memory.byte_array).cast("B")[:] = content("X")
+    released.set()
+    until(lambda: "load.late" in server.outcomes() or bytes(memory.byte_array) != content("X"))
+    assert bytes(memory.byte_array) == content("X")
 
 
 @pytest.mark.parametrize(

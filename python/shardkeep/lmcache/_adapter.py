@@ -1,5 +1,5 @@
 # mypy: disable-error-code="import-not-found, misc"
-"""An L2 adapter for LMCache's server. docs/guides/lmcache.md shows how to set it up."""
+"""LMCache's calls. Each queues a task, whose end a descriptor announces."""
 
 from __future__ import annotations
 
@@ -7,6 +7,7 @@ import hashlib
 import itertools
 import logging
 import threading
+import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent import futures
@@ -16,13 +17,15 @@ from typing import Any, NamedTuple
 import lmcache
 from lmcache.lmcache_native import Bitmap
 from lmcache.v1.distributed.api import MemoryResidency, MemorySegment, MemoryTags
+from lmcache.v1.distributed.config import L1ManagerConfig
 from lmcache.v1.distributed.internal_api import L2StoreResult
 from lmcache.v1.distributed.l2_adapters.base import L2AdapterInterface
 from lmcache.v1.platform import create_event_notifier
 
-from ._errors import Invalid
-from .kvcache import Space
-from .kvcache._settings import open_store, values_of_callers
+from .._errors import Invalid
+from ..kvcache import Space
+from ..kvcache._settings import open_store, values_of_callers
+from ._loan import Loan
 
 __all__ = ["ShardkeepAdapter"]
 
@@ -46,6 +49,7 @@ class _Tasks:
         self.notifier = create_event_notifier()
         self.results: dict[int, Any] = {}
         self.pool = futures.ThreadPoolExecutor(_THREADS, f"shardkeep-{name}")
+        self._watcher = futures.ThreadPoolExecutor(1, f"shardkeep-{name}-watcher")
         self._ids = itertools.count()
 
     def submit(
@@ -53,13 +57,21 @@ class _Tasks:
         rows: Sequence[_Row],
         work: Callable[[_Row], list[bool]],
         conclude: Callable[[list[int]], Any],
+        end_by: float | None = None,
     ) -> int:
-        """Works on the rows side by side. `conclude` is given the places that succeeded."""
+        """Works on the rows side by side. `conclude` is given the places that succeeded in time."""
         task, ended, succeeded = next(self._ids), itertools.count(1), list[int]()
+        ends, is_over = itertools.count(), threading.Event()
 
         def end() -> None:
-            self.results[task] = conclude(sorted(succeeded))
-            self.notifier.notify()
+            if next(ends) == 0:
+                is_over.set()
+                self.results[task] = conclude(sorted(succeeded))
+                self.notifier.notify()
+
+        def watch(until: float) -> None:
+            if not is_over.wait(until - time.monotonic()):
+                end()
 
         def run(row: _Row) -> None:
             try:
@@ -73,14 +85,21 @@ class _Tasks:
             self.pool.submit(run, row)
         if not rows:
             end()
+        if end_by:  # Locks of one kind end in their order, so one thread can watch them all.
+            self._watcher.submit(watch, end_by)
         return task
+
+    def close(self) -> None:
+        self.pool.shutdown()
+        self._watcher.shutdown()
+        self.notifier.close()
 
 
 class ShardkeepAdapter(L2AdapterInterface):
     def __init__(self, settings: Mapping[str, Any], **of_lmcache: Any):
         super().__init__()
         _refuse_what_cannot_be_served(settings)
-        self._revision = settings["revision"]
+        self._revision, self._locks = settings["revision"], _config_of_locks()
         defaults = {"prefix": "lmcache/", "any_key": settings.get("any_key", False)}
         self._store = open_store(settings, ["revision", "any_key"], **defaults)
         self._stores, self._lookups, self._loads = map(_Tasks, ("store", "lookup", "load"))
@@ -98,7 +117,9 @@ class ShardkeepAdapter(L2AdapterInterface):
             return L2StoreResult(len(stored) == len(keys), moved)
 
         rows = self._rows(keys, map(_layout_of, objects))
-        return self._stores.submit(rows, partial(_move, Space.save, objects), conclude)
+        loan = Loan(objects, self._locks.read_ttl_seconds, self._store.timeout)
+        save = partial(self._move, "store", loan.save)
+        return self._stores.submit(rows, save, conclude, loan.return_by)
 
     def submit_load_task(self, keys: Sequence[Any], objects: Sequence[Any]) -> int:
         def conclude(loaded: list[int]) -> Any:
@@ -106,7 +127,9 @@ class ShardkeepAdapter(L2AdapterInterface):
             return _bitmap(len(keys), loaded)
 
         rows = self._rows(keys, map(_layout_of, objects))
-        return self._loads.submit(rows, partial(_move, Space.load, objects), conclude)
+        loan = Loan(objects, self._locks.write_ttl_seconds, self._store.timeout)
+        load = partial(self._move, "load", loan.load)
+        return self._loads.submit(rows, load, conclude, loan.return_by)
 
     def submit_lookup_and_lock_task(
         self, keys: Sequence[Any], group_layout_descs: Mapping[int, Any]
@@ -183,9 +206,14 @@ class ShardkeepAdapter(L2AdapterInterface):
 
     def close(self) -> None:
         for tasks in (self._stores, self._lookups, self._loads):
-            tasks.pool.shutdown()
-            tasks.notifier.close()
+            tasks.close()
         self._store.close()
+
+    def _move(self, call: str, how: Callable[..., Iterable[bool]], row: _Row) -> list[bool]:
+        moved = list(how(*row))
+        with self._lock:
+            self._outcomes[call, "late"] += len(row.keys) - len(moved)
+        return moved
 
     def _rows(self, keys: Sequence[Any], layouts: Iterable[tuple[Any, ...]]) -> list[_Row]:
         rows: dict[tuple[Any, ...], _Row] = {}
@@ -223,6 +251,12 @@ def _refuse_what_cannot_be_served(settings: Mapping[str, Any]) -> None:
             raise Invalid('the cluster evicts by itself: remove "eviction" from this adapter')
 
 
+def _config_of_locks() -> Any:
+    """That of the L1 which this adapter serves. LMCache's tools have none, and get its defaults."""
+    configs = (getattr(manager, "config", None) for manager in values_of_callers("manager"))
+    return next((each for each in configs if isinstance(each, L1ManagerConfig)), L1ManagerConfig)
+
+
 def _kind_of(key: Any) -> tuple[str, int, int]:
     identity = key.identity
     return identity.model_name, identity.kv_rank, identity.object_group_id
@@ -236,10 +270,6 @@ def _name_of(key: Any) -> str:
 
 def _layout_of(memory: Any) -> tuple[Any, ...]:
     return *memory.get_shapes(), *memory.get_dtypes()
-
-
-def _move(how: Callable[..., list[bool]], objects: Sequence[Any], row: _Row) -> list[bool]:
-    return how(row.space, row.keys, [memoryview(objects[at].byte_array) for at in row.places])
 
 
 def _bitmap(size: int, places: list[int]) -> Any:
