@@ -77,7 +77,7 @@ class Answer(NamedTuple):
 class Server:
     """Starts in the background, so that several can start at once. `wait` until it is ready."""
 
-    def __init__(self, model, seeds, max_tokens=4096, connector=None, **tier_settings):
+    def __init__(self, model, seeds, max_tokens=4096, connector=None, flags=(), **tier_settings):
         """A `connector` takes the place of the one that has our tier."""
         self._folder = tempfile.TemporaryDirectory(prefix="vllm-")
         self._socket = f"{self._folder.name}/http"
@@ -103,6 +103,7 @@ class Server:
             *(f"--kv-cache-memory-bytes={_CACHE_BYTES}", "--distributed-executor-backend=uni"),
             *(f"--uds={self._socket}", "--enable-prompt-tokens-details"),
             f"--kv-transfer-config={json.dumps(connector)}",
+            *flags,
         ]
         buffer = f"/dev/shm/vllm_offload_{engine_id}.mmap"
         private = {"TMPDIR": self._folder.name, "VLLM_CACHE_ROOT": self._folder.name}
@@ -140,7 +141,7 @@ class Server:
                 time.sleep(0.2)
         raise RuntimeError(f"vLLM did not start:\n{self.log()}")
 
-    def stream(self, prompt, count, salt=None, stores=True):
+    def stream(self, prompt, count, salt=None, stores=True, **more):
         """Yields the server's events. Closing the iterator aborts the request."""
         body = {
             "prompt": prompt,
@@ -152,6 +153,7 @@ class Server:
             "stream_options": {"include_usage": True},
             "cache_salt": salt,
             "kv_transfer_params": None if stores else {"max_offload_tokens": 0},
+            **more,
         }
         with self._request("POST", "/v1/completions", json.dumps(body)) as response:
             for line in response:

@@ -1,20 +1,25 @@
 """Real servers of LMCache, each with a real vLLM on a CPU, as the guide configures them."""
 
+import base64
+import io
 import json
 import random
 import re
 import subprocess
 import sys
 from contextlib import ExitStack
+from itertools import product
 from pathlib import Path
 
+import safetensors.torch
+import torch
 from test_lmcache import until
 from tiny_server import CHUNK_TOKENS, Server, make_model, tokens
 
 GUIDE = (Path(__file__).parents[2] / "docs/guides/lmcache.md").read_text()
 
 
-def start_machine(stack, model, seeds, port):
+def start_machine(stack, model, seeds, port, flags=()):
     adapter, connector = map(json.loads, re.findall(r"```json\n(.*?)```", GUIDE, re.DOTALL))
     adapter["adapter_params"] |= {"seeds": seeds, "timeout": 300}
     connector["kv_connector_extra_config"] |= {
@@ -31,7 +36,7 @@ def start_machine(stack, model, seeds, port):
     ]
     cache = stack.enter_context(subprocess.Popen(command))
     stack.callback(cache.kill)
-    return cache, stack.enter_context(Server(model, seeds, connector=connector))
+    return cache, stack.enter_context(Server(model, seeds, connector=connector, flags=flags))
 
 
 def test_another_machine_goes_on_after_one_dies_with_three_racks(own_cluster, tmp_path):
@@ -55,3 +60,47 @@ def test_another_machine_goes_on_after_one_dies_with_three_racks(own_cluster, tm
         # The engine then has the start of a pack, and LMCache looks up only the rest of it.
         assert second.generate(prompt[:400], 1).cached == 3 * CHUNK_TOKENS
         assert second.generate(prompt, 40)[:2] == (expected, chunks * CHUNK_TOKENS)
+
+
+def make_adapter(folder):
+    folder.mkdir()
+    modules, shapes = ["q_proj", "k_proj", "v_proj"], {"A": (8, 256), "B": (256, 8)}
+    layers = [f"base_model.model.model.layers.{number}.self_attn" for number in range(4)]
+    weights = {
+        f"{layer}.{module}.lora_{side}.weight": torch.randn(shape) / 5
+        for layer, module, (side, shape) in product(layers, modules, shapes.items())
+    }
+    safetensors.torch.save_file(weights, folder / "adapter_model.safetensors")
+    config = {"peft_type": "LORA", "r": 8, "lora_alpha": 8, "target_modules": modules}
+    (folder / "adapter_config.json").write_text(json.dumps(config))
+    return folder
+
+
+def embeddings(count):
+    torch.save(torch.randn(count, 256) / 5, file := io.BytesIO())
+    return base64.b64encode(file.getvalue()).decode()
+
+
+def test_adapters_and_embeddings_load_only_their_own_chunks(own_cluster, tmp_path):
+    model, client = make_model(tmp_path / "model"), own_cluster.connect()
+    adapter, prompt = make_adapter(tmp_path / "tuned"), tokens(1, 2 * CHUNK_TOKENS + 40)
+    flags = ["--enable-prompt-embeds", "--enable-lora", f"--lora-modules=tuned={adapter}"]
+    harmless = ["--max-num-seqs=7", "--seed=3", "--served-model-name=other", "--max-logprobs=5"]
+    requests = [{"prompt": prompt}, {"prompt": prompt, "model": "tuned"}]
+    requests += [{"prompt": None, "prompt_embeds": embeddings(len(prompt))} for _ in range(2)]
+    ports = random.SystemRandom().sample(range(10_000, 20_000, 2), 2)
+    with ExitStack() as stack:
+        _, first = start_machine(stack, model, own_cluster.seeds, ports[0], flags)
+        _, second = start_machine(stack, model, own_cluster.seeds, ports[1], flags + harmless)
+        first.wait()
+        answers = []
+        for request in requests:
+            answers.append(first.generate(count=20, **request))
+            assert answers[-1].cached == 0
+            chunks = 2 * len(answers)
+            until(lambda: sum(len(client.open(name)) for name in client.sessions()) >= chunks)
+        assert len({tuple(answer.tokens) for answer in answers}) == len(requests)
+
+        second.wait()
+        for request, answer in zip(requests, answers):
+            assert second.generate(count=20, **request)[:2] == (answer.tokens, 2 * CHUNK_TOKENS)

@@ -1,0 +1,87 @@
+"""The salts that our connector for vLLM gives to LMCache, with no engine and no server."""
+
+from types import SimpleNamespace
+
+import pytest
+import shardkeep
+import torch
+from lmcache.integration.vllm import lmcache_mp_connector
+from shardkeep.vllm.lmcache import LMCacheMPConnector
+from vllm import SamplingParams
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.lora.request import LoRARequest
+from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
+from vllm.v1.request import Request, RequestStatus
+
+IMAGE = MultiModalFeatureSpec(None, "image", "renderer0-mm-1-image-0", PlaceholderRange(0, 4))
+
+
+@pytest.fixture(autouse=True)
+def without_a_server(monkeypatch):
+    def start(connector, *arguments):
+        connector.request_trackers, connector.lazy_offload = {}, False
+
+    monkeypatch.setattr(lmcache_mp_connector.LMCacheMPConnector, "__init__", start)
+
+
+def connector(prefix_caching=True, processor_cache_gb=0, dtype="float32", **spec):
+    media = SimpleNamespace(mm_processor_cache_gb=processor_cache_gb)
+    config = SimpleNamespace(
+        model_config=SimpleNamespace(model="a/model", dtype=dtype, multimodal_config=media),
+        cache_config=SimpleNamespace(enable_prefix_caching=prefix_caching),
+    )
+    groups = [SimpleNamespace(kv_cache_spec=SimpleNamespace(**spec))]
+    cache = SimpleNamespace(kv_cache_groups=groups)
+    return LMCacheMPConnector(config, KVConnectorRole.SCHEDULER, cache)
+
+
+def request_of(sampling=None, **fields):
+    return Request("r", [0] * 8, SamplingParams(**sampling or {}), None, **fields)
+
+
+def key_of(engine, **fields):
+    tracker = engine._get_or_create_request_tracker(request_of(**fields))
+    return tracker.cache_salt, tracker.packed_token_ids()
+
+
+def test_requests_with_equal_tokens_share_a_key_only_if_all_else_is_equal():
+    requests = [
+        {},
+        {"cache_salt": "mine"},
+        {"mm_features": [IMAGE]},
+        *({"lora_request": LoRARequest(name, 1, path)} for name, path in ("ax", "ay", "bx")),
+        *({"prompt_embeds": torch.full((8, 4), value)} for value in (1.0, 2.0)),
+        {"prompt_embeds": torch.ones(8, 4), "prompt_is_token_ids": [True] + [False] * 7},
+    ]
+    ours, theirs = ([key_of(connector(), **fields) for fields in requests] for _ in range(2))
+    assert ours == theirs
+    assert len({*ours, key_of(connector(dtype="bfloat16"))}) == len(requests) + 1
+
+
+@pytest.mark.parametrize(
+    ("engine", "fields", "is_shared"),
+    [
+        ({"prefix_caching": False}, {"mm_features": [IMAGE]}, False),
+        ({"prefix_caching": False, "processor_cache_gb": 4}, {"mm_features": [IMAGE]}, True),
+        ({"prefix_caching": False}, {}, True),
+        ({}, {"resumable": True}, False),
+        ({}, {"sampling": {"prompt_logprobs": 1}}, False),
+    ],
+)
+def test_a_request_that_no_key_can_describe_shares_nothing(engine, fields, is_shared):
+    ours, theirs = (key_of(connector(**engine), **fields) for _ in range(2))
+    assert (ours == theirs) == is_shared
+
+
+def test_a_request_keeps_its_salt_when_it_is_preempted():
+    engine, request = connector(), request_of(lora_request=LoRARequest("a", 1, "x"))
+    first = engine._get_or_create_request_tracker(request)
+    first.state, request.status = type(first.state).READY, RequestStatus.PREEMPTED
+    second = engine._get_or_create_request_tracker(request)
+    assert second is not first and second.cache_salt == first.cache_salt != ""
+
+
+@pytest.mark.parametrize("spec", [{"non_causal": True}, {"rswa_window": 128}])
+def test_a_model_whose_cache_is_not_that_of_its_prefix_is_refused(spec):
+    with pytest.raises(shardkeep.Invalid, match="more than the tokens before it"):
+        connector(**spec)

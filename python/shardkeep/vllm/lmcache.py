@@ -1,0 +1,75 @@
+# mypy: disable-error-code="import-not-found, misc"
+"""LMCache's connector for vLLM, with keys that cover all that a chunk depends on.
+
+LMCache's own key has only the model's name, the tokens and the request's salt. This connector puts
+the rest into that salt. docs/guides/lmcache.md shows how to set it up.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import uuid
+from typing import Any
+
+from lmcache.integration.vllm import lmcache_mp_connector
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.v1.utils import tensor_data
+
+from .._errors import Invalid
+from ._identity import identify
+
+__all__ = ["LMCacheMPConnector"]
+
+
+class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
+    def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any = None):
+        _refuse_what_cannot_be_served(kv_cache_config)
+        super().__init__(vllm_config, role, kv_cache_config)
+        if role == KVConnectorRole.SCHEDULER:
+            model = vllm_config.model_config.model
+            self._engine = identify(model, vllm_config, revision="The adapter has it")
+            media = vllm_config.model_config.multimodal_config
+            # Without either cache vLLM names an image by a counter, which every server repeats.
+            self._hashes_media = bool(
+                vllm_config.cache_config.enable_prefix_caching
+                or (media and media.mm_processor_cache_gb)
+            )
+
+    def _get_or_create_request_tracker(self, request: Any) -> Any:
+        """Every lookup, load and store takes its salt from the tracker."""
+        known = self.request_trackers.get(request.request_id)
+        tracker = super()._get_or_create_request_tracker(request)
+        if known:  # A request that was preempted has a new tracker.
+            tracker.cache_salt = known.cache_salt
+        elif self._may_share(request):
+            tracker.cache_salt = self._salt_of(request)
+        else:
+            tracker.cache_salt = uuid.uuid4().hex
+        return tracker
+
+    def _may_share(self, request: Any) -> bool:
+        return not (
+            (request.mm_features and not self._hashes_media)
+            or request.resumable  # LMCache would not see the media of its later parts.
+            or request.skip_reading_prefix_cache  # It needs a result for each token of its prompt.
+        )
+
+    def _salt_of(self, request: Any) -> str:
+        lora = request.lora_request
+        facts = self._engine, request.cache_salt or "", lora and (lora.lora_name, lora.lora_path)
+        digest = hashlib.sha256(repr(facts).encode())
+        if (embeddings := request.prompt_embeds) is not None:
+            digest.update(repr((embeddings.dtype, request.prompt_is_token_ids)).encode())
+            digest.update(tensor_data(embeddings))
+        return digest.hexdigest()
+
+
+def _refuse_what_cannot_be_served(kv_cache_config: Any) -> None:
+    if not hasattr(lmcache_mp_connector.LMCacheMPConnector, "_get_or_create_request_tracker"):
+        raise Invalid("shardkeep cannot keep requests apart in this release of LMCache: use 0.5.7")
+    for spec in lmcache_mp_connector._iter_kv_cache_specs(kv_cache_config):
+        if getattr(spec, "non_causal", False) or hasattr(spec, "rswa_window"):
+            raise Invalid(
+                "this model's KV cache depends on more than the tokens before it, so LMCache would "
+                "give a request that of another prompt"
+            )
