@@ -192,6 +192,7 @@ SeedConfig draw_config(uint64_t seed) {
   draw_pipelines(random, config);
   // With few records to a batch, a steward takes a session in many.
   config.shape.server.repair_batch_records = one_of(random, {1, 10, 16'384});
+  if (seed % 3 == 0) config.shape.server.least_manifest_sweep_period = 14min;
   if (chance(random, 0.15)) config.procedure = Procedure::kReboot;
   draw_long_full_etcd(random, config);
   draw_extremes(random, config);

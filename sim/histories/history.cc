@@ -52,6 +52,7 @@ Shape History::draw_shape() {
   shape.nodes_per_rack = std::min(one_of(random_, {1, 1, 2, 4}), std::max(1, 24 / shape.racks));
   shape.zones = chance(random_, 0.2) ? between(random_, 2, shape.racks) : 0;
   shape.server.repair_batch_records = one_of(random_, {1, 10, 16'384, 16'384});
+  if (shape.racks % 2 == 0) shape.server.least_manifest_sweep_period = 14min;
   shape.limits.extent_records = one_of(random_, {3, 8, 20, 4096});
   shape.limits.sparse_extents = one_of(random_, {1, 8});
   shape.limits.dead_record_slack = one_of(random_, {2, 1024});

@@ -1,6 +1,7 @@
 #include "core/holder/manifest_cache.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "core/holder/tuning.h"
 #include "core/manifests/share.h"
@@ -251,10 +252,19 @@ void ManifestCache::add_later_manifest(const wire::Peek& peek, wire::Reply& repl
 void ManifestCache::refresh(std::vector<std::string> sessions) {
   if (refresh_ || sessions.empty()) return;
   sessions.resize(std::min(sessions.size(), kManifestsPerRefresh));
+  refresh_ = read_now(sessions, [this](const auto&) { refresh_ = nullptr; });
+}
+
+Pending ManifestCache::read_now(const std::vector<std::string>& sessions, Callback<Revision> done) {
   const Time began = runtime_.clock.now();
-  refresh_ = manifests_.get_many(sessions, Consistency::kLinearizable, [=, this](auto reads) {
-    const Pending finished = std::move(refresh_);
-    if (reads) take(sessions, *reads, began);
+  return manifests_.get_many(sessions, Consistency::kLinearizable, [=, this](auto reads) mutable {
+    if (!reads) return finish(done, reads.error());
+    take(sessions, *reads, began);
+    Revision as_of = std::numeric_limits<Revision>::max();
+    for (const auto& read : *reads) {
+      if (read) as_of = read->as_of;
+    }
+    finish(done, as_of);
   });
 }
 
@@ -298,12 +308,16 @@ void ManifestCache::read(std::vector<std::string> sessions, Consistency consiste
   });
 }
 
-// A node asks for ever more while etcd is quick. Otherwise it waits ten times as long as etcd took,
-// so that a cluster that starts all at once slows down when etcd does.
+// A cluster that starts all at once must slow down when etcd does.
+Duration ManifestCache::pause_in_a_hurry(Duration last_read_took) {
+  return last_read_took < kQuickCatchUpRead ? last_read_took : 10 * last_read_took;
+}
+
+// A node asks for ever more while etcd is quick.
 Duration ManifestCache::pace_catch_up(Duration took) {
   const bool is_quick = took < kQuickCatchUpRead;
   catch_up_batch_ = is_quick ? std::min(2 * catch_up_batch_, Catalog::kMaxKeysPerGet) : 0;
-  return is_quick ? took : 10 * took;
+  return pause_in_a_hurry(took);
 }
 
 void ManifestCache::sweep_after(Duration pause) {

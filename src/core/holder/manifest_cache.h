@@ -25,6 +25,7 @@ class ManifestCache {
   // Null until the session has first been read. A result without a manifest means that it did not
   // exist then. To keep it beyond this event, copy it.
   const ManifestRead* find(const std::string& session) const;
+  bool has_read(const std::string& session) const { return known_.contains(session); }
   size_t size() const { return known_.size(); }
   // Unlike `find`, these three are cheap enough to be asked of every session.
   std::vector<ExtentSize> extents_of(const std::string& session) const;
@@ -68,6 +69,13 @@ class ManifestCache {
   void add_later_manifest(const wire::Peek& peek, wire::Reply& reply) const;
   // Reads some of these sessions ahead of the sweep, unless such a read is in flight already.
   void refresh(std::vector<std::string> sessions);
+  // The same for all of these, up to Catalog::kMaxKeysPerGet. Ends with etcd's revision, or with
+  // the highest possible if none of them could be parsed.
+  [[nodiscard]] Pending read_now(const std::vector<std::string>& sessions, Callback<Revision> done);
+  // The pace for such reads, at which all nodes together do not overload etcd.
+  Duration usual_pause() const;
+  size_t least_catch_up_batch() const;
+  static Duration pause_in_a_hurry(Duration last_read_took);
   void drop_unless_held(const std::string& session);
 
   size_t index_bytes() const { return index_bytes_; }
@@ -102,8 +110,6 @@ class ManifestCache {
   void sweep();
   void read(std::vector<std::string> sessions, Consistency consistency, bool catching_up);
   void sweep_after(Duration pause);
-  Duration usual_pause() const;
-  size_t least_catch_up_batch() const;
   Duration pace_catch_up(Duration took);
   bool may_get_a_hint(const std::string& session) const;
   std::vector<std::string> unknown_sessions();

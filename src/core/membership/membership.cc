@@ -60,6 +60,7 @@ void Membership::hear(const wire::Rumour& rumour) {
     if (rumour.accused()) {
       runtime_.counters.add("membership.refuted");
       if (own_.registered_at() > 0) peers_.take_blame();  // Others found this node late.
+      return_subscribers_.notify();
     }
     // If this node has had its say and is answered from another address, then a second process
     // has a copy of its folder, and the two are refuting each other.

@@ -51,6 +51,11 @@ class Membership : LocalMember {
     return member_subscribers_.add(std::move(changed));
   }
 
+  // Runs when this node hears that others have had it as down. They have sent it no hints then.
+  [[nodiscard]] Pending on_return(std::function<void()> returned) {
+    return return_subscribers_.add(std::move(returned));
+  }
+
   const wire::ClusterSettings& settings() const { return settings_; }
   [[nodiscard]] Pending on_settings_change(std::function<void()> changed) {
     return settings_subscribers_.add(std::move(changed));
@@ -125,6 +130,7 @@ class Membership : LocalMember {
   Renew renew_;
   Subscribers<const KnownMember&> member_subscribers_;
   Subscribers<> settings_subscribers_;
+  Subscribers<> return_subscribers_;
   MemberList member_list_;
   std::optional<GossipPoller> poller_;
   std::optional<Registrar> registrar_;

@@ -29,7 +29,7 @@ Repair::Repair(Context& client, Catalog& catalog, Membership& membership, Manife
       damage_reporter_(ctx_),
       loss_notes_(ctx_),
       bulk_notes_(ctx_),
-      steward_(ctx_, loss_notes_, damage_reporter_),
+      steward_(ctx_, loss_notes_, damage_reporter_, doubts_),
       orphans_(ctx_),
       evictor_(ctx_),
       rebuilder_(ctx_, damage_reporter_),
@@ -77,19 +77,25 @@ void Repair::notify_its_rack(const KnownMember& returned) {
 }
 
 void Repair::answer_survey(const wire::NodeStatus& question, Responder respond) {
-  const auto answer = [this, stopping = question.stopping(),
+  const Time asked_at = ctx_.now();
+  for (const std::string& session : ctx_.cache.unsettled()) {
+    if (ctx_.cache.has_read(session) && may_hide_a_loss(session)) doubts_.add(session, asked_at);
+  }
+  const auto answer = [this, asked_at, stopping = question.stopping(),
                        respond = std::move(respond)](bool links_work) {
     wire::Reply reply;
-    *reply.mutable_safety() = judge(stopping);
+    *reply.mutable_safety() = judge(stopping, asked_at);
     if (!links_work)
       reply.mutable_safety()->add_nodes_with_bad_links(ctx_.membership.self().name());
     respond(reply, {});
   };
-  question.tries_links() ? link_check_.run(answer) : answer(true);
+  doubts_.hurry([this, answer, tries_links = question.tries_links()] {
+    tries_links ? link_check_.run(answer) : answer(true);
+  });
 }
 
 // Without a view, the answer counts for nothing.
-wire::Safety Repair::judge(const std::string& stopping) {
+wire::Safety Repair::judge(const std::string& stopping, Time asked_at) {
   wire::Safety safety;
   if (!ctx_.membership.ready() || health_.has_unreported_changes()) return safety;
   safety.set_view(view_of(ctx_.membership));
@@ -104,58 +110,52 @@ wire::Safety Repair::judge(const std::string& stopping) {
   safety.set_covers_orphans(orphans_.knows_all());
   if (const auto parity = bulk_notes_.least_parity()) lower_margin(*parity, safety);
   for (const std::string& session : stand_in_.unattended()) add_unchecked(session, safety);
-  add_sessions_in_doubt(safety);
+  add_sessions_in_doubt(asked_at, safety);
   return safety;
 }
 
 // Hints can be lost, so this node may be the steward of an open extent without knowing it. It then
-// holds a slot that is ahead of its copy of the manifest. An extent in which a node has lost its
-// vote was published before that node registered again, if at all (R3), so any later copy will show
-// it. A node that has only failed registers nothing, so the copy must also have been read since the
-// members last changed. A later slot matters only if the open extent has no majority, because it
-// may then be that of a recovery, after which the session's blocks count again.
-void Repair::add_sessions_in_doubt(wire::Safety& safety) {
-  Revision last_start = 0;
-  for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
-    if (known.up) last_start = std::max(last_start, known.rumour.registered_at());
-  }
-  std::vector<std::string> in_doubt;
+// holds a slot that is ahead of its copy of the manifest, and which may be published at any time.
+// Such an extent is whole and empty, unless the members have changed since it was placed, or it is
+// in use. If the extent before it has no majority, it may also be that of a recovery, after which
+// the session's blocks count again.
+bool Repair::may_hide_a_loss(const std::string& session) const {
+  const auto held = ctx_.store.sessions().find(session);
+  if (held == ctx_.store.sessions().end()) return false;
+  const ManifestRead* read = ctx_.cache.find(session);
+  const wire::Manifest* manifest = read ? read->manifest.get() : nullptr;
+  return std::ranges::any_of(held->second, [&](HoldingKey key) {
+    const HoldingView& holding = *ctx_.store.find(key);
+    const uint64_t position = holding.state.position();
+    const bool is_known = manifest && manifest->id() == holding.state.session_id();
+    if (is_known && position <= open_extent(*manifest).position()) return false;
+    return holding.adopted_at <= members_changed_at_ ||
+           (holding.last_record() && holding.created_at < ctx_.now() - kNewbornFor) ||
+           (is_known ? !has_a_majority(*manifest, ctx_.membership) : position > 0);
+  });
+}
+
+void Repair::add_sessions_in_doubt(Time asked_at, wire::Safety& safety) {
+  for (const std::string& session : doubts_.sessions(std::max(asked_at, members_changed_at_)))
+    add_unread(session, safety);
+  std::vector<std::string> unread;
   for (const std::string& session : ctx_.cache.unsettled()) {
     runtime_.counters.add("repair.doubts_examined");
-    const auto held = ctx_.store.sessions().find(session);
-    if (held == ctx_.store.sessions().end()) continue;
+    if (!ctx_.store.sessions().contains(session)) continue;
+    const ManifestRead* read = ctx_.cache.find(session);
     if (ctx_.cache.is_damaged(session)) {
       add_damaged(session, safety);
-      continue;
-    }
-    if (ctx_.cache.awaits_recovery(session)) {
-      in_doubt.push_back(session);
-      continue;
-    }
-    const ManifestRead* read = ctx_.cache.find(session);
-    const wire::Manifest* manifest = read ? read->manifest.get() : nullptr;
-    std::optional<Time> needed_as_of;
-    for (const HoldingKey key : held->second) {
-      const HoldingView& holding = *ctx_.store.find(key);
-      const bool is_ahead = !manifest || manifest->id() != holding.state.session_id() ||
-                            holding.state.position() > open_extent(*manifest).position();
-      if (is_ahead && (holding.adopted_at <= members_changed_at_ ||
-                       (manifest && !has_a_majority(*manifest, ctx_.membership)))) {
-        needed_as_of = std::max(needed_as_of.value_or(members_changed_at_), holding.adopted_at);
-      }
-    }
-    if (!needed_as_of) continue;
-    if (!read || read->as_of < last_start || !ctx_.cache.is_current_as_of(session, *needed_as_of)) {
-      in_doubt.push_back(session);
-    } else if (manifest && !manifest->successors().empty() &&
-               has_a_majority(*manifest, ctx_.membership)) {
+    } else if (ctx_.cache.awaits_recovery(session) || (!read && may_hide_a_loss(session))) {
+      add_unchecked(session, safety);
+      unread.push_back(session);
+    } else if (read && read->manifest && !read->manifest->successors().empty() &&
+               has_a_majority(*read->manifest, ctx_.membership) && may_hide_a_loss(session)) {
       // The steward finishes the roll, but it may not have heard of the reservation.
-      in_doubt.push_back(session);
+      add_unchecked(session, safety);
       tell_steward(*read);
     }
   }
-  for (const std::string& session : in_doubt) add_unchecked(session, safety);
-  ctx_.cache.refresh(std::move(in_doubt));
+  ctx_.cache.refresh(std::move(unread));
 }
 
 void Repair::tell_steward(const ManifestRead& read) {

@@ -48,14 +48,16 @@ class Repair {
  private:
   void on_health(const std::set<NodeId>& nodes);
   void answer_survey(const wire::NodeStatus& question, Responder respond);
-  wire::Safety judge(const std::string& stopping);
-  void add_sessions_in_doubt(wire::Safety& safety);
+  wire::Safety judge(const std::string& stopping, Time asked_at);
+  bool may_hide_a_loss(const std::string& session) const;
+  void add_sessions_in_doubt(Time asked_at, wire::Safety& safety);
   void notify_its_rack(const KnownMember& returned);
 
   Runtime runtime_;
   Health health_;
   CatalogBacklog backlog_;
   RepairContext ctx_;
+  ManifestDoubts doubts_{ctx_};
   DamageReporter damage_reporter_;
   LossNotes loss_notes_;
   BulkNotes bulk_notes_;

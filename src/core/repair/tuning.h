@@ -334,6 +334,11 @@ inline constexpr size_t kSurveyBatch = 32;
 inline constexpr Duration kSurveyBatchPause = 10ms;
 // A member that has not answered by then makes the answer no.
 inline constexpr Duration kSurveyReplyTimeout = 2s;
+// A member waits this long for the manifests that it must read before it answers, in so many
+// surveys at once. Without a survey, it tries again after a pause if etcd has failed.
+inline constexpr Duration kSurveyWaitsForManifests = 300ms;
+inline constexpr size_t kMaxWaitingForManifests = 1024;
+inline constexpr Duration kRetryManifestsAfter = 3s;
 // How often a pass asks a member that has yet to check something, and the pause in between.
 inline constexpr int kSurveyRounds = 5;
 inline constexpr Duration kSurveyRoundPause = 100ms;

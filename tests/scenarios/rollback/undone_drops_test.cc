@@ -147,7 +147,11 @@ class LateStubs : public testing::Test {
     Request request = prepare_successor(*s, nodes);
     request.mutable_prepare()->set_position(next);
     ASSERT_EQ(ask(s->client("a"), s->nodes()[0], request).status(), wire::Reply::OK);
-    restart_without_witness(*s->holders()[0]);
+    // The restart of one of its nodes would spoil the successor.
+    const std::vector<Node*> reserved = holders_of(*s, s->manifest(kName)->successors(0));
+    std::vector<Node*> left = s->holders();
+    std::erase_if(left, [&](Node* node) { return std::ranges::count(reserved, node) > 0; });
+    restart_without_witness(*left.at(0));
     ASSERT_TRUE(s->until_rolled_to(next));
     s->wait(30s);
     for (Node* node : s->holders()) ASSERT_EQ(std::ranges::count(nodes, node), 0);

@@ -16,9 +16,14 @@ void DamageReporter::tick() {
   timer_ = ctx_.runtime.clock.after(kDamageReportPeriod, [this] { tick(); });
   take_damage();
   find_orphans();
+  std::vector<std::string> unconfirmed;
   for (auto at = alerts_.begin(); at != alerts_.end();) {
+    if (at->second.tries > 0 && at->second.next_try <= ctx_.now()) unconfirmed.push_back(at->first);
     at = send(at->first, at->second) ? std::next(at) : alerts_.erase(at);
   }
+  // This node may have missed the roll that gave such a session another steward.
+  std::ranges::shuffle(unconfirmed, ctx_.runtime.random.engine());
+  ctx_.cache.refresh(std::move(unconfirmed));
 }
 
 void DamageReporter::take_damage() {

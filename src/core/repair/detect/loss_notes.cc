@@ -39,16 +39,21 @@ void LossNotes::check() {
   std::erase_if(notes_, [this](const auto& entry) {
     return entry.second.blocks == 0 || !manifest_of(entry.first, entry.second);
   });
+  std::vector<std::string> unconfirmed;
   for (auto& [session, note] : notes_) {
     const std::optional<NodeId> steward = steward_of(*manifest_of(session, note), ctx_.membership);
     if (!steward) continue;
     wire::Request request;
     request.mutable_alert()->set_session(session);
-    note.call =
-        ctx_.peer(*steward).call(request, [&blocks = note.blocks](const wire::Reply& reply) {
-          if (reply.has_lost_blocks()) blocks = reply.lost_blocks();
-        });
+    if (!std::exchange(note.is_confirmed, false)) unconfirmed.push_back(session);
+    note.call = ctx_.peer(*steward).call(request, [&asked = note](const wire::Reply& reply) {
+      asked.is_confirmed = reply.status() == wire::Reply::OK;
+      if (reply.has_lost_blocks()) asked.blocks = reply.lost_blocks();
+    });
   }
+  // This node may have missed the session's deletion, or the roll that gave it another steward.
+  std::ranges::shuffle(unconfirmed, ctx_.runtime.random.engine());
+  ctx_.cache.refresh(std::move(unconfirmed));
   timer_ = nullptr;
   if (!notes_.empty()) check_later();
 }

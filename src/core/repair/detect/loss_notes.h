@@ -27,6 +27,7 @@ class LossNotes {
   struct Note {
     SessionId id{};
     uint32_t blocks = 0;
+    bool is_confirmed = true;  // A steward has answered the last question.
     Pending call;
   };
 

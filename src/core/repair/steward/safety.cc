@@ -15,6 +15,8 @@ namespace shardkeep::repair {
 namespace {
 
 constexpr const char* kUnchecked = "its steward has yet to check it: ask again in a moment";
+constexpr const char* kUnread =
+    "its manifest has yet to be read again, which needs etcd's majority: ask again in a moment";
 constexpr const char* kPaused = "repair is paused: run `shardkeep repair --resume`";
 constexpr const char* kInGrace =
     "repair waits up to 3 minutes for a node that is down, or 15 if it has a disk: start that "
@@ -394,6 +396,11 @@ void add_damaged(const std::string& session, wire::Safety& safety) {
 void add_unchecked(const std::string& session, wire::Safety& safety) {
   safety.set_unchecked_sessions(safety.unchecked_sessions() + 1);
   name_session(session, kUnchecked, safety);
+}
+
+void add_unread(const std::string& session, wire::Safety& safety) {
+  safety.set_unchecked_sessions(safety.unchecked_sessions() + 1);
+  name_session(session, kUnread, safety);
 }
 
 }  // namespace shardkeep::repair

@@ -1,8 +1,8 @@
 // The one definition of "it is safe to stop this node or rack". `/readyz`, `status` and
 // `ok-to-stop` all come here, and docs/operating/maintenance.md explains it to operators.
 //
-// It is safe if every session that has a slot there is *whole*: its steward has looked at it since
-// its nodes last changed, every slot of its open extent votes, and every block that can be read
+// It is safe if every session that has a slot there is *whole*: its steward has read its
+// manifest since any member last changed, has looked at it since its own nodes last changed, every slot of its open extent votes, and every block that can be read
 // has all its fragments. The stop then costs each session one rack of its full tolerance.
 //
 // What is unknown is not safe. So every member that is listed as up must answer, and all must
@@ -70,5 +70,7 @@ void add_orphan(const std::string& session, wire::Safety& safety);
 // For a session whose manifest is damaged. Nothing repairs it, and nobody can tell where it is.
 void add_damaged(const std::string& session, wire::Safety& safety);
 void add_unchecked(const std::string& session, wire::Safety& safety);
+// For a session whose manifest is in doubt (context/manifest_doubts.h).
+void add_unread(const std::string& session, wire::Safety& safety);
 
 }  // namespace shardkeep::repair

@@ -50,17 +50,17 @@ void start_empty(SessionRepairState& state, const wire::Manifest& manifest, Time
 
 }  // namespace
 
-Steward::Steward(RepairContext& ctx, const LossNotes& loss_notes, DamageReporter& reporter)
+Steward::Steward(RepairContext& ctx, const LossNotes& loss_notes, DamageReporter& reporter,
+                 ManifestDoubts& doubts)
     : ctx_(ctx),
       loss_notes_(loss_notes),
       reporter_(reporter),
+      doubts_(doubts),
       started_(ctx.now()),
       epoch_(ctx.runtime.clock.wall_time().count()),
-      manifest_subscription_(ctx.cache.on_change([this](const std::string& session) {
-        to_reconsider_.insert(session);
-        wake_by(ctx_.now());
-      })),
+      manifest_subscription_(ctx.cache.on_change(std::bind_front(&Steward::on_manifest, this))),
       settings_subscription_(ctx.membership.on_settings_change([this] { on_settings(); })),
+      return_subscription_(ctx.membership.on_return([this] { doubt_all(); })),
       patience_(on_destruction([&ctx] { ctx.manifests.find_patience_by(nullptr); })) {
   ctx.manifests.find_patience_by([this](std::string_view session) { return patience_of(session); });
 }
@@ -72,8 +72,32 @@ Duration Steward::patience_of(std::string_view session) const {
   return has_margin ? kLongestWaitForAGroup : kShortWaitForAGroup;
 }
 
+// If the old copy was in doubt, the new one may name a holder whose failure has gone unheeded.
+void Steward::on_manifest(const std::string& session) {
+  const auto ours = managed_.find(session);
+  if (ours != managed_.end() && doubts_.has(session, ours->second.doubted_at))
+    ours->second.repair_state.condition.on_change();
+  to_reconsider_.insert(session);
+  wake_by(ctx_.now());
+}
+
+void Steward::doubt(const std::string& session, ManagedSession& managed, Time time) {
+  managed.doubted_at = time;
+  doubts_.add(session, time);
+}
+
+// This node may be the steward of an unsettled session without knowing it.
+void Steward::doubt_all() {
+  all_doubted_at_ = ctx_.now();
+  for (auto& [session, managed] : managed_) doubt(session, managed, all_doubted_at_);
+  for (const std::string& session : ctx_.cache.unsettled()) {
+    if (ctx_.cache.has_read(session)) doubts_.add(session, all_doubted_at_);
+  }
+}
+
 void Steward::on_health(const std::set<NodeId>& nodes) {
   members_changed_at_ = ctx_.now();
+  doubt_all();
   for (const std::string& session : ctx_.cache.sessions_naming(nodes)) {
     to_reconsider_.insert(session);
     const auto ours = managed_.find(session);
@@ -134,6 +158,7 @@ void Steward::on_memory_added() {
 void Steward::on_settings() {
   const int drained = ctx_.settings().drained_size();
   if (std::exchange(drained_, drained) > drained) on_memory_added();
+  if (drained > 0) doubt_all();
   for (auto& [session, managed] : managed_) {
     const ManifestRead* read = ctx_.cache.find(session);
     const auto is_drained = [&](NodeId node) { return ctx_.health.is_drained(node); };
@@ -191,7 +216,10 @@ bool Steward::names_a_flapping_node(const std::string& session) const {
 wire::Reply Steward::alert(const wire::Alert& alert) {
   const auto ours = managed_.find(alert.session());
   if (ours == managed_.end() || ours->second.released) return reply_of(wire::Reply::NOT_FOUND);
-  if (alert.damaged()) ours->second.repair_state.condition.on_change();
+  if (alert.damaged()) {
+    ours->second.repair_state.condition.on_change();
+    doubt(ours->first, ours->second, ctx_.now());
+  }
   if (alert.look() || alert.fell_short()) {
     ours->second.repair_state.known.on_news();
     PassSchedule& schedule = ours->second.repair_state.schedule;
@@ -354,6 +382,8 @@ void Steward::reconsider(const std::string& session) {
     managed.name = entry->first;
     managed.repair_state.session = SessionId{read->manifest->id()};
     managed.repair_state.condition.inherit_lost_blocks(loss_notes_.lost_blocks(*read->manifest));
+    if (!has_joined_since(*read->manifest, all_doubted_at_))
+      doubt(session, managed, all_doubted_at_);
     // The last steward may have failed along with many others, so the start is staggered. A session
     // that has been rolled since has waited already.
     if (holders_down(open_extent(*read->manifest), ctx_.membership) > 0) {
@@ -381,6 +411,17 @@ void Steward::reconsider(const std::string& session) {
   if (is_rolling) repair_state.known.note_successor(true, ctx_.now());
   repair_state.schedule.full_pass_by(ctx_.now() + (is_rolling ? kReservedSuccessorTimeout : 0s));
   enqueue(managed);
+}
+
+// Whether this node got its slot of the open extent after that time. The manifest is later still.
+bool Steward::has_joined_since(const wire::Manifest& manifest, Time time) const {
+  const auto held = ctx_.store.sessions().find(manifest.name());
+  return held != ctx_.store.sessions().end() &&
+         std::ranges::any_of(held->second, [&](HoldingKey key) {
+           return raw(key.extent) == open_extent(manifest).id() &&
+                  ctx_.store.find(key)->state.incarnation() != 0 &&
+                  ctx_.store.find(key)->created_at > time;
+         });
 }
 
 // All its nodes have agreed a moment ago, and a scan at that time would have shown nothing more.
@@ -484,7 +525,7 @@ void Steward::judge(const std::set<NodeId>& stopping, wire::Safety& safety) cons
   const auto is_stopping = [&](NodeId node) { return stopping.empty() || stopping.contains(node); };
   const auto judge_one = [&](const std::string& session, const SessionRepairState* state) {
     const ManifestRead* read = ctx_.cache.find(session);
-    if (!read || !read->manifest || !names_any(*read->manifest, is_stopping)) return;
+    if (!read || !read->manifest || (state && !names_any(*read->manifest, is_stopping))) return;
     if (!state && steward_of(*read->manifest, ctx_.membership) != ctx_.self()) return;
     const uint64_t short_before = safety.short_sessions();
     judge_session(ctx_, *read->manifest, state, safety);

@@ -7,6 +7,7 @@
 #include <string>
 #include <tuple>
 
+#include "core/repair/context/manifest_doubts.h"
 #include "core/repair/detect/damage_reporter.h"
 #include "core/repair/detect/loss_notes.h"
 #include "core/repair/steward/pass_queue.h"
@@ -16,7 +17,8 @@ namespace shardkeep::repair {
 
 class Steward {
  public:
-  Steward(RepairContext& ctx, const LossNotes& loss_notes, DamageReporter& reporter);
+  Steward(RepairContext& ctx, const LossNotes& loss_notes, DamageReporter& reporter,
+          ManifestDoubts& doubts);
 
   void on_health(const std::set<NodeId>& nodes);
   // Takes note of a Promise or an Accept for one of the session's slots on this node.
@@ -37,6 +39,7 @@ class Steward {
     SessionRepairState repair_state;
     Revision revision = 0;
     uint32_t recoveries = 0;  // As of that revision.
+    Time doubted_at = Time::min();  // Its verdict needs a manifest that was read since.
     std::unique_ptr<RepairPass> pass;
     // The lost blocks, `revision` and the count of changes when the holders were last told of a
     // loss.
@@ -45,12 +48,16 @@ class Steward {
     bool has_waited_for_routine = false;
   };
 
+  void on_manifest(const std::string& session);
+  void doubt(const std::string& session, ManagedSession& managed, Time time);
+  void doubt_all();
   bool have_zones_changed();  // Since the last call.
   void on_memory_added();
   bool is_balancing() const { return ctx_.now() < balancing_until_; }
   void on_settings();
   bool names_a_flapping_node(const std::string& session) const;
   void reconsider(const std::string& session);
+  bool has_joined_since(const wire::Manifest& manifest, Time time) const;
   bool is_newborn(const wire::Manifest& manifest) const;
   void object_until_taken_on(const std::string& session);
   Time turn_of(const wire::Manifest& manifest) const;
@@ -71,12 +78,14 @@ class Steward {
   RepairContext& ctx_;
   const LossNotes& loss_notes_;
   DamageReporter& reporter_;
+  ManifestDoubts& doubts_;
   const Time started_;
   uint64_t epoch_;  // As in wire::Safety.
   size_t members_ = 0;
   int drained_ = 0;
   uint64_t zones_digest_ = 0;
   Time members_changed_at_ = Time::min();
+  Time all_doubted_at_ = started_;
   Time balancing_until_ = Time::min();
   Time next_routine_pass_ = Time::min();
   std::map<std::string, ManagedSession, std::less<>> managed_;
@@ -89,6 +98,7 @@ class Steward {
   Pending timer_;
   Pending manifest_subscription_;
   Pending settings_subscription_;
+  Pending return_subscription_;
   Pending patience_;
 };
 
