@@ -86,4 +86,4 @@ The padding was first a field of the message. A trace of the simulator then had 
 
 Refusing every stop while any lost block may return was not built. Three racks without power lose bulk blocks by design, and all maintenance would
 wait until somebody forgets them. For a like reason `/readyz` ignores the last hope: a tool that starts the three one after another would wait for ever at the second.
-So a rolling reboot that goes only by `/readyz` can still end that hope.
+So a rolling reboot that goes only by `/readyz` can still end that hope. That was a loss, and [L609](bug-L609-stop-spends-a-lost-blocks-return.md) reversed both choices.

@@ -85,7 +85,7 @@ plant(ARollbackSkipsALostExtent EndsASessionBeforeAnExtentThatWasLostAndNotDropp
 plant(AWitnessMatchesAnyArena campaign core/store/witness.cc
   [[ && (found == digest_ || found == next_digest_)]] [[]])
 plant(ACrashCostsTheVotes campaign core/store/witness.cc [[if (!unbroken) renew(fresh);]] [[renew(fresh);]])
-plant(ANodeIsReadyBeforeItsRepair campaign core/repair/steward/readiness.cc [[if (is_whole(*held_up_by_))]] [[]])
+plant(ANodeIsReadyBeforeItsRepair campaign core/repair/steward/readiness.cc [[if (is_safe(*held_up_by_))]] [[]])
 plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile core/repair/steward/safety.cc
   [[if (const char* why = why_short(ctx, condition, votes == open.slots_size()))]] [[if (const char* why = nullptr)]])
 plant(SafetyOverlooksRepairThatIsStuck NoHolderMayStopWhileAShortWriteCannotBeCompleted core/repair/steward/safety.cc
@@ -99,7 +99,9 @@ plant(SafetyTrustsAnOldView NothingMayStopWhileAStewardHasNotHeardOfAReboot core
 plant(ReadinessOverlooksAReservedExtent WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent
   core/repair/repair.cc [[!manifest->successors().empty()]] [[false]])
 plant(ANodeVouchesFromAnOldManifest WaitsForASessionWhoseNewHoldersWereNotToldOfTheSeal
-  core/repair/repair.cc [[  add_sessions_in_doubt(safety);]] [[]])
+  core/repair/repair.cc [[  add_sessions_in_doubt(asked_at, safety);]] [[]])
+plant(AStewardTrustsItsHints IsNotCalledHealthyBeforeTheNewHoldersRebootIsRepaired
+  core/repair/steward/steward.cc [[  doubts_.add(session, time);]] [[  std::ignore = session;]])
 plant(AnExtentIsPublishedWithoutItsVotes ACreateThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect
   core/gateway/gateway.cc [[KvCondition::Is::kBelow, since + 1]] [[KvCondition::Is::kBelow, since + 1'000'000]])
 plant(ReadinessCountsOnAStoppedHolder DoesNotCountOnAStoppedHolderForFragmentsThatWereWrittenWithoutIt
@@ -474,7 +476,7 @@ plant(ARepairWithoutRoomIsNoReasonToWait campaign core/repair/steward/safety.cc
 plant(ASurveyTriesOnlySmallMessages LargePacketsWithinARackProveNothingOfItsUplink core/repair/steward/safety.cc
   [[set_tries_links(sum.has_margin())]] [[set_tries_links(false)]])
 plant(AStopMayTakeALastHope IsNotDestroyedByRebootsThatWereAllowed core/repair/steward/safety.cc
-  [[condition.is_on_last_hope()]] [[false]])
+  [[std::ranges::any_of(condition.nodes_with_remains()]] [[false && std::ranges::any_of(condition.nodes_with_remains()]])
 plant(ALossThatHasEndedWaitsInTheQueue ALossThatHasEndedIsLookedAtBeforeOtherSessions
   core/repair/steward/steward.cc [[condition.lost_blocks() > 0U]] [[false]])
 plant(AGraceCountsAsARepair NothingMayStopBetweenTheEndOfAGraceAndTheEndOfTheRepair

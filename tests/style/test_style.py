@@ -35,7 +35,8 @@ PARTS = {
     "core/session/read": {"reader", "stream", "batch_read"},
     "core/session/write": {"writer", "change", "compactor", "outbox", "ttl_setter"},
     "core/repair/context": {
-        *("repair_context", "stewardship", "steps", "time_to_live", "questions")
+        *("repair_context", "stewardship", "steps", "time_to_live", "questions"),
+        "manifest_doubts",
     },
     "core/repair/detect": {
         *("bulk_notes", "damage_reporter", "handicap", "loss_notes", "orphan_sweeper", "scrubber"),

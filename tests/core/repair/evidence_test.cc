@@ -105,7 +105,7 @@ TEST_F(Evidence, TheRepairOfASessionThatHasLostItsMajorityHoldsUpAStopUntilItIsD
   EXPECT_EQ(copies("s")[0], kBulkCopies);
 }
 
-// Three holders of a bulk block are down with their memory, and an operator reboots the others.
+// Three holders of a bulk block are down. Nobody can know which of them still have their memory.
 class BlockThatMayReturn : public Evidence {
  protected:
   void SetUp() override {
@@ -114,9 +114,14 @@ class BlockThatMayReturn : public Evidence {
     old = holders("s");
     for (int slot = 0; slot < 3; ++slot) old[slot]->crash();
     run_for(5min);
-    while (next < kBulkCopies && within(1min, [&] { return may_stop(old[next]->name()); }))
-      power_cycle({old[next++]});
-    ASSERT_EQ(next, 5);
+  }
+
+  void expect_it_back_with_the_memory_of_one() {
+    old[0]->wipe();
+    old[1]->wipe();
+    for (int slot = 0; slot < 3; ++slot) old[slot]->start();
+    EXPECT_TRUE(within(2min, [&] { return may_stop(""); }));
+    expect_intact("s");
   }
 
   std::vector<Node*> old;
@@ -124,16 +129,27 @@ class BlockThatMayReturn : public Evidence {
 };
 
 TEST_F(BlockThatMayReturn, IsNotDestroyedByRebootsThatWereAllowed) {
-  EXPECT_THAT(refusal_to_stop(old[next]->name()), HasSubstr("s: a lost block can come back only"));
-  EXPECT_TRUE(old[next - 1]->is_caught_up()) << "the others may be started only after it";
-  for (int slot = 0; slot < 3; ++slot) old[slot]->start();
-  EXPECT_TRUE(within(2min, [&] { return may_stop(old[next]->name()); }));
-  expect_intact("s");
+  EXPECT_THAT(refusal_to_stop(old[next]->name()), HasSubstr("s: a lost block may come back"));
+  for (; next < std::ssize(old); ++next) {
+    const bool is_allowed = within(1min, [&] { return may_stop(old[next]->name()); });
+    EXPECT_EQ(is_allowed, next >= kBulkCopies) << "slot " << next;
+    if (is_allowed) power_cycle({old[next]});
+  }
+  expect_it_back_with_the_memory_of_one();
 }
 
-TEST_F(BlockThatMayReturn, HoldsUpNothingOnceANodeThatItNeedsIsForgotten) {
-  steer([&](wire::Steer& s) { s.set_forget(old[0]->name()); });
-  EXPECT_TRUE(within(1min, [&] { return may_stop(""); }));
+TEST_F(BlockThatMayReturn, IsNotDestroyedByRebootsThatWaitedForReadiness) {
+  power_cycle({old.back()});
+  if (within(3min, [&] { return old.back()->is_caught_up(); })) power_cycle({old[next]});
+  expect_it_back_with_the_memory_of_one();
+  EXPECT_TRUE(within(10s, [&] { return old.back()->is_caught_up(); }));
+}
+
+TEST_F(BlockThatMayReturn, HoldsUpNothingOnceTheNodesThatCouldBringItBackAreForgotten) {
+  for (int slot = 0; slot < 3; ++slot) {
+    steer([&](wire::Steer& s) { s.set_forget(old[slot]->name()); });
+    EXPECT_EQ(within(1min, [&] { return may_stop(""); }), slot == 2);
+  }
 }
 
 TEST_F(BlockThatMayReturn, DoesNotHoldUpTheStopOfANodeThatWasDrained) {

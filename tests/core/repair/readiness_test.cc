@@ -423,12 +423,14 @@ TEST_F(Readiness, TheMarginIsThatOfTheWeakestBlock) {
   }
 }
 
-TEST_F(Readiness, LostBlocksDoNotForbidAStop) {
+TEST_F(Readiness, BlocksThatAreLostForGoodDoNotForbidAStop) {
   start();
   leave("s", 1, 1);
   run_for(5s);
   const std::vector<Node*> old = holders("s");
   for (size_t i = 0; i < 3; ++i) old[i]->power_off();
+  EXPECT_FALSE(within(3min, [&] { return may_stop(old[3]->name()); }));
+  for (size_t i = 0; i < 3; ++i) old[i]->power_on();
   EXPECT_TRUE(within(3min, [&] { return may_stop(old[3]->name()); }));
   EXPECT_EQ(status().lost_blocks(), 1);
 }

@@ -44,14 +44,14 @@ class ReturningNode : public RepairTest, public testing::WithParamInterface<int>
     ASSERT_TRUE(cluster().world().run_until([&] { return first_slot().parked_size() == 1; }, 5s));
   }
 
-  wire::Reply ask_to_stop() {
+  wire::Reply ask_to_stop(size_t slot = 3) {
     wire::Request request;
-    request.mutable_ok_to_stop()->set_name(old[3]->name());
+    request.mutable_ok_to_stop()->set_name(old[slot]->name());
     return ask(*old[4], request);
   }
 
-  bool may_stop() {
-    const wire::Reply reply = ask_to_stop();
+  bool may_stop(size_t slot = 3) {
+    const wire::Reply reply = ask_to_stop(slot);
     return reply.has_safety() && repair::is_safe(reply.safety());
   }
 
@@ -68,9 +68,12 @@ class ReturningNode : public RepairTest, public testing::WithParamInterface<int>
     expect_intact("s");
   }
 
+  // All but those that would cost the lost block a fragment.
   void expect_stops_to_be_allowed_again() {
-    ASSERT_TRUE(within(3min, [&] { return may_stop(); }));
-    for (int i = 0; i < 6; ++i, run_for(10s)) EXPECT_TRUE(may_stop());
+    ASSERT_TRUE(within(3min, [&] { return may_stop(kBulkCopies); }));
+    for (int i = 0; i < 6; ++i, run_for(10s)) EXPECT_TRUE(may_stop(kBulkCopies));
+    EXPECT_TRUE(repair::is_whole(ask_to_stop().safety()));
+    EXPECT_FALSE(may_stop());
     EXPECT_TRUE(names("s", *old[0]));
   }
 

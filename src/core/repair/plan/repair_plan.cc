@@ -233,6 +233,14 @@ void note_forgery(const Planning& planning) {
     planning.plan.changes.push_back({.kind = SlotChange::Kind::kNoteForgery, .extent = state.id});
 }
 
+void note_remains(const Planning& planning) {
+  for (const auto& [holder, incoming] : planning.state.contents.slots) {
+    if (!planning.state.remains[holder.slot]) continue;
+    planning.plan.nodes_with_remains.insert(holder.node);
+    if (incoming) planning.plan.nodes_with_remains.insert(incoming->node);
+  }
+}
+
 }  // namespace
 
 Load& Load::operator+=(const Load& other) {
@@ -254,7 +262,7 @@ Pending plan_batch(RepairContext& ctx, const ScanResult& scan, RepairPlan& plan,
     if (step.begin == 0) {
       task_list.assignments.push_back(assign_slots(planning));
       note_forgery(planning);
-      plan.is_on_last_hope |= planning.state.is_on_last_hope;
+      note_remains(planning);
     }
     plan_gc(planning, step);
     RebuildPlanner(planning).run(step);

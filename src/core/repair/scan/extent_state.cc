@@ -62,6 +62,7 @@ void ExtentState::add(const ListedRecord& record) {
     holders_lack.fragment |= record.fragments() & ~record.holders.fragment;
     incoming_lack.header |= record.headers() & ~record.incoming.header;
     incoming_lack.fragment |= record.fragments() & ~record.incoming.fragment;
+    if (returning.any()) remains |= record.fragments();
   }
   if (!includes(record.id)) return;
   ++logged;
@@ -73,9 +74,12 @@ void ExtentState::add(const ListedRecord& record) {
   incoming_lack.header |= owed_header(record) & ~record.incoming.header;
 
   const std::optional<LiveRecord> live = if_live(record);
-  if (silent.any() && (!live || live->margin >= 0)) {
+  if (silent.any()) {
+    // The fragments of a lost block are a matter for `needs_silent_nodes`, since no task helps.
+    const Leaving leaving{unheard.holders & moving, unheard.incoming, unheard.parked};
+    const bool is_lost = live && live->margin < 0;
     needs_its_silent_nodes |=
-        needed_of(record, {unheard.holders & moving, unheard.incoming, unheard.parked});
+        is_lost ? headers_needed_of(record, leaving) : needed_of(record, leaving);
   }
   if (!live) return;
   margin = std::min(margin, live->margin);
@@ -98,13 +102,11 @@ void ExtentState::add(const ListedRecord& record) {
   if (live->missing() > 0) could_add |= ~live->held & ~guests;
 }
 
-// A spare slot seldom has a fragment, so it may give hope, but is not counted on.
+// Any of the silent nodes may return empty, so each fragment that is left may be the deciding one.
 void ExtentState::add_lost(const LiveRecord& record) {
   const auto with = [&](SlotMask slots) { return static_cast<int>((record.held | slots).count()); };
-  const SlotMask usual_slots = ~(SlotMask().set() << record.wanted);
   silent_may_have_a_lost_block |= with(silent) >= k();
-  is_on_last_hope |=
-      record.held.any() && with(returning) >= k() && with(returning & usual_slots) <= k();
+  if (with(returning) >= k()) remains |= record.held;
 }
 
 // Without silent nodes a gap is there for good, and its undecided records can never be read.
@@ -131,6 +133,11 @@ Copies ExtentState::copies_of(SlotMask on_holders, SlotMask on_incoming,
           .guests = guests};
 }
 
+SlotMask ExtentState::headers_needed_of(const ListedRecord& record, const Leaving& leaving) const {
+  return still_needed(header_need(record),
+                      copies_of(record.holders.header, record.incoming.header, leaving));
+}
+
 // A block needs no more fragments than the extent will have racks.
 SlotMask ExtentState::needed_of(const ListedRecord& record, const Leaving& leaving) const {
   Need fragments = fragment_need(record);
@@ -138,8 +145,7 @@ SlotMask ExtentState::needed_of(const ListedRecord& record, const Leaving& leavi
     fragments.wanted =
         std::min(fragments.wanted, racks() - racks_of(vacant | (leaving.holders & ~moving)));
   }
-  return still_needed(header_need(record),
-                      copies_of(record.holders.header, record.incoming.header, leaving)) |
+  return headers_needed_of(record, leaving) |
          still_needed(fragments,
                       copies_of(record.holders.fragment, record.incoming.fragment, leaving));
 }

@@ -68,8 +68,7 @@ struct ExtentState {
   // extent dropped while the holders were being listed.
   bool may_have_met_a_release = false;
   bool silent_may_have_a_lost_block = false;
-  // Some lost block can come back only if they all return, and it loses no further fragment.
-  bool is_on_last_hope = false;
+  SlotMask remains;  // Has a fragment of a lost block that silent members may bring back.
   bool has_a_forged_record = false;
   int most_wanted = 0;  // The highest n of a block that can be read.
   // The slots in which a node lacks a header of the log, or lacks a needed fragment that the slot's
@@ -122,6 +121,7 @@ struct ExtentState {
  private:
   bool has_gap() const { return contents.from + logged < length_of(mark); }
   Copies copies_of(SlotMask on_holders, SlotMask on_incoming, const Leaving& leaving) const;
+  SlotMask headers_needed_of(const ListedRecord& record, const Leaving& leaving) const;
   void add_lost(const LiveRecord& record);
 };
 

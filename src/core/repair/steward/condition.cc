@@ -51,7 +51,7 @@ void SessionCondition::on_full_scan(const ScanFindings& found, const RepairPlan&
   is_busy_ = plan.has_work || plan.unsure;
   is_waiting_ = plan.grace_ends.has_value();
   is_crowded_ = plan.is_crowded || found.is_crowded;
-  is_on_last_hope_ = plan.is_on_last_hope;
+  nodes_with_remains_.assign(plan.nodes_with_remains.begin(), plan.nodes_with_remains.end());
   if (!plan.has_work || !plan.blocked_reason.empty()) obstacle_ = plan.blocked_reason;
   changes_scanned_ = found.changes;
   // A pass that waits for a node, or has nowhere to put fragments, has no work either.

@@ -71,7 +71,8 @@ class SessionCondition {
   bool is_busy() const { return is_busy_; }
   bool is_waiting() const { return is_waiting_; }  // For the end of a grace.
   bool is_crowded() const { return is_crowded_; }
-  bool is_on_last_hope() const { return is_on_last_hope_; }
+  // They have what is left of lost blocks that may come back. Nothing can rebuild that.
+  const std::vector<NodeId>& nodes_with_remains() const { return nodes_with_remains_; }
   const std::string& obstacle() const { return obstacle_; }  // Empty, or words for an operator.
 
  private:
@@ -89,7 +90,7 @@ class SessionCondition {
   bool is_busy_ = true;
   bool is_waiting_ = false;
   bool is_crowded_ = false;
-  bool is_on_last_hope_ = false;
+  std::vector<NodeId> nodes_with_remains_;
   std::string obstacle_;
 };
 

@@ -46,7 +46,7 @@ void Readiness::on_answer(const wire::Reply& reply) {
   }
   call_ = nullptr;
   timer_ = nullptr;
-  if (is_whole(*held_up_by_)) return held_up_by_.reset();
+  if (is_safe(*held_up_by_)) return held_up_by_.reset();
   const Duration pause =
       kReadinessPause + kReadinessPausePerMember * std::ssize(membership_.member_list());
   timer_ = runtime_.clock.after(runtime_.random.around(pause), [this] { ask(); });

@@ -22,6 +22,11 @@ constexpr const char* kRollsInVain =
 
 Error no_answer_from_etcd() { return {ErrorCode::kUnavailable, "etcd does not answer"}; }
 
+Error no_clearance() {
+  return {ErrorCode::kUnavailable,
+          "a node that is to leave it may still be needed: check that its other nodes answer"};
+}
+
 // Whether no majority can form without nodes that are gone for good, or have been down for longer
 // than any grace. A node that has most members as down may be the one that is cut off, so it goes
 // only by the former.
@@ -363,11 +368,13 @@ void RepairPass::take(NextStep step) {
 
 // The deadline for etcd begins after the clearance, because a large slot may take longer than that.
 // A swap that waits for its turn gets a new clearance, but only once, or a busy etcd would keep
-// every move from ending.
+// every move from ending. Most refusals are lost races. One that lasts counts as a failed change,
+// so that it is reported and the tasks go on without it.
 void RepairPass::swap(std::vector<SlotChange>& changes, std::function<void(const Status&)> then) {
   const auto send = [this, &changes, then = std::move(then)](Clearance clearance) {
     runs_tasks_ = false;
-    if (changes.empty()) return retry_after_backoff();
+    if (changes.empty())
+      return schedule_.has_setback() ? then(no_clearance()) : retry_after_backoff();
     if (!clearance.nodes.empty() && !schedule_.has_setback())
       clearance.expires = ctx_.now() + kClearanceLasts;
     const auto on_sent = [this, then, expires = clearance.expires](const Status& status) {

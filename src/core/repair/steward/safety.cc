@@ -28,8 +28,8 @@ constexpr const char* kDamagedManifest =
     "its manifest is damaged in etcd, so nothing repairs it: put the key's last good value back, "
     "or give the session up with `shardkeep rm`";
 constexpr const char* kLastHope =
-    "a lost block can come back only if it loses no further fragment: start the nodes that are "
-    "down, `shardkeep forget` them, or `shardkeep drain` what is to stop";
+    "a lost block may come back, and may need every fragment that is left: start the nodes that "
+    "are down, `shardkeep forget` them, or `shardkeep drain` what is to stop";
 constexpr const char* kTooMuchInZone =
     "the zone has more of its racks than a bulk block can do without: stop one rack at a time";
 constexpr const char* kUnderRepair = "it is being repaired: wait";
@@ -346,7 +346,8 @@ uint64_t view_of(const Membership& membership) {
 }
 
 void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
-                   const SessionRepairState* state, wire::Safety& safety) {
+                   const SessionRepairState* state, const std::set<NodeId>& stopping,
+                   wire::Safety& safety) {
   const wire::Extent& open = open_extent(manifest);
   const int votes = votes_of(open, ctx.membership);
   if (!state || !state->condition.is_scanned()) return add_unchecked(manifest.name(), safety);
@@ -362,9 +363,10 @@ void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
     return add_short(manifest.name(), why_remains_are_short(*state), safety);
   }
 
+  const auto is_stopping = [&](NodeId node) { return stopping.empty() || stopping.contains(node); };
   if (const char* why = why_short(ctx, condition, votes == open.slots_size())) {
     add_short(manifest.name(), why, safety);
-  } else if (condition.is_on_last_hope()) {
+  } else if (std::ranges::any_of(condition.nodes_with_remains(), is_stopping)) {
     safety.set_sessions_on_last_hope(safety.sessions_on_last_hope() + 1);
     name_session(manifest.name(), kLastHope, safety);
   }

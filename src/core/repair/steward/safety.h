@@ -1,9 +1,10 @@
 // The one definition of "it is safe to stop this node or rack". `/readyz`, `status` and
 // `ok-to-stop` all come here, and docs/operating/maintenance.md explains it to operators.
 //
-// It is safe if every session that has a slot there is *whole*: its steward has read its
-// manifest since any member last changed, has looked at it since its own nodes last changed, every slot of its open extent votes, and every block that can be read
-// has all its fragments. The stop then costs each session one rack of its full tolerance.
+// It is safe if every session that has a slot there is *whole*: its steward has looked at it since
+// its nodes last changed, by a manifest that is not in doubt, every slot of its open extent votes,
+// and every block that can be read has all its fragments. The stop then costs each session one rack
+// of its full tolerance.
 //
 // What is unknown is not safe. So every member that is listed as up must answer, and all must
 // agree on who is up, and in which incarnation. Each that is to keep running must show that it can
@@ -41,8 +42,7 @@ inline constexpr const char* kOtherKeys =
                                     std::function<void(wire::Safety)> done);
 
 bool is_safe(const wire::Safety& safety);
-// The same, but for lost blocks. A node that has started waits for no more than this, because the
-// nodes that those blocks need may be started only once it is ready.
+// The same, but for lost blocks.
 bool is_whole(const wire::Safety& safety);
 // Whether all sessions are accounted for, so that the margin holds.
 bool is_certain(const wire::Safety& safety);
@@ -60,7 +60,8 @@ uint64_t view_of(const Membership& membership);
 
 // `state` is null if the steward has yet to take the session on.
 void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
-                   const SessionRepairState* state, wire::Safety& safety);
+                   const SessionRepairState* state, const std::set<NodeId>& stopping,
+                   wire::Safety& safety);
 // Objects if the nodes are in more of an extent's racks than every block can do without.
 void judge_racks(const wire::Manifest& manifest, const std::set<NodeId>& stopping,
                  wire::Safety& safety);

@@ -528,7 +528,7 @@ void Steward::judge(const std::set<NodeId>& stopping, wire::Safety& safety) cons
     if (!read || !read->manifest || (state && !names_any(*read->manifest, is_stopping))) return;
     if (!state && steward_of(*read->manifest, ctx_.membership) != ctx_.self()) return;
     const uint64_t short_before = safety.short_sessions();
-    judge_session(ctx_, *read->manifest, state, safety);
+    judge_session(ctx_, *read->manifest, state, stopping, safety);
     if (safety.short_sessions() == short_before) judge_racks(*read->manifest, stopping, safety);
   };
   safety.set_epoch(epoch_);

@@ -38,7 +38,7 @@ class Steward {
     std::string_view name;  // Its key in `managed_`.
     SessionRepairState repair_state;
     Revision revision = 0;
-    uint32_t recoveries = 0;  // As of that revision.
+    uint32_t recoveries = 0;        // As of that revision.
     Time doubted_at = Time::min();  // Its verdict needs a manifest that was read since.
     std::unique_ptr<RepairPass> pass;
     // The lost blocks, `revision` and the count of changes when the holders were last told of a
