@@ -91,6 +91,23 @@ def test_workers_take_turns_with_a_thread(worker):
         assert state["notes"] == list(range(3 * run))
 
 
+def test_a_forked_worker_continues_a_thread_that_its_parent_has_used(script, cluster, name):
+    source = """
+    import os, sys, shardkeep
+    from langgraph.checkpoint.base import empty_checkpoint
+    from shardkeep.langgraph import ShardkeepSaver
+
+    saver = ShardkeepSaver(shardkeep.connect(sys.argv[1]), prefix=sys.argv[2])
+    thread = {"configurable": {"thread_id": "t"}}
+    first = saver.put(thread, empty_checkpoint(), {}, {})
+    if not (child := os.fork()):
+        saver.put(first, empty_checkpoint(), {}, {})
+        os._exit(0)
+    print(os.waitpid(child, 0)[1], len(list(saver.list(thread))))
+    """
+    assert script(source, cluster.seeds, name) == "0 2\n"
+
+
 def test_reading_a_thread_does_not_take_it_over(worker, client, name):
     writer(worker()).invoke({"notes": []}, THREAD)
     owner = client.resume(name + "t")

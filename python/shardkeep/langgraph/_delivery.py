@@ -25,6 +25,7 @@ class Targets:
     """What a run's bare answer may be for."""
 
     def __init__(self) -> None:
+        self.is_new = False  # The run has brought the answer, and not found it stored.
         self.ids: set[str] = set()  # Of the questions that its sender can have seen.
         self.nodes: dict[str, set[str]] = {}  # By namespace. They start afresh, with new ids.
         self.checkpoints: set[str] = set()  # Of the run's graphs that this saver stores.

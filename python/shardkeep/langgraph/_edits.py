@@ -78,11 +78,14 @@ def delete_runs(serde: SerializerProtocol, ids: set[str], hold: Hold, on_erased:
             _erase(hold, lambda thread: _of_runs(serde, thread, ids), on_erased)
 
 
-def drop_writes_ahead(hold: Hold, run: str, space: str) -> None:
-    """Frees the writes that a run has stored on a checkpoint which was then refused."""
+def drop_writes_ahead(hold: Hold, run: str, space: str, at_exit_on: str | None) -> None:
+    """Frees the writes that a run has stored for a checkpoint which was then refused.
+
+    They are on that checkpoint. A run that stores only at its exit puts some on the parent too.
+    """
 
     def plan(thread: Thread) -> _Erasure:
-        ahead = thread.written_ahead(space)
+        ahead = thread.written_ahead(space).union(thread.writes(space, at_exit_on or ""))
         return _Erasure({it for it in ahead if run and thread.log.header(it).get("run") == run})
 
     with suppress(Error):
@@ -90,7 +93,7 @@ def drop_writes_ahead(hold: Hold, run: str, space: str) -> None:
 
 
 def open_stream(hold: Hold, run: Run) -> None:
-    hold.write(run.condition_for_opening(), lambda it: it.log.set_stream(run.id, is_open=True))
+    hold.write(run.condition_for_opening(), lambda it: it.log.open_stream(run.id))
 
 
 def close_stream(hold: Hold, run: Run) -> None:
@@ -99,7 +102,7 @@ def close_stream(hold: Hold, run: Run) -> None:
         with suppress(Error):
             hold.write(
                 lambda it: bool(it and run.id in it.log.streams),
-                lambda it: it.log.set_stream(run.id, is_open=False),
+                lambda it: it.log.close_stream(run.id),
                 sets_ttl=False,  # Another saver may have run the thread since.
             )
 

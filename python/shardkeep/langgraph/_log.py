@@ -191,14 +191,25 @@ class Log:
         self._note(record[-1], name)
         return record
 
-    def set_stream(self, writer: str, *, is_open: bool) -> None:
-        """The record is only a name, so it fits into a full cluster and outlasts a prune."""
-        if is_open != (writer in self.streams):
-            name = _name(len(self.sizes), writer, True, _OPENS if is_open else _CLOSES)
-            self.session.append(b"", critical=True, name=name)
-            self.sizes.append(0)
-            self._names.append(name)
-            self._note(len(self.sizes) - 1, name)
+    def open_stream(self, writer: str) -> None:
+        """The record has a byte, so that a full cluster refuses it. Empty blocks would use up the
+        reserve that erasures need."""
+        if writer not in self.streams:
+            self._mark(writer, _OPENS, b"s")
+
+    def close_stream(self, writer: str) -> None:
+        """Both records are only names then, so they fit into a full cluster and outlast a prune."""
+        if self.sizes[start := self.streams[writer]]:
+            self.sweep([start])
+            self.sizes[start] = 0
+        self._mark(writer, _CLOSES, b"")
+
+    def _mark(self, writer: str, key: str, data: bytes) -> None:
+        name = _name(len(self.sizes), writer, True, key)
+        self.session.append(data, critical=True, name=name)
+        self.sizes.append(len(data))
+        self._names.append(name)
+        self._note(len(self.sizes) - 1, name)
 
     def read(self, record: range) -> tuple[Any, list[bytes]]:
         """The header and the blobs."""
@@ -288,7 +299,7 @@ class Log:
 
     def unfinished(self) -> list[int]:
         """The blocks with bytes that no record has committed."""
-        used = self._erased_blocks.union(*self.key_of)
+        used = self._erased_blocks.union(self.streams.values(), *self.key_of)
         return [index for index, size in enumerate(self.sizes) if size and index not in used]
 
     def sweep(self, blocks: Iterable[int]) -> None:

@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 
 from langgraph.checkpoint.serde.base import SerializerProtocol
 from langgraph.checkpoint.serde.types import INTERRUPT
+from langgraph.errors import GraphBubbleUp
 from langgraph.pregel._loop import PregelLoop
 
 from ._delivery import BareAnswer, Targets, nodes_at_a_breakpoint, with_exact_ids
@@ -80,10 +81,12 @@ class Watch:
         self._serde, self._namespace, self._targets = serde, namespace, targets
         self._checkpoint = FixedValues(serde)
         self._saves: dict[Save, bool] = {}  # Whether each is of a checkpoint.
-        self._has_failed = False
+        self._lacks_a_checkpoint = False
+        self._failure: BaseException | None = None
         self._answer: BareAnswer | None = None
         loop.input = with_exact_ids(loop.input)
         loop.__class__, loop.shardkeep_watch = _watched(loop.__class__), self
+        loop.stack.push(self._raise_failure)
 
     @staticmethod
     def of(loop: Any) -> "Watch | None":
@@ -94,15 +97,29 @@ class Watch:
 
     def lacks_a_checkpoint(self) -> bool:
         """Whether the save of one has failed, even if that never reached the saver."""
+        self._note_ends()
+        return self._lacks_a_checkpoint
+
+    def _raise_failure(self, kind: object, error: object, traceback: object) -> None:
+        """LangGraph hides the failed saves of a subgraph that asks, stops at a breakpoint or hands
+        off to its parent. The run would then succeed, with a state that the thread does not have."""
+        self._note_ends()
+        if self._failure and isinstance(error, GraphBubbleUp):
+            raise self._failure
+
+    def _note_ends(self) -> None:
         for save in self._saves.copy():
             self._note_end(save)
-        return self._has_failed
 
     def _note_end(self, save: Save) -> None:
-        if save.done():
-            if self._saves.get(save) and (save.cancelled() or save.exception()):
-                self._has_failed = True
-            self._saves.pop(save, None)
+        if not save.done():
+            return
+        error = None if save.cancelled() else save.exception()
+        if error and not self._failure:
+            self._failure = error
+        if (error or save.cancelled()) and self._saves.get(save):
+            self._lacks_a_checkpoint = True
+        self._saves.pop(save, None)
 
     def hand_over(self, queue: Callable[..., Save], given: list[Any], is_checkpoint: bool) -> Save:
         if is_checkpoint:
@@ -121,7 +138,7 @@ class Watch:
         self._targets.checkpoints.add(loop.checkpoint["id"])
         if not self._namespace:
             self._answer = BareAnswer(loop, self._targets)
-        if not self._targets.ids:
+        if self._targets.is_new and not self._targets.ids:
             self._targets.nodes.setdefault(self._namespace, nodes_at_a_breakpoint(loop))
 
     def note_writes(self, task: str, writes: Sequence[tuple[str, Any]]) -> None:

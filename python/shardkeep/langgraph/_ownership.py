@@ -7,6 +7,7 @@ Ownership only makes writes atomic. Whether a write may be made at all is decide
 import functools
 import gc
 import itertools
+import os
 import random
 import threading
 import time
@@ -40,6 +41,7 @@ class Handle:
 
     def __init__(self, client: Client, name: str, ttl: Seconds | None):
         self.lock = threading.Lock()
+        self.process = os.getpid()
         self.thread: Thread | None = None
         self.is_owner = False
         self._client = client
@@ -139,6 +141,8 @@ class Hold:
     def _turn(self) -> Iterator[Handle]:
         """The collector may stop a call that has the handle, to close a stream that was left. That
         waits for the stream's saves, so they take a new handle, as another worker would."""
+        if self._handle.process != os.getpid():  # A session's handle does not survive a fork.
+            self._handle = self._new_handle()
         collection = None
         while not (handle := self._handle).lock.acquire(timeout=_LOOK_AT_THE_COLLECTOR_S):
             earlier, collection = collection, _collection_under_way()

@@ -237,6 +237,10 @@ class Queues:
             queue.stored.update([task] * is_stored)
             queue.tried.add(task)
 
+    def stores_at_exit(self, run: Run) -> bool:
+        loops = queue.loops.copy() if (queue := self._of.get(run)) else set()
+        return bool(loops) and all(it.stores_at_exit for it in loops)
+
     def is_moot(self, run: Run, channels: Sequence[str]) -> bool:
         """Once one of a run's questions has been acted on, its other tasks will ask again."""
         queue = self._of.get(run)

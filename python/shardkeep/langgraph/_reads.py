@@ -50,6 +50,7 @@ def _start_of(run: Run, loaded: Loaded | None, questions: Questions) -> Loaded |
 
 
 def _note_targets(run: Run, namespace: str, questions: Questions, *, is_forked: bool) -> None:
+    run.targets.is_new = True
     run.targets.ids.update(questions.shown_by_streams())
     if (nodes := questions.asked_afresh(is_forked=is_forked)) is not None:
         run.targets.nodes[namespace] = nodes

@@ -108,8 +108,9 @@ class Run:
             raise
 
     def check_failures(self, space: str, channels: Sequence[str], *, is_ahead: bool) -> None:
-        """LangGraph hides the failed saves of a subgraph that asks. The run would return a question
-        that the thread does not ask. Nor is there a use for writes whose checkpoint has failed."""
+        """A question would rest on a state that the thread does not have.
+
+        Nor is there a use for writes whose checkpoint has failed."""
         for where, error in self.failures.copy().items():
             if INTERRUPT in channels or (is_ahead and where == space):
                 raise Unavailable(f"an earlier save of this run has failed: {error}") from error

@@ -215,7 +215,8 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         except Exception as error:
             run.failures[space] = error
             if isinstance(error, Full):
-                _edits.drop_writes_ahead(hold, run.id, space)
+                at_exit_on = parent if self._queues.stores_at_exit(run) else None
+                _edits.drop_writes_ahead(hold, run.id, space, at_exit_on)
             raise
         thread_id = self._runs.thread_id_for(run, config["configurable"]["thread_id"])
         return config_of(thread_id, namespace, id_)

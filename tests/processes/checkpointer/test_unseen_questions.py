@@ -92,6 +92,25 @@ def test_a_repeated_answer_does_not_go_to_an_earlier_question_that_is_asked_agai
     assert asked(graph.invoke(Command(resume="C"), thread)) == ["b"]
 
 
+@pytest.mark.parametrize("stop", ["error", "breakpoint"])
+def test_an_answer_that_no_write_shows_as_taken_does_not_go_to_the_next_question(client, stop):
+    """LangGraph stores no writes for a node that hands off to its parent."""
+    failures = [ConnectionError()] * (stop == "error")
+
+    def model(_):
+        if failures:
+            raise failures.pop()
+
+    first = chain(ask=lambda _: interrupt("a") and Command(graph=Command.PARENT, goto="model"))
+    agent = chain(first=first.compile(), model=model, second=asking("b"))
+    agent = agent.compile(interrupt_before=["model"] * (stop == "breakpoint"))
+    graph, thread = chain(agent=agent).compile(ShardkeepSaver(client)), new_thread()
+    graph.invoke({"log": []}, thread)
+    with suppress(ConnectionError):
+        graph.invoke(Command(resume="A"), thread)
+    assert asked(graph.invoke(None, thread)) == ["b"]
+
+
 def routed(route, **nodes):
     builder = chain(route=lambda _: None)
     for name, node in nodes.items():
