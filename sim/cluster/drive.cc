@@ -59,15 +59,20 @@ class Drive::Opened final : public Disk {
   }
 
   // It reads at its end, when the pages may have been given to another fragment.
-  void read(std::vector<DiskPiece> pieces, std::function<void()> done) override {
+  void read(std::vector<DiskPiece> pieces, OnRead done) override {
     begin([this, pieces = std::move(pieces), done = std::move(done)] {
+      bool has_read_all = true;
       for (const auto& [offset, bytes, key] : pieces) {
         if (key.empty()) image_.read(offset, bytes.span);
+        if (key.empty() && offset < drive_.unreadable_below_) {
+          std::ranges::fill(bytes.span, std::byte{0xee});
+          has_read_all = false;
+        }
         if (const auto value = image_.index.find(key); value != image_.index.end()) {
           value->second.copy(reinterpret_cast<char*>(bytes.span.data()), bytes.size());
         }
       }
-      done();
+      done(has_read_all);
     });
   }
 

@@ -32,6 +32,7 @@ class Drive {
   void stall_for(Duration span) { stalls_until_ = world_.now() + span; }
   void fail_next_commit(bool fails = true) { fails_ = fails; }
   void rot(uint64_t offset);
+  void fail_reads_below(uint64_t offset) { unreadable_below_ = offset; }
 
  private:
   class Opened;
@@ -43,6 +44,7 @@ class Drive {
   Duration latency_ = 1ms;
   Duration stalls_until_{};
   bool fails_ = false;
+  uint64_t unreadable_below_ = 0;
 };
 
 }  // namespace shardkeep::sim

@@ -1,8 +1,8 @@
 // What a store needs from a node's disk: a file of pages, and a sorted index. src/io/drive
 // implements this on a file system, and sim/ with torn writes and old images.
 //
-// No call fails. A disk that cannot write, flush or read its index ends the process, because nobody
-// knows what it holds after that (R16).
+// Only a read of the file can fail. A disk that cannot write, flush or read its index ends the
+// process, because nobody knows what it holds after that (R16).
 #pragma once
 
 #include <cstdint>
@@ -46,8 +46,9 @@ class Disk {
   virtual void commit(std::vector<DiskPiece> pieces, IndexChanges changes,
                       std::function<void()> done) = 0;
 
-  // What cannot be read is filled with anything.
-  virtual void read(std::vector<DiskPiece> pieces, std::function<void()> done) = 0;
+  // What cannot be read is filled with anything, and `done` is told that there was such a piece.
+  using OnRead = std::function<void(bool has_read_all)>;
+  virtual void read(std::vector<DiskPiece> pieces, OnRead done) = 0;
 
   // Blocks until every callback has run.
   virtual void drain() = 0;

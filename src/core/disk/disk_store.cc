@@ -12,10 +12,6 @@ uint64_t minus(uint64_t a, uint64_t b) { return a - std::min(a, b); }
 
 uint64_t pages_for(size_t size) { return round_up(size, kDiskPageBytes); }
 
-RecordInfo info_of(const std::pair<RecordId, Record>& entry) {
-  return {entry.first, entry.second.has_fragment, entry.second.size};
-}
-
 }  // namespace
 
 void DiskStore::Sums::add(const Record& record, int64_t times) {
@@ -23,6 +19,12 @@ void DiskStore::Sums::add(const Record& record, int64_t times) {
   fragments += record.has_fragment ? times : 0;
   file_bytes += times * record.file_bytes();
   index_bytes += times * record.index_bytes();
+}
+
+RecordInfo DiskStore::Holding::info_of(const std::pair<RecordId, Record>& entry) const {
+  const auto& [id, record] = entry;
+  if (store->unreadable_.contains({key, id})) return {id, false, 0};
+  return {id, record.has_fragment, record.size};
 }
 
 std::optional<RecordInfo> DiskStore::Holding::record_from(RecordId id) const {
@@ -138,6 +140,7 @@ bool DiskStore::put(HoldingKey key, const wire::RecordHeader& header, const Byte
   if (!put_header(key, header, purpose)) return false;
 
   Record& record = *find_record(name);
+  release_fragment(name, record);  // An unreadable one.
   count(key, record, -1);
   record.has_fragment = true;
   record.size = bytes.size();
@@ -217,6 +220,7 @@ void DiskStore::release_fragment(const FragmentName& name, Record& record) {
   being_written_.erase(name);
   loads_.erase(name);  // Such a read may find another fragment in its place.
   cache_.erase(name);
+  unreadable_.erase(name);
   released_.insert(released_.end(), record.ranges.begin(), record.ranges.end());
   if (record.is_in_index) changes_[bytes_key(name)] = std::nullopt;
   count(name.holding, record, -1);

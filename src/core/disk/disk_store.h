@@ -21,6 +21,7 @@ struct Visit {
   wire::Priority priority = wire::CONTROL;
   std::set<FragmentName> missed = {};
   std::map<FragmentName, Bytes> loaded = {};  // Verified, and kept for as long as this lives.
+  std::set<FragmentName> unreadable = {};
 };
 
 class DiskStore final : public Storage {
@@ -69,8 +70,8 @@ class DiskStore final : public Storage {
 
   // If `work` misses anything, its outcome is void. It is to be run again after `load`.
   void visit(Visit& visit, const std::function<void()>& work);
-  // Afterwards each missed fragment is loaded or gone, unless the cache had no room, which `done`
-  // is told at once. Destroying the store drops the callback.
+  // Afterwards each missed fragment is loaded, unreadable or gone, unless the cache had no room,
+  // which `done` is told at once. Destroying the store drops the callback.
   void load(const std::shared_ptr<Visit>& visit, std::function<void(bool had_room)> done);
 
   // Commits are numbered. These are the ones that have the latest change of a holding.
@@ -116,6 +117,7 @@ class DiskStore final : public Storage {
     std::optional<RecordId> last_record() const override;
     Usage usage() const override;
     uint64_t state_bytes() const;
+    RecordInfo info_of(const std::pair<RecordId, Record>& entry) const;
 
     DiskStore* store = nullptr;
     HoldingKey key;
@@ -161,7 +163,10 @@ class DiskStore final : public Storage {
   std::vector<DiskPiece> pieces_of(const Fragments& buffers);
   void queue_load(Fragments buffers, wire::Priority priority);
   void begin_loads();
-  void end_load(Load& load);
+  void end_load(Load& load, bool has_read_all);
+  void load_in_background(const FragmentName& name);
+  void note_unreadable(const FragmentName& name);
+  void try_unreadable_after(FragmentName last, Duration pause);
 
   // In opening.cc.
   Status read_label(const ArenaOwner& owner);
@@ -210,6 +215,10 @@ class DiskStore final : public Storage {
 
   Visit* visit_ = nullptr;
   std::map<FragmentName, std::shared_ptr<Load>> loads_;
+  // A read of these has failed, which may pass. They count as missing, so that repair replaces
+  // them, and are kept and tried again until it has.
+  std::set<FragmentName> unreadable_;
+  Pending next_try_;
   std::multiset<Time> loads_began_at_;
   // One that a more urgent request has joined is here twice.
   std::multimap<wire::Priority, std::shared_ptr<Load>> queued_loads_;

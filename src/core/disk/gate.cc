@@ -88,6 +88,10 @@ void Gate::handle(const Request& request, const Bytes& payload, Responder respon
 
 void Gate::attempt(const std::shared_ptr<Call>& call, const Request& request,
                    const Bytes& payload) {
+  // To deny having the fragment would help to prove a loss (R11).
+  if (request.get().for_verdict() && !call->visit.unreadable.empty()) {
+    return call->respond(reply_of(Reply::UNAVAILABLE, "this node's disk fails to read it"), {});
+  }
   store_.visit(call->visit, [&] {
     if (request.has_release()) fetch_what_is_held(request.release());
     if (!call->visit.missed.empty()) return;

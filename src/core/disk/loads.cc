@@ -1,4 +1,5 @@
 // Reading fragments from the disk. Each is verified as it arrives, and dropped if it is damaged.
+// One that the disk fails to read is kept.
 #include "base/check.h"
 #include "coding/checksum.h"
 #include "core/disk/disk_store.h"
@@ -19,7 +20,8 @@ struct DiskStore::Load {
   wire::Priority priority;
   std::vector<DiskPiece> pieces = {};  // Until it begins.
   uint64_t bytes = 0;
-  std::vector<std::function<void(const Fragments&)>> waiters = {};
+  std::vector<FragmentName> unreadable = {};
+  std::vector<std::function<void(const Load&)>> waiters = {};
 };
 
 void DiskStore::visit(Visit& visit, const std::function<void()>& work) {
@@ -43,7 +45,7 @@ std::optional<Bytes> DiskStore::fragment(HoldingKey key, RecordId id) {
   if (record->size == 0) return Bytes{};
   if (const Bytes* uncommitted = find_uncommitted(name)) return *uncommitted;
   if (visit_ && visit_->loaded.contains(name)) return visit_->loaded.at(name);
-  if (visit_) visit_->missed.insert(name);
+  if (visit_ && !visit_->unreadable.contains(name)) visit_->missed.insert(name);
   return std::nullopt;
 }
 
@@ -54,15 +56,37 @@ bool DiskStore::verify(HoldingKey key, RecordId id) {
   if (record->size == 0 || (visit_ && visit_->loaded.contains(name))) return true;
   if (const Bytes* uncommitted = find_uncommitted(name)) return passes_or_goes(name, *uncommitted);
   if (visit_) {
+    if (visit_->unreadable.contains(name)) return false;
     visit_->missed.insert(name);
     return true;
   }
   const Bytes* cached = cache_.find(name);
   if (cached && checksum_of(name, *cached) != record->checksum) cache_.erase(name);
-  if (!loads_.contains(name) && bytes_to_read_ < kMaxBytesBeforeScrub) {
-    queue_load({{name, runtime_.buffers.take(record->size)}}, wire::MAINTENANCE);
-  }
-  return true;
+  load_in_background(name);
+  return !unreadable_.contains(name);
+}
+
+void DiskStore::load_in_background(const FragmentName& name) {
+  if (loads_.contains(name) || bytes_to_read_ >= kMaxBytesBeforeScrub) return;
+  queue_load({{name, runtime_.buffers.take(find_record(name)->size)}}, wire::MAINTENANCE);
+}
+
+void DiskStore::note_unreadable(const FragmentName& name) {
+  if (!unreadable_.insert(name).second) return;
+  runtime_.counters.add("disk.unreadable_fragments");
+  note_damage(name.holding);
+  if (unreadable_.size() == 1) try_unreadable_after(name, kUnreadableRetryPause);
+}
+
+// One at a time and in turn, so that a bad sector holds up neither the others nor its neighbours.
+void DiskStore::try_unreadable_after(FragmentName last, Duration pause) {
+  next_try_ = runtime_.clock.after(pause, [this, last] {
+    if (unreadable_.empty()) return;
+    const auto later = unreadable_.upper_bound(last);
+    const FragmentName name = later == unreadable_.end() ? *unreadable_.begin() : *later;
+    load_in_background(name);
+    try_unreadable_after(name, kUnreadableRetryPause);
+  });
 }
 
 bool DiskStore::passes_or_goes(const FragmentName& name, const Bytes& bytes) {
@@ -78,8 +102,9 @@ void DiskStore::load(const std::shared_ptr<Visit>& visit, std::function<void(boo
   const std::set<FragmentName> missed = std::exchange(visit->missed, {});
   Fragments small;
   for (const FragmentName& name : missed) {
-    if (loads_.contains(name) || !has_fragment(name.holding, name.record)) continue;
-    Bytes buffer = cache_.allocate(find_record(name)->size);
+    const Record* record = find_record(name);
+    if (loads_.contains(name) || !record || !record->has_fragment) continue;
+    Bytes buffer = cache_.allocate(record->size);
     if (buffer.size() == 0) return done(false);
     if (buffer.size() < kSharesPagesBelowBytes) {
       small[name] = std::move(buffer);
@@ -101,8 +126,9 @@ void DiskStore::load(const std::shared_ptr<Visit>& visit, std::function<void(boo
   const auto wait =
       std::make_shared<std::pair<size_t, decltype(done)>>(awaited.size(), std::move(done));
   for (Load* load : awaited) {
-    load->waiters.emplace_back([visit, wait](const Fragments& intact) {
-      visit->loaded.insert(intact.begin(), intact.end());
+    load->waiters.emplace_back([visit, wait](const Load& ended) {
+      visit->loaded.insert(ended.fragments.begin(), ended.fragments.end());
+      visit->unreadable.insert(ended.unreadable.begin(), ended.unreadable.end());
       if (--wait->first == 0) wait->second(true);
     });
   }
@@ -147,22 +173,32 @@ void DiskStore::begin_loads() {
     const std::shared_ptr<Load> load = queued_loads_.extract(queued_loads_.begin()).mapped();
     if (load->pieces.empty()) continue;
     bytes_being_read_ += load->bytes;
-    disk_->read(std::exchange(load->pieces, {}), [this, load, began = loads_began_at_.insert(now)] {
+    const auto began = loads_began_at_.insert(now);
+    disk_->read(std::exchange(load->pieces, {}), [this, load, began](bool has_read_all) {
       loads_began_at_.erase(began);
       bytes_being_read_ -= load->bytes;
       bytes_to_read_ -= load->bytes;
       begin_loads();
-      end_load(*load);
+      end_load(*load, has_read_all);
     });
   }
 }
 
-void DiskStore::end_load(Load& load) {
+void DiskStore::end_load(Load& load, bool has_read_all) {
   std::erase_if(load.fragments, [&](const auto& fragment) {
     const auto& [name, bytes] = fragment;
     const auto wanted = loads_.find(name);
     if (wanted == loads_.end() || wanted->second.get() != &load) return true;
     loads_.erase(wanted);
+    if (!has_read_all && checksum_of(name, bytes) != find_record(name)->checksum) {
+      note_unreadable(name);
+      load.unreadable.push_back(name);
+      return true;
+    }
+    if (unreadable_.erase(name) > 0) {
+      note_damage(name.holding);  // Its steward must look again.
+      try_unreadable_after(name, {});
+    }
     if (!passes_or_goes(name, bytes)) return true;
     if (!Cache::is_a_buffer(bytes)) return false;  // It is the scrubber's.
     if (load.priority >= wire::RESUME_BULK) {
@@ -172,8 +208,8 @@ void DiskStore::end_load(Load& load) {
     }
     return false;
   });
-  const Fragments intact = std::exchange(load.fragments, {});
-  for (const auto& waiter : std::exchange(load.waiters, {})) waiter(intact);
+  for (const auto& waiter : std::exchange(load.waiters, {})) waiter(load);
+  load.fragments.clear();
 }
 
 }  // namespace shardkeep::disk

@@ -97,13 +97,18 @@ void DiskStore::verify_last_commit() {
     const Record* record = find(name.holding) ? find_record(name) : nullptr;
     if (record && record->has_fragment) buffers[name] = runtime_.buffers.take(record->size);
   }
-  disk_->read(pieces_of(buffers), [] {});
+  bool has_read_all = false;
+  disk_->read(pieces_of(buffers), [&](bool has) { has_read_all = has; });
   disk_->drain();
   for (const auto& [name, bytes] : buffers) {
     const auto [key, id] = name;
     const uint64_t found =
         fragment_checksum(key.extent, static_cast<int>(key.slot), id, bytes.span);
     if (found == find_record(name)->checksum) continue;
+    if (!has_read_all) {
+      note_unreadable(name);
+      continue;
+    }
     runtime_.counters.add("disk.torn_fragments");
     note_damage(key);
     drop_fragment(key, id);

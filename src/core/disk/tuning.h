@@ -42,6 +42,8 @@ inline constexpr size_t kReadingAloneBytes = 8 * kReadingBesideCommitsBytes;
 inline constexpr Duration kCommitsExpectedFor = 1s;
 // The scrubber passes over fragments while so much waits to be read.
 inline constexpr size_t kMaxBytesBeforeScrub = 32 * kMiB;
+// A failing read can occupy a device for long, so fragments that had one are tried again slowly.
+inline constexpr Duration kUnreadableRetryPause = 2s;
 
 // Healthy disks take milliseconds, and busy ones up to a second. After this long, the node refuses
 // what would wait for its disk, so that callers turn to others.

@@ -42,6 +42,23 @@ Error cannot(std::string_view action, const fs::path& path, std::string_view why
   return {ErrorCode::kInvalid, fmt::format("cannot {} {}: {}", action, path.string(), why)};
 }
 
+// RocksDB calls a table of a later format corrupt, and tells the two apart only in its message.
+bool is_of_a_later_format(const rocksdb::Status& status) {
+  return status.IsCorruption() &&
+         status.ToString().find("Corrupt or unsupported") != std::string::npos;
+}
+
+bool is_damaged(const rocksdb::Status& status) {
+  return status.IsCorruption() && !is_of_a_later_format(status);
+}
+
+std::string describe(const rocksdb::Status& status) {
+  if (!is_of_a_later_format(status)) return status.ToString();
+  return status.ToString() +
+         ". A later RocksDB may have written it: start the program that did, or empty the disk's "
+         "folder";
+}
+
 // In place of RocksDB's own log file, whose writer aborts on a full file system.
 class IndexLog final : public rocksdb::Logger {
  public:
@@ -74,6 +91,11 @@ rocksdb::Options options_for(uint64_t index_bytes) {
   options.max_open_files = 128;
   options.max_manifest_file_size = options.write_buffer_size;
   options.max_file_opening_threads = 1;
+  // So a program that is built with a later RocksDB writes what an earlier one can read.
+  rocksdb::BlockBasedTableOptions tables;
+  tables.format_version = 5;
+  tables.checksum = rocksdb::kXXH3;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(tables));
   options.info_log = std::make_shared<IndexLog>();
   options.stats_dump_period_sec = options.stats_persist_period_sec = 0;
   return options;
@@ -139,7 +161,8 @@ class Drive final : public Disk {
     changes[link_of(commits_)] = commits_ == 0 ? std::optional<std::string>("") : std::nullopt;
     changes[link_of(++commits_)] = "";
     const int parts = pieces.empty() ? 1 : 2;
-    const auto job = jobs_.insert(jobs_.end(), {std::move(pieces), std::move(done), parts});
+    const auto job = jobs_.insert(
+        jobs_.end(), {std::move(pieces), [done = std::move(done)](bool) { done(); }, parts});
     if (parts == 2) {
       run(writers_, job, [this, job] {
         if (const auto error = file_.write_and_flush(job->pieces)) end_process(error.message());
@@ -156,7 +179,7 @@ class Drive final : public Disk {
     });
   }
 
-  void read(std::vector<DiskPiece> pieces, std::function<void()> done) override {
+  void read(std::vector<DiskPiece> pieces, OnRead done) override {
     const auto job = jobs_.insert(jobs_.end(), {std::move(pieces), std::move(done), 1});
     run(readers_, job, [this, job] {
       // A bad sector costs only its fragment. Any other error says nothing about the bytes.
@@ -164,6 +187,7 @@ class Drive final : public Disk {
       if (error && error != std::errc::io_error && error != std::errc::no_message_available) {
         end_process(error.message());
       }
+      job->has_read_all = !error;
       for (const auto& [offset, bytes, key] : job->pieces) {
         if (key.empty()) continue;
         std::string value;
@@ -187,8 +211,9 @@ class Drive final : public Disk {
   // Only the loop's thread makes and destroys one, because it owns buffers of the cache.
   struct Job {
     std::vector<DiskPiece> pieces;
-    std::function<void()> done;
+    OnRead done;
     int parts_left = 0;
+    bool has_read_all = true;
   };
   using Jobs = std::list<Job>;
 
@@ -226,11 +251,11 @@ class Drive final : public Disk {
       return status;
     };
     rocksdb::Status status = try_to_open();
-    if (status.IsCorruption() || status.IsPathNotFound()) {
+    if (is_damaged(status) || status.IsPathNotFound()) {
       discard_index(status.ToString());
       status = try_to_open();
     }
-    return status.ok() ? Status(Ok{}) : cannot("open", folder_ / kIndex, status.ToString());
+    return status.ok() ? Status(Ok{}) : cannot("open", folder_ / kIndex, describe(status));
   }
 
   bool has_no_gap() {
@@ -252,8 +277,8 @@ class Drive final : public Disk {
 
   // The next start would meet the same damage.
   void end_unless_ok(const rocksdb::Status& status) const {
-    if (status.IsCorruption()) discard_index(status.ToString());
-    if (!status.ok()) end_process(status.ToString());
+    if (is_damaged(status)) discard_index(status.ToString());
+    if (!status.ok()) end_process(describe(status));
   }
 
   [[noreturn]] void end_process(std::string_view why) const {
@@ -282,9 +307,10 @@ class Drive final : public Disk {
     lock.unlock();
     for (const auto job : ended) {
       if (--job->parts_left > 0) continue;
-      const std::function<void()> done = std::move(job->done);
+      const OnRead done = std::move(job->done);
+      const bool has_read_all = job->has_read_all;
       jobs_.erase(job);
-      done();
+      done(has_read_all);
     }
   }
 

@@ -1,6 +1,8 @@
 #include "io/drive/page_file.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -16,6 +18,15 @@ struct alignas(kDiskPageBytes) Page {
 };
 
 std::error_code last_error() { return {errno, std::generic_category()}; }
+
+// btrfs would otherwise need new space for every overwrite. Only an empty file can be changed so,
+// and other file systems refuse.
+void ask_for_writes_in_place(int descriptor) {
+  int flags = 0;
+  if (ioctl(descriptor, FS_IOC_GETFLAGS, &flags) != 0) return;
+  flags |= FS_NOCOW_FL;
+  ioctl(descriptor, FS_IOC_SETFLAGS, &flags);
+}
 
 // How much of it the device can use where it is.
 size_t direct_bytes(const DiskPiece& piece) {
@@ -79,8 +90,13 @@ PageFile::~PageFile() {
 std::error_code PageFile::open(const std::filesystem::path& path, uint64_t bytes) {
   descriptor_ = ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
   if (descriptor_ < 0) return last_error();
-  if (const int error = posix_fallocate(descriptor_, 0, static_cast<off_t>(bytes))) {
-    return {error, std::generic_category()};
+  const off_t present = lseek(descriptor_, 0, SEEK_END);
+  if (present < 0) return last_error();
+  if (present == 0) ask_for_writes_in_place(descriptor_);
+  // XFS demands free space even for a range that is allocated already.
+  if (const off_t missing = static_cast<off_t>(bytes) - present; missing > 0) {
+    const int error = posix_fallocate(descriptor_, present, missing);
+    if (error != 0) return {error, std::generic_category()};
   }
   fcntl(descriptor_, F_SETFL, O_DIRECT);
   return fsync(descriptor_) == 0 ? std::error_code() : last_error();

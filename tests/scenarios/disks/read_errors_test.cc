@@ -1,0 +1,72 @@
+// A read that a disk fails says nothing about the bytes (R16).
+#include "tests/scenarios/rollback.h"
+
+namespace shardkeep::sim {
+namespace {
+
+class ReadErrors : public testing::Test {
+ protected:
+  ReadErrors() {
+    ScriptedSession owner = s_.create("a");
+    for (const std::string& text : texts_) EXPECT_TRUE(owner.append(text).ok());
+    owner.close();
+  }
+
+  static Shape with_disks() {
+    Shape shape;
+    shape.disk_bytes = 8 * kMiB;
+    return shape;
+  }
+
+  void fail_all_reads(bool fail) {
+    for (Node& node : s_.nodes()) node.drive().fail_reads_below(fail ? UINT64_MAX : 0);
+  }
+
+  void empty_the_caches() {
+    std::vector<Node*> all;
+    for (Node& node : s_.nodes()) all.push_back(&node);
+    power_cycle(all);
+    s_.wait(10s);
+  }
+
+  uint64_t blocks_counted_as_lost() {
+    uint64_t lost = 0;
+    for (Node& node : s_.nodes()) lost += node.server().report().repair().lost_blocks();
+    return lost;
+  }
+
+  const std::vector<std::string> texts_{std::string(80'000, 'a'), std::string(600'000, 'b')};
+  Scenario s_{with_disks()};
+};
+
+TEST_F(ReadErrors, OnAllDisksProveNoLossAndCostNoBlockOnceTheyPass) {
+  empty_the_caches();
+  fail_all_reads(true);
+  ScriptedSession reader = *s_.resume("b");
+  EXPECT_THAT(reader.read(0).outcome(), testing::Not(testing::AnyOf("ok", "lost")));
+  s_.wait(10min);
+  fail_all_reads(false);
+  s_.wait(1min);
+  EXPECT_EQ(blocks_counted_as_lost(), 0) << "although nobody has read them since";
+  EXPECT_EQ(reader.blocks(), texts_);
+}
+
+TEST_F(ReadErrors, AtAStartAreNotTakenForATornWrite) {
+  fail_all_reads(true);
+  empty_the_caches();
+  fail_all_reads(false);
+  EXPECT_EQ((*s_.resume("b")).blocks(), texts_);
+}
+
+TEST_F(ReadErrors, ThatStayAreRepairedLikeDamage) {
+  for (Node* node : s_.holders()) {
+    node->drive().fail_reads_below(1);
+    s_.wait(3min);
+  }
+  EXPECT_GE(s_.world().count("disk.unreadable_fragments"), 8);
+  empty_the_caches();
+  EXPECT_EQ((*s_.resume("b")).blocks(), texts_);
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
