@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import errno
+import inspect
 import io
 import os
 import threading
@@ -63,6 +64,10 @@ def _write_all(output: Any, pieces: list[memoryview]) -> None:
     for piece in pieces:
         while piece:  # An unbuffered file may take only a part.
             taken = output.write(piece)
+            if inspect.isawaitable(taken):
+                if inspect.iscoroutine(taken):
+                    taken.close()
+                raise TypeError("file must be a path or a binary file whose write is not async")
             if not isinstance(output, io.RawIOBase):
                 break
             if taken is None:

@@ -134,3 +134,12 @@ def test_an_expired_session_is_reported_as_expired(client, name):
     with pytest.raises(shardkeep.NotFound) as unknown:
         client.resume(name + "never")
     assert missing.value.expired and fenced.value.expired and not unknown.value.expired
+
+
+def test_an_export_refuses_a_file_whose_writes_must_be_awaited(session):
+    class AsyncFile:
+        async def write(self, data):
+            return len(data)
+
+    with pytest.raises(TypeError, match="not async"):
+        session.export(AsyncFile())
