@@ -89,6 +89,7 @@ void shardkeep_session_close(shardkeep_session* session);
 shardkeep_code shardkeep_delete(shardkeep_client* client, const char* name, shardkeep_error* error);
 
 // Calls `each` on this thread with every session's name that starts with `prefix`, in order.
+// It leaves out names that contain a zero byte, which no call in C can give.
 shardkeep_code shardkeep_sessions(shardkeep_client* client, const char* prefix,
                                   void (*each)(const char* name, void* context), void* context,
                                   shardkeep_error* error);

@@ -66,7 +66,8 @@ func (c *Client) Delete(name string) error {
 func (s *Session) Extend(data []byte, critical bool) error {
 	var failure C.shardkeep_error
 	options := C.shardkeep_write_options{critical: C.bool(critical)}
-	C.shardkeep_extend(s.handle, addressOf(data), C.size_t(len(data)), &options, nil, &failure)
+	buffer := addressable(data)
+	C.shardkeep_extend(s.handle, unsafe.Pointer(&buffer[0]), C.size_t(len(data)), &options, nil, &failure)
 	return errorOf(&failure)
 }
 
@@ -79,7 +80,8 @@ func (s *Session) Restore() ([]byte, error) {
 	}
 	var size C.size_t
 	data := make([]byte, total)
-	C.shardkeep_restore(s.handle, 0, C.SHARDKEEP_END, addressOf(data), C.size_t(total), &size, &failure)
+	buffer := addressable(data)
+	C.shardkeep_restore(s.handle, 0, C.SHARDKEEP_END, unsafe.Pointer(&buffer[0]), C.size_t(total), &size, &failure)
 	return data[:size], errorOf(&failure)
 }
 
@@ -90,11 +92,12 @@ func (s *Session) Close() {
 }
 
 // The library keeps no pointer after a call, so Go's memory needs no copy.
-func addressOf(data []byte) unsafe.Pointer {
+// The address must be taken in the call itself, or cgo checks the whole object around the slice.
+func addressable(data []byte) []byte {
 	if len(data) == 0 {
-		return nil
+		return []byte{0}
 	}
-	return unsafe.Pointer(&data[0])
+	return data
 }
 
 func withName(name string, call func(*C.char, *C.shardkeep_error)) error {

@@ -191,7 +191,9 @@ shardkeep_code shardkeep_sessions(shardkeep_client* client, const char* prefix,
   return run(error, {{"client", client != nullptr}, {"each", each != nullptr}}, [&]() -> Status {
     const auto names = client->sessions(text(prefix));
     if (!names) return names.error();
-    for (const std::string& name : *names) each(name.c_str(), context);
+    for (const std::string& name : *names) {
+      if (name.find('\0') == std::string::npos) each(name.c_str(), context);
+    }
     return Ok{};
   });
 }
