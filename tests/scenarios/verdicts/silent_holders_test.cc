@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "core/manifests/announcer.h"
+#include "tests/bugs/known_bug.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -268,6 +269,16 @@ TEST_F(FloodedLink, AClientWhoseBudgetIsSpentStillVouches) {
   busy.reset();
   queue.reset();
   EXPECT_EQ(read->outcome(), "ok");
+}
+
+TEST_F(FloodedLink, AClientThatLiesDelaysAVerdictOnlyToTenSeconds) {
+  KNOWN_BUG("S605", "read.is_ready");
+  Request ping;
+  ping.mutable_ping()->set_vouches_for(holders[2]->host().address);
+  const Future<std::string> read = a.read(0);
+  for (int second = 0; second < 11; ++second, s.wait(1s)) ask(s.client("liar"), *holders[3], ping);
+  ASSERT_TRUE(read.is_ready());
+  EXPECT_EQ(read.outcome(), "lost_for_now");
 }
 
 // Nobody can tell it from a client at the head of a long queue.

@@ -1,0 +1,34 @@
+"""A flapping rack gets no new data, and is not repaired again and again."""
+
+import time
+
+import pytest
+from rig import Site, until
+
+
+def flap(site):
+    site.cut_power(5)
+    time.sleep(8)
+    site.start(5)
+    site.settle()
+
+
+def rebuilt_bytes(site):
+    return sum(node["counters"].get("repair.bytes_rebuilt", 0) for node in site.report()["nodes"])
+
+
+@pytest.mark.parametrize("racks", [14, 18], ids=["fourteen_racks", "control_eighteen_racks"])
+@pytest.mark.known_bug("H617", "assert rebuilt_bytes")
+@pytest.mark.takes(50)
+def test_a_further_flap_costs_no_repair(racks):
+    with Site(racks) as site:
+        client = site.connect(30)
+        sessions = [client.create(f"s{i}") for i in range(20)]
+        for _ in range(3):
+            flap(site)
+        until(lambda: site.report()["flapping_racks"] == ["rack-5"])
+        for session in sessions:
+            session.append(b"z" * 80_000, critical=False)
+        before = rebuilt_bytes(site)
+        flap(site)
+        assert rebuilt_bytes(site) == before

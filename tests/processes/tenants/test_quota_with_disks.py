@@ -1,0 +1,40 @@
+"""A tenant whose quota is a seventh of the cluster appends small blocks until it is refused.
+
+docs/operating/security.md: it is stopped at its quota, while others go on. With disks, headers must
+fit into an index of a 24th of the disk, which all tenants share and of which no quota knows.
+"""
+
+import contextlib
+
+import pytest
+import shardkeep
+from test_hostile_tenants import SecureRig
+
+
+class WithDisks(SecureRig):
+    def _spawn(self, name, *command):
+        if name != "etcd":
+            command += ("--disk=400MiB",)
+        super()._spawn(name, *command)
+
+
+@pytest.mark.parametrize(
+    "has_disks, batch",
+    [
+        pytest.param(False, [bytes(10)] * 1000, id="control_without_disks"),
+        pytest.param(True, [bytes(1 << 20)], id="control_with_large_blocks"),
+        pytest.param(True, [bytes(10)] * 1000, id="small_blocks"),
+    ],
+)
+@pytest.mark.known_bug("S602", "-> Full")
+def test_a_tenant_with_a_small_quota_leaves_room_for_another(has_disks, batch):
+    site = WithDisks(26000, 3, "64MiB") if has_disks else SecureRig(26000, 3, "400MiB")
+    with site:
+        other = site.connect(site.token("--tenant", "other", "--quota", "170MiB"))
+        older = other.create("older")
+        session = site.connect(site.token("--tenant", "acme", "--quota", "170MiB")).create("s")
+        with contextlib.suppress(shardkeep.Full):
+            for _ in range(1000):
+                session.append_batch(batch, critical=True)
+        older.append(bytes(1 << 20))
+        other.create("newer").append(b"x")
