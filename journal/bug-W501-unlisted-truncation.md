@@ -15,3 +15,5 @@ would list all idle sessions (reasoned).
 counts as a recovery, so step 6 of the procedure, the new snapshot, matters.
 
 **Tests.** `Census.*SuchRecoveries`, of which the two that expect a listing failed before.
+
+**Later.** [The pasts](pasts.md) ended what remained. Those tests are now `CensusWithoutPasts`, for slots that 0.3.0 made.

@@ -44,6 +44,6 @@ average with the lineage and 40.3 without, and three seeds failed either way. Th
 
 ## What is still not found
 
-- Two recoveries since the snapshot, if the extent between them has gone. The session is listed.
+- Two recoveries since the snapshot, if the extent between them has gone. The session is listed. [The pasts](pasts.md) have since ended that.
 - An extent that release 0.2.0 placed, if neither the snapshot nor a mark names it. The session is listed.
 - A recovery onto nodes that are all wiped, or all unknown to etcd and down. No member has a trace of it.

@@ -255,7 +255,7 @@ class Survivor {
         .accept_rollback({.cluster = cluster_.id(), .even_if_unnoticed = true},
                          accepted.callback());
     if (!require(accepted.ok() && (*accepted).left.empty(), "the rollback is not finished")) return;
-    if (!(*accepted).lost.empty()) recover();
+    if (!(*accepted).lost.empty() || !(*accepted).held_back.empty()) recover();
     may_lack_writes_ = !cluster_.manifest(kName)->recoveries_were_exact();
     take_stock();
     resume();

@@ -48,8 +48,7 @@ class History {
     bool must_be_whole = false;           // Its slots have every write for that recovery to find.
     bool is_intact = false;               // No node has lost anything since the snapshot either.
     bool is_whole_unless_listed = false;  // Its last state before the rollback is known.
-    Duration recovered_at = -1h;
-    int life = 0;  // Rises when it expires or is recovered.
+    int life = 0;                         // Rises when it expires or is recovered.
     int calls_left = 0;
     Duration used_at{};
     Duration rescued_at = -1h;  // By a roll out of an extent that had no majority on calm nodes.

@@ -98,8 +98,7 @@ void History::find_in_the_snapshot(Session& session) {
       is_same && open_extent(*before).id() == open_extent(*session.manifest).id();
   session.is_whole_unless_listed = is_same && !session.recovered;
   session.is_intact = session.is_whole_unless_listed && !session.end_excused &&
-                      !forgets_the_living_ &&
-                      std::max(last_destruction_, session.recovered_at) < backup_at_;
+                      !forgets_the_living_ && last_destruction_ < backup_at_;
   session.must_be_whole = session.is_intact || (session.is_whole_unless_listed && has_not_rolled &&
                                                 !session.end_excused && !forgets_the_living_);
   if (!is_same) {
@@ -129,7 +128,12 @@ void History::accept_rollback(int era, uint64_t epoch_of_the_snapshot, Duration 
     say("accept-restore: {}", outcome(accepted));
     for (const auto& [name, why] : accepted ? accepted->left : epoch::Acceptance().left)
       say("{} is left: {}", name, why);
-    if (accepted && accepted->left.empty() && accepted->epoch != epoch_of_the_snapshot) {
+    for (const std::string& name : accepted ? accepted->held_back : std::set<std::string>()) {
+      say("{} is held back, and the operator recovers it", name);
+      cluster_.client("restorer").recover(name, {}, kScriptTimeout, [](const auto&) {});
+    }
+    if (accepted && accepted->left.empty() && accepted->held_back.empty() &&
+        accepted->epoch != epoch_of_the_snapshot) {
       for (const Session& session : sessions_) {
         if (session.is_rolled_back) fail("wrong", "{} is left out of the procedure", session.name);
       }
@@ -164,7 +168,7 @@ void History::on_rolled_back_manifest(Session& session, const wire::Manifest& ma
     reset(session), session.recovered = true;
   }
   session.is_rolled_back = false;
-  last_change_ = session.recovered_at = session.rescued_at = now();
+  last_change_ = session.rescued_at = now();
   excuse(session);
 }
 

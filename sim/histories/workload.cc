@@ -224,7 +224,6 @@ void History::on_manifest(const wire::Manifest& manifest) {
   Session& session = *std::ranges::find(sessions_, manifest.name(), &Session::name);
   if (session.is_rolled_back) return on_rolled_back_manifest(session, manifest);
   if (session.manifest && session.manifest->recoveries() != manifest.recoveries()) {
-    session.recovered_at = now();
     if (!session.end_excused && !session.recovered)
       fail("lost", "{} is recovered without need", session.name);
     const size_t kept = manifest.recovered_blocks();

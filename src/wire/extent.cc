@@ -95,16 +95,6 @@ bool has_no_fragments(const wire::SessionView& view, NodeId node) {
   return found != view.contacts().end() && found->departed() && !found->keeps_fragments();
 }
 
-wire::Lineage lineage_in(const wire::Manifest& manifest, const wire::Code& code) {
-  wire::Lineage lineage;
-  *lineage.mutable_code() = code;
-  lineage.set_recoveries(manifest.recoveries());
-  if (manifest.ttl_serial() == 0) return lineage;
-  lineage.mutable_ttl()->set_ms(manifest.ttl_ms());
-  lineage.mutable_ttl()->set_serial(manifest.ttl_serial());
-  return lineage;
-}
-
 wire::SlotRef slot_ref(const wire::Extent& extent, int slot) {
   wire::SlotRef ref;
   ref.set_extent(extent.id());

@@ -102,9 +102,6 @@ bool has_departed(const wire::SessionView& view, NodeId node);
 // Whether it has departed in a way that ends its fragments too, and not only its votes (R11).
 bool has_no_fragments(const wire::SessionView& view, NodeId node);
 
-// For a slot of an extent with that code, which is placed or copied under this manifest.
-wire::Lineage lineage_in(const wire::Manifest& manifest, const wire::Code& code);
-
 wire::SlotRef slot_ref(const wire::Extent& extent, int slot);
 wire::RecordRef record_ref(RecordId id);
 

@@ -82,6 +82,14 @@ plant(ARollbackOverlooksMovedSlots FindsASessionWhoseSlotsHaveAllMovedTwice core
   [[enter_holders(extent, trace.slots, members);]] [[enter_holders(extent, {}, members);]])
 plant(ARollbackSkipsALostExtent EndsASessionBeforeAnExtentThatWasLostAndNotDropped core/epoch/line.cc
   [[if (links.size() == 1) return true;]] [[if (!links.empty()) return true;]])
+plant(ALateVoteBeatsACut BeatTheVoteForAWriteThatARevivalHasDiscarded core/epoch/line.cc
+  [[if (cut != cuts.end()) before.final_mark = cut->second;]] [[]])
+plant(ASessionWithStrandedRecordsIsRecovered StillHoldsItBackAfterAnotherRollback core/epoch/procedure.cc
+  [[awaits_recovery(manifest) && manifest.strands_records()]] [[false]])
+plant(ARetracedSessionsBlocksAreNotCounted NamesASessionThatLacksASealedExtentInEveryRun core/epoch/block_check.cc
+  [[is_readable(index) ? 0 : 1]] [[is_readable(index) ? 0 : 0]])
+plant(ALaterSessionIsFreedUnasked SparesSuchASessionWhileOthersOfItsNameComeAndGo core/holder/garbage_collector.cc
+  [[!is_in_etcd && snapshot.spared]] [[!is_in_etcd && false]])
 plant(AWitnessMatchesAnyArena campaign core/store/witness.cc
   [[ && (found == digest_ || found == next_digest_)]] [[]])
 plant(ACrashCostsTheVotes campaign core/store/witness.cc [[if (!unbroken) renew(fresh);]] [[renew(fresh);]])

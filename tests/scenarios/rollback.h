@@ -39,7 +39,7 @@ inline epoch::Acceptance go_through_a_rollback(Scenario& s, Revision backup) {
   start_all_that_are_down(s);
   s.wait(5s);
   epoch::Acceptance acceptance = *accept_rollback(s);
-  if (acceptance.awaits_newer_nodes)
+  if (acceptance.awaits_newer_nodes || !acceptance.held_back.empty())
     acceptance = *accept_rollback(s, {.without_newer_nodes = true});
   EXPECT_THAT(acceptance.left, testing::IsEmpty());
   return acceptance;

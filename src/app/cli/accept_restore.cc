@@ -6,29 +6,60 @@
 #include "app/daemon/fatal_error.h"
 #include "base/printable.h"
 #include "core/epoch/procedure.h"
+#include "wire/draft.h"
 
 namespace shardkeep::cli {
 namespace {
 
+// Of those that only wait for silent members or for room. All others are named.
 constexpr size_t kSessionsExplained = 10;
 
-void print_outcome(const epoch::Acceptance& outcome) {
+// Returns how many sessions have lost anything.
+size_t print_losses(const epoch::Acceptance& outcome) {
+  std::set<std::string> named;
+  const auto print = [&](const std::string& name, const std::string& what) {
+    named.insert(name);
+    fmt::print("{}: {}\n", printable(name), what);
+  };
+  const auto fate_of = [&](const std::string& name) -> std::string {
+    return outcome.held_back.contains(name) ? "held back, because " : "recovered, but ";
+  };
+  for (const std::string& name : outcome.cut_short)
+    print(name, fate_of(name) + "its last writes could not be found");
+  for (const auto& [name, blocks] : outcome.incomplete)
+    print(name, fmt::format("{}{} of its blocks could not be found", fate_of(name), blocks));
+  for (const std::string& name : outcome.held_back) {
+    if (!outcome.incomplete.contains(name))
+      print(name, fate_of(name) + "the nodes have later writes that cannot be joined to its log");
+  }
+  for (const std::string& name : outcome.lost)
+    print(name, "lost, as nothing is left of it; `shardkeep rm` removes it");
+  for (const auto& [name, why] : outcome.unreadable) print(name, why);
+  return named.size();
+}
+
+void print_later_sessions(const epoch::Acceptance& outcome, bool are_freed) {
+  for (const std::string& name : outcome.later) {
+    fmt::print("Not in the snapshot, and {}: {}\n", are_freed ? "given up" : "kept on the nodes",
+               printable(name));
+  }
+  if (outcome.later.empty() || are_freed) return;
+  fmt::print(
+      "Only a rollback to a newer snapshot can bring those back. To free their space, run this "
+      "command with --free-later-sessions.\n");
+}
+
+void print_outcome(const epoch::Acceptance& outcome, const AcceptFlags& flags) {
   if (outcome.has_begun_it) fmt::print("The cluster has begun a new epoch.\n");
-  for (const std::string& name : outcome.cut_short) {
-    if (outcome.left.contains(name)) continue;
-    fmt::print("{}: recovered, but its last writes could not be found\n", printable(name));
-  }
-  for (const std::string& name : outcome.lost) {
-    fmt::print("{}: lost, as nothing is left of it; `shardkeep rm` removes it\n", printable(name));
-  }
-  for (const auto& [name, why] : outcome.unreadable) fmt::print("{}: {}\n", printable(name), why);
+  print_later_sessions(outcome, flags.frees_later_sessions && outcome.later_error.empty());
+  const size_t lost = print_losses(outcome);
   size_t explained = 0;
   for (const auto& [name, why] : outcome.left) {
-    if (++explained > kSessionsExplained) break;
-    fmt::print("{}: not recovered yet: {}\n", printable(name), why);
+    if (!outcome.lack_parts.contains(name) && ++explained > kSessionsExplained) continue;
+    fmt::print("{}: not recovered yet: {}\n", printable(std::string(public_name(name))), why);
   }
-  fmt::print("Sessions recovered: {}. Lost: {}. Still to recover: {}.\n", outcome.recovered,
-             outcome.lost.size(), outcome.left.size());
+  fmt::print("Sessions recovered: {}. Lost: {}. Still to recover: {}.\n", outcome.recovered, lost,
+             outcome.left.size());
   std::fflush(stdout);
 }
 
@@ -50,7 +81,11 @@ std::string advice_for(const epoch::Acceptance& outcome) {
 auto telling_of_waits() {
   return [told = std::string()](const epoch::Acceptance& so_far) mutable {
     const std::string advice = advice_for(so_far);
-    if (std::exchange(told, advice) != advice) fmt::print(stderr, "Waiting: {}\n", advice);
+    if (std::exchange(told, advice) == advice) return;
+    for (const std::string& name : so_far.lack_parts)
+      fmt::print(stderr, "{}: {}\n", printable(std::string(public_name(name))),
+                 so_far.left.at(name));
+    fmt::print(stderr, "Waiting: {}\n", advice);
   };
 }
 
@@ -68,6 +103,7 @@ void run_accept_restore(const ClientOptions& cluster, AcceptFlags flags) {
                                      .patience = cluster.timeout,
                                      .even_if_unnoticed = flags.even_if_unnoticed,
                                      .without_newer_nodes = flags.without_newer_nodes,
+                                     .frees_later_sessions = flags.frees_later_sessions,
                                      .waits_for_nodes = flags.waits_for_nodes,
                                      .on_waiting = telling_of_waits()};
   Context context(loop.runtime(), loop.transport(), options.seeds);
@@ -77,16 +113,29 @@ void run_accept_restore(const ClientOptions& cluster, AcceptFlags flags) {
     loop.stop();
   });
   loop.run();
-  const epoch::Acceptance outcome = or_throw(*std::move(result));
+  if (!*result) throw FatalError(result->error().code, result->error().message);
+  const epoch::Acceptance& outcome = **result;
   if (outcome.epoch == 0) {
     throw FatalError(ErrorCode::kInvalid,
                      "no seed has noticed a rollback of etcd, so nothing was changed. If it has "
                      "kept its old --initial-cluster-token, add --even-if-unnoticed");
   }
   if (!outcome.has_begun_it) fmt::print("No seed has noticed a rollback since the last one.\n");
-  print_outcome(outcome);
+  print_outcome(outcome, flags);
   if (!outcome.left.empty())
     throw FatalError(ErrorCode::kUnavailable, advice_for(outcome) + "Running it again is harmless");
+  if (!outcome.held_back.empty()) {
+    throw FatalError(
+        ErrorCode::kLost,
+        "some sessions are held back, and nothing of theirs is freed or repaired. Roll "
+        "back to a newer snapshot if there is one. Otherwise `shardkeep recover` each, "
+        "which gives up what it lacks, or `shardkeep rm` it");
+  }
+  if (!outcome.later_error.empty()) {
+    throw FatalError(ErrorCode::kUnavailable,
+                     "the nodes may still keep sessions that are not in the snapshot, since " +
+                         outcome.later_error + ". Run this command again");
+  }
 }
 
 }  // namespace shardkeep::cli

@@ -126,6 +126,7 @@ void run_ok_to_stop(const ClientOptions& cluster, const std::string& name);
 struct AcceptFlags {
   bool even_if_unnoticed = false;
   bool without_newer_nodes = false;
+  bool frees_later_sessions = false;
   bool waits_for_nodes = false;
 };
 void run_accept_restore(const ClientOptions& cluster, AcceptFlags flags);

@@ -432,6 +432,8 @@ void add_accept_restore(CLI::App& app, Invocation& in) {
   accept.add_flag(
       "--without-newer-nodes", in.accept.without_newer_nodes,
       "Give up what no member has, although nodes that joined after the snapshot might");
+  accept.add_flag("--free-later-sessions", in.accept.frees_later_sessions,
+                  "Give up the sessions that the nodes hold and the snapshot lacks");
   accept.get_option("--timeout")
       ->description("For each call (default: 30), and for missing nodes (default: no limit)");
   accept.callback([&in, &accept] {

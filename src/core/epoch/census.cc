@@ -5,8 +5,13 @@
 
 namespace shardkeep::epoch {
 
-Census::Census(Context& context, uint64_t epoch, Duration patience, std::function<void()> on_news)
-    : context_(context), epoch_(epoch), on_news_(std::move(on_news)) {
+Census::Census(Context& context, uint64_t epoch, Duration patience, std::function<void()> on_news,
+               wire::ListHoldings::Scope scope, Sink sink)
+    : context_(context),
+      epoch_(epoch),
+      on_news_(std::move(on_news)),
+      scope_(scope),
+      sink_(std::move(sink)) {
   wire::Request request;
   request.set_from_era(epoch);
   request.mutable_read_members();
@@ -20,8 +25,9 @@ Census::Census(Context& context, uint64_t epoch, Duration patience, std::functio
 void Census::on_members(const wire::Reply& reply) {
   if (!reply.has_members()) failure_ = error_of(reply);
   for (const auto& entry : reply.members().entries()) {
-    if (ids_.insert(NodeId{entry.member().node()}).second)
-      paused_.emplace("", Listing{.member = entry.member()});
+    const NodeId node{entry.member().node()};
+    if (ids_.insert(node).second) paused_.emplace("", Listing{.member = entry.member()});
+    addresses_.emplace(node, entry.member().address());
   }
   reading_members_ = nullptr;
   deadline_ = nullptr;
@@ -37,6 +43,15 @@ bool Census::reach(const std::string& session) {
   return asked_.empty();
 }
 
+bool Census::reach_the_end() {
+  if (deadline_) return false;
+  while (!paused_.empty() && asked_.size() < kPagesAtOnce) {
+    auto next = paused_.extract(paused_.begin());
+    ask(std::move(next.mapped()), next.key());
+  }
+  return asked_.empty();
+}
+
 Result<Findings> Census::take(const std::string& session) {
   if (failure_) return *failure_;
   Findings findings = std::move(findings_[session]);
@@ -49,6 +64,7 @@ void Census::ask(Listing listing, const std::string& session) {
   request.set_from_era(epoch_);
   request.mutable_list_holdings()->set_session(session);
   if (listing.next.session() == session) *request.mutable_list_holdings() = listing.next;
+  request.mutable_list_holdings()->set_scope(scope_);
   const NodeId node{listing.member.node()};
   Question& question = asked_[node] = {.listing = std::move(listing)};
   Peer& peer = context_.peers.at(question.listing.member);
@@ -64,8 +80,10 @@ void Census::on_page(NodeId node, const wire::Reply& reply) {
     silent_.insert(listing.member.name());
     failure_ = {ErrorCode::kUnavailable, "some nodes have not answered"};
   }
-  for (const auto& holding : reply.holdings().entries())
-    add_finding(findings_[holding.state().session()], listing.member, holding);
+  for (const auto& holding : reply.holdings().entries()) {
+    sink_ ? sink_(holding.state())
+          : add_finding(findings_[holding.state().session()], listing.member, holding);
+  }
   if (reply.holdings().has_next()) {
     listing.next = reply.holdings().next();
     paused_.emplace(reply.holdings().next().session(), std::move(listing));

@@ -16,16 +16,23 @@ namespace shardkeep::epoch {
 
 class Census {
  public:
+  using Sink = std::function<void(const wire::StoredHolding&)>;
+
   // `on_news` runs whenever `reach` may have another answer. It may destroy the census.
-  Census(Context& context, uint64_t epoch, Duration patience, std::function<void()> on_news);
+  // With a `sink`, the holdings go there as they arrive, and there is nothing to take.
+  Census(Context& context, uint64_t epoch, Duration patience, std::function<void()> on_news,
+         wire::ListHoldings::Scope scope = wire::ListHoldings::ALL, Sink sink = nullptr);
 
   // Returns whether every member has listed that session or has failed to, and otherwise asks for
   // what is missing. Names must come in rising order.
   bool reach(const std::string& session);
+  bool reach_the_end();
   // For a session that has been reached. Fails unless every member has answered.
   Result<Findings> take(const std::string& session);
 
   const std::set<NodeId>& members() const { return ids_; }
+  const std::map<NodeId, Address>& addresses() const { return addresses_; }
+  const std::optional<Error>& failure() const { return failure_; }
   const std::set<std::string>& silent_members() const { return silent_; }
 
  private:
@@ -47,10 +54,13 @@ class Census {
   Context& context_;
   const uint64_t epoch_;
   const std::function<void()> on_news_;
+  const wire::ListHoldings::Scope scope_;
+  const Sink sink_;
   Pending reading_members_;
   Pending deadline_;  // For that.
   std::optional<Error> failure_;
   std::set<NodeId> ids_;
+  std::map<NodeId, Address> addresses_;
   std::set<std::string> silent_;
   std::multimap<std::string, Listing> paused_;  // By the first session that is not complete.
   std::map<NodeId, Question> asked_;

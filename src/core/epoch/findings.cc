@@ -24,10 +24,30 @@ void add_lineage(Trace& trace, const wire::StoredHolding& state) {
     trace.lineage = state.lineage();
     trace.recoveries = state.lineage().recoveries() + (state.lineage().by_recovery() ? 1 : 0);
   }
+  if (state.has_past() && (!trace.past || state.incarnation() != 0)) trace.past = state.past();
   if (!trace.lineage) trace.recoveries = std::max(trace.recoveries, state.vote().recoveries());
 }
 
+// A drop counts only in a log that has the extent which was open then. For a copy, that is a later
+// one than its own.
+void add_missing(Traces& traces, Trace& own, const wire::StoredHolding& state) {
+  if (!state.past().has_missing()) return;
+  const RangeSet missing = numbers_in(state.past().missing());
+  const bool is_copy = state.past().copied_in() != 0;
+  const ExtentId open{is_copy ? state.past().copied_in() : state.lineage().follows()};
+  traces[open].id = open;
+  traces[open].dropped.add(missing);
+  if (!is_copy) own.dropped.add(missing);
+}
+
 }  // namespace
+
+const wire::Mark* Trace::cut_at(uint64_t earlier) const {
+  if (!past) return nullptr;
+  const auto cut = std::ranges::find(past->cuts(), earlier, &wire::Cut::position);
+  const bool has_mark = cut != past->cuts().end() && cut->final_mark().closed();
+  return has_mark && is_well_formed(cut->final_mark()) ? &cut->final_mark() : nullptr;
+}
 
 bool Trace::has_records() const {
   return std::ranges::any_of(slots, [](const FoundSlot& found) { return found.records > 0; });
@@ -40,7 +60,8 @@ void add_finding(Findings& findings, const wire::Member& member,
   const wire::Vote& vote = state.vote();
   const bool is_stub = vote.dropped_in() != 0;
   const ExtentId id{is_stub ? vote.dropped_in() : holding.extent()};
-  Trace& trace = findings[SessionId{state.session_id()}][id];
+  Traces& traces = findings[SessionId{state.session_id()}];
+  Trace& trace = traces[id];
   trace.id = id;
   trace.dropped.add(numbers_in(vote.dropped()));
   if (is_stub) return;
@@ -55,7 +76,9 @@ void add_finding(Findings& findings, const wire::Member& member,
   trace.voters += state.incarnation() != 0 ? 1 : 0;
   if (vote.has_mark()) add_mark(trace, vote.mark(), state.incarnation() == 0);
   if (vote.has_opening()) trace.opening = vote.opening();
+  trace.is_used |= vote.promised() != 0 || vote.has_mark() || vote.recoveries() != 0;
   add_lineage(trace, state);
+  add_missing(traces, trace, state);
 }
 
 }  // namespace shardkeep::epoch

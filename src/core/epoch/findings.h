@@ -21,16 +21,20 @@ struct FoundSlot {
 struct Trace {
   const wire::Mark& mark() const { return final_mark ? *final_mark : highest_vote; }
   bool has_records() const;
+  // The final mark that its past has for the extent in that position, or null.
+  const wire::Mark* cut_at(uint64_t earlier) const;
 
   ExtentId id{};
   uint64_t position = 0;
   std::vector<FoundSlot> slots;  // Without stubs.
   int voters = 0;                // Those of the slots that are no copies.
   wire::Mark highest_vote;
-  std::optional<wire::Mark> final_mark;  // From a copy.
+  std::optional<wire::Mark> final_mark;  // From a copy, or from a later extent's past.
   std::optional<wire::Lineage> lineage;
+  std::optional<wire::Past> past;
+  bool is_used = false;     // Some slot has been asked to vote, or told a count of recoveries.
   uint32_t recoveries = 0;  // The session had this many when the extent was used.
-  // Noted while the extent was open: see holder/drop_notes.h.
+  // Positions that the manifest lacked while the extent was open: see holder/drop_notes.h.
   RangeSet dropped;
   std::optional<wire::Opening> opening;
 };

@@ -117,13 +117,13 @@ void enter_holders(wire::Extent& extent, std::vector<FoundSlot> found,
   for (int slot = 0; slot < extent.slots_size(); ++slot) naming.complete(slot, members);
 }
 
-bool lacks_too_many(const wire::Extent& extent, const std::vector<FoundSlot>& found) {
+size_t slots_lacking(const wire::Extent& extent, const std::vector<FoundSlot>& found) {
   std::set<int> lacking;
   for (int slot = 0; slot < extent.slots_size(); ++slot) {
     if (!is_vacant(extent.slots(slot)) && !is_guest(extent.slots(slot))) lacking.insert(slot);
   }
   for (const FoundSlot& one : found) lacking.erase(one.slot);
-  return lacking.size() > extent.code().bulk_parity();
+  return lacking.size();
 }
 
 }  // namespace shardkeep::epoch

@@ -18,7 +18,7 @@ bool is_as_placed(const wire::Extent& extent, const std::vector<FoundSlot>& foun
 void enter_holders(wire::Extent& extent, std::vector<FoundSlot> found,
                    const std::set<NodeId>& members);
 
-// Whether so many slots were not found that a block may be lost for it.
-bool lacks_too_many(const wire::Extent& extent, const std::vector<FoundSlot>& found);
+// How many slots were not found, apart from vacant ones and guests.
+size_t slots_lacking(const wire::Extent& extent, const std::vector<FoundSlot>& found);
 
 }  // namespace shardkeep::epoch

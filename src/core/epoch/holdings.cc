@@ -1,6 +1,7 @@
 #include "core/epoch/holdings.h"
 
 #include "core/epoch/tuning.h"
+#include "core/holder/sparing.h"
 
 namespace shardkeep::epoch {
 namespace {
@@ -18,9 +19,30 @@ wire::Holdings::Entry entry_of(HoldingKey key, const HoldingView& holding) {
   return entry;
 }
 
+wire::Holdings list_spared(const Storage& store, const std::string& from) {
+  wire::Holdings page;
+  const auto& sessions = store.sessions();
+  auto at = store.anchor().spares() ? sessions.lower_bound(from) : sessions.end();
+  for (size_t examined = 0; at != sessions.end() && examined < kHoldingsExaminedPerPage; ++at) {
+    const auto& [session, keys] = *at;
+    examined += keys.size();
+    std::set<uint64_t> spared = spared_ids(store, session);
+    for (const HoldingKey key : keys) {
+      const HoldingView& holding = *store.find(key);
+      if (!holding.last_record() || spared.erase(holding.state.session_id()) == 0) continue;
+      wire::StoredHolding& state = *page.add_entries()->mutable_state();
+      state.set_session(session);
+      state.set_session_id(holding.state.session_id());
+    }
+  }
+  if (at != sessions.end()) page.mutable_next()->set_session(at->first);
+  return page;
+}
+
 }  // namespace
 
 wire::Holdings list_holdings(const Storage& store, const wire::ListHoldings& from) {
+  if (from.scope() != wire::ListHoldings::ALL) return list_spared(store, from.session());
   wire::Holdings page;
   size_t bytes = 0;
   const auto& sessions = store.sessions();

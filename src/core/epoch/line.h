@@ -18,7 +18,8 @@ struct Line {
   std::vector<Link> links;
   RangeSet gone;  // Positions whose extents were empty, or have been dropped.
   wire::TimeToLive ttl;
-  bool is_cut_short = false;  // The log may have gone on beyond the last link's mark.
+  bool is_cut_short = false;     // The log may have gone on beyond the last link's mark.
+  bool strands_records = false;  // Nodes have some of what came then.
 };
 
 Line find_line(const wire::Manifest& snapshot, const Traces& traces);

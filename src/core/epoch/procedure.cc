@@ -2,11 +2,14 @@
 
 #include <deque>
 
+#include "core/epoch/block_check.h"
 #include "core/epoch/census.h"
+#include "core/epoch/later_sessions.h"
 #include "core/epoch/retrace.h"
 #include "core/epoch/tuning.h"
 #include "core/session/multi_step_call.h"
 #include "core/session/sessions.h"
+#include "wire/draft.h"
 #include "wire/packed.h"
 
 namespace shardkeep::epoch {
@@ -108,6 +111,7 @@ class Procedure : public Operation {
 
   void begin_round() {
     result_.silent_members.clear();
+    result_.lack_parts.clear();
     result_.awaits_newer_nodes = has_census_served_ = false;
     for (const auto& [name, why] : result_.left) to_try_.push_back(name);
     census_.emplace(context_, result_.epoch, options_.patience, [this] { go_on(); });
@@ -145,10 +149,26 @@ class Procedure : public Operation {
     const bool awaits_nodes = !result_.silent_members.empty() || result_.awaits_newer_nodes;
     if (awaits_nodes && options_.waits_for_nodes) progressed_at_ = clock().now();
     if (result_.left.empty() || clock().now() - progressed_at_ >= options_.patience) {
-      return finish(done_, std::move(result_));
+      return result_.silent_members.empty() ? look_for_later_sessions()
+                                            : finish(done_, std::move(result_));
     }
     if (awaits_nodes) options_.on_waiting(result_);
     step_ = clock().after(kRetryPause, [this] { begin_round(); });
+  }
+
+  void look_for_later_sessions() {
+    const auto is_in_etcd = [this](const wire::StoredHolding& held) {
+      const auto known = ids_.find(held.session());
+      if (known != ids_.end()) return known->second == held.session_id();
+      return result_.left.contains(held.session()) || result_.unreadable.contains(held.session());
+    };
+    step_ =
+        find_later_sessions(context_, result_.epoch, options_.patience,
+                            options_.frees_later_sessions, is_in_etcd, [this](LaterSessions later) {
+                              result_.later = std::move(later.names);
+                              if (later.error) result_.later_error = later.error->message;
+                              finish(done_, std::move(result_));
+                            });
   }
 
   // `if_old` runs if the manifest is then still one of an earlier epoch.
@@ -161,6 +181,7 @@ class Procedure : public Operation {
       if (view.is(ErrorCode::kInvalid) || view.is(ErrorCode::kNotFound)) return settle(name);
       if (!view) return put_off(name, view.error().message);
       const wire::Manifest& manifest = view->manifest();
+      ids_[name] = manifest.id();
       epoch_of(manifest) == result_.epoch ? on_retraced(name, manifest) : if_old(*view);
     };
     working_[name] = std::make_unique<RetraceCall>(context_, std::move(request), options_.patience,
@@ -176,14 +197,34 @@ class Procedure : public Operation {
   void carry_over(const std::string& name, const wire::SessionView& old, Findings findings) {
     Retraced retraced = retrace(old.manifest(), findings[SessionId{old.manifest().id()}],
                                 census_->members(), result_.epoch);
-    if (retraced.gives_something_up && !options_.without_newer_nodes) {
-      result_.awaits_newer_nodes = true;
-      answered_at_ = clock().now();
-      return put_off(name, "part of it is on no member");
-    }
+    if (retraced.gives_something_up && !options_.without_newer_nodes)
+      return await_newer_nodes(name);
+    if (!awaits_recovery(retraced.manifest))
+      return replace(name, old.revision(), std::move(retraced.manifest));
+    // The check does not rest on the retracing's reasons, so it catches that one's mistakes too.
+    auto on_counted = [this, name, revision = old.revision(), lacks_a_slot = retraced.lacks_a_slot,
+                       manifest = retraced.manifest](const Result<uint32_t>& missing) mutable {
+      if (!missing) return put_off(name, missing.error().message);
+      if (*missing > 0 && lacks_a_slot && !options_.without_newer_nodes)
+        return await_newer_nodes(name);
+      manifest.set_blocks_not_found(*missing);
+      replace(name, revision, std::move(manifest));
+    };
+    working_[name] =
+        count_missing_blocks(context_.peers, retraced, census_->addresses(), std::move(on_counted));
+  }
+
+  void await_newer_nodes(const std::string& name) {
+    result_.awaits_newer_nodes = true;
+    result_.lack_parts.insert(name);
+    answered_at_ = clock().now();
+    put_off(name, "part of it is on no member");
+  }
+
+  void replace(const std::string& name, int64_t revision, wire::Manifest retraced) {
     wire::Request request;
-    pack(*request.mutable_retrace()->mutable_retraced() = std::move(retraced.manifest));
-    request.mutable_retrace()->set_replaces(old.revision());
+    pack(*request.mutable_retrace()->mutable_retraced() = std::move(retraced));
+    request.mutable_retrace()->set_replaces(revision);
     ask(name, std::move(request),
         [this, name](const auto&) { put_off(name, "its manifest has changed in etcd"); });
   }
@@ -191,17 +232,30 @@ class Procedure : public Operation {
   void on_retraced(const std::string& name, const wire::Manifest& manifest) {
     await_a_census_.erase(name);
     if (manifest.retraced_in() == 0) return settle(name);
+    const std::string shown(is_unpublished(manifest) ? name : public_name(name));
+    if (awaits_recovery(manifest) && manifest.strands_records()) return hold_back(name, shown);
     if (manifest.vanished_at() == manifest.recoveries()) {
-      result_.lost.insert(name);
-    } else if (manifest.was_cut_short()) {
-      result_.cut_short.insert(name);
+      result_.lost.insert(shown);
+      return settle(name);
     }
-    awaits_recovery(manifest) ? recover(name) : settle(name);
+    if (manifest.was_cut_short()) result_.cut_short.insert(shown);
+    if (manifest.blocks_not_found() > 0) result_.incomplete[shown] = manifest.blocks_not_found();
+    if (!awaits_recovery(manifest)) return settle(name);
+    const bool needs_a_word = manifest.blocks_not_found() > 0 && !options_.without_newer_nodes;
+    needs_a_word ? hold_back(name, shown) : recover(name, shown);
   }
 
-  void recover(const std::string& name) {
-    const auto on_recovered = [this, name](const Result<Recovery>& recovery) {
-      if (recovery.is(ErrorCode::kNotFound)) result_.cut_short.erase(name);
+  void hold_back(const std::string& name, const std::string& shown) {
+    result_.held_back.insert(shown);
+    settle(name);
+  }
+
+  void recover(const std::string& name, const std::string& shown) {
+    const auto on_recovered = [this, name, shown](const Result<Recovery>& recovery) {
+      if (!recovery) {
+        result_.cut_short.erase(shown);
+        result_.incomplete.erase(shown);
+      }
       if (!recovery && !recovery.is(ErrorCode::kNotFound)) {
         return put_off(name, recovery.error().message);
       }
@@ -235,6 +289,7 @@ class Procedure : public Operation {
   Time progressed_at_;  // A session was settled.
   Time answered_at_;    // That, or it was found to wait for nodes.
   std::set<std::string> await_a_census_;
+  std::map<std::string, uint64_t> ids_;  // Of the sessions that were read in etcd.
   // These four are of the present round, in which each session that is left is tried once.
   std::optional<Census> census_;
   bool has_census_served_ = false;

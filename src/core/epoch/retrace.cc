@@ -27,6 +27,7 @@ wire::Manifest continued(wire::Manifest manifest, const Line& line) {
     const auto& [trace, extent] = line.links[i];
     roll(manifest, line.links[i - 1].trace.mark(), extent);
     last_extent(manifest).set_position(trace.position);
+    last_extent(manifest).set_recoveries(trace.recoveries);
     if (trace.opening) last_extent(manifest).mutable_mark()->set_blocks(trace.opening->blocks());
   }
   // An extent with copies was sealed, and only a sealed one can name them. So an extent that no
@@ -52,16 +53,20 @@ Retraced retrace(const wire::Manifest& snapshot, const Traces& traces,
   const Line line = find_line(snapshot, traces);
   wire::Manifest manifest = continued(snapshot, line);
   const Link& last = line.links.back();
-  bool is_anything_left = last.trace.voters >= majority_of(last.extent);
-  bool lacks_slots = false;
+  const bool is_anything_left =
+      last.trace.voters >= majority_of(last.extent) ||
+      std::ranges::any_of(traces, [](const auto& entry) { return entry.second.has_records(); });
+  bool lacks_a_slot = false;
+  bool lacks_slots = false;  // So many that a block may be lost for it.
   const Trace none;
   for (wire::Extent& extent : *manifest.mutable_extents()) {
     const auto found = traces.find(ExtentId{extent.id()});
     const Trace& trace = found == traces.end() ? none : found->second;
     enter_holders(extent, trace.slots, members);
-    is_anything_left |= trace.has_records();
     const bool is_written = extent.mark().closed() || length_of(trace.mark()) > 0;
-    lacks_slots |= is_written && lacks_too_many(extent, trace.slots);
+    const size_t lacking = is_written ? slots_lacking(extent, trace.slots) : 0;
+    lacks_a_slot |= lacking > 0;
+    lacks_slots |= lacking > extent.code().bulk_parity();
   }
 
   // The count of recoveries rises at once, which fences the handles and the drops of earlier
@@ -71,13 +76,17 @@ Retraced retrace(const wire::Manifest& snapshot, const Traces& traces,
   manifest.clear_recoveries_were_exact();
   manifest.set_was_cut_short(line.is_cut_short ||
                              (awaits_recovery(snapshot) && snapshot.was_cut_short()));
+  manifest.set_strands_records(line.strands_records ||
+                               (awaits_recovery(snapshot) && snapshot.strands_records()));
+  manifest.clear_blocks_not_found();
   // A session of which nothing is left stays lost. It has most likely been deleted.
   last_extent(manifest).set_epoch(is_anything_left ? 0 : epoch);
   manifest.set_vanished_at(is_anything_left ? 0 : manifest.recoveries());
-  const bool has_remains = is_anything_left || std::ranges::any_of(traces, [](const auto& entry) {
-                             return entry.second.has_records();
-                           });
-  return {std::move(manifest), has_remains && (line.is_cut_short || lacks_slots)};
+  const wire::Extent& open = open_extent(manifest);
+  const bool is_written = open.id() == last.extent.id() && length_of(last.trace.mark()) > 0;
+  wire::Mark end = is_written ? last.trace.mark() : open.mark();
+  return {std::move(manifest), std::move(end),
+          is_anything_left && (line.is_cut_short || lacks_slots), lacks_a_slot};
 }
 
 }  // namespace shardkeep::epoch

@@ -10,8 +10,10 @@ namespace shardkeep::epoch {
 
 struct Retraced {
   wire::Manifest manifest;  // Of the new epoch.
+  wire::Mark end;           // Of its open extent, as the recovery will find it.
   // It does without writes or blocks, which nodes that etcd has no record of may have.
   bool gives_something_up = false;
+  bool lacks_a_slot = false;  // Even one may have the fragment that some block needs.
 };
 
 // `traces` are the sum of what all `members` hold of that session.

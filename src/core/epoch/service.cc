@@ -3,7 +3,9 @@
 #include "base/printable.h"
 #include "core/epoch/holdings.h"
 #include "core/epoch/tuning.h"
+#include "core/holder/sparing.h"
 #include "core/membership/registrar.h"
+#include "wire/draft.h"
 #include "wire/extent.h"
 #include "wire/packed.h"
 
@@ -34,6 +36,8 @@ bool RollbackService::serves(const wire::Request& request) {
 
 void RollbackService::handle(const wire::Request& request, Responder respond) {
   if (request.has_list_holdings()) {
+    if (request.list_holdings().scope() == wire::ListHoldings::END_SPARING)
+      set_sparing(store_, false);
     Reply reply;
     *reply.mutable_holdings() = list_holdings(store_, request.list_holdings());
     return respond(reply, {});
@@ -79,6 +83,8 @@ void RollbackService::retrace(JobRef job, const wire::Retrace& request) {
   job->step = manifests_.get_of_any_epoch(request.session(), [=, this](const auto& read) {
     if (!read) return answer(job, refusal_for(read.error()));
     const uint64_t epoch = catalog_.stamp().epoch;
+    if (read->manifest && epoch_of(*read->manifest) != epoch && is_unpublished(*read->manifest))
+      return remove_draft(job, *read);
     if (!request.has_retraced() || !read->manifest || epoch_of(*read->manifest) == epoch ||
         read->changed_at != request.replaces()) {
       return answer(job, with_manifest(*read));
@@ -91,6 +97,17 @@ void RollbackService::retrace(JobRef job, const wire::Retrace& request) {
     }
     job->step = manifests_.carry_over(*read, retraced, on_swapped);
   });
+}
+
+// Its handle is fenced, so it would be swept as abandoned, although it may have been published
+// since the snapshot. Its nodes are not told of this removal, and so spare it like any later
+// session.
+void RollbackService::remove_draft(JobRef job, const ManifestRead& read) {
+  const auto on_erased = [=, this](const Result<bool>& is_gone) {
+    if (!is_gone) return answer(job, refusal_for(is_gone.error()));
+    answer(job, reply_of(*is_gone ? Reply::NOT_FOUND : Reply::UNAVAILABLE));
+  };
+  job->step = manifests_.erase_damaged(read.manifest->name(), read.changed_at, on_erased);
 }
 
 void RollbackService::answer(JobRef job, const Reply& reply) {

@@ -10,7 +10,7 @@ namespace shardkeep::epoch {
 
 class RollbackService {
  public:
-  RollbackService(Catalog& catalog, Manifests& manifests, const Storage& store)
+  RollbackService(Catalog& catalog, Manifests& manifests, Storage& store)
       : catalog_(catalog), manifests_(manifests), store_(store) {}
 
   static bool serves(const wire::Request& request);
@@ -26,11 +26,12 @@ class RollbackService {
   void accept_rollback(JobRef job, const wire::Request& request);
   void read_members(JobRef job);
   void retrace(JobRef job, const wire::Retrace& request);
+  void remove_draft(JobRef job, const ManifestRead& read);
   void answer(JobRef job, const wire::Reply& reply);
 
   Catalog& catalog_;
   Manifests& manifests_;
-  const Storage& store_;
+  Storage& store_;
   std::list<Job> jobs_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "core/gateway/tuning.h"
 #include "wire/extent.h"
+#include "wire/lineage.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
@@ -13,11 +14,9 @@ class NewExtent : public Operation {
  public:
   NewExtent(PlacementContext ctx, const wire::Request& request, wire::Manifest manifest,
             std::function<void(wire::Reply)> done)
-      : ctx_(std::move(ctx)),
-        manifest_(std::move(manifest)),
-        is_for_a_recovery_(request.prepare().has_recovery()),
-        done_(std::move(done)) {
+      : ctx_(std::move(ctx)), manifest_(std::move(manifest)), done_(std::move(done)) {
     const wire::Prepare& prepare = request.prepare();
+    if (prepare.has_recovery()) recovery_ = prepare.recovery();
     if (request.has_slot_limit())
       constraints_.slot_limit = *request_.mutable_slot_limit() = request.slot_limit();
     wire::Agree& agree = *request_.mutable_agree();
@@ -72,10 +71,9 @@ class NewExtent : public Operation {
     *extent_.mutable_code() = found.code;
     request_.mutable_agree()->set_extent(extent_.id());
     if (!manifest_.extents().empty()) {
-      wire::Lineage& lineage = *request_.mutable_agree()->mutable_lineage();
-      lineage = lineage_in(manifest_, found.code);
-      lineage.set_follows(open_extent(manifest_).id());
-      lineage.set_by_recovery(is_for_a_recovery_);
+      extent_.set_recoveries(manifest_.recoveries() + (recovery_ ? 1 : 0));
+      describe_successor(*request_.mutable_agree(), manifest_, extent_,
+                         recovery_ ? &*recovery_ : nullptr);
     }
     for (const NodeId node : found.nodes) {
       const int slot = extent_.slots_size();
@@ -144,7 +142,7 @@ class NewExtent : public Operation {
 
   PlacementContext ctx_;
   wire::Manifest manifest_;
-  const bool is_for_a_recovery_;
+  std::optional<wire::Roll> recovery_;
   std::function<void(wire::Reply)> done_;
   wire::Request request_;
   NodeSearch::Constraints constraints_;

@@ -6,25 +6,27 @@
 #include "core/paxos/mark.h"
 #include "core/paxos/ttl.h"
 #include "wire/extent.h"
+#include "wire/lineage.h"
 
 namespace shardkeep {
 namespace {
 
-RangeSet missing_positions(const wire::Manifest& manifest) {
-  RangeSet missing;
-  if (open_extent(manifest).position() >= UINT32_MAX) return missing;
-  uint32_t next = 0;
-  for (const wire::Extent& extent : manifest.extents()) {
-    if (next < extent.position()) missing.add(next, extent.position());
-    next = extent.position() + 1;
+// Leaves out the ranges that the slot's past has, of which a long session may have hundreds.
+RangeSet news_to(const HoldingState& slot, const RangeSet& positions) {
+  const RangeSet known = numbers_in(slot.parse().past().missing());
+  RangeSet news;
+  const RangeSet unknown = positions.without(known);
+  auto next = unknown.ranges().begin();
+  for (const auto [start, end] : positions.ranges()) {
+    for (; next != unknown.ranges().end() && next->start < end; ++next) news.add(start, end);
   }
-  return missing;
+  return news;
 }
 
 // A full node leaves its reserve to the votes, without which no session could be resumed there.
 bool store_with_drops(Storage& store, HoldingKey key, wire::Vote vote, const RangeSet& positions) {
   RangeSet dropped = numbers_in(vote.dropped());
-  dropped.add(positions);
+  dropped.add(news_to(store.find(key)->state, positions));
   if (store.free_bytes() < kRoomForDropNoteBytes || dropped.ranges().size() > kMaxDropNoteRanges)
     return false;
   *vote.mutable_dropped() = ranges_of(dropped);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "core/holder/sparing.h"
 #include "core/holder/tuning.h"
 #include "wire/draft.h"
 #include "wire/extent.h"
@@ -79,6 +80,7 @@ void GarbageCollector::suspect(const std::string& session) {
 void GarbageCollector::hear(const wire::ManifestChanged& hint) {
   if (cache_.hear(hint)) return;
   const std::string& session = hint.session();
+  if (spared_ids(store_, session).contains(hint.removed_id())) removed_.insert(hint.removed_id());
   if (!proves_a_deletion(hint)) return suspect(session);
   runtime_.counters.add("collector.deletions_witnessed");
   cache_.learn(session, {.as_of = hint.revision()});
@@ -128,6 +130,7 @@ Duration GarbageCollector::usual_pause() const {
 
 void GarbageCollector::run_round() {
   may_hurry_ = false;
+  if (!store_.anchor().spares()) removed_.clear();
   sweep();
   const std::vector<std::string> sessions = next_to_prove();
   idle_ = sessions.empty();
@@ -278,8 +281,9 @@ void GarbageCollector::prove(const std::vector<std::string>& sessions, const Sna
     }
     const size_t proven_before = proven_.size();
     for (size_t i = 0; i < sessions.size(); ++i) {
-      if (const auto& proof = (*proofs)[i]) collect(sessions[i], snapshots[i], *proof);
-      if (has_a_vote_to_complete(sessions[i])) suspect(sessions[i]);
+      const auto& proof = (*proofs)[i];
+      if (proof) collect(sessions[i], snapshots[i], *proof);
+      if ((!proof || proof->manifest) && has_a_vote_to_complete(sessions[i])) suspect(sessions[i]);
     }
     was_in_vain_ = proven_.size() == proven_before;
     last_proven_ = sessions;
@@ -376,10 +380,13 @@ std::vector<GarbageCollector::HoldingSnapshot> GarbageCollector::snapshots_of(
   std::vector<HoldingSnapshot> snapshots;
   const auto held = store_.sessions().find(session);
   if (held == store_.sessions().end()) return snapshots;
+  const std::set<uint64_t> spared = spared_ids(store_, session);
   for (const HoldingKey key : held->second) {
     const HoldingView& holding = *store_.find(key);
     const bool overdue = runtime_.clock.now() - holding.adopted_at > grace_of(holding.state);
-    snapshots.push_back({key, holding.generation, has_been_used(holding), overdue});
+    const uint64_t id = holding.state.session_id();
+    snapshots.push_back({key, holding.generation, has_been_used(holding), overdue,
+                         spared.contains(id) && !removed_.contains(id)});
   }
   return snapshots;
 }
@@ -396,6 +403,9 @@ bool GarbageCollector::is_given_up_for_a_drain(const HoldingSnapshot& snapshot,
 
 bool GarbageCollector::is_garbage(const HoldingSnapshot& snapshot, const ManifestRead& read) const {
   const HoldingState& state = store_.find(snapshot.key)->state;
+  // Not even a drain frees it, since the snapshot may have brought back one that had been ended.
+  const bool is_in_etcd = read.manifest && read.manifest->id() == state.session_id();
+  if (!is_in_etcd && snapshot.spared) return false;
   // The session was deleted, unless this is a first extent whose session is yet to be created.
   if (!read.manifest) return state.position() > 0 || snapshot.used || snapshot.overdue;
   // The session was deleted, or lost the race for its name. A late Create is refused even after the

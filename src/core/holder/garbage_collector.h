@@ -31,6 +31,7 @@ class GarbageCollector {
     uint64_t generation = 0;
     bool used = false;
     bool overdue = false;
+    bool spared = false;            // See sparing.h.
     bool creation_refused = false;  // etcd will no longer create its session.
     bool leaves_stub = false;       // Only its records are freed.
   };
@@ -78,6 +79,7 @@ class GarbageCollector {
   std::set<std::string> suspects_;      // The candidates that get a proof whatever the cache says.
   std::deque<HoldingSnapshot> proven_;  // Garbage that is yet to be freed.
   std::vector<std::string> last_proven_;  // Empty unless a round waits for that.
+  std::set<uint64_t> removed_;  // Sessions that would be spared, but were deleted in this epoch.
   std::string swept_up_to_;
   std::string unsettled_swept_up_to_;
   std::string proven_up_to_;

@@ -16,6 +16,7 @@
 #include "wire/extent.h"
 #include "wire/inspection.h"
 #include "wire/joined_headers.h"
+#include "wire/lineage.h"
 #include "wire/notice.h"
 #include "wire/reply.h"
 #include "wire/traffic_class.h"
@@ -38,15 +39,18 @@ HoldingKey key_of(const wire::SlotRef& slot) { return {ExtentId{slot.extent()}, 
 bool is_sound(const wire::Agree& slot) {
   return slot.extent() != 0 && slot.slot() < kMaxSlots && slot.session_id() != 0 &&
          !slot.session().empty() && fits_session_name(slot.session()) &&
-         slot.lineage().ByteSizeLong() <= kMaxLineageBytes;
+         slot.lineage().ByteSizeLong() <= kMaxLineageBytes &&
+         slot.past().ByteSizeLong() <= kMaxPastBytes;
 }
 
-wire::StoredHolding state_of(const wire::Agree& slot) {
+wire::StoredHolding state_of(const wire::Agree& slot, const wire::CatalogAnchor& anchor) {
   wire::StoredHolding state;
   state.set_session(slot.session());
   state.set_session_id(slot.session_id());
   state.set_position(slot.position());
   if (slot.has_lineage()) *state.mutable_lineage() = slot.lineage();
+  if (slot.has_past()) *state.mutable_past() = slot.past();
+  if (anchor.spares()) state.set_epoch(anchor.epoch());
   return state;
 }
 
@@ -151,7 +155,7 @@ Answer Holder::agree(const wire::Agree& request) {
   if (!may_vote_()) return not_admitted();
   if (store_.find(key)) return plain(Reply::EXISTS, "this node has agreed to that slot before");
 
-  wire::StoredHolding state = state_of(request);
+  wire::StoredHolding state = state_of(request, store_.anchor());
   state.set_incarnation(self_.incarnation());
   if (!store_.adopt(key, state)) return full();
   on_adoption_(state.session());
@@ -170,7 +174,7 @@ Answer Holder::adopt(const wire::Adopt& request) {
     return plain(Reply::INVALID, "the slot or one of its headers is malformed");
   }
   const HoldingKey key{ExtentId{request.slot().extent()}, request.slot().slot()};
-  wire::StoredHolding state = state_of(request.slot());
+  wire::StoredHolding state = state_of(request.slot(), store_.anchor());
   if (request.has_final_mark()) *state.mutable_vote()->mutable_mark() = request.final_mark();
   if (!store_.adopt(key, state)) return full();
   on_adoption_(state.session());

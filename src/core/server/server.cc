@@ -14,6 +14,7 @@
 #include "core/holder/garbage_collector.h"
 #include "core/holder/holder.h"
 #include "core/holder/manifest_cache.h"
+#include "core/holder/sparing.h"
 #include "core/manifests/clerks.h"
 #include "core/manifests/manifests.h"
 #include "core/membership/forget.h"
@@ -255,6 +256,7 @@ void Server::enter_later_epoch() {
   look_ = nullptr;
   roles_.reset();
   renew_incarnation();
+  set_sparing(*store_, !store_->sessions().empty());
   catalog_.enter_later_epoch();
   runtime_.counters.add("server.epochs_entered");
   spdlog::info("entering the epoch that began after a rollback of etcd");

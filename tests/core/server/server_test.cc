@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "coding/checksum.h"
+#include "core/store/storage.h"
 #include "core/store/witness.h"
 #include "sim/etcd/etcd.h"
 #include "sim/world/match.h"
@@ -280,6 +281,11 @@ TEST_F(ServerTest, RemembersThatEtcdWentBackUntilThatIsAccepted) {
   EXPECT_TRUE(ask(request).accepted().has_begun_it());
   world_.run_for(1min);
   EXPECT_NE(incarnation(), before);
+  EXPECT_EQ(first().server->report().memory().fragments(), 1);
+  request.set_from_era(first().server->store().anchor().epoch());
+  request.mutable_list_holdings()->set_scope(wire::ListHoldings::END_SPARING);
+  EXPECT_TRUE(ask(request).has_holdings());
+  world_.run_for(1min);
   EXPECT_EQ(first().server->report().memory().fragments(), 0);
   EXPECT_THAT(first().server->report().alarms(), testing::IsEmpty());
 }

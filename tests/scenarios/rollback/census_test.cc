@@ -1,7 +1,7 @@
 // What the procedure after a rollback of etcd finds on nodes and in extents that the snapshot does
 // not name (R8), and whom it waits for.
 #include "core/epoch/holdings.h"
-#include "tests/scenarios/rollback.h"
+#include "tests/scenarios/procedures.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -138,17 +138,51 @@ TEST_F(Census, FindsWhatWasWrittenSinceAnEarlierRollbackToTheSameSnapshot) {
   EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0", "b1"));
 }
 
-// The extent between the two recoveries was empty, and has gone.
-TEST_F(Census, ListsASessionWhoseRecoveriesItCannotFollow) {
+TEST_F(Census, FollowsTwoRecoveriesThoughTheExtentBetweenThemHasGone) {
   for (int i = 0; i < 2; ++i) recover_after_a_loss_of_all_votes();
   ASSERT_TRUE((*s.resume("b")).append("b1").ok());
   s.wait(1min);
-  EXPECT_THAT(go_through_a_rollback(s, backup).cut_short, ElementsAre(kName));
+  EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0", "b1"));
+}
+
+TEST_F(Census, KeepsATruncationBetweenTwoRecoveries) {
+  ASSERT_TRUE(a.append("a1").ok());
+  recover_after_a_loss_of_all_votes();
+  ASSERT_TRUE((*s.resume("c")).truncate(1).ok());
+  recover_after_a_loss_of_all_votes();
+  const Future<ScriptedSession> dropper = s.resume("b");
+  s.wait(1min);
+  EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0"));
+}
+
+TEST_F(Census, KeepsATimeToLiveThatWasSetAfterTwoRecoveries) {
+  for (int i = 0; i < 2; ++i) recover_after_a_loss_of_all_votes();
+  ASSERT_TRUE((*s.resume("b")).set_ttl(24h).ok());
+  s.wait(1min);
+  EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0"));
+  EXPECT_EQ(s.manifest(kName)->ttl_ms(), 24h / 1ms);
+}
+
+// Its slots are as release 0.3.0 made them.
+class CensusWithoutPasts : public Census {
+  const GatePtr stripping_ = s.hold(requests(Request::kAgree) & [](const Packet& packet) {
+    const_cast<Request&>(*packet.request).mutable_agree()->clear_past();  // NOLINT: on its way.
+    return false;
+  });
+};
+
+// The extent between the two recoveries was empty, and has gone.
+TEST_F(CensusWithoutPasts, ListsASessionWhoseRecoveriesItCannotFollow) {
+  for (int i = 0; i < 2; ++i) recover_after_a_loss_of_all_votes();
+  ASSERT_TRUE((*s.resume("b")).append("b1").ok());
+  s.wait(1min);
+  EXPECT_THAT(go_through_a_rollback(s, backup).held_back, ElementsAre(kName));
+  ASSERT_TRUE(recover(s).ok());
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0"));
 }
 
 // Only an empty extent is left of what came after them, and it notes the length.
-TEST_F(Census, ListsASessionThatWasTruncatedBetweenRecoveriesThatItCannotFollow) {
+TEST_F(CensusWithoutPasts, ListsASessionThatWasTruncatedBetweenRecoveriesThatItCannotFollow) {
   ASSERT_TRUE(a.append("a1").ok());
   recover_after_a_loss_of_all_votes();
   ASSERT_TRUE((*s.resume("c")).truncate(1).ok());
@@ -158,14 +192,14 @@ TEST_F(Census, ListsASessionThatWasTruncatedBetweenRecoveriesThatItCannotFollow)
   EXPECT_THAT(go_through_a_rollback(s, backup).cut_short, ElementsAre(kName));
 }
 
-TEST_F(Census, ListsASessionThatGotAnotherTimeToLiveAfterRecoveriesThatItCannotFollow) {
+TEST_F(CensusWithoutPasts, ListsASessionThatGotAnotherTimeToLiveAfterRecoveriesThatItCannotFollow) {
   for (int i = 0; i < 2; ++i) recover_after_a_loss_of_all_votes();
   ASSERT_TRUE((*s.resume("b")).set_ttl(24h).ok());
   s.wait(1min);
   EXPECT_THAT(go_through_a_rollback(s, backup).cut_short, ElementsAre(kName));
 }
 
-TEST_F(Census, ListsNoSessionThatWasIdleSinceRecoveriesThatItCannotFollow) {
+TEST_F(CensusWithoutPasts, ListsNoSessionThatWasIdleSinceRecoveriesThatItCannotFollow) {
   for (int i = 0; i < 2; ++i) recover_after_a_loss_of_all_votes();
   s.wait(1min);
   EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0"));
@@ -186,7 +220,9 @@ TEST_F(Census, EndsASessionBeforeAnExtentThatWasLostAndNotDropped) {
     ASSERT_TRUE((position == 1 ? a.write(0, "again") : a.append("a2")).ok());
   }
   for (Node* node : second) node->crash(), node->wipe();
-  EXPECT_THAT(go_through_a_rollback(s, backup).cut_short, ElementsAre(kName));
+  EXPECT_THAT(go_through_a_rollback(s, backup).held_back, ElementsAre(kName));
+  ASSERT_TRUE(recover(s).ok());
+  EXPECT_THAT((*accept_rollback(s)).cut_short, ElementsAre(kName));
   EXPECT_THAT(recovered_blocks(s), ElementsAre("<lost>", "a1"));
 }
 

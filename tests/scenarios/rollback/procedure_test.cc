@@ -131,11 +131,12 @@ TEST_F(Rollback, AnswersNoLookUpThatWasWaitingWhenItWasNoticed) {
   EXPECT_THAT(answers, ElementsAre(wire::Reply::UNAVAILABLE, wire::Reply::UNAVAILABLE));
 }
 
-TEST_F(Rollback, FreesTheSessionsThatWereCreatedAfterTheSnapshot) {
+TEST_F(Rollback, FreesTheSessionsThatWereCreatedAfterTheSnapshotOnTheOperatorsWord) {
   backup = s.etcd().keys().revision();
   ASSERT_TRUE(s.create("a").append("a0").ok());
-  go_through_a_rollback(s, backup);
+  EXPECT_THAT(go_through_a_rollback(s, backup).later, ElementsAre(kName));
   EXPECT_EQ(s.resume("b").outcome(), "not_found");
+  ASSERT_TRUE(accept_rollback(s, {.frees_later_sessions = true}).ok());
   s.wait(1min);
   EXPECT_EQ(holdings(), 0);
 }

@@ -6,6 +6,7 @@
 #include "core/repair/tuning.h"
 #include "wire/extent.h"
 #include "wire/joined_headers.h"
+#include "wire/lineage.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -257,11 +258,7 @@ wire::Request adopt_request(const wire::Manifest& manifest, const wire::Extent& 
   adopted.set_position(extent.position());
   // After a rollback of etcd, the copies may be all that is left of the extent (R8).
   if (extent.mark().closed()) *request.mutable_adopt()->mutable_final_mark() = extent.mark();
-  if (extent.position() == 0) return request;
-  wire::Code as_placed = extent.code();
-  const uint32_t guests = std::ranges::count_if(extent.slots(), is_guest);
-  as_placed.set_extra_slots(as_placed.extra_slots() - std::min(guests, as_placed.extra_slots()));
-  *adopted.mutable_lineage() = lineage_in(manifest, as_placed);
+  describe_copy(adopted, manifest, extent);
   return request;
 }
 

@@ -1,0 +1,21 @@
+// Lists the sessions that the members spare because etcd lacks them (holder/sparing.h). The sparing
+// is then ended if there are none, or if the operator gives them up.
+#pragma once
+
+#include <set>
+
+#include "core/session/context/context.h"
+
+namespace shardkeep::epoch {
+
+struct LaterSessions {
+  std::set<std::string> names;  // As their users know them.
+  std::optional<Error> error;   // Some member may have more, and may go on sparing.
+};
+
+[[nodiscard]] Pending find_later_sessions(
+    Context& context, uint64_t epoch, Duration patience, bool gives_them_up,
+    std::function<bool(const wire::StoredHolding&)> is_in_etcd,
+    std::function<void(LaterSessions)> done);
+
+}  // namespace shardkeep::epoch

@@ -1,0 +1,247 @@
+// Whatever a rollback of etcd cannot bring back whole is named, and nothing of it is freed until
+// the operator says so (R8).
+#include "core/store/storage.h"
+#include "tests/scenarios/procedures.h"
+
+namespace shardkeep::sim {
+namespace {
+
+using testing::IsEmpty;
+using testing::Pair;
+
+class Safeguard : public testing::Test {
+ protected:
+  static Shape three_racks() {
+    Shape shape{.racks = 3, .arena_bytes = 2 * kMiB, .limits = {.extent_records = 2}};
+    shape.server.founding.set_tolerance(1);
+    return shape;
+  }
+
+  void back_up() { backup = s.etcd().keys().revision(); }
+
+  void append(ScriptedSession session, int blocks) {
+    for (int i = 0; i < blocks; ++i, s.wait(1s))
+      ASSERT_TRUE(session.append(std::to_string(written++), kCritical).ok());
+  }
+
+  ScriptedSession create(const std::string& name, CreateOptions options = {}) {
+    return *ScriptedSession::create(s.client("a"), name, options);
+  }
+
+  void roll_back() {
+    for (Client& client : s.clients()) client.restart();
+    roll_etcd_back(s, backup);
+  }
+
+  void for_each_slot(const std::function<void(Storage&, HoldingKey)>& visit) {
+    for (Node& node : s.nodes()) {
+      auto& store = const_cast<Storage&>(node.server().store());  // NOLINT: no request loses data.
+      for (auto key = store.holding_from({}); key; key = store.holding_after(*key))
+        visit(store, *key);
+    }
+  }
+
+  void lose_the_extent_at(uint64_t position) {
+    for_each_slot([&](Storage& store, HoldingKey key) {
+      if (store.find(key)->state.position() == position) store.erase(key);
+    });
+  }
+
+  size_t records() {
+    size_t count = 0;
+    for_each_slot(
+        [&](Storage& store, HoldingKey key) { count += store.find(key)->usage().records; });
+    return count;
+  }
+
+  void expect_that_nothing_is_freed() {
+    const size_t before = records();
+    s.wait(30min);
+    for (Node& node : s.nodes()) node.crash(), node.start();
+    s.wait(30min);
+    EXPECT_GT(before, 0);
+    EXPECT_EQ(records(), before);
+  }
+
+  void hold_back_for_the_loss_of(uint64_t position) {
+    ScriptedSession a = create(kName, {.ttl = 10min});
+    append(a, 1);
+    back_up();
+    append(a, 4);
+    roll_back();
+    lose_the_extent_at(position);
+    EXPECT_THAT((*accept_rollback(s)).lack_parts, ElementsAre(kName));
+    for (const bool gives_up : {true, false, true}) {
+      const epoch::Acceptance acceptance =
+          *accept_rollback(s, {.without_newer_nodes = gives_up, .frees_later_sessions = true});
+      EXPECT_THAT(acceptance.held_back, ElementsAre(kName));
+      EXPECT_THAT(acceptance.lost, IsEmpty());
+      EXPECT_EQ(acceptance.recovered, 0);
+    }
+    expect_that_nothing_is_freed();
+    EXPECT_TRUE(is_put_off(s.resume("b")));
+  }
+
+  Scenario s{three_racks()};
+  Revision backup = s.etcd().keys().revision();
+  int written = 0;
+};
+
+TEST_F(Safeguard, HoldsBackASessionWithStrandedRecordsUntilItIsRecovered) {
+  hold_back_for_the_loss_of(1);
+  EXPECT_THAT((*ScriptedSession::open(s.client("b"), kName, {.salvage = true})).blocks(),
+              ElementsAre("0", "1"));
+  ASSERT_TRUE(recover(s).ok());
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("0", "1"));
+  EXPECT_THAT((*accept_rollback(s)).cut_short, ElementsAre(kName));
+}
+
+TEST_F(Safeguard, HoldsBackASessionThatHasOnlyStrandedRecordsUntilItIsRemoved) {
+  hold_back_for_the_loss_of(0);
+  ASSERT_TRUE(ScriptedSession::remove(s.client("b"), kName).ok());
+  s.wait(1min);
+  EXPECT_EQ(records(), 0);
+}
+
+TEST_F(Safeguard, StillHoldsItBackAfterAnotherRollback) {
+  hold_back_for_the_loss_of(1);
+  EXPECT_THAT(go_through_a_rollback(s, s.etcd().keys().revision()).held_back, ElementsAre(kName));
+}
+
+// All slots are there, so only their headers show it.
+TEST_F(Safeguard, NamesASessionWithABlockThatCannotBeRead) {
+  append(create(kName, {.ttl = 10min}), 3);
+  back_up();
+  roll_back();
+  for_each_slot([](Storage& store, HoldingKey key) {
+    if (store.find(key)->state.position() == 0)
+      store.drop_fragment(key, *store.find(key)->last_record());
+  });
+  EXPECT_THAT((*accept_rollback(s)).held_back, ElementsAre(kName));
+  expect_that_nothing_is_freed();
+  EXPECT_THAT((*accept_rollback(s, {.without_newer_nodes = true})).incomplete,
+              ElementsAre(Pair(kName, 1)));
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("0", "<lost>", "2"));
+}
+
+TEST_F(Safeguard, NamesASessionThatLacksASealedExtentInEveryRun) {
+  append(create(kName), 3);
+  back_up();
+  roll_back();
+  lose_the_extent_at(0);
+  EXPECT_THAT((*accept_rollback(s, {.without_newer_nodes = true})).incomplete,
+              ElementsAre(Pair(kName, 2)));
+  ASSERT_TRUE((*s.resume("b")).truncate(0).ok());
+  EXPECT_THAT((*accept_rollback(s)).incomplete, ElementsAre(Pair(kName, 2)));
+}
+
+TEST_F(Safeguard, SparesSessionsThatTheSnapshotLacksUntilTheyAreGivenUp) {
+  std::set<std::string> names;
+  for (int i = 0; i < 600; ++i) {  // More than a page.
+    ScriptedSession session = create(*names.insert(std::to_string(i)).first);
+    ASSERT_TRUE(session.append("later").ok());
+    session.close();
+  }
+  const size_t before = records();
+  roll_back();
+  EXPECT_EQ((*accept_rollback(s)).later, names);
+  expect_that_nothing_is_freed();
+  EXPECT_EQ(records(), before);
+  EXPECT_TRUE(std::ranges::all_of(s.nodes(), &Node::is_caught_up));
+  EXPECT_EQ((*accept_rollback(s, {.frees_later_sessions = true})).later, names);
+  s.wait(5min);
+  EXPECT_EQ(records(), 0);
+}
+
+TEST_F(Safeguard, LetsANewerSnapshotBringSuchASessionBack) {
+  append(create(kName), 3);
+  const KeySpace newer = s.etcd().keys();
+  roll_back();
+  ASSERT_THAT((*accept_rollback(s)).later, ElementsAre(kName));
+  s.wait(30min);
+  roll_back();
+  KvTxn put_back;
+  for (KvEntry& entry : newer.range({"shardkeep/", "shardkeep0"}, newer.revision()).entries)
+    put_back.writes.push_back({entry.key, entry.value});
+  s.etcd().commit(put_back);
+  EXPECT_EQ((*accept_rollback(s)).recovered, 1);
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("0", "1", "2"));
+}
+
+TEST_F(Safeguard, SparesSuchASessionWhileOthersOfItsNameComeAndGo) {
+  append(create(kName), 1);
+  back_up();
+  ASSERT_TRUE(ScriptedSession::remove(s.client("a"), kName).ok());
+  append(create(kName), 1);
+  s.wait(1min);
+  const size_t spared = records();
+  roll_back();
+  const epoch::Acceptance acceptance = *accept_rollback(s);
+  EXPECT_THAT(acceptance.lost, ElementsAre(kName));
+  EXPECT_THAT(acceptance.later, ElementsAre(kName));
+  ASSERT_TRUE(ScriptedSession::remove(s.client("a"), kName).ok());
+  append(create(kName), 3);
+  const GatePtr hints = s.hold(requests(Request::kManifestChanged));
+  ASSERT_TRUE(ScriptedSession::remove(s.client("a"), kName).ok());
+  s.wait(30min);
+  EXPECT_EQ(records(), spared);
+}
+
+TEST_F(Safeguard, SparesNoSessionOfTheSnapshotThatIsDeletedAfterwards) {
+  append(create(kName), 3);
+  back_up();
+  const size_t of_the_snapshot = records();
+  append(create("later"), 1);
+  const size_t spared = records() - of_the_snapshot;
+  roll_back();
+  ASSERT_THAT((*accept_rollback(s)).later, ElementsAre("later"));
+  ASSERT_TRUE(ScriptedSession::remove(s.client("a"), kName).ok());
+  s.wait(1min);
+  EXPECT_EQ(records(), spared);
+}
+
+TEST_F(Safeguard, SparesADraftOfTheSnapshotThatWasPublishedSince) {
+  ScriptedSession draft = create(kName, {.draft = true});
+  append(draft, 1);
+  back_up();
+  const Future<Ok> published(s.world());
+  draft.handle().publish({.kind = Change::Kind::kNothing}, /*replaces=*/false, kScriptTimeout,
+                         published.callback());
+  ASSERT_TRUE(published.ok());
+  roll_back();
+  EXPECT_THAT((*accept_rollback(s)).later, ElementsAre(kName));
+  s.wait(2min);
+  EXPECT_THAT(s.nodes()[0].server().report().alarms(), IsEmpty());
+  expect_that_nothing_is_freed();
+  ASSERT_TRUE(accept_rollback(s, {.frees_later_sessions = true}).ok());
+  s.wait(1min);
+  EXPECT_EQ(records(), 0);
+}
+
+// A tenant chooses its sessions' ids.
+TEST_F(Safeguard, JoinsNoExtentOfAnotherSessionThatHasTheSameId) {
+  append(create("victim"), 5);
+  Request request;
+  request.mutable_prepare()->set_session(kName);
+  request.mutable_prepare()->set_session_id(s.manifest("victim")->id());
+  const wire::Prepared prepared = ask(s.client("b"), s.nodes()[0], request).prepared();
+  wire::Manifest& manifest = *request.mutable_create()->mutable_manifest();
+  manifest.set_name(kName);
+  manifest.set_id(s.manifest("victim")->id());
+  *manifest.add_extents() = prepared.extent();
+  request.mutable_create()->set_prepared_at(prepared.revision());
+  ASSERT_EQ(ask(s.client("b"), s.nodes()[0], request).status(), wire::Reply::OK);
+
+  wire::Mark& mark = *request.mutable_accept()->mutable_mark();
+  mark.set_ballot(1);
+  mark.set_closed(true);
+  *mark.mutable_successor()->mutable_extent() = s.manifest("victim")->extents(1);
+  mark.mutable_successor()->mutable_extent()->clear_mark();
+  *request.mutable_accept()->mutable_slot() = slot_ref(prepared.extent(), 0);
+  ASSERT_EQ(ask(s.client("b"), *s.holders()[0], request).status(), wire::Reply::OK);
+  go_through_a_rollback(s, s.etcd().keys().revision());
+  EXPECT_THAT(recovered_blocks(s), IsEmpty());
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
