@@ -13,9 +13,10 @@ simulator_layer(cluster sim_etcd sk_server sk_session)
 simulator_layer(campaign sim_cluster sim_model sk_monitor rig_arena)
 simulator_layer(histories sim_campaign)
 simulator_layer(disks sim_campaign)
+simulator_layer(rollbacks sim_campaign)
 
 add_executable(shardkeep-sim main.cc)
-target_link_libraries(shardkeep-sim PRIVATE sim_histories sim_disks CLI11::CLI11)
+target_link_libraries(shardkeep-sim PRIVATE sim_histories sim_disks sim_rollbacks CLI11::CLI11)
 # The allocator takes about a quarter of a seed's time, and jemalloc halves that.
 find_library(JEMALLOC_LIBRARY jemalloc)
 if(JEMALLOC_LIBRARY AND NOT SHARDKEEP_SANITIZE)

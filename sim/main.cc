@@ -12,6 +12,7 @@
 #include "sim/campaign/rare_branches.h"
 #include "sim/disks/run.h"
 #include "sim/histories/run.h"
+#include "sim/rollbacks/run.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -72,6 +73,7 @@ int main(int argc, char** argv) {
   bool rare_branches = false;
   bool runs_histories = false;
   bool has_disks = false;
+  bool rolls_back = false;
   histories::Options options;
 
   CLI::App app("Runs shardkeep through random faults in virtual time, and checks its promises.");
@@ -89,12 +91,16 @@ int main(int argc, char** argv) {
   app.add_option("--ignore", options.ignored, "Kinds of violation to pass over")
       ->delimiter(',')
       ->needs(long_ones);
-  app.add_flag("--disks", has_disks, "Run clusters with disks through power cuts")
-      ->excludes(long_ones);
+  auto* with_disks =
+      app.add_flag("--disks", has_disks, "Run clusters with disks through power cuts")
+          ->excludes(long_ones);
+  app.add_flag("--rollbacks", rolls_back, "Roll etcd back among power cuts and maintenance")
+      ->excludes(long_ones, with_disks);
   CLI11_PARSE(app, argc, argv);
 
   options.tells_story = trace;
   campaign.run = [&](uint64_t number) {
+    if (rolls_back) return rollbacks::run_seed(number, trace ? &std::cout : nullptr);
     if (has_disks) return disks::run_seed(number, trace ? &std::cout : nullptr);
     return runs_histories ? histories::run_history(number, options)
                           : run_seed(number, trace ? &std::cout : nullptr);

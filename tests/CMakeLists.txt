@@ -46,5 +46,7 @@ else()
     COMMAND ${YIELDING} $<TARGET_FILE:shardkeep-sim> --histories --seeds 100)
   add_test(NAME Disks.TwoHundredSeedsOfPowerCutsLoseNothing
     COMMAND ${YIELDING} $<TARGET_FILE:shardkeep-sim> --disks --seeds 200)
+  add_test(NAME Rollbacks.TwoHundredSeedsAmongPowerCutsAndMaintenanceLoseNothing
+    COMMAND ${YIELDING} $<TARGET_FILE:shardkeep-sim> --rollbacks --seeds 200)
   add_subdirectory(planted)
 endif()

@@ -14,7 +14,7 @@ target_sources(planted_scenarios INTERFACE
   $<TARGET_OBJECTS:scenarios_test> $<TARGET_OBJECTS:repair_test> $<TARGET_OBJECTS:flow_test>)
 target_link_libraries(planted_scenarios INTERFACE ${scenario_libraries} GTest::gmock_main)
 add_library(planted_campaign OBJECT EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/sim/main.cc)
-target_link_libraries(planted_campaign PUBLIC sim_histories sim_disks CLI11::CLI11)
+target_link_libraries(planted_campaign PUBLIC sim_histories sim_disks sim_rollbacks CLI11::CLI11)
 
 # `catcher` is "campaign", for its first 2,000 seeds, "histories" or "disks", for the first 400, or the name of a scenario.
 # A sixth argument is the text of an assertion that must stop that scenario.

@@ -1,0 +1,239 @@
+// No event here destroys anything, so nothing excuses a loss: after every rollback the session must
+// be just as it was, and the command must neither list it nor ask for the operator's word.
+#include "sim/rollbacks/run.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/paxos/mark.h"
+#include "core/repair/steward/safety.h"
+#include "core/store/storage.h"
+#include "sim/cluster/script.h"
+#include "sim/world/random.h"
+#include "wire/extent.h"
+
+namespace shardkeep::sim::rollbacks {
+namespace {
+
+using wire::Request;
+
+const std::string kName = "session";
+
+struct State {
+  std::vector<std::string> blocks;
+  std::chrono::milliseconds ttl{};
+  bool operator==(const State&) const = default;
+};
+
+// A new extent can be placed while one rack is off or drained.
+Shape draw_shape(Random& random) {
+  const int tolerance = one_of(random, {1, 1, 2});
+  const int k = between(random, 1, 3);
+  Shape shape{.racks = k + 2 * tolerance + one_of(random, {1, 1, 4}), .arena_bytes = kMiB};
+  shape.disk_bytes = chance(random, 0.6) ? 8 * kMiB : 0;
+  shape.server.founding.set_tolerance(tolerance);
+  shape.server.founding.set_max_k(k);
+  shape.limits.extent_records = one_of(random, {3, 8, 4096});
+  shape.limits.sparse_extents = one_of(random, {1, 8});
+  shape.limits.dead_record_slack = one_of(random, {2, 1024});
+  return shape;
+}
+
+class Story {
+ public:
+  Story(uint64_t seed, std::ostream* trace) : random_(seed), cluster_(draw_shape(random_), seed) {
+    world().trace().write_to(trace);
+  }
+
+  RunResult run() {
+    owner_ = *ScriptedSession::create(client(), kName);
+    back_up();
+    for (int i = between(random_, 4, 24); i > 0 && !failed(); --i) {
+      (this->*one_of(random_, {&Story::work, &Story::work, &Story::work, &Story::back_up,
+                               &Story::lose_all_votes, &Story::lose_all_votes, &Story::drain,
+                               &Story::reboot_in_turn, &Story::roll_back}))();
+      world().run_for(spread(random_, 10ms, 1min));
+    }
+    if (!failed()) roll_back();
+    result_.counters["sim.seconds"] = world().now() / 1s;
+    return result_;
+  }
+
+ private:
+  World& world() { return cluster_.world(); }
+  Client& client() { return cluster_.client("worker"); }
+  bool has_disks() const { return cluster_.shape().disk_bytes > 0; }
+  bool failed() const { return !result_.violation.empty(); }
+
+  bool require(bool holds, const std::string& otherwise) {
+    if (!holds && !failed()) result_.violation = otherwise;
+    return holds;
+  }
+
+  void note(const std::string& event) {
+    const wire::Manifest manifest = *cluster_.manifest(kName);
+    std::string extents;
+    for (const wire::Extent& extent : manifest.extents()) {
+      extents += fmt::format(" {}/{}#{}", extent.position(), length_of(extent.mark()),
+                             extent.recoveries());
+    }
+    world().trace().say("FAULT {}, with the extents{}", event, extents);
+    ++result_.counters["rollbacks." + event];
+  }
+
+  // Starts a call, and returns what waits for its success.
+  std::function<bool()> change(State& state) {
+    const auto waiting_for = [](const auto& call) { return [call] { return call.ok(); }; };
+    const uint32_t index = random_.below(std::max<size_t>(state.blocks.size(), 1));
+    const std::string text = std::to_string(++texts_made_);
+    const int draw = state.blocks.empty() ? 0 : between(random_, 0, 9);
+    if (draw < 3) return waiting_for(owner_->append(state.blocks.emplace_back(text), kCritical));
+    if (draw < 8) return waiting_for(owner_->write(index, state.blocks[index] = text, kCritical));
+    if (draw == 8) return waiting_for(owner_->set_ttl(state.ttl = 100h * between(random_, 0, 9)));
+    state.blocks.resize(index);
+    return waiting_for(owner_->truncate(index));
+  }
+
+  void work() {
+    note("work");
+    for (int i = one_of(random_, {1, 1, 3, 30}); i > 0 && !failed(); --i) {
+      require(change(state_)(), "a write fails");
+      world().run_for(spread(random_, 1ms, 1s));
+    }
+  }
+
+  void resume(const State& or_else) {
+    client().restart();
+    const Future<ScriptedSession> resumed = ScriptedSession::resume(client(), kName);
+    if (!require(resumed.ok(), "a resume ends " + resumed.outcome())) return;
+    owner_ = *resumed;
+    const State found{owner_->blocks(), owner_->handle().options().ttl};
+    require(found == state_ || found == or_else,
+            fmt::format("it has [{}] for {} h, and not [{}] for {} h", fmt::join(found.blocks, " "),
+                        found.ttl / 1h, fmt::join(state_.blocks, " "), state_.ttl / 1h));
+    state_ = found;
+  }
+
+  void settle() {
+    const auto is_whole = [&] {
+      return std::ranges::all_of(cluster_.nodes(), &Node::is_caught_up);
+    };
+    require(world().run_until(is_whole, 20min), "some node does not get ready");
+  }
+
+  void back_up() {
+    note("backup");
+    backups_.push_back(cluster_.etcd().keys().revision());
+  }
+
+  // A call is in doubt, and perhaps only one node has its mark. With disks, that node is off until
+  // the session has been revived. Without them, an operator recovers the session.
+  void lose_all_votes() {
+    note(has_disks() ? "power_cut" : "recovery");
+    Node& late = *one_of(random_, holders_of(cluster_, kName));
+    State in_doubt = state_;
+    GatePtr marks = cluster_.network().hold(requests(Request::kAccept) & ~to(late.host()));
+    if (chance(random_, 0.3)) marks.reset();
+    if (chance(random_, 0.7)) change(in_doubt);
+    world().run_for(spread(random_, 100us, 100ms));
+    client().crash();
+    if (marks) std::exchange(marks, nullptr)->drop();
+    if (has_disks()) {
+      for (Node& node : cluster_.nodes()) node.power_off();
+      for (Node& node : cluster_.nodes()) {
+        if (&node != &late) node.power_on();
+      }
+      world().run_for(spread(random_, 1ms, 10s));
+      resume(in_doubt);
+      late.power_on();
+    } else {
+      for (Node& node : cluster_.nodes()) restart_without_witness(node);
+      world().run_for(10s);
+      const Future<Recovery> recovery(world());
+      cluster_.client("operator").recover(kName, {}, kScriptTimeout, recovery.callback());
+      if (require(recovery.ok(), "a recovery ends " + recovery.outcome())) resume(in_doubt);
+    }
+    if (!failed()) chance(random_, 0.1) ? roll_back() : settle();
+  }
+
+  void reboot_in_turn() {
+    note("reboots");
+    const double share = one_of(random_, {0.3, 1.0});
+    for (Node& node : cluster_.nodes()) {
+      if (failed() || !chance(random_, share)) continue;
+      await_permission_to_stop(node);
+      power_cycle({&node});
+      settle();
+      if (chance(random_, 0.2)) work();
+    }
+  }
+
+  void await_permission_to_stop(Node& node) {
+    Request request;
+    request.mutable_ok_to_stop()->set_name(node.name());
+    for (int i = 0; i < 1200; ++i, world().run_for(1s)) {
+      const wire::Reply reply = ask(cluster_.client("operator"), node, request);
+      if (reply.has_safety() && repair::is_safe(reply.safety())) return;
+    }
+    require(false, node.name() + " may never be stopped");
+  }
+
+  void drain() {
+    note("drain");
+    Node& node = one_of(random_, cluster_.nodes());
+    Request request;
+    request.mutable_steer()->set_drain(node.name());
+    ask(cluster_.client("operator"), node, request);
+    require(world().run_until([&] { return node.server().store().sessions().empty(); }, 20min),
+            "a drain does not end");
+    request.mutable_steer()->Clear();
+    request.mutable_steer()->set_undrain(node.name());
+    ask(cluster_.client("operator"), node, request);
+    world().run_for(10s);
+  }
+
+  void roll_back() {
+    note("rollback");
+    client().crash();
+    const bool restarts = chance(random_, 0.3);
+    for (Node& node : cluster_.nodes()) {
+      if (restarts) node.crash();
+    }
+    if (chance(random_, 0.5)) backups_.resize(1 + random_.below(backups_.size()));
+    cluster_.etcd().roll_back_to(backups_.back());
+    cluster_.etcd().renew_id();
+    note("snapshot");
+    epoch::AcceptOptions options{.cluster = cluster_.id()};
+    for (Node& node : cluster_.nodes()) {
+      if (restarts) node.start();
+      options.seeds.push_back(node.host().address);
+    }
+    const Future<epoch::Acceptance> accepted(world());
+    cluster_.client("operator").restart();
+    cluster_.client("operator").accept_rollback(options, accepted.callback());
+    if (!require(accepted.ok(), "the command ends " + accepted.outcome())) return;
+    const epoch::Acceptance outcome = *accepted;
+    for (const auto& [name, why] : outcome.left) require(false, "it is not recovered: " + why);
+    require(outcome.recovered == 1 && outcome.cut_short.empty() && outcome.later.empty(),
+            "it is listed, although it is all there");
+    if (!failed()) resume(state_);
+    if (!failed()) settle();
+  }
+
+  static inline const WriteOptions kCritical{.critical = true};
+
+  Random random_;
+  Cluster cluster_;
+  std::optional<ScriptedSession> owner_;
+  State state_;
+  int texts_made_ = 0;
+  std::vector<Revision> backups_;
+  RunResult result_;
+};
+
+}  // namespace
+
+RunResult run_seed(uint64_t seed, std::ostream* trace) { return Story(seed, trace).run(); }
+
+}  // namespace shardkeep::sim::rollbacks
