@@ -1,4 +1,4 @@
-"""An upgrade from the last release to this tree. `make test-upgrade` builds both and runs these tests."""
+"""An upgrade from release 0.2.0 to this tree. `make test-upgrade` builds both and runs these tests."""
 
 import os
 import pickle
@@ -8,10 +8,11 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
 from google.protobuf.descriptor_pb2 import FileDescriptorSet
 
 ROOT = Path(__file__).resolve().parents[3]
-RELEASE = Path(os.environ["SHARDKEEP_RELEASE"]).resolve()  # Its source/ and its package/.
+RELEASE = Path(os.environ["SHARDKEEP_OLDEST_RELEASE"]).resolve()  # Its source/ and its package/.
 (PACKAGES,) = (ROOT / "build/venv/lib").glob("python*/site-packages")
 OLD, NEW = RELEASE / "package", PACKAGES
 PYTHON = ROOT / "build/venv/bin/python"
@@ -116,11 +117,11 @@ def token(shell, *bearer):
     return {"SHARDKEEP_TOKEN": shell.run("token", "tls", *bearer).decode().strip()}
 
 
-def start_old_cluster(shell):
-    shell.program = program_of(OLD)
+def start_old_cluster(shell, release=OLD, *flags):
+    shell.program = program_of(release)
     shell.run("certs", "tls")
     # New sessions need nine racks, and two of these will be lost.
-    shell.run("up", "--detach", "--racks", 12, "--memory", "128MiB", "--tls", "tls")
+    shell.run("up", "--detach", "--racks", 12, "--memory", "128MiB", "--tls", "tls", *flags)
     shell.env |= {"SHARDKEEP_TLS": str(shell.home / "tls/ca.pem")} | token(shell, "--admin")
     return shell.record()["nodes"]
 
@@ -245,8 +246,10 @@ def definitions(source, folder):
     return found
 
 
-def test_the_messages_keep_the_meaning_of_every_number(tmp_path):
-    old, new = (definitions(tree / "src", tmp_path) for tree in (RELEASE / "source", ROOT))
+@pytest.mark.parametrize("release", ["OLDEST", "LAST"])
+def test_the_messages_keep_the_meaning_of_every_number(tmp_path, release):
+    source = Path(os.environ[f"SHARDKEEP_{release}_RELEASE"]) / "source"
+    old, new = (definitions(tree / "src", tmp_path) for tree in (source, ROOT))
     assert "Manifest" in old
     for name in old.keys() & new.keys():
         (was, was_retired), (now, retired) = old[name], new[name]
