@@ -195,7 +195,8 @@ bool Convoy::ask_for_piece(Row& row, SlotMask usable, Time now) {
 // readers of one session would then all wait for the same k holders.
 Holder* Convoy::best_holder(Row& row, SlotMask covered, Time now) {
   Holder* best = nullptr;
-  std::tuple<PeerHealth, Flow::Pace, uint64_t> best_rank;
+  std::tuple<PeerHealth, bool, Flow::Pace, uint64_t> best_rank;
+  const SlotMask suspects = first_member().suspects_;
   const bool shuffles = route_.shuffle != 0 && flow_.do_pieces_wait();
   for (Holder& holder : sources_->holders()) {
     if (covered[holder.slot] || !Sources::is_usable(holder, now)) continue;
@@ -203,7 +204,7 @@ Holder* Convoy::best_holder(Row& row, SlotMask covered, Time now) {
     if (holder.slot == route_.own_slot) return &holder;
     const Flow::Pace pace = flow_.pace_of(*holder.peer);
     if (pace == Flow::Pace::kLate) continue;
-    const std::tuple rank(holder.peer->health(now), pace,
+    const std::tuple rank(holder.peer->health(now), suspects[holder.slot], pace,
                           shuffles ? mix(route_.shuffle, holder.slot) : 0);
     if (!best || rank < best_rank) std::tie(best, best_rank) = std::pair(&holder, rank);
   }

@@ -1,5 +1,8 @@
 #include "core/stripe/gather.h"
 
+#include <algorithm>
+
+#include "base/check.h"
 #include "coding/reed_solomon.h"
 #include "core/stripe/convoy.h"
 #include "wire/batch.h"
@@ -17,6 +20,9 @@ Gather::Gather(Flow& flow, GatherPlan plan, Callback<Ok> done)
       urgency_(plan_.route.priority),
       waiting_since_(plan_.waiting_since ? *plan_.waiting_since
                                          : flow.peers().runtime().clock.now()) {
+  check(plan_.blocks.size() == 1 ||
+            std::ranges::none_of(plan_.blocks, &ByteSpan::empty, &GatheredBlock::into),
+        "a block without bytes is gathered alone");
   if (plan_.blocks.front().into.empty()) {
     timer_ = flow.peers().runtime().clock.after({}, [this] { end(Ok{}); });
   } else if (plan_.forming && mismatches_ == 0 && fragment_bytes(0) < kLargestSmallFragmentBytes &&
@@ -53,9 +59,26 @@ void Gather::verify(size_t block, uint64_t checksum) {
   if (const auto on_block = plan_.on_block) return on_block(block, is_verified);
   if (is_verified) return end(Ok{});
   searching_since_.reset();
-  if (++mismatches_ < kMaxMismatches) return go_alone();
+  if (++mismatches_ < kMaxMismatches || suspect_other_slots()) return go_alone();
   end(Error{ErrorCode::kUnavailable,
             "the block keeps failing its checksum although its fragments pass theirs"});
+}
+
+// Release 0.3.0 could store a wrong small fragment under a good checksum. Only the block's checksum
+// shows that, so the slots to do without are guessed. Returns whether another guess is worth a
+// read.
+bool Gather::suspect_other_slots() {
+  if (mismatches_ >= kMaxGuessesAtWrongFragments || fragment_bytes(0) >= kLargestSmallFragmentBytes)
+    return false;
+  suspects_.reset();
+  for (const Source& source : *plan_.route.sources) suspects_.set(source.slot);
+  suspects_ &= plan_.route.likely;
+  for (int trusted = 0; trusted < plan_.route.k && suspects_.any();) {
+    const size_t slot = flow_.peers().runtime().random.below(kMaxSlots);
+    if (suspects_[slot]) ++trusted;
+    suspects_.reset(slot);
+  }
+  return suspects_.any();
 }
 
 void Gather::end(Status status) {

@@ -91,6 +91,7 @@ class Gather final : public Fetch {
   void go_alone();
   void leave();
   void verify(size_t block, uint64_t checksum);
+  bool suspect_other_slots();
   void end(Status status);
 
   Flow& flow_;
@@ -100,6 +101,7 @@ class Gather final : public Fetch {
   Time waiting_since_;
   std::optional<Time> searching_since_;  // Of a convoy that has disbanded.
   int mismatches_ = plan_.has_failed_its_checksum ? 1 : 0;
+  SlotMask suspects_;  // They are asked last.
   std::shared_ptr<Convoy> convoy_;
   size_t seat_ = 0;  // Of its first block.
   Pending timer_;

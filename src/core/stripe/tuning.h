@@ -31,5 +31,8 @@ inline constexpr Duration kDisbandAfter = 500ms;
 inline constexpr Duration kDistrustSilenceOf = 1s;
 // A block that fails its checksum this often, from fragments that pass theirs, is given up.
 inline constexpr int kMaxMismatches = 4;
+// A small block is then read from random slots, up to so often in all. One guess in three avoids a
+// wrong fragment of a critical block, and one in 55 avoids three.
+inline constexpr int kMaxGuessesAtWrongFragments = 500;
 
 }  // namespace shardkeep

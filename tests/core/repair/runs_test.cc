@@ -1,4 +1,6 @@
 // Small blocks are repaired in runs, and yet each has its own fate.
+#include "coding/checksum.h"
+#include "core/store/storage.h"
 #include "tests/core/repair/rig.h"
 
 namespace shardkeep::sim {
@@ -38,6 +40,44 @@ TEST_F(RepairRuns, AreCopiedOffADrainedNodeWithFewMessages) {
   ASSERT_TRUE(within(1min, [&] { return is_whole("s") && !names("s", *old[0]); }));
   EXPECT_LT(messages, kBlocks / 10);
   EXPECT_EQ(count("repair.bytes_decoded"), 0);
+}
+
+// As when the task of an earlier pass ends between a listing and the run that was planned from it.
+TEST_F(RepairRuns, AreCopiedExactlyToANodeThatHasGotOneOfTheirFragmentsMeanwhile) {
+  for (const int place : {0, 1, 5}) {
+    GatePtr tasks = cluster().network().hold(requests(Request::kRebuild));
+    steer([&](wire::Steer& s) { s.set_drain(old[place]->name()); });
+    ASSERT_TRUE(within(1min, [&] { return !tasks->held().empty(); }));
+    Request one = *tasks->held().front()->request;
+    if (place > 0) *one.mutable_rebuild()->mutable_header() = one.rebuild().further().at(place - 1);
+    one.mutable_rebuild()->clear_further();
+    const NodeId target{manifest("s").extents(0).slots(place).incoming().node()};
+    cluster().find_node(target)->server().handle(one, {}, [](const wire::Reply&, const Bytes&) {});
+    run_for(100ms);
+    tasks.reset();
+    ASSERT_TRUE(within(1min, [&] { return is_whole("s") && !names("s", *old[place]); }));
+  }
+  expect_intact("s");
+  EXPECT_EQ(count("read.checksum_mismatches"), 0);
+}
+
+// Release 0.3.0 could store such fragments.
+TEST_F(RepairRuns, ThatLeftWrongFragmentsUnderGoodChecksumsAreReadFromTheOthers) {
+  const ExtentId extent{manifest("s").extents(0).id()};
+  for (const uint32_t slot : {0, 3, 9}) {
+    Request request;
+    request.mutable_list()->mutable_slot()->set_extent(raw(extent));
+    request.mutable_list()->mutable_slot()->set_slot(slot);
+    const wire::RecordHeader header = ask(*old[slot], request).listing().entries(7).header();
+    auto& store = const_cast<Storage&>(old[slot]->server().store());
+    store.erase_record({extent, slot}, id_of(header));
+    const Bytes wrong = store.receive_buffer(kFragmentBytes, Purpose::kRepair);
+    std::ranges::fill(wrong.span, std::byte{7});
+    const uint64_t sum =
+        fragment_checksum(extent, static_cast<int>(slot), id_of(header), wrong.span);
+    ASSERT_TRUE(store.put({extent, slot}, header, wrong, sum, Purpose::kRepair));
+  }
+  expect_intact("s");
 }
 
 TEST_F(RepairRuns, AreSplitSoThatABlockWhichCannotBeReadHoldsUpNoOther) {

@@ -201,7 +201,9 @@ void Rebuilder::copy(Job& job) {
     }
     GatherPlan plan{.route = {.k = 1, .first_slot = static_cast<int>(job.rebuild.slot())}};
     for (int i = 0; const Record& record : job.records) {
-      plan.blocks.push_back({record.header.number(), reply.checksums(i++), record.fragment.span});
+      const uint64_t sum = reply.checksums(i++);
+      if (record.lacks_own)
+        plan.blocks.push_back({record.header.number(), sum, record.fragment.span});
     }
     fetch(job, std::move(plan), {{0, ctx_.address_of(source), source}},
           [this, &job] { end(job, keep(job)); });
@@ -278,10 +280,10 @@ void Rebuilder::fetch(Job& job, GatherPlan plan, std::vector<Source> sources,
     job.has_fetched = status.ok();
     status ? then() : end(job, Reply::NO_FRAGMENT);
   };
-  if (job.records.size() > 1) {
-    plan.on_block = [this, &job, on_fetched](size_t /*block*/, bool is_verified) {
+  if (const size_t wanted = plan.blocks.size(); wanted > 1) {
+    plan.on_block = [this, &job, wanted, on_fetched](size_t /*block*/, bool is_verified) {
       if (!is_verified) return end(job, Reply::NO_FRAGMENT);
-      if (++job.records_fetched == job.records.size()) on_fetched(Ok{});
+      if (++job.records_fetched == wanted) on_fetched(Ok{});
     };
   }
   job.steps[job.rebuild.slot()] = std::make_unique<Gather>(flow, std::move(plan), on_fetched);
