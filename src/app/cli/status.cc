@@ -69,6 +69,8 @@ std::string progress_of(const RepairTotals& totals, const wire::RepairSettings& 
     if (totals.bytes_per_s > 0)
       parts.back() += fmt::format(" at {}/s", format_bytes(totals.bytes_per_s));
   }
+  if (totals.short_sessions > 0 && totals.busy_sessions == 0)
+    parts.push_back(fmt::format("{} sessions lack their full tolerance", totals.short_sessions));
   if (totals.seconds_left() > 0U)
     parts.push_back(fmt::format("about {} s left", *totals.seconds_left()));
   if (totals.waiting_sessions > 0) {
@@ -170,9 +172,10 @@ std::string disks_of(const ClusterReport& cluster) {
   const int disks = nodes_with_disks(cluster);
   if (disks == 0) return "";
   const char* verdict =
-      outlives_a_power_cut(cluster) ? "every session outlives a power cut"
-      : disks < std::ssize(cluster.nodes)
-          ? "a power cut may lose sessions until all have one"
+      outlives_a_power_cut(cluster)       ? "every session outlives a power cut"
+      : disks < std::ssize(cluster.nodes) ? "a power cut may lose sessions until all have one"
+      : !cluster.alarms.empty()
+          ? "a power cut may lose sessions while there is an alarm"
           : "some sessions are not whole, so a power cut would leave them less margin or none";
   return fmt::format("disks   on {} of {} nodes: {}\ncache   {} used of {}\n", disks,
                      cluster.nodes.size(), verdict, format_bytes(cluster.memory.cached_bytes()),

@@ -1,10 +1,12 @@
 #include "app/daemon/node.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
+#include <map>
 
 #include "app/daemon/arena_file.h"
 #include "app/daemon/etcd_members.h"
@@ -45,6 +47,7 @@ class Node {
         segment_(WitnessSegment::open(config_.arena, arena_.descriptor())),
         server_(open_server()),
         following_etcd_(etcd_.follow(*server_)) {
+    note_disk_files();
     listen();
     open_monitor();
   }
@@ -83,6 +86,12 @@ class Node {
 
   Witness& witness() { return segment_ ? segment_->witness() : witness_of_this_run_; }
 
+  void note_disk_files() {
+    if (config_.disk_bytes == 0) return;
+    for (const auto& path : files_of_drive(config_.disk_dir))
+      disk_files_.emplace(path, or_throw(File::open(path, O_PATH)));
+  }
+
   // `rm`, `ipcrm` and logind's RemoveIPC can remove what this process is using. It goes on working,
   // so without this check nothing would show until the next start.
   std::string what_a_restart_would_lose() {
@@ -94,6 +103,9 @@ class Node {
     };
     if (access(identity_file_.path().c_str(), F_OK) != 0) {
       return loss("the file node-id has been removed from --dir", "its identity and its data");
+    }
+    for (const auto& [path, file] : disk_files_) {
+      if (!file.is_at(path)) return loss("the disk's files have been removed", "its data");
     }
     if (!arena_.is_at(config_.arena)) {
       return loss("the arena's file has been removed",
@@ -202,6 +214,7 @@ class Node {
   Result<WitnessSegment> segment_;
   Witness witness_of_this_run_;  // Used only if there is no segment.
   std::unique_ptr<Server> server_;
+  std::map<std::filesystem::path, File> disk_files_;
   Pending following_etcd_;
   std::unique_ptr<Guard> guard_;
   Pending listening_;

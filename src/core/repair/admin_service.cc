@@ -82,6 +82,12 @@ std::optional<wire::Reply> AdminService::refusal_of(const wire::Steer& steer) co
     return reply_of(wire::Reply::INVALID,
                     "no node or rack has that name; `shardkeep status` lists them");
   }
+  const auto is_meant = [&](NodeId node) {
+    const wire::Member& member = membership_.find(node)->member();
+    return member.name() == steer.drain() || member.rack() == steer.drain();
+  };
+  if (steer.has_drain() && !std::ranges::all_of(nodes_called(steer.drain(), membership_), is_meant))
+    return reply_of(wire::Reply::INVALID, "that is a zone: drain each of its racks");
   if (steer.has_drain() && drained.size() >= kMaxDrained) {
     return reply_of(wire::Reply::INVALID,
                     "too many names are drained; undrain those that are gone");

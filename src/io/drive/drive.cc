@@ -338,4 +338,9 @@ Result<std::unique_ptr<Disk>> open_drive(EventLoop& loop, const fs::path& folder
   return std::unique_ptr<Disk>(std::move(drive));
 }
 
+// RocksDB replaces its other files as it goes.
+std::vector<fs::path> files_of_drive(const fs::path& folder) {
+  return {folder / kFile, folder / kIndex / "IDENTITY"};
+}
+
 }  // namespace shardkeep

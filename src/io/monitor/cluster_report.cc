@@ -266,9 +266,10 @@ int nodes_with_disks(const ClusterReport& cluster) {
 }
 
 // A node moves its arena to its disk before it serves. But one that came back empty has no votes
-// there until its sessions have been repaired.
+// there until its sessions have been repaired. An alarm may be about a disk that is gone.
 bool outlives_a_power_cut(const ClusterReport& cluster) {
-  return nodes_with_disks(cluster) == std::ssize(cluster.nodes) && repair::is_whole(cluster.safety);
+  return nodes_with_disks(cluster) == std::ssize(cluster.nodes) &&
+         repair::is_whole(cluster.safety) && cluster.alarms.empty();
 }
 
 }  // namespace shardkeep

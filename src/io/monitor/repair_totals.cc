@@ -55,6 +55,7 @@ RepairTotals::RepairTotals(const ClusterReport& cluster) {
   sees_all_sessions = safety.unreachable_sessions() == 0 && safety.unchecked_sessions() == 0 &&
                       safety.unseen_racks() == 0 && safety.silent_nodes().empty() &&
                       safety.lagging_nodes().empty();
+  short_sessions = safety.short_sessions();
   for (const auto& name : cluster.settings.repair().drained()) drains[name] = {};
   std::map<uint64_t, uint32_t> lost_by_session;
   double recent_bytes = 0;

@@ -20,7 +20,9 @@ struct RepairTotals {
 
   explicit RepairTotals(const ClusterReport& cluster);
 
-  bool is_idle() const { return busy_sessions == 0 && degraded_blocks == 0 && sees_all_sessions; }
+  bool is_idle() const {
+    return busy_sessions == 0 && degraded_blocks == 0 && short_sessions == 0 && sees_all_sessions;
+  }
   std::optional<uint64_t> seconds_left() const;
 
   // A session that cannot be reached, or whose steward is silent, is in none of the sums.
@@ -28,6 +30,7 @@ struct RepairTotals {
   uint64_t sessions = 0;
   uint64_t busy_sessions = 0;
   uint64_t waiting_sessions = 0;
+  uint64_t short_sessions = 0;  // Not whole. They may lack only votes.
   uint64_t troubled_sessions = 0;
   uint64_t evictable_sessions = 0;
   uint64_t idle_sessions = 0;

@@ -27,6 +27,7 @@ constexpr const char* kDamaged =
 }  // namespace
 
 OrphanSweeper::OrphanSweeper(RepairContext& ctx) : ctx_(ctx) {
+  recheck_after(kLossNoteCheckPeriod);
   then(&OrphanSweeper::begin_sweep, kOrphanSweepPause);
 }
 
@@ -134,6 +135,7 @@ void OrphanSweeper::read_manifests() {
     for (size_t i = 0; i < names.size(); ++i) {
       const Result<ManifestRead>& read = (*reads)[i];
       if (read) reads_.push_back(*read);
+      if (read && !read->manifest) suspects_.erase(names[i]);  // It may be a link now (R20).
       if (read.is(ErrorCode::kLost)) suspects_[names[i]] = {};
     }
     examine_next();
@@ -238,13 +240,47 @@ void OrphanSweeper::expire() {
                                 });
 }
 
+void OrphanSweeper::recheck_after(Duration pause) {
+  recheck_ = ctx_.runtime.clock.after(pause, [this] { recheck_reported(); });
+}
+
+// A sweep can take minutes, and meanwhile `status` would advise deleting a session that has been
+// restored or revived. So those that it names are read again, and the next if any was cleared.
+void OrphanSweeper::recheck_reported() {
+  static_assert(kMaxTroubles <= Catalog::kMaxKeysPerGet);
+  std::vector<std::string> names;
+  for (auto at = suspects_.begin(); at != suspects_.end() && names.size() < kMaxTroubles; ++at) {
+    if (at->second.is_reported()) names.push_back(at->first);
+  }
+  if (names.empty()) return recheck_after(kLossNoteCheckPeriod);
+  const auto on_read = [this, names](const Result<ManifestReads>& reads) {
+    const size_t before = suspects_.size();
+    for (size_t i = 0; reads && i < names.size(); ++i) {
+      const Result<ManifestRead>& read = (*reads)[i];
+      const auto known = suspects_.find(names[i]);
+      const bool is_being_examined = read_.manifest && manifest().name() == names[i];
+      if (read && known != suspects_.end() && !is_being_examined &&
+          is_cleared_by(known->second, *read)) {
+        suspects_.erase(known);
+      }
+    }
+    recheck_after(suspects_.size() < before ? kOrphanSweepBatchPause : kLossNoteCheckPeriod);
+  };
+  recheck_ = ctx_.manifests.get_many(names, Consistency::kLinearizable, on_read);
+}
+
+bool OrphanSweeper::is_cleared_by(const Suspect& known, const ManifestRead& read) const {
+  return read.as_of >= known.changed_at &&
+         (!read.manifest || has_a_majority(*read.manifest, ctx_.membership));
+}
+
 size_t OrphanSweeper::damaged_manifests() const {
   return std::ranges::count_if(suspects_, [](const auto& entry) { return !entry.second.manifest; });
 }
 
 void OrphanSweeper::report(wire::RepairReport& report) const {
   for (const auto& [session, known] : suspects_) {
-    if (known.lost_blocks == 0 && known.manifest) continue;
+    if (!known.is_reported()) continue;
     add_loss(report, known.id, known.lost_blocks);
     report.set_sessions(report.sessions() + 1);
     report.set_troubled_sessions(report.troubled_sessions() + 1);

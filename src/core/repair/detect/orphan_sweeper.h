@@ -39,6 +39,8 @@ class OrphanSweeper {
     uint32_t lost_blocks = 0;  // 0 if it has a steward, which reports it.
     bool may_return = false;
     std::optional<Time> idle_since;  // When its loss was proven. Nobody can have used it since.
+
+    bool is_reported() const { return lost_blocks > 0 || !manifest; }
   };
   // What a sweep allows this node to say of the sessions that are not suspects.
   struct Coverage {
@@ -61,6 +63,9 @@ class OrphanSweeper {
   void on_steward(bool found);
   void on_proof(bool proven);
   void expire();
+  void recheck_reported();
+  bool is_cleared_by(const Suspect& known, const ManifestRead& read) const;
+  void recheck_after(Duration pause);
   void then(Step step, Duration pause);
 
   const wire::Manifest& manifest() const { return *read_.manifest; }
@@ -79,6 +84,8 @@ class OrphanSweeper {
   std::deque<ManifestRead> reads_;
   ManifestRead read_;  // The manifest that is being examined.
   Pending step_;
+
+  Pending recheck_;
 };
 
 }  // namespace shardkeep::repair

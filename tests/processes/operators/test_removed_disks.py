@@ -1,0 +1,22 @@
+"""A node goes on with files that were removed under it, but a restart would not find them."""
+
+import shutil
+
+import pytest
+from rig import Site, fill, until
+
+
+@pytest.mark.parametrize("removed", ["fragments", "fragments.index", ".", "replaced"])
+def test_status_does_not_promise_that_a_removed_disk_outlives_a_power_cut(removed):
+    site = Site(3)
+    for i in site.racks:
+        site.flags[i].update({"disk": "32MiB", "tolerance": 1})
+    with site:
+        fill(site, 2)
+        until(lambda: site.report()["outlives_a_power_cut"], 120)
+        path = site.dir / "node-1/disk" / removed.replace("replaced", "fragments")
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+        if removed == "replaced":
+            path.touch()
+        until(lambda: any("disk's files" in alarm for alarm in site.report()["alarms"]))
+        assert not site.report()["outlives_a_power_cut"]
