@@ -339,6 +339,19 @@ def test_chunks_behind_a_hole_are_found_by_the_call_that_saved_them(make):
         assert make(True).load(some, keys[:first]) == some
 
 
+def test_a_save_finds_the_pack_of_its_predecessor_again(make, stored):
+    a, keys = make(False), keys_of("abcde")
+    assert a.find(keys) == [] and make(False).turn("abcd") == 0
+    assert a.save(keys[2:]) and stored() == {"a": "abcde"}
+
+
+def test_a_save_without_before_comes_by_the_way_of_its_lookup(make):
+    a, b, keys = make(False), make(False), keys_of("abcdef")
+    assert a.find(keys) == b.find(keys) == []
+    assert a.save(keys[2:5]) and b.save(keys[:4]) and a.save(keys[5:])
+    assert make(False).find(keys) == keys
+
+
 def test_a_chunk_whose_signpost_failed_is_not_confirmed(make, monkeypatch):
     def create(client, name, really_create=shardkeep.Client.create, **options):
         if ">" in name:

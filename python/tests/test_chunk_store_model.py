@@ -7,10 +7,11 @@ import random
 import time
 
 import pytest
-from shardkeep.kvcache import _index
+from shardkeep.kvcache import _branch, _index, _space
 from test_chunk_store import keys_of, make  # noqa: F401
 
 STEPS = 60
+RENEWAL_S = 3600  # Only the time that the model skips makes one due.
 
 
 def leading(flags):
@@ -60,8 +61,7 @@ class Site:
         self.save(engine, keys, hits)
 
     def save_without_a_lookup(self, engine, keys):
-        # Without `before`, more would get their signposts in the background.
-        self.save(engine, keys, self.draw.randrange(max(0, len(keys) - 12), len(keys)))
+        self.save(engine, keys, self.draw.randrange(len(keys)))
 
     def save_late(self, engine, keys):
         hits = self.find(engine, keys)
@@ -75,7 +75,7 @@ class Site:
 
     def evict(self, *_):
         if names := self.client.sessions(self.prefix):
-            self.skipped_s += 60  # A session goes only after it has been idle.
+            self.skipped_s += RENEWAL_S  # A session goes only after it has been idle.
             self.client.delete(self.draw.choice(names))
             self.promised = set()
             self.promised = {key for keys in self.prompts for key in keys[: self.find_anew(keys)]}
@@ -109,10 +109,12 @@ def test_whatever_is_confirmed_is_found_by_every_server(
     seed,
 ):
     draw = random.Random(seed)
-    pack_chunks = draw.choice([4, 8, 32])
+    options = {"sizes": [99], "pack_chunks": draw.choice([4, 8, 32]), "timeout": 3 * RENEWAL_S}
+    monkeypatch.setattr(_branch, "_RENEWAL_S", RENEWAL_S)
+    monkeypatch.setattr(_space, "_MOST_AWAITED_POSTS", 99)
     if seed % 3 == 2:  # Prompts are then longer than the index.
         monkeypatch.setattr(_index, "_MOST_BLOCKS", 10)
-    site = Site(draw, lambda: make(knows_before, sizes=[99], pack_chunks=pack_chunks), client, name)
+    site = Site(draw, lambda: make(knows_before, **options), client, name)
     monotonic = time.monotonic
     monkeypatch.setattr(time, "monotonic", lambda: monotonic() + site.skipped_s)
     for _ in range(STEPS):

@@ -87,6 +87,17 @@ class Index:
             self._packs.clear()
             self.homes.clear()
 
+    def way_to(self, key: str | None) -> list[str]:
+        """This key and its predecessors, from the earliest at which a search can begin."""
+        way: dict[str, None] = {}
+        usable = 0
+        while key and key not in way:
+            way[key], previous = None, self.predecessors.get(key)
+            if previous == "" or key in self.homes:
+                usable = len(way)
+            key = previous
+        return list(way)[: usable or None][::-1]
+
     def _drop(self, pack: Pack) -> None:
         if self._packs.get(pack.head) is pack:
             del self._packs[pack.head]

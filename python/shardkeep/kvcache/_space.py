@@ -159,12 +159,14 @@ class Space:
         with self._link.counting_failure("store"):
             self._link.run_all([*(each.run for each in savings), *self._renewal(before, deadline)])
         homes = reduce(ior, (saving.homes for saving in savings))
-        turns = {key: homes[key] for key in to_post if key in homes and homes[key].head != key}
+        turns: dict[str, Pack] = {}
         for first, saving in zip(sorted(leads), savings):
             turns |= saving.turns | _turn_behind_overlap(keys, first, homes)
-        if not self._post(turns, deadline):
-            hidden = {pack.head for pack in turns.values()}
-            homes = {key: pack for key, pack in homes.items() if pack.head not in hidden}
+        others = {key: homes[key] for key in to_post if key in homes and key not in turns}
+        for posts in (turns, others):  # There are few turns, so that those are awaited.
+            if not self._post(posts, deadline):
+                hidden = {pack.head for pack in posts.values()}
+                homes = {key: pack for key, pack in homes.items() if pack.head not in hidden}
         return list(map(homes.__contains__, keys))
 
     def clear(self) -> None:
@@ -184,9 +186,10 @@ class Space:
             return self._link.deadline()
         return time.monotonic() + check.milliseconds(timeout, "timeout") / 1000
 
-    def _post(self, turns: dict[str, Pack], deadline: float) -> bool:
+    def _post(self, homes: dict[str, Pack], deadline: float) -> bool:
         """Makes or renews these keys' signposts. Returns False if any is known to be missing."""
-        posts = [partial(self._finder.post, key, pack) for key, pack in turns.items()]
+        post = self._finder.post
+        posts = [partial(post, key, pack) for key, pack in homes.items() if key != pack.head]
         with self._link.counting_failure("signpost"):
             if len(posts) > _MOST_AWAITED_POSTS:
                 return self._link.run_later("signpost", posts)
@@ -245,14 +248,11 @@ class Space:
         finder, homes, now = self._finder, search.homes, time.monotonic()
         known = [key for pack in set(homes.values()) for key in [*pack.signposts] if key in homes]
         used = homes if self._any_key else {k: homes[k] for k in known if k in homes[k].signposts}
-        due = {
-            key: pack
-            for key, pack in (used | search.turns).items()
-            if key != pack.head and finder.is_due(pack.signposts.get(key, NEVER))
-        }
-        for key, pack in due.items():  # So that the next search does not queue them again.
-            pack.signposts[key] = now
-        self._post(due, deadline)
+        for posts in (search.turns, used):
+            due = {k: p for k, p in posts.items() if finder.is_due(p.signposts.get(k, NEVER))}
+            for key, pack in due.items():  # So that the next search does not queue them again.
+                pack.signposts[key] = now
+            self._post(due, deadline)
         unknown = [(key, pack) for key, pack in search.starts.items() if key not in pack.signposts]
         self._link.run_later("signpost", [partial(finder.renew_signpost, *its) for its in unknown])
 
@@ -269,7 +269,7 @@ class Space:
             pack = self._index.homes.get(starts[first] or "")
             taken = pack.length % step if pack and pack.ends_with(starts[first]) else 0
             starts |= dict.fromkeys(range(first + step - taken, end, step))
-        leads: dict[int, Sequence[str]] = {at: [key] if key else [] for at, key in starts.items()}
+        leads: dict[int, Sequence[str]] = {at: self._index.way_to(k) for at, k in starts.items()}
         # A key that is posted may have another copy, behind which nobody would find the next one.
         posted: dict[str, None] = {}
         for key, previous in zip(keys, known):
