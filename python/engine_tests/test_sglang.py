@@ -3,12 +3,14 @@
 import os
 import uuid
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy
 import pytest
 import sglang
 import shardkeep
 import torch
+from sglang.srt.disaggregation.role_switch import _release_prefix_cache_for_role_switch
 from sglang.srt.mem_cache.hicache_storage import PoolHitPolicy, PoolTransfer
 from sglang_parts import OURS, PAGE, after, attach, host_pool, memory_of, tokens_of
 
@@ -139,6 +141,15 @@ def test_servers_whose_weights_were_written_after_their_start_share_nothing(star
     first, second = (start(with_flags={"model_path": str(tmp_path)}) for _ in range(2))
     first.batch_set_v1(KEYS[:1], tokens_of(0, 1), after([]))
     assert [each.batch_exists(KEYS[:1], after([])) for each in (first, second)] == [1, 0]
+
+
+def test_a_servers_switch_of_role_deletes_no_page(start):
+    (backend := start()).batch_set_v1(KEYS[:2], tokens_of(0, 2), after([]))
+    scheduler = Mock(disable_radix_cache=False)
+    scheduler.tree_cache.clear_storage_backend = Mock(wraps=backend.clear)
+    _release_prefix_cache_for_role_switch(scheduler)
+    scheduler.tree_cache.clear_storage_backend.assert_called_once()
+    assert start().batch_exists(KEYS[:2], after([])) == 2
 
 
 def test_clearing_deletes_windows_too(start, cluster):

@@ -9,7 +9,7 @@ from typing import Any, NoReturn
 from sglang.srt.mem_cache.hicache_storage import HiCacheStorage, PoolHitPolicy, PoolTransferResult
 
 from ..kvcache import Space
-from ..kvcache._settings import open_store
+from ..kvcache._settings import open_store, values_of_callers
 from ._identity import identify, is_shared_by_ranks, refuse_what_cannot_be_served
 from ._pool import Pool
 from ._updates import keys_of
@@ -90,6 +90,10 @@ class ShardkeepStorage(HiCacheStorage):
         return self._move(Space.save, transfers, extra_info)
 
     def clear(self) -> None:
+        # SGLang also calls this when one server switches between prefill and decode, by way of a
+        # variable of this name. The pages are still right, and all other servers use them.
+        if values_of_callers("clear_storage"):
+            return
         for pool in self._pools.values():
             pool.space.clear()
             pool.windows.clear()
