@@ -19,8 +19,8 @@ wraps the one method that all five kinds of update pass through.
 - A true fingerprint after SGLang's update. Old pages may still be on their way, and an update need not flush the cache.
 
 **What is left.** Nothing shows a change of mounts, or a file server whose clock lags by more than the engine's start. A folder above the
-model's that is moved into place and then gains an entry looks like one that only gained an entry, as /tmp does all the time. vLLM's
-scheduler is not told when the workers' weights are updated, so there the guide still asks for a new salt.
+model's that is moved into place and then gains an entry looks like one that only gained an entry, as /tmp does all the time.
+[W750](bug-W750-weights-that-change-later.md) is about vLLM's updates.
 
 **The cost.** An engine that writes or downloads its model's folder within its own process shares nothing until its next start. Nor does
 SGLang after an update.

@@ -186,6 +186,10 @@ class Server:
             assert time.monotonic() < deadline, "a request is still running"
             time.sleep(0.05)
 
+    def call_workers(self, method, **options):
+        body = json.dumps({"method": method, "kwargs": options})
+        self._request("POST", "/collective_rpc", body).close()
+
     def settle(self):
         """Waits until earlier requests' stores have ended, and returns the tier's counts."""
         self.generate([3], 8)  # A chunk takes a few of the engine's steps to reach the tier.

@@ -1,6 +1,8 @@
 """The salts that our connector for vLLM gives to LMCache, with no engine and no server."""
 
+import uuid
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 import shardkeep
@@ -11,6 +13,7 @@ from vllm import SamplingParams
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.lora.request import LoRARequest
 from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
+from vllm.v1.engine.core import EngineCore
 from vllm.v1.request import Request, RequestStatus
 
 IMAGE = MultiModalFeatureSpec(None, "image", "renderer0-mm-1-image-0", PlaceholderRange(0, 4))
@@ -36,7 +39,7 @@ def connector(prefix_caching=True, processor_cache_gb=0, dtype="float32", **spec
 
 
 def request_of(sampling=None, **fields):
-    return Request("r", [0] * 8, SamplingParams(**sampling or {}), None, **fields)
+    return Request(uuid.uuid4().hex, [0] * 8, SamplingParams(**sampling or {}), None, **fields)
 
 
 def key_of(engine, **fields):
@@ -71,6 +74,24 @@ def test_requests_with_equal_tokens_share_a_key_only_if_all_else_is_equal():
 def test_a_request_that_no_key_can_describe_shares_nothing(engine, fields, is_shared):
     ours, theirs = (key_of(connector(**engine), **fields) for _ in range(2))
     assert (ours == theirs) == is_shared
+
+
+def test_an_adapter_that_is_trained_again_gets_other_keys(tmp_path):
+    engine, lora, keys = connector(), LoRARequest("a", 1, str(tmp_path)), []
+    for weights in ("old", "new"):
+        (tmp_path / weights).write_text(weights)
+        (tmp_path / weights).replace(tmp_path / "adapter_model.safetensors")
+        keys += [key_of(engine, lora_request=lora) for _ in range(2)]
+    assert keys[0] == keys[1] != keys[2] == keys[3]
+
+
+@pytest.mark.parametrize("call", ["reload_weights", "update_weights", "compute_weight_checksums"])
+def test_an_update_of_the_weights_changes_the_keys_and_ends_the_stores_in_progress(call):
+    engine, is_update = connector(), "checksums" not in call
+    running = engine._get_or_create_request_tracker(request_of())
+    EngineCore.collective_rpc(Mock(), call)
+    assert running.max_offload_tokens == (0 if is_update else None)
+    assert (key_of(engine) != key_of(connector())) == is_update
 
 
 def test_a_request_keeps_its_salt_when_it_is_preempted():

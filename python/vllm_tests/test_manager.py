@@ -98,12 +98,16 @@ class Scheduler:
     def between_steps(self):
         time.sleep(0.001)
 
-    def turn(self, text):
+    def arrive(self, request):
+        """vLLM's scheduler has a variable of this name, in which the adapter looks."""
+        self.manager.on_new_request(request.context)
+
+    def turn(self, text, lora=None):
         """A whole request. Returns how many chunks it reused, having checked their bytes."""
         keys = keys_of(text)
         request = base.ReqContext(uuid.uuid4().hex)
         request._offload_key_positions.update({key: 16 * (i + 1) for i, key in enumerate(keys)})
-        self.manager.on_new_request(request)
+        self.arrive(SimpleNamespace(context=request, lora_request=lora))
         found = self.step_until(lambda: self.prefix(keys, request))
         rows = self.manager.prepare_load(found, request).chunk_ids
         assert [self.row(row) for row in rows] == [content(key) for key in found]
@@ -194,6 +198,13 @@ def test_servers_whose_files_were_written_after_their_start_share_nothing(schedu
     (tmp_path / "config.json").write_text("{}")
     engine = {"hf_config_path": str(tmp_path)}
     assert [scheduler(engine=engine).turn("abc") for _ in range(2)] == [0, 0]
+
+
+def test_requests_with_equal_hashes_share_only_if_their_adapters_files_are_equal(scheduler):
+    """vLLM's hashes have an adapter's name and path, but not its weights."""
+    folders = [Path(module.__file__).parent for module in (json, re, json)]
+    adapters = [None, *(SimpleNamespace(lora_path=str(folder)) for folder in folders)]
+    assert [scheduler().turn("abc", lora) for lora in adapters] == [0, 0, 0, 3]
 
 
 def test_a_load_that_fails_in_part_keeps_the_chunks_before_the_hole(scheduler, cluster):

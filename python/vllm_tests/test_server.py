@@ -43,7 +43,7 @@ def site(request, tmp_path_factory):
         client = stack.enter_context(cluster.connect(timeout=120))
         attention = request.param
         yield SimpleNamespace(
-            cluster=cluster, client=client, a=a, b=b, other=other, attention=attention
+            cluster=cluster, client=client, a=a, b=b, other=other, attention=attention, model=ours
         )
         assert not [server.log() for server in servers if "failed (bug)" in server.log()]
 
@@ -169,6 +169,15 @@ def test_another_models_data_is_a_miss_and_so_is_that_of_another_salt(site, chat
     assert twin.prompt != chat.prompt
     assert [site.b.generate(prompt, 1, salt=salt).cached for salt in ("theirs", None)] == [0, 0]
     chat.resume_on(site.b, salt="ours")
+
+
+def test_a_server_whose_weights_were_updated_loads_none_of_its_old_chunks(site, chat):
+    prompt = list(chat.prompt)
+    chat.turn(site.other)
+    site.other.call_workers("reload_weights", weights_path=str(site.model))
+    site.other.forget()
+    chat.prompt = prompt
+    assert chat.turn(site.other) == 0
 
 
 def test_a_lost_block_is_a_miss_and_is_written_again(site, chat):

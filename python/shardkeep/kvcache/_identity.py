@@ -5,6 +5,7 @@ from __future__ import annotations
 import dataclasses
 import enum
 import fnmatch
+import functools
 import hashlib
 import logging
 import os
@@ -16,6 +17,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
+from .._errors import Error
 from ._fingerprint import files_of, fingerprint, samples_of
 
 _logger = logging.getLogger("shardkeep.kvcache")
@@ -23,6 +25,10 @@ _logger = logging.getLogger("shardkeep.kvcache")
 # Other settings are taken for paths only if they have a slash, or "auto" might name a folder.
 _NAME_OF_A_PATH = re.compile(r"(path|file|config|model)$", re.IGNORECASE)
 _ADDRESS = re.compile(r" at 0x[0-9a-f]+")
+_DOUBT = (
+    "shardkeep: %s has changed since this process began, so what the engine has loaded cannot be "
+    "identified. Its KV cache is not shared with other servers until this one is restarted"
+)
 
 
 def identify_engine(
@@ -48,13 +54,28 @@ def identify_engine(
     # This comes after the samples, so that it also sees a change while they were taken.
     began = _start_of_process()
     if changed := sorted(path for path in paths if _has_changed(path, began)):
-        _logger.warning(
-            "shardkeep: %s has changed since this process began, so what the engine has loaded "
-            "cannot be identified. It shares no KV cache with other servers until it is restarted",
-            changed[0],
-        )
+        _logger.warning(_DOUBT, changed[0])
         return uuid.uuid4().hex[: len(identity)]
     return identity
+
+
+def identify_files(path: str) -> str:
+    """For files that the engine reads at any time, such as a LoRA adapter. It never raises."""
+    try:
+        statuses = (file.stat() for file in sorted(files_of(path)))
+        versions = tuple((status.st_ino, status.st_ctime_ns) for status in statuses)
+        return _identify_version(path, versions)
+    except (OSError, Error):
+        return uuid.uuid4().hex
+
+
+@functools.lru_cache(4096)
+def _identify_version(path: str, _version: object) -> str:
+    samples = sorted(samples_of(path).items())
+    if _has_changed(path, _start_of_process()):
+        _logger.warning(_DOUBT, path)
+        return uuid.uuid4().hex
+    return repr(samples)
 
 
 def _flatten(name: str, value: Any, ignored: re.Pattern[str]) -> Iterator[tuple[str, object]]:

@@ -80,12 +80,16 @@ class KvStore:
         self._thread = threading.Thread(target=self._loop.run_forever, name="kvstore", daemon=True)
         self._thread.start()
 
-    def begin(self, request_id: str, prompt: Mapping[bytes, int]) -> None:
+    def begin(self, request_id: str, prompt: Mapping[bytes, int], variant: str = "") -> None:
         """Starts to search for the prompt's chunks, which keeps them from eviction.
 
         `prompt` has the prefix of each chunk's key, and how many tokens that is a hash of.
+        `variant` names the request's own weights, such as an adapter. Only equal ones share chunks.
         """
-        request = self._requests[request_id] = Request(self._shared, prompt, self._timeout_s)
+        shared = self._shared
+        if variant:
+            shared = shared._replace(namespace=f"{shared.namespace}{variant}/")
+        request = self._requests[request_id] = Request(shared, prompt, self._timeout_s)
 
         async def search() -> None:
             if prompt:

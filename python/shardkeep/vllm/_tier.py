@@ -3,8 +3,6 @@
 
 from __future__ import annotations
 
-import inspect
-import traceback
 from abc import abstractmethod
 from collections.abc import Sequence
 from dataclasses import asdict
@@ -18,7 +16,9 @@ from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager
 from .. import aio
 from .._errors import Invalid
 from ..kvcache import Chunk, Key, KvStore, Lookup
+from ..kvcache._settings import values_of_callers
 from ._identity import identify
+from ._weights import Weights
 
 _METRIC = "vllm:shardkeep_outcomes"
 _ANSWERS = {
@@ -46,7 +46,9 @@ class TierBase(SecondaryTierManager):
     ):
         super().__init__(**of_vllm)
         self.locality = Locality.REMOTE
-        self._arrived: set[str] = set()  # Requests that have not begun, as their keys come later.
+        # The adapter of each request that has not begun, as its keys come later.
+        self._arrived: dict[str, Any] = {}
+        self._running: set[str] = set()
         config = self._offloading_spec.config
         engine = _engine_config()
         _refuse_what_gives_wrong_answers(engine)
@@ -63,18 +65,30 @@ class TierBase(SecondaryTierManager):
             evictable=evictable,
             ttl=ttl,
         )
+        self._weights = Weights(on_update=self._end_all)
 
     @abstractmethod
     def _ends_of(self, req_context: Any) -> Any:
         """For the key of each of the request's chunks, the token at which it ends."""
 
+    def _arrive(self, req_context: Any) -> None:
+        """vLLM does not pass the request's adapter on, but its scheduler has the request."""
+        adapters = (getattr(each, "lora_request", None) for each in values_of_callers("request"))
+        self._arrived[req_context.req_id] = next(adapters, None)
+
+    def _end_all(self) -> None:
+        while self._running:
+            self._store.end(self._running.pop())
+
     def _begun(self, req_context: Any) -> str:
         """The request's id. The first call begins the request."""
         request: str = req_context.req_id
         if request in self._arrived:
-            self._arrived.remove(request)
+            variant = self._weights.variant(self._arrived.pop(request))
             ends = self._ends_of(req_context).items()
-            self._store.begin(request, {base.get_offload_block_hash(k): end for k, end in ends})
+            prompt = {base.get_offload_block_hash(key): end for key, end in ends}
+            self._store.begin(request, prompt, variant)
+            self._running.add(request)
         return request
 
     def lookup(self, key: bytes, req_context: Any) -> Any:
@@ -103,7 +117,8 @@ class TierBase(SecondaryTierManager):
         ]
 
     def on_request_finished(self, req_context: Any) -> None:
-        self._arrived.discard(req_context.req_id)
+        self._arrived.pop(req_context.req_id, None)
+        self._running.discard(req_context.req_id)
         self._store.end(req_context.req_id)
 
     def drain_jobs(self) -> None:
@@ -126,9 +141,8 @@ class TierBase(SecondaryTierManager):
 
 def _engine_config() -> Any:
     """vLLM passes on only a part of it, but its connector has it while it constructs the tiers."""
-    for frame, _ in traceback.walk_stack(inspect.currentframe()):
-        if config := frame.f_locals.get("vllm_config"):
-            return config
+    if config := next(filter(None, values_of_callers("vllm_config")), None):
+        return config
     raise Invalid("the tier must be constructed by vLLM's offloading connector")
 
 

@@ -17,6 +17,7 @@ from vllm.v1.utils import tensor_data
 
 from .._errors import Invalid
 from ._identity import identify
+from ._weights import Weights
 
 __all__ = ["LMCacheMPConnector"]
 
@@ -28,6 +29,7 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
         if role == KVConnectorRole.SCHEDULER:
             model = vllm_config.model_config.model
             self._engine = identify(model, vllm_config, revision="The adapter has it")
+            self._weights = Weights(on_update=self._stop_storing)
             media = vllm_config.model_config.multimodal_config
             # Without either cache vLLM names an image by a counter, which every server repeats.
             self._hashes_media = bool(
@@ -39,13 +41,14 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
         """Every lookup, load and store takes its salt from the tracker."""
         known = self.request_trackers.get(request.request_id)
         tracker = super()._get_or_create_request_tracker(request)
-        if known:  # A request that was preempted has a new tracker.
-            tracker.cache_salt = known.cache_salt
-        elif self._may_share(request):
-            tracker.cache_salt = self._salt_of(request)
-        else:
-            tracker.cache_salt = uuid.uuid4().hex
+        if tracker is not known:  # A request that was preempted gets a new one.
+            may_share = self._may_share(request)
+            tracker.cache_salt = self._salt_of(request) if may_share else uuid.uuid4().hex
         return tracker
+
+    def _stop_storing(self) -> None:
+        for tracker in self.request_trackers.values():
+            tracker.max_offload_tokens = 0
 
     def _may_share(self, request: Any) -> bool:
         return not (
@@ -56,7 +59,8 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
 
     def _salt_of(self, request: Any) -> str:
         lora = request.lora_request
-        facts = self._engine, request.cache_salt or "", lora and (lora.lora_name, lora.lora_path)
+        weights = self._weights.variant(lora), lora and (lora.lora_name, lora.lora_path)
+        facts = self._engine, weights, request.cache_salt or ""
         digest = hashlib.sha256(repr(facts).encode())
         if (embeddings := request.prompt_embeds) is not None:
             digest.update(repr((embeddings.dtype, request.prompt_is_token_ids)).encode())

@@ -10,7 +10,7 @@ from ._tier import TierBase
 
 class ShardkeepTier(TierBase):
     def on_new_request(self, req_context: Any) -> Any:
-        self._arrived.add(req_context.req_id)
+        self._arrive(req_context)
         # By default vLLM would not offer the chunks that it found in its own caches, although the
         # cluster may have evicted them.
         return RequestOffloadingContext(policy=OffloadPolicy.REQUEST_LEVEL)
