@@ -9,6 +9,7 @@
 #include "core/gateway/requests.h"
 #include "core/gateway/tuning.h"
 #include "core/membership/registrar.h"
+#include "core/membership/voter.h"
 #include "core/paxos/roll.h"
 #include "core/paxos/rounds.h"
 #include "core/paxos/ttl.h"
@@ -267,6 +268,12 @@ void Gateway::prepare(Job& job) {
       }
       if (!lacks_successor(manifest, prepare)) return answer(job, with_view(Reply::OK, *read));
       if (reservation_failed_) return prepare_once_writable(job);
+      // No quota refuses a recovery. A tenant can claim that it needs one, but cannot restart a
+      // node.
+      const auto has_its_vote = [this](const auto& slot) { return voter_of(slot, membership_); };
+      if (prepare.has_recovery() &&
+          !std::ranges::all_of(open_extent(manifest).slots(), has_its_vote))
+        job.request.clear_slot_limit();
     }
     place(job, std::move(manifest), read->as_of);
   };

@@ -12,18 +12,22 @@ class SecureCluster : public Cluster {
   SecureCluster(Shape shape, uint64_t quota_bytes) : Cluster(std::move(shape)) {
     check(keys_.add_key().ok() && keys_.save(folder_.path / "keys").ok(), "keys can be made");
     set_quota(quota_bytes);
-    for (Node& node : nodes()) {
-      Guard& guard = *guards_.emplace_back(*Guard::open(
-          node.process().runtime(), node.server(), node.server().store(),
-          [&node] { return node.server().fleet_size(); },
-          std::bind_front(&Server::cached_extents, &node.server()),
-          std::bind_front(&Server::address_of_member, &node.server()), folder_.path / "keys"));
-      node.process().serve_by_caller([this, &node, &guard](const Host& caller) -> Service& {
-        auto& service = services_[{node.name(), caller.name}];
-        if (!service) service = admit(guard, caller.name.starts_with("node-"));
-        return *service;
-      });
-    }
+    for (Node& node : nodes()) guard(node);
+  }
+
+  // A node that has started again needs this.
+  void guard(Node& node) {
+    std::erase_if(services_, [&](const auto& entry) { return entry.first.first == node.name(); });
+    Guard& guard = *guards_.emplace_back(*Guard::open(
+        node.process().runtime(), node.server(), node.server().store(),
+        [&node] { return node.server().fleet_size(); },
+        std::bind_front(&Server::cached_extents, &node.server()),
+        std::bind_front(&Server::address_of_member, &node.server()), folder_.path / "keys"));
+    node.process().serve_by_caller([this, &node, &guard](const Host& caller) -> Service& {
+      auto& service = services_[{node.name(), caller.name}];
+      if (!service) service = admit(guard, caller.name.starts_with("node-"));
+      return *service;
+    });
   }
 
   // For the clients that are new from now on.

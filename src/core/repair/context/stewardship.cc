@@ -1,17 +1,9 @@
 #include "core/repair/context/stewardship.h"
 
 #include "base/hash.h"
+#include "core/membership/voter.h"
 
 namespace shardkeep::repair {
-namespace {
-
-// Null unless the slot's holder is a member, in the incarnation that has the vote.
-const KnownMember* voter_of(const wire::Slot& slot, const Membership& membership) {
-  const KnownMember* known = membership.find(NodeId{slot.holder().node()});
-  return known && known->member().incarnation() == slot.holder().incarnation() ? known : nullptr;
-}
-
-}  // namespace
 
 std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membership& membership) {
   std::optional<NodeId> best;
