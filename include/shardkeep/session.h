@@ -8,7 +8,8 @@
 // returns a Call, with which it can be cancelled. An empty callback discards the outcome.
 //
 // In the child of a fork, inherited clients, handles and streams are of no use. Their calls fail
-// with kInvalid, and run their callbacks before they return.
+// with kInvalid, and run their callbacks before they return. Those that cannot fail, such as
+// `size`, answer as of the last call that ended before the fork.
 //
 // The library uses the caller's buffers in place. A buffer must stay valid and untouched until the
 // call has ended. After a failed read, it holds no data.
@@ -32,8 +33,7 @@
 namespace shardkeep {
 
 // Yields blocks in the order of their indexes, and reads ahead from the first `next` on. The set of
-// blocks is fixed when the stream is created or, on a read-only handle, at the first `next`. Once
-// the stream is destroyed, it no longer touches any buffer.
+// blocks is fixed at that call. Once the stream is destroyed, it no longer touches any buffer.
 //
 // All its blocks are of one version of the session, that of the first `next`, whatever is written
 // meanwhile. Nodes hold that version for as long as they can spare the memory, and for five minutes
@@ -122,11 +122,13 @@ class Session {
   Call set_ttl_async(std::chrono::milliseconds ttl, Timeout timeout, Callback<Ok> done);
 
   // Gives a draft its name, once the writes before this call are acknowledged. Others find either
-  // what had the name before, or all of the draft. The handle goes on as the session's owner. After
-  // kExists the draft is discarded. After kInDoubt, call it again or call `discard`.
+  // what had the name before, or all of the draft. The handle goes on as the session's owner. A
+  // draft with a block that cannot be read is refused with that loss. After kExists, or kLost for a
+  // block, the draft is discarded. After kInDoubt, call it again or call `discard`.
   Status publish(PublishOptions options = {});
   Call publish_async(PublishOptions options, Callback<Ok> done);
-  // Deletes a draft, which then can never be published. Fails with kInvalid if it has been.
+  // Deletes a draft, which then can never be published. Fails with kInvalid if it has been, and
+  // with kInDoubt if it will be as soon as the session that it replaces can be deleted.
   Status discard(Timeout timeout = {});
   Call discard_async(Timeout timeout, Callback<Ok> done);
 

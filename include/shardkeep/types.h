@@ -207,7 +207,9 @@ struct BlockInfo {
   bool critical = false;
   std::string name;
   // Identifies the write of these bytes: equal versions mean equal bytes, in any session and at any
-  // time. Versions have no order. It is 0 only for a block that a stream yields as lost.
+  // time. Versions have no order. It is 0, which matches nothing, for a block that a stream yields
+  // as lost. In an owner's `info` and `list` it is also 0 if the block's last write took effect
+  // without its caller being told, and for all later blocks if that write changed its size.
   uint64_t version = 0;
 };
 

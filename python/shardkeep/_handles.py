@@ -36,7 +36,8 @@ class BlockInfo(_BlockFields):
     """A block's description: `index`, `size`, `critical`, and `name`, which may be empty.
 
     `version` identifies the write of its bytes: equal versions mean equal bytes, in any session and
-    at any time. It is an attribute and no part of the tuple, so compare it by itself.
+    at any time. It is an attribute and no part of the tuple, so compare it by itself. 0 matches
+    nothing: an owner's `info` and `list` give that after a write in doubt.
     """
 
     version: int = 0

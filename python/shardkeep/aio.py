@@ -429,6 +429,8 @@ class Session(SessionBase[Blocks]):
 
         If the name is taken, this discards the draft and raises Exists, or with `replace` deletes
         that session in the same step. After InDoubt, call it again or call `discard`.
+
+        A draft with a block that cannot be read raises LostForNow, or raises Lost and is discarded.
         """
         return await self._write(
             lambda pipeline: self._native.publish(
@@ -437,7 +439,7 @@ class Session(SessionBase[Blocks]):
         )
 
     async def discard(self, *, timeout: Seconds | None = None) -> None:
-        """Deletes a draft. Raises Invalid if it has been published."""
+        """Deletes a draft. Raises Invalid if it has been published, and InDoubt if it yet will be."""
         return await self._wait(lambda: self._native.discard(check.timeout(timeout)))
 
     async def export(

@@ -63,6 +63,21 @@ TEST_F(Fork, BesideAThreadThatStartsAWriteLeavesAHandleThatFailsAndDoesNotHang) 
   }
 }
 
+TEST_F(Fork, LeavesTheChildTheTrueSizeAndOptions) {
+  start();
+  Session session = must(cluster->connect().create("other", {.critical_first = 5}));
+  must(session.append({}));
+  must(session.set_ttl(1h));
+  const pid_t child = fork();
+  if (child == 0) {
+    const SessionOptions options = session.options();
+    _exit(session.size() == 1 && options.critical_first == 5 && options.ttl == 1h ? 0 : 1);
+  }
+  int status = 0;
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+}
+
 }  // namespace
 }  // namespace shardkeep::rig
 

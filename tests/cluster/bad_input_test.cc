@@ -246,5 +246,35 @@ TEST_F(BadInput, TooFewRacksRefuseANewSessionAndSayWhy) {
   must(cluster->connect().create("new"));
 }
 
+TEST_F(BadInput, AWriteFailsBehindABatchWhoseFailureHasYetToBeReported) {
+  Session session = start();
+  const Content small(10);
+  std::promise<bool> has_overtaken;
+  bool is_reported = false;
+  session.refresh_async({}, [&](const Status&) {
+    session.append_async(small, {}, [&](const auto&) {
+      session.append_async(small, {}, [&, was_reported = is_reported](const auto& index) {
+        has_overtaken.set_value(index && !was_reported);
+      });
+    });
+    session.append_batch_async({{small}, {small, std::string(kMaxNameBytes + 1, 'x')}}, {},
+                               [&](const auto&) { is_reported = true; });
+  });
+  EXPECT_FALSE(has_overtaken.get_future().get());
+  session.close();
+}
+
+TEST_F(BadInput, ABlockingWriteInACallbackEndsItsPipeline) {
+  Session session = start();
+  const Content small(10);
+  const Pipeline pipeline = session.pipeline();
+  std::promise<Result<uint32_t>> refused;
+  session.refresh_async(
+      {}, [&](const Status&) { refused.set_value(session.append(small, {.pipeline = pipeline})); });
+  EXPECT_THAT(refused.get_future().get(), FailsWith(kInvalid));
+  EXPECT_THAT(session.append(small, {.pipeline = pipeline}), FailsWith(kUnavailable));
+  EXPECT_EQ(must(session.append(small)), 0);
+}
+
 }  // namespace
 }  // namespace shardkeep::rig

@@ -32,7 +32,7 @@ PARTS = {
     "core/session/records": {"block_class", "table", "log", "log_cache"},
     "core/session/context": {"context", "catalog_client", "coalescer", "seed_poll"},
     "core/session/log": {"log_end", "successor", "catch_up", "listing_steps", "revival"},
-    "core/session/read": {"reader", "stream", "batch_read"},
+    "core/session/read": {"reader", "stream", "batch_read", "wholeness"},
     "core/session/write": {"writer", "change", "compactor", "outbox", "ttl_setter"},
     "core/repair/context": {
         *("repair_context", "stewardship", "steps", "time_to_live", "questions"),

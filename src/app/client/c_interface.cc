@@ -3,11 +3,14 @@
 #include <exception>
 #include <utility>
 
+#include "app/client/engine.h"
 #include "shardkeep.h"
 #include "shardkeep/client.h"
 
-struct shardkeep_client : shardkeep::Client {};    // NOLINT: named as in C.
-struct shardkeep_session : shardkeep::Session {};  // NOLINT: named as in C.
+struct shardkeep_client : shardkeep::Client {};  // NOLINT: named as in C.
+struct shardkeep_session : shardkeep::Session {  // NOLINT: named as in C.
+  pid_t process = shardkeep::process_id();
+};
 
 using namespace shardkeep;  // NOLINT: C's functions cannot be inside it.
 
@@ -282,6 +285,7 @@ shardkeep_code shardkeep_read_batch(shardkeep_session* session, shardkeep_block*
 shardkeep_code shardkeep_size(shardkeep_session* session, uint32_t* blocks, uint64_t* bytes,
                               shardkeep_error* error) {
   return on_session(session, kNothingElse, error, [&]() -> Status {
+    if (session->process != process_id()) return inherited_error();
     if (blocks != nullptr) *blocks = session->size();
     if (bytes == nullptr) return Ok{};
     const auto infos = session->list();

@@ -20,6 +20,7 @@
 namespace shardkeep {
 
 Error inherited_error();
+std::optional<Recovered> recovery_in(const wire::Manifest& manifest);
 
 // A caller who does not care for the outcome may pass an empty callback.
 template <typename Outcome>
@@ -149,16 +150,36 @@ struct Session::Impl {
   Impl(std::shared_ptr<Client::Impl> client, std::unique_ptr<Handle> handle)
       : client(std::move(client)),
         name(this->client->short_name(std::string(public_name(handle->log().manifest().name())))),
+        created_s(handle->log().manifest().created_s()),
+        recovered(recovery_in(handle->log().manifest())),
+        first_options(handle->options()),
         is_known_listed(handle->is_listed()),
         handle(std::move(handle)) {
     this->client->adopt(this->handle);
+    on_call_ended();
   }
   ~Impl();
 
   bool is_closed() const { return closed || client->is_closing; }
+  // Call it just before the caller's callback.
+  void on_call_ended() {
+    if (batches_failing == 0) failures_reported = handle->failures_reported();
+    last_size = handle->log().table().shown_size();
+    last_ttl = handle->options().ttl;
+  }
 
   const std::shared_ptr<Client::Impl> client;
   const std::string name;
+  const uint64_t created_s;
+  const std::optional<Recovered> recovered;
+  const SessionOptions first_options;
+  // The child of a fork answers from these two, because the handle may be in the middle of a
+  // change.
+  std::atomic<uint32_t> last_size;
+  std::atomic<std::chrono::milliseconds> last_ttl;
+  // Calls of many writes, of which one has failed while others have yet to end. Until their
+  // callbacks run, that failure does not count as reported.
+  size_t batches_failing = 0;
   static inline std::atomic<uint64_t> handles_made = 0;
   const uint64_t number = ++handles_made;       // By which it knows its own pipelines.
   std::atomic<uint64_t> failures_reported = 0;  // The handle's, for callers on other threads.

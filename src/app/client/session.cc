@@ -70,7 +70,7 @@ Call launch(const Shared& session, const char* kind, Timeout timeout,
           [session, kind, done, began = session->client->now()](Outcome outcome) {
             session->client->call_times().add(kind, session->client->now() - began,
                                               has_succeeded(outcome));
-            session->failures_reported = session->handle->failures_reported();
+            session->on_call_ended();
             done(std::move(outcome));
           });
   });
@@ -112,20 +112,26 @@ Callback<uint32_t> without_index(Callback<Ok> done) {
 // Submits the changes that `change_at` gives for the numbers below `count`. It ends only when all
 // of them have, because the caller's buffers are in use until then.
 template <typename ChangeAt>
-void submit_all(Handle& handle, size_t count, ChangeAt change_at, Duration timeout,
+void submit_all(Session::Impl& session, size_t count, ChangeAt change_at, Duration timeout,
                 BatchCallback<uint32_t> done) {
   struct Batch {
     size_t left = 0;
     Results<uint32_t> results;
-    BatchCallback<uint32_t> done;
+    BatchCallback<uint32_t> done;  // It keeps the session alive.
+    bool is_failing = false;
   };
   const auto batch =
       std::make_shared<Batch>(Batch{count, Results<uint32_t>(count, Error{}), std::move(done)});
   for (size_t number = 0; number < count; ++number) {
-    handle.change(change_at(number), timeout, [batch, number](Result<uint32_t> index) {
-      batch->results[number] = std::move(index);
-      if (--batch->left == 0) batch->done(std::move(batch->results));
-    });
+    session.handle->change(change_at(number), timeout,
+                           [&session, batch, number](Result<uint32_t> index) {
+                             if (!index && !std::exchange(batch->is_failing, true))
+                               ++session.batches_failing;
+                             batch->results[number] = std::move(index);
+                             if (--batch->left > 0) return;
+                             if (batch->is_failing) --session.batches_failing;
+                             batch->done(std::move(batch->results));
+                           });
   }
 }
 
@@ -137,8 +143,9 @@ void submit_nothing(Handle& handle, Joining join, Duration timeout, BatchCallbac
                 });
 }
 
-void submit_blocks(Handle& handle, ByteView data, const WriteOptions& options, size_t block_bytes,
-                   Joining join, Duration timeout, Callback<uint32_t> done) {
+void submit_blocks(Session::Impl& session, ByteView data, const WriteOptions& options,
+                   size_t block_bytes, Joining join, Duration timeout, Callback<uint32_t> done) {
+  Handle& handle = *session.handle;
   const size_t blocks = block_bytes == 0 ? 0 : (data.size() + block_bytes - 1) / block_bytes;
   if (block_bytes == 0 || block_bytes > kMaxBlockBytes || blocks > kMaxBlocks) {
     const Error invalid{ErrorCode::kInvalid,
@@ -153,10 +160,26 @@ void submit_blocks(Handle& handle, ByteView data, const WriteOptions& options, s
                  .name = number == 0 ? options.name : "",
                  .chained = number > 0});
   };
-  submit_all(handle, std::max<size_t>(blocks, 1), change_at, timeout, [done](const auto& indexes) {
-    const Status all = indexes.status();
-    done(all ? indexes.front() : all.error());
-  });
+  submit_all(session, std::max<size_t>(blocks, 1), change_at, timeout,
+             [done, &handle, first = handle.next_call()](const auto& indexes) {
+               const Status all = indexes.status();
+               if (!all)
+                 handle.cancel({first, first + indexes.size()});  // Its caller is told of no block.
+               done(all ? indexes.front() : all.error());
+             });
+}
+
+// A blocking call in a callback is refused at once. If it is a write, its pipeline must end too.
+void end_pipeline_if_in_a_callback(const Shared& session, const std::optional<Pipeline>& pipeline) {
+  if (!pipeline || !session->client->is_own_thread()) return;
+  const Error refusal{ErrorCode::kInvalid, "it would have blocked a callback"};
+  submit(session, {.refusal = refusal}, EditOptions{.pipeline = pipeline}, nullptr);
+}
+
+template <typename T, typename Options, typename Start>
+Result<T> wait_for_write(const Shared& session, const Options& options, Start start) {
+  end_pipeline_if_in_a_callback(session, options.pipeline);
+  return session->client->wait<T>(start);
 }
 
 template <typename T, typename Start>
@@ -243,13 +266,15 @@ Call Session::append_batch_async(std::vector<BlockToAppend> blocks, AppendBatchO
   const size_t count = blocks.size();
   return launch(
       impl_, "append_batch", options.timeout, std::move(done),
-      [blocks = std::move(blocks), join](Handle& handle, Duration limit, auto end) {
+      [session = impl_, blocks = std::move(blocks), join](Handle& handle, Duration limit,
+                                                          auto end) {
         if (blocks.empty()) return submit_nothing(handle, join, limit, std::move(end));
         const auto change_at = [&](size_t number) {
           const auto& [data, name, critical] = blocks[number];
-          return join({.data = data, .critical = critical, .name = name});
+          return join(
+              {.data = data, .critical = critical, .name = name, .continues_a_batch = number > 0});
         };
-        submit_all(handle, blocks.size(), change_at, limit, std::move(end));
+        submit_all(*session, blocks.size(), change_at, limit, std::move(end));
       },
       count);
 }
@@ -258,8 +283,8 @@ Call Session::extend_async(ByteView data, WriteOptions options, size_t block_byt
                            Callback<uint32_t> done) {
   const Joining join(*impl_, options.pipeline);
   return launch(impl_, "extend", options.timeout, std::move(done),
-                [=](Handle& handle, Duration limit, auto end) {
-                  submit_blocks(handle, data, options, block_bytes, join, limit, std::move(end));
+                [=, session = impl_](Handle& /*handle*/, Duration limit, auto end) {
+                  submit_blocks(*session, data, options, block_bytes, join, limit, std::move(end));
                 });
 }
 
@@ -381,27 +406,31 @@ Status Session::await_listing(Timeout timeout) const {
 }
 
 Result<uint32_t> Session::append(ByteView data, WriteOptions options) {
-  return impl_->client->wait<uint32_t>([&](auto done) { append_async(data, options, done); });
+  return wait_for_write<uint32_t>(impl_, options,
+                                  [&](auto done) { append_async(data, options, done); });
 }
 
 Results<uint32_t> Session::append_batch(std::vector<BlockToAppend> blocks,
                                         AppendBatchOptions options) {
+  end_pipeline_if_in_a_callback(impl_, options.pipeline);
   return wait_for_batch<uint32_t>(impl_, blocks.size(), [&](auto done) {
     append_batch_async(std::move(blocks), options, done);
   });
 }
 
 Result<uint32_t> Session::extend(ByteView data, WriteOptions options, size_t block_bytes) {
-  return impl_->client->wait<uint32_t>(
-      [&](auto done) { extend_async(data, options, block_bytes, done); });
+  return wait_for_write<uint32_t>(
+      impl_, options, [&](auto done) { extend_async(data, options, block_bytes, done); });
 }
 
 Status Session::write(uint32_t index, ByteView data, WriteOptions options) {
-  return impl_->client->wait<Ok>([&](auto done) { write_async(index, data, options, done); });
+  return wait_for_write<Ok>(impl_, options,
+                            [&](auto done) { write_async(index, data, options, done); });
 }
 
 Result<Truncation> Session::truncate(uint32_t blocks, EditOptions options) {
-  return impl_->client->wait<Truncation>([&](auto done) { truncate_async(blocks, options, done); });
+  return wait_for_write<Truncation>(impl_, options,
+                                    [&](auto done) { truncate_async(blocks, options, done); });
 }
 
 Status Session::await_protection(Timeout timeout) {
@@ -409,7 +438,7 @@ Status Session::await_protection(Timeout timeout) {
 }
 
 Status Session::demote(uint32_t index, EditOptions options) {
-  return impl_->client->wait<Ok>([&](auto done) { demote_async(index, options, done); });
+  return wait_for_write<Ok>(impl_, options, [&](auto done) { demote_async(index, options, done); });
 }
 
 Status Session::set_ttl(std::chrono::milliseconds ttl, Timeout timeout) {
@@ -417,7 +446,7 @@ Status Session::set_ttl(std::chrono::milliseconds ttl, Timeout timeout) {
 }
 
 Status Session::publish(PublishOptions options) {
-  return impl_->client->wait<Ok>([&](auto done) { publish_async(options, done); });
+  return wait_for_write<Ok>(impl_, options, [&](auto done) { publish_async(options, done); });
 }
 
 Status Session::discard(Timeout timeout) {
@@ -464,26 +493,28 @@ BlockStream Session::blocks(StreamOptions options) {
 const std::string& Session::name() const { return impl_->name; }
 
 std::optional<std::chrono::sys_seconds> Session::created_at() const {
-  const uint64_t seconds =
-      impl_->client->call([this] { return impl_->handle->log().manifest().created_s(); });
-  if (seconds == 0) return std::nullopt;
-  return std::chrono::sys_seconds(std::chrono::seconds(seconds));
+  if (impl_->created_s == 0) return std::nullopt;
+  return std::chrono::sys_seconds(std::chrono::seconds(impl_->created_s));
 }
 
 SessionOptions Session::options() const {
-  return impl_->client->call([this] { return impl_->handle->options(); });
+  if (!impl_->client->is_inherited())
+    return impl_->client->call([this] { return impl_->handle->options(); });
+  SessionOptions options = impl_->first_options;
+  options.ttl = impl_->last_ttl;
+  return options;
 }
 
-std::optional<Recovered> Session::recovered() const {
-  return impl_->client->call([this]() -> std::optional<Recovered> {
-    const wire::Manifest& manifest = impl_->handle->log().manifest();
-    if (manifest.recoveries() == 0) return std::nullopt;
-    return Recovered{manifest.recoveries(), manifest.recovered_blocks(),
-                     !manifest.recoveries_were_exact()};
-  });
+std::optional<Recovered> recovery_in(const wire::Manifest& manifest) {
+  if (manifest.recoveries() == 0) return std::nullopt;
+  return Recovered{manifest.recoveries(), manifest.recovered_blocks(),
+                   !manifest.recoveries_were_exact()};
 }
+
+std::optional<Recovered> Session::recovered() const { return impl_->recovered; }
 
 uint32_t Session::size() const {
+  if (impl_->client->is_inherited()) return impl_->last_size;
   return impl_->client->call([this] { return impl_->handle->log().table().shown_size(); });
 }
 
@@ -493,7 +524,7 @@ Result<BlockInfo> Session::info(uint32_t index) const {
     const Table& table = impl_->handle->log().table();
     if (index >= table.shown_size()) return no_such_block(index, table.shown_size());
     if (impl_->handle->log().shown_hides(index)) return report_hidden(*impl_->handle, {index});
-    return table.shown_info(index);
+    return impl_->handle->info(index);
   });
 }
 
@@ -506,7 +537,7 @@ Result<std::vector<BlockInfo>> Session::list() const {
     std::vector<BlockInfo> blocks;
     blocks.reserve(table.shown_size());
     for (uint32_t index = 0; index < table.shown_size(); ++index) {
-      blocks.push_back(table.shown_info(index));
+      blocks.push_back(impl_->handle->info(index));
     }
     return blocks;
   });

@@ -33,9 +33,10 @@ Reply refusal_for(const Error& error) {
                   printable(error.message));
 }
 
-Reply not_found(const NameRead& read) {
+Reply not_found(const Request& request, const NameRead& read) {
   Reply reply = reply_of(Reply::NOT_FOUND);
-  reply.set_expired(read.expired);
+  const uint64_t id = session_id_in(request);
+  reply.set_expired(read.expired_id && (id == 0 || id == read.expired_id));
   return reply;
 }
 
@@ -186,6 +187,7 @@ void Gateway::start(Job& job) {
     case Request::kCopyTtl:
       return copy_ttl(job);
     case Request::kPublish:
+      if (job.request.publish().target().is_silent()) return publish_if_silent(job);
       return job.request.publish().discards() ? discard(job) : publish(job);
     case Request::kDrop:
       return drop(job);
@@ -208,7 +210,7 @@ void Gateway::lookup(Job& job, Consistency consistency) {
     if (consistency == Consistency::kAnyCopy) return lookup(job, Consistency::kLogged);
     if (!read && job.request.lookup().writable()) return look_for_damage(job, read.error());
     job.has_read_surely |= consistency != Consistency::kLinearizable;
-    answer(job, read ? not_found(*read) : refusal_for(read.error()));
+    answer(job, read ? not_found(job.request, *read) : refusal_for(read.error()));
   };
   job.step = manifests_.resolve(job.request.lookup().session(), consistency, on_read);
 }
@@ -237,7 +239,7 @@ void Gateway::prove_absence(Job& job) {
   job.has_read_surely = true;
   const auto on_read = [this, &job](const Result<NameRead>& read) {
     if (read && read->manifest) return start(job);
-    answer(job, read ? not_found(*read) : refusal_for(read.error()));
+    answer(job, read ? not_found(job.request, *read) : refusal_for(read.error()));
   };
   job.step = manifests_.resolve(session_in(job.request), Consistency::kLogged, on_read);
 }
@@ -431,9 +433,26 @@ void Gateway::copy_ttl(Job& job) {
                                });
 }
 
+// The request may have waited until the target's nodes were back, and a resume would find no
+// warning.
+void Gateway::publish_if_silent(Job& job) {
+  const auto on_read = [this, &job](const Result<NameRead>& read) {
+    if (!read) return answer(job, refusal_for(read.error()));
+    if (!read->manifest) return publish(job);
+    job.slots = std::make_unique<Slots>(peers_, view_of(*read->manifest, read->changed_at));
+    job.step = peek_round(*job.slots, [this, &job](const Tally& tally) {
+      if (tally.outcome != Tally::Outcome::kMajority || tally.highest.closed()) return publish(job);
+      answer(job, reply_of(Reply::CONFLICT));
+    });
+  };
+  job.step = manifests_.resolve(public_name(job.request.publish().session()), Consistency::kLogged,
+                                on_read);
+}
+
 void Gateway::publish(Job& job) {
   job.step = manifests_.publish(job.request.publish(), [this, &job](const auto& holder) {
     if (holder.is(ErrorCode::kExists)) return answer(job, reply_of(Reply::EXISTS));
+    if (holder.is(ErrorCode::kFenced)) return answer(job, reply_of(Reply::CONFLICT));
     if (holder.is(ErrorCode::kNotFound)) return answer(job, reply_of(Reply::NOT_FOUND));
     answer(job, holder ? with_view(Reply::OK, *holder) : refusal_for(holder.error()));
   });

@@ -62,4 +62,13 @@ const std::string& session_in(const Request& request) {
   return request.has_remove() ? request.remove().session() : request.lookup().session();
 }
 
+uint64_t session_id_in(const Request& request) {
+  if (request.has_prepare()) return request.prepare().session_id();
+  if (request.has_seal()) return request.seal().session_id();
+  if (request.has_copy_ttl()) return request.copy_ttl().session_id();
+  if (request.has_publish()) return request.publish().session_id();
+  if (request.has_drop()) return request.drop().session_id();
+  return request.has_remove() ? request.remove().session_id() : request.lookup().session_id();
+}
+
 }  // namespace shardkeep

@@ -8,5 +8,7 @@ namespace shardkeep {
 
 bool is_well_formed_for_a_gateway(const wire::Request& request);
 const std::string& session_in(const wire::Request& request);
+// It is 0 if the request is about whichever session has the name.
+uint64_t session_id_in(const wire::Request& request);
 
 }  // namespace shardkeep

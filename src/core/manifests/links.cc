@@ -32,8 +32,8 @@ class Manifests::Resolving : public Operation {
       if (item->value && linked_at == 0) {
         return read(draft_name(name_, linked_id(*item)), item->changed_at);
       }
-      const bool expired = is_sure() && items->back() && says_expired(*items->back(), name);
-      const NameRead absent{*found, expired};
+      NameRead absent{*found};
+      if (is_sure() && items->back()) absent.expired_id = expired_id_in(*items->back(), name);
       linked_at == 0 ? finish(done_, absent) : unlink(linked_at, absent);
     };
     step_ = manifests_.catalog_.get_each(std::move(keys), consistency_, on_read);
@@ -51,7 +51,7 @@ class Manifests::Resolving : public Operation {
       *is_free ? finish(done_, absent) : read(name_, /*linked_at=*/0);
     };
     step_ = manifests_.catalog_.erase_unread(key_of(name_), linked_at,
-                                             burial_of(name_, absent.expired), on_erased);
+                                             burial_of(name_, absent.expired_id), on_erased);
   }
 
   Manifests& manifests_;
@@ -86,9 +86,17 @@ class Manifests::Publishing : public Operation {
     });
   }
 
+  bool is_the_target(const wire::Manifest* holder) const {
+    if (!request_.has_target()) return true;
+    const wire::Publish::Target& target = request_.target();
+    if (!holder) return target.session_id() == 0;
+    return holder->id() == target.session_id() && holder->recoveries() == target.recoveries();
+  }
+
   // One transaction ends the draft's stage, and acts on the name as it was read.
   void decide(const ManifestRead& read) {
     const wire::Manifest* holder = read.manifest.get();
+    const bool is_meant = is_the_target(holder);
     std::vector<KvWrite> writes;
     if (!holder) {
       writes.push_back(write_of(key_of(name()), link_to(name(), id())));
@@ -99,14 +107,18 @@ class Manifests::Publishing : public Operation {
       if (!write) return finish(done_, write.error());
       writes.push_back(*write);
     }
-    const auto edit = [is_refused = writes.empty()](wire::Manifest& draft) {
+    const auto edit = [is_meant, is_refused = writes.empty()](wire::Manifest& draft) {
+      if (!is_meant) return EditAction::kLeave;
       if (draft.stage() != wire::Manifest::DRAFT) return EditAction::kLeave;
       draft.set_stage(is_refused ? wire::Manifest::REFUSED : wire::Manifest::PUBLISHED);
       return EditAction::kSwap;
     };
-    const auto on_outcome = [this](const Result<ManifestOutcome>& outcome) {
+    const auto on_outcome = [this, is_meant](const Result<ManifestOutcome>& outcome) {
       if (!outcome) return finish(done_, outcome.error());
       const wire::Manifest* draft = outcome->now.manifest.get();
+      if (draft && draft->stage() == wire::Manifest::DRAFT && !is_meant) {
+        return finish(done_, Error{ErrorCode::kFenced, ""});
+      }
       if (draft && draft->stage() != wire::Manifest::REFUSED) return look();
       finish(done_, Error{draft ? ErrorCode::kExists : ErrorCode::kNotFound, ""});
     };

@@ -19,12 +19,16 @@ std::string tombstone_of(std::string_view name) {
   return fmt::format("{}{:04x}", kTombstoneKeyPrefix, hash_of(name) % kTombstoneBuckets);
 }
 
-KvWrite burial_of(std::string_view name, bool is_expiry) {
-  return write_of(tombstone_of(name), is_expiry ? epitaph_of(name) : "1");
+KvWrite burial_of(std::string_view name, std::optional<uint64_t> expired_id) {
+  return write_of(tombstone_of(name),
+                  expired_id ? fmt::format("{} {:x}", epitaph_of(name), *expired_id) : "1");
 }
 
-bool says_expired(const Catalog::Item& tombstone, std::string_view name) {
-  return tombstone.value == epitaph_of(name);
+std::optional<uint64_t> expired_id_in(const Catalog::Item& tombstone, std::string_view name) {
+  const std::string epitaph = epitaph_of(name) + " ";
+  const std::string value = tombstone.value.value_or("") + " ";
+  if (!value.starts_with(epitaph)) return std::nullopt;
+  return std::strtoull(value.c_str() + epitaph.size(), nullptr, 16);
 }
 
 std::string link_to(std::string_view name, uint64_t session_id) {

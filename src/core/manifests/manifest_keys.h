@@ -19,8 +19,9 @@ std::string key_of(std::string_view name);
 std::string tombstone_of(std::string_view name);
 
 // The value names a session that has expired, until the next deletion that shares the tombstone.
-KvWrite burial_of(std::string_view name, bool is_expiry);
-bool says_expired(const Catalog::Item& tombstone, std::string_view name);
+KvWrite burial_of(std::string_view name, std::optional<uint64_t> expired_id);
+// That session's id, if it had this name. It is 0 if release 0.3.0 wrote the tombstone.
+std::optional<uint64_t> expired_id_in(const Catalog::Item& tombstone, std::string_view name);
 
 // The value that leads from a name to the published draft that has it (R20).
 std::string link_to(std::string_view name, uint64_t session_id);

@@ -58,12 +58,22 @@ Result<ManifestRead> parse_one_of_many(const Result<Catalog::Item>& item,
   return parse(*item, stamp, ErrorCode::kLost);
 }
 
-// The session's heir gets its name in the same transaction (R20).
-Catalog::Change deletion_of(const wire::Manifest& manifest, bool is_expiry,
+// In the same transaction the session's heir gets its name, or else the link to it goes (R20).
+// `linked_at` is the revision of that link, or 0.
+Catalog::Change deletion_of(const wire::Manifest& manifest, bool is_expiry, Revision linked_at,
                             const std::vector<KvCondition>& only_if) {
-  Catalog::Change change{.also_if = only_if, .also_write = {burial_of(manifest.name(), is_expiry)}};
-  if (manifest.heir() == 0) return change;
+  const auto expired_id = is_expiry ? std::optional(manifest.id()) : std::nullopt;
+  Catalog::Change change{.also_if = only_if,
+                         .also_write = {burial_of(manifest.name(), expired_id)}};
   const std::string_view name = public_name(manifest.name());
+  if (manifest.heir() == 0 && linked_at != 0) {
+    change.also_if.push_back(Manifests::is_still_at(name, linked_at));
+    change.also_write.push_back({key_of(name), std::nullopt});
+    if (tombstone_of(name) != tombstone_of(manifest.name())) {
+      change.also_write.push_back(burial_of(name, expired_id));
+    }
+  }
+  if (manifest.heir() == 0) return change;
   if (name == manifest.name()) {
     change.value = link_to(name, manifest.heir());
   } else {
@@ -221,44 +231,87 @@ Pending Manifests::deleted_since(std::string_view name, Revision revision, Callb
                       });
 }
 
+// An edit that turns out to delete a published draft is run again once its link has been read.
+class Manifests::Updating : public Operation {
+ public:
+  Updating(Manifests& manifests, std::string_view name, SessionId id, Edit edit, Urgency urgency,
+           Callback<ManifestOutcome> done, std::vector<KvCondition> only_if,
+           std::vector<KvWrite> also_write)
+      : manifests_(manifests),
+        name_(name),
+        id_(id),
+        edit_(std::move(edit)),
+        urgency_(urgency),
+        done_(std::move(done)),
+        only_if_(std::move(only_if)),
+        also_write_(std::move(also_write)) {
+    try_to_swap();
+  }
+
+ private:
+  void try_to_swap() {
+    const auto on_outcome = [this](Result<ManifestOutcome> outcome) {
+      outcome&& needs_link_ ? read_link() : finish(done_, std::move(outcome));
+    };
+    step_ = manifests_.swap(name_, attempt_, std::bind_front(&Updating::change_of, this), urgency_,
+                            on_outcome);
+  }
+
+  std::optional<Catalog::Change> change_of(const Catalog::Item& item) {
+    *attempt_ = {};
+    needs_link_ = false;
+    google::protobuf::Arena arena;
+    auto& manifest = *google::protobuf::Arena::CreateMessage<wire::Manifest>(&arena);
+    if (!item.value || !parse_value(*item.value, manifest) || SessionId{manifest.id()} != id_ ||
+        epoch_of(manifest) != epoch_) {
+      return std::nullopt;
+    }
+    attempt_->old_holders = nodes_of(manifest);
+    const EditAction verdict = edit_(manifest);
+    if (verdict == EditAction::kLeave) return std::nullopt;
+    attempt_->is_announced = verdict != EditAction::kSwapQuietly;
+    const bool is_expiry = verdict == EditAction::kExpire;
+    if (verdict == EditAction::kDelete || is_expiry) {
+      needs_link_ =
+          manifest.stage() == wire::Manifest::PUBLISHED && manifest.heir() == 0 && !linked_at_;
+      if (needs_link_) return std::nullopt;
+      attempt_->removed_id = manifest.id();
+      return deletion_of(manifest, is_expiry, linked_at_.value_or(0), only_if_);
+    }
+    auto change = attempt_->change_to(manifest, only_if_);
+    if (change) change->also_write = also_write_;
+    return change;
+  }
+
+  void read_link() {
+    step_ = manifests_.catalog_.get_even_if_damaged(
+        key_of(public_name(name_)), [this](const Result<Catalog::Item>& item) {
+          if (!item) return finish(done_, item.error());
+          linked_at_ = SessionId{linked_id(*item)} == id_ ? item->changed_at : 0;
+          try_to_swap();
+        });
+  }
+
+  Manifests& manifests_;
+  const std::string name_;
+  const SessionId id_;
+  const Edit edit_;
+  const Urgency urgency_;
+  Callback<ManifestOutcome> done_;
+  const std::vector<KvCondition> only_if_;
+  const std::vector<KvWrite> also_write_;
+  const uint64_t epoch_ = manifests_.epoch();
+  const std::shared_ptr<Attempt> attempt_ = std::make_shared<Attempt>();
+  bool needs_link_ = false;
+  std::optional<Revision> linked_at_;
+  Pending step_;
+};
+
 Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgency urgency,
                           Callback<ManifestOutcome> done, std::vector<KvCondition> only_if,
                           std::vector<KvWrite> also_write) {
-  const auto attempt = std::make_shared<Attempt>();
-  auto edit_item = [=,
-                    epoch = epoch()](const Catalog::Item& item) -> std::optional<Catalog::Change> {
-    *attempt = {};
-    google::protobuf::Arena arena;
-    auto& manifest = *google::protobuf::Arena::CreateMessage<wire::Manifest>(&arena);
-    if (!item.value || !parse_value(*item.value, manifest) || SessionId{manifest.id()} != id ||
-        epoch_of(manifest) != epoch) {
-      return std::nullopt;
-    }
-    attempt->old_holders = nodes_of(manifest);
-    const EditAction verdict = edit(manifest);
-    if (verdict == EditAction::kLeave) return std::nullopt;
-    attempt->is_announced = verdict != EditAction::kSwapQuietly;
-    const bool is_expiry = verdict == EditAction::kExpire;
-    if (verdict == EditAction::kDelete || is_expiry) {
-      attempt->removed_id = manifest.id();
-      return deletion_of(manifest, is_expiry, only_if);
-    }
-    auto change = attempt->change_to(manifest, only_if);
-    if (change) change->also_write = also_write;
-    return change;
-  };
-  if (!is_draft_name(name)) {
-    return swap(std::string(name), attempt, std::move(edit_item), urgency, std::move(done));
-  }
-  // A listing would show the name of a deleted session until some lookup had removed its link.
-  const auto step = std::make_shared<Pending>();
-  auto unlink = [this, &step = *step, linked = std::string(public_name(name)),
-                 done](const Result<ManifestOutcome>& outcome) {
-    if (!outcome || outcome->now.manifest) return done(outcome);
-    step = resolve(linked, Consistency::kLogged, [done, outcome](const auto&) { done(outcome); });
-  };
-  *step = swap(std::string(name), attempt, std::move(edit_item), urgency, std::move(unlink));
-  return on_destruction([step] {});
+  return std::make_unique<Updating>(*this, name, id, std::move(edit), urgency, std::move(done),
+                                    std::move(only_if), std::move(also_write));
 }
 
 bool Manifests::owns_key(std::string_view key) {
@@ -278,8 +331,8 @@ Pending Manifests::find_damage(std::string_view name, Callback<Revision> done) {
 }
 
 Pending Manifests::erase_damaged(std::string_view name, Revision damaged_at, Callback<bool> done) {
-  return catalog_.erase_unread(key_of(name), damaged_at, burial_of(name, /*is_expiry=*/false),
-                               std::move(done));
+  return catalog_.erase_unread(key_of(name), damaged_at,
+                               burial_of(name, /*expired_id=*/std::nullopt), std::move(done));
 }
 
 Pending Manifests::swap(std::string name, std::shared_ptr<Attempt> attempt, Catalog::Edit edit,

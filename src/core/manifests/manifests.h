@@ -17,7 +17,9 @@ struct ManifestRead {
 };
 
 struct NameRead : ManifestRead {
-  bool expired = false;  // The last session of that name has. Only a sure read says so.
+  // Set if the last session of that name has expired, and 0 if its id is unknown. Only a sure read
+  // says so.
+  std::optional<uint64_t> expired_id = {};
 };
 
 using ManifestReads = std::vector<Result<ManifestRead>>;
@@ -55,7 +57,8 @@ class Manifests {
   // call, a link reads as no manifest.
   [[nodiscard]] Pending resolve(std::string_view name, Consistency consistency,
                                 Callback<NameRead> done);
-  // See wire::Publish. Ends with the session that has the name, with kExists or with kNotFound.
+  // See wire::Publish. Ends with the session that has the name, with kExists, with kNotFound, or
+  // with kFenced if the target has changed.
   [[nodiscard]] Pending publish(const wire::Publish& request, Callback<ManifestRead> done);
   // Deletes a draft unless it has been published.
   [[nodiscard]] Pending discard(std::string_view name, SessionId id,
@@ -141,6 +144,7 @@ class Manifests {
   struct Attempt;
   class Resolving;
   class Publishing;
+  class Updating;
   Result<ManifestRead> read_of(const Catalog::Item& item) const;
   static Result<KvWrite> rewrite(const wire::Manifest& manifest);
   uint64_t epoch() const { return catalog_.stamp().epoch; }

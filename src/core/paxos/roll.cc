@@ -20,7 +20,9 @@ void apply_roll(wire::Manifest& manifest, const wire::Mark& final_mark, wire::Ex
   if (final_mark.compacting().end() > 0) {
     *successor.mutable_mark()->mutable_compacting() = final_mark.compacting();
   }
+  successor.mutable_mark()->set_replacer(final_mark.replacer());
   *open.mutable_mark() = final_mark;
+  open.mutable_mark()->clear_replacer();
   open.mutable_mark()->clear_compacting();
   open.mutable_mark()->clear_entrance();
   open.mutable_mark()->clear_ttl();

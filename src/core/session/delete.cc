@@ -4,6 +4,7 @@
 #include "core/paxos/hearing.h"
 #include "core/session/log/log_end.h"
 #include "core/session/multi_step_call.h"
+#include "core/session/replacement.h"
 #include "core/session/sessions.h"
 #include "core/session/tuning.h"
 #include "wire/draft.h"
@@ -27,7 +28,7 @@ class DeleteSession : public MultiStepCall<Ok> {
       }
       if (reply.has_remains()) return erase_damaged(name, reply.remains().damaged_at());
       if (reply.status() != wire::Reply::OK || !reply.has_view()) return end(error_of(reply));
-      close(reply.view());
+      reply.view().manifest().heir() == 0 ? close(reply.view()) : delete_the_heir(name);
     });
   }
 
@@ -43,13 +44,20 @@ class DeleteSession : public MultiStepCall<Ok> {
   // Ends with kExists if the session's end can be found, and then has not disturbed its owner.
   DeleteSession(Context& context, IfLost only, Duration timeout, Callback<Ok> done)
       : MultiStepCall(context, timeout, std::move(done)), is_only_for_a_loss_(true) {
-    step_ = context.catalog_client.lookup(only.name, Freshness::kMaybeStale, [this](auto view) {
-      view ? close(*std::move(view)) : end(view.error());
-    });
+    step_ = look_up_past_replacements(
+        context, only.name, Freshness::kMaybeStale,
+        [this](auto view) { view ? close(*std::move(view)) : end(view.error()); });
   }
 
  private:
   const wire::Manifest& manifest() const { return view_.manifest(); }
+
+  // To delete the replaced session alone would only give its name to the heir (R20).
+  void delete_the_heir(const std::string& name) {
+    step_ = look_up_past_replacements(context_, name, Freshness::kLinearizable, [this](auto view) {
+      view ? close(*std::move(view)) : conclude(view.error());
+    });
+  }
 
   void close(wire::SessionView view) {
     view_ = std::move(view);

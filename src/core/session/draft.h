@@ -8,14 +8,15 @@
 namespace shardkeep {
 
 // Touches the session again and again, so that it is neither taken for abandoned nor expires.
-[[nodiscard]] Pending keep_draft_alive(Context& context, const Log& log);
+// `coming_ttl_ms` is a time to live that may take effect at any moment.
+[[nodiscard]] Pending keep_draft_alive(Context& context, const Log& log,
+                                       uint64_t coming_ttl_ms = 0);
 
-// `on_sent` runs once the publication may take effect. From then on, only kExists is definite.
+// `on_sent` runs once the publication may take effect. From then on, only kExists is definite. A
+// draft with a block that cannot be read is not published. After kExists or kLost it has been
+// discarded.
 [[nodiscard]] Pending publish_draft(Context& context, const wire::SessionView& draft, bool replaces,
                                     Duration timeout, std::function<void()> on_sent,
-                                    Callback<Ok> done);
-
-[[nodiscard]] Pending discard_draft(Context& context, const wire::Manifest& draft,
                                     Callback<Ok> done);
 
 }  // namespace shardkeep

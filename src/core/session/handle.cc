@@ -8,6 +8,7 @@
 #include "core/session/log/listing_steps.h"
 #include "core/session/read/batch_read.h"
 #include "core/session/read/stream.h"
+#include "core/session/replacement.h"
 #include "core/session/write/compactor.h"
 #include "core/session/write/ttl_setter.h"
 #include "core/session/write/writer.h"
@@ -55,6 +56,7 @@ Pending Handle::start(const wire::SessionView& view, log_end::Action action, Hea
     if (!status) return done(status);
     if (const auto* claim = std::get_if<log_end::Claim>(&action)) {
       become_owner(claim->handle);
+      writer_->protection().on_resumed();
     } else if (std::holds_alternative<log_end::Salvage>(action)) {
       log_.freeze();
     } else {
@@ -215,8 +217,12 @@ void Handle::set_ttl(std::chrono::milliseconds ttl, Duration timeout, Callback<O
                    outcome.error().message});
   };
   run<Ok>(timeout, conclude, [&](auto end) {
-    return ttl_setter_->set(
-        ttl.count(), [is_proposed] { *is_proposed = true; }, end);
+    const auto on_proposed = [this, is_proposed, ttl] {
+      *is_proposed = true;
+      if (keeping_draft_ && ttl > 0ms)
+        keeping_draft_ = keep_draft_alive(context_, log_, ttl.count());
+    };
+    return ttl_setter_->set(ttl.count(), on_proposed, end);
   });
 }
 
@@ -230,15 +236,18 @@ void Handle::publish(Change barrier, bool replaces, Duration timeout, Callback<O
         Error{ErrorCode::kInDoubt, "the session may yet get its name: " + outcome.error().message});
   };
   run<Ok>(timeout, conclude, [&](auto end) {
-    const auto on_outcome = [this, end](const Status& outcome) {
+    const auto on_outcome = [this, end, is_sent](const Status& outcome) {
       if (outcome) keeping_draft_ = nullptr;
-      if (outcome.is(ErrorCode::kExists)) on_discarded();
+      has_got_its_name_ |= outcome.ok();
+      if (outcome.is(ErrorCode::kExists) || (outcome.is(ErrorCode::kLost) && !*is_sent))
+        on_discarded();
       end(outcome);
     };
     const auto step = std::make_shared<Pending>();
     change(std::move(barrier), timeout, [=, this, weak = std::weak_ptr(step)](const auto& written) {
       if (weak.expired()) return;
       if (!written) return end(written.error());
+      if (has_got_its_name_) return end(Ok{});
       *weak.lock() = publish_draft(
           context_, log_.view(), replaces, timeout, [is_sent] { *is_sent = true; }, on_outcome);
     });
@@ -250,12 +259,24 @@ void Handle::discard(Duration timeout, Callback<Ok> done) {
   if (!is_draft_name(log_.manifest().name()))
     return outbox_.post(std::move(done), no_draft_error());
   if (!writer_) return outbox_.post(std::move(done), read_only_error());
-  run(timeout, std::move(done), [&](auto end) {
+  if (has_got_its_name_) return outbox_.post(std::move(done), published_error());
+  const auto is_published = std::make_shared<bool>(false);
+  const auto conclude = [is_published, done = std::move(done)](const Status& outcome) {
+    if (!*is_published || outcome.is(ErrorCode::kInvalid)) return done(outcome);
+    done(Error{ErrorCode::kInDoubt,
+               "it is too late to discard the draft, which will get its name once the old session "
+               "can be deleted: " +
+                   outcome.error().message});
+  };
+  run<Ok>(timeout, conclude, [&](auto end) {
     keeping_draft_ = nullptr;
-    return discard_draft(context_, log_.manifest(), [this, end](const Status& outcome) {
+    const auto on_outcome = [this, end](const Status& outcome) {
       if (outcome) on_discarded();
+      has_got_its_name_ |= outcome.is(ErrorCode::kInvalid);
       end(outcome);
-    });
+    };
+    return discard_draft(context_, log_.manifest(), on_outcome,
+                         [is_published] { *is_published = true; });
   });
 }
 
@@ -276,6 +297,12 @@ SessionOptions Handle::options() const {
 void Handle::await_listing(Duration timeout, Callback<Ok> done) {
   if (listing_outcome_) return outbox_.post(std::move(done), *listing_outcome_);
   run(timeout, std::move(done), [&](auto end) { return listing_->join(end); });
+}
+
+BlockInfo Handle::info(uint32_t index) const {
+  BlockInfo info = log_.table().shown_info(index);
+  if (writer_ && writer_->untold().affect(index)) info.version = 0;
+  return info;
 }
 
 Result<uint32_t> Handle::find(const std::string& name) {
@@ -304,10 +331,6 @@ StreamId Handle::open_stream(Blocks which, StreamOptions options,
   if (!closed_) {
     using Table = Stream::TableState;
     const Table table = !writer_ ? Table::kStale : is_listed() ? Table::kCurrent : Table::kListing;
-    // The version is then that of the first confirmation, as on a read-only handle (R10).
-    if (table == Table::kCurrent && !on_version && may_be_behind_readers(writer_->owner(), log_)) {
-      on_version = [] { return Status(Ok{}); };
-    }
     streams_[id] = std::make_unique<Stream>(context_, reader_, which, std::move(options), table,
                                             std::move(on_version), std::move(skips));
     if (writer_ && writer_->is_superseding()) streams_[id]->expect_changes();
@@ -324,6 +347,7 @@ void Handle::next(StreamId stream, Duration timeout, Callback<std::optional<Bloc
   }
   found->second->withdraw_ready_blocks();
   if (writer_ && writer_->owner().fenced()) found->second->fail(*writer_->owner().fenced());
+  found->second->begin(writer_ && may_be_behind_readers(writer_->owner(), log_));
   awaiting_[stream] = next_id_;
   run(timeout, std::move(done), [&](auto end) { return found->second->next(timeout / 4, end); });
 }

@@ -63,6 +63,8 @@ class Handle {
   const Log& log() const { return log_; }
   bool is_listed() const { return listing_outcome_ && listing_outcome_->ok(); }
   void await_listing(Duration timeout, Callback<Ok> done);
+  // As it is shown to the caller. It has no version if UntoldWrites affect the block.
+  BlockInfo info(uint32_t index) const;
   // Answers at once. If the name may be in missing headers, they are sought for the next call.
   Result<uint32_t> find(const std::string& name);
   void seek_missing_headers();
@@ -110,6 +112,7 @@ class Handle {
   std::optional<Coalescer<Ok>> listing_;
   Pending listing_watch_;
   Pending keeping_draft_;
+  bool has_got_its_name_ = false;  // As a draft.
   Pending lending_log_;
   Pending confirming_gaps_;  // For the calls that answer from the log alone.
   std::map<StreamId, std::unique_ptr<Stream>> streams_;

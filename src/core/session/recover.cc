@@ -6,6 +6,7 @@
 #include "core/session/log/log_end.h"
 #include "core/session/log/revival.h"
 #include "core/session/multi_step_call.h"
+#include "core/session/replacement.h"
 #include "core/session/sessions.h"
 #include "core/session/tuning.h"
 #include "wire/extent.h"
@@ -22,7 +23,7 @@ class Recover : public MultiStepCall<Recovery> {
         give_up_at_(context.runtime.clock.now() + std::min(timeout / 2, kTooFewRacksTimeout)) {
     on_timeout_.message = "no answer in time, and nothing was changed: see `shardkeep status`";
     if (!accepts_name(name)) return;
-    step_ = context.catalog_client.lookup(name, Freshness::kLinearizable, [this](auto view) {
+    step_ = look_up_past_replacements(context, name, Freshness::kLinearizable, [this](auto view) {
       if (!view) return end(view.error());
       recoveries_before_ = view->manifest().recoveries();
       look_for_the_end(*std::move(view));

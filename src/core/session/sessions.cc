@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/session/multi_step_call.h"
+#include "core/session/replacement.h"
 #include "core/session/tuning.h"
 #include "wire/draft.h"
 #include "wire/extent.h"
@@ -110,8 +111,8 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
 
  private:
   void look_up(Freshness freshness) {
-    step_ =
-        context_.catalog_client.lookup(name_, freshness, [this](Result<wire::SessionView> view) {
+    step_ = look_up_past_replacements(
+        context_, name_, freshness, [this](Result<wire::SessionView> view) {
           if (!view) return end(view.error());
           on_timeout_.message =
               "too few of the session's nodes answered in time: see `shardkeep status`";
@@ -129,8 +130,26 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
   void start(const wire::SessionView& view) {
     handle_ = std::make_unique<Handle>(context_);
     step_ = handle_->start(view, action_, headers_, [this](const Status& status) {
-      status ? end(std::move(handle_)) : fail(status.error());
+      if (!status) return fail(status.error());
+      const bool is_warned = !handle_->is_read_only() && handle_->log().mark().replacer() != 0;
+      if (!is_warned && handle_->log().manifest().heir() == 0) return end(std::move(handle_));
+      step_ = context_.runtime.clock.after({}, [this] { give_way_to_a_replacement(); });
     });
+  }
+
+  // It would otherwise take effect after the resume, and undo the new owner's writes (R20).
+  void give_way_to_a_replacement() {
+    const std::unique_ptr<Handle> handle = std::move(handle_);
+    const Log& log = handle->log();
+    if (log.manifest().heir() != 0) return look_up(Freshness::kLinearizable);
+    on_timeout_.message =
+        "a replacement of the session could not be settled in time, which needs etcd";
+    step_ = settle_replacement(context_, log.manifest(), log.mark().replacer(),
+                               [this](const Result<uint64_t>& settled) {
+                                 if (!settled) return end(settled.error());
+                                 std::get<log_end::Claim>(action_).settled = *settled;
+                                 look_up(Freshness::kLinearizable);
+                               });
   }
 
   // If the manifest was that of a deleted session, there may be a new one of that name.
@@ -139,7 +158,7 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
   }
 
   const std::string name_;
-  const log_end::Action action_;
+  log_end::Action action_;
   const Headers headers_;
   const bool touches_first_;
   std::unique_ptr<Handle> handle_;

@@ -115,6 +115,10 @@ inline constexpr size_t kReleaseBatchRecords = 8;
 inline constexpr size_t kReleaseBatchBytes = size_t{4} << 20;
 inline constexpr Duration kReleaseBatchDelay = 25ms;
 
+// A caller may abandon a write just as it is acknowledged, so the owner remembers this many of the
+// latest. Consecutive appends count as one.
+inline constexpr size_t kRunsOfWritesRemembered = 4096;
+
 // Rolling to a new extent (roller.cc, successor.cc).
 
 // How long a slot may be silent before the writer rolls away from it. Each session draws its own
@@ -154,11 +158,16 @@ inline constexpr Backoff kProtectionPolls{.first = 2ms, .longest = 250ms, .growt
 // A question that has had no answer for this long may have been lost.
 inline constexpr Duration kProtectionAskedAgainAfter = 2s;
 
-// Streaming reads (stream.cc).
+// Drafts (draft.cc, replacement.cc).
 
+// A call that finishes another's replacement gives up after this long, if its own timeout is
+// longer.
+inline constexpr Duration kReplacementPatience = 1h;
 // How often a draft's owner shows that it is still there. Several touches in a row may fail before
 // a steward gives the draft up.
 inline constexpr Duration kDraftTouchPeriod = 10s;
+
+// Deleting, restoring and streaming (delete.cc, restore.cc, stream.cc).
 
 // While looking for lost sessions. One whose nodes are silent takes seconds to give its verdict.
 inline constexpr size_t kSessionsCheckedAtOnce = 64;

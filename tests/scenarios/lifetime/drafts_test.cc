@@ -1,5 +1,6 @@
 // Sessions that appear whole or not at all, in place of another or under a free name (R20).
-#include "core/session/sessions.h"
+#include "tests/scenarios/lifetime/drafts.h"
+
 #include "core/store/storage.h"
 #include "sim/world/random.h"
 #include "tests/scenarios/rollback.h"
@@ -7,52 +8,6 @@
 
 namespace shardkeep::sim {
 namespace {
-
-using Texts = std::vector<std::string>;
-
-ScriptedSession draft_of(Scenario& s, const std::string& text, CreateOptions options = {}) {
-  options.draft = true;
-  ScriptedSession draft = s.create(text, options);
-  EXPECT_TRUE(draft.append(text).ok() && draft.append(text).ok());
-  return draft;
-}
-
-ScriptedSession old_session(Scenario& s) {
-  ScriptedSession owner = s.create("old");
-  EXPECT_TRUE(owner.append("old").ok() && owner.append("old").ok());
-  return owner;
-}
-
-Future<Ok> publish(Scenario& s, const ScriptedSession& draft, bool replaces = true) {
-  Future<Ok> published(s.world());
-  draft.handle().publish({.kind = Change::Kind::kNothing}, replaces, kScriptTimeout,
-                         published.callback());
-  return published;
-}
-
-Future<Ok> discard(Scenario& s, const ScriptedSession& draft) {
-  Future<Ok> discarded(s.world());
-  draft.handle().discard(kScriptTimeout, discarded.callback());
-  return discarded;
-}
-
-// The text of both blocks of the session that has the name, or the name of an error.
-std::string seen(Scenario& s) {
-  const Future<ScriptedSession> opened = s.open("reader");
-  if (!opened.ok()) return opened.outcome();
-  const Texts blocks = (*opened).blocks();
-  (*opened).close();
-  if (std::ranges::count(blocks, "<not_found>") > 0) return seen(s);  // It was replaced meanwhile.
-  return blocks.size() == 2 && blocks[0] == blocks[1] ? blocks[0] : "a part";
-}
-
-// Manifests and links.
-size_t keys_in_etcd(Scenario& s) {
-  const Future<Texts> names(s.world());
-  const Pending listing =
-      list_sessions(s.client("reader").context(), "", kScriptTimeout, names.callback());
-  return (*names).size();
-}
 
 size_t sessions_with_records(Scenario& s) {
   std::set<uint64_t> ids;
@@ -271,6 +226,38 @@ TEST(Expiry, IsToldToTheOwnerAndToLaterCallersButADeletionIsNotCalledOne) {
   s.create("a", {.ttl = 5s});
   ASSERT_TRUE(ScriptedSession::remove(s.client("b"), kName).ok());
   EXPECT_FALSE(s.resume("b").wait().error().expired);
+}
+
+TEST(Expiry, OfALaterSessionOfTheNameIsNotToldToTheOwnerOfADeletedOne) {
+  Scenario s;
+  ScriptedSession owner = old_session(s);
+  ASSERT_TRUE(ScriptedSession::remove(s.client("b"), kName).ok());
+  s.create("b", {.ttl = 5s});
+  s.wait(1min);
+  ASSERT_TRUE(s.resume("c").wait().error().expired);
+  const Result<uint32_t> refused = owner.append("late").wait();
+  ASSERT_FALSE(refused.ok());
+  EXPECT_FALSE(owner.read(0).wait().error().expired);
+}
+
+TEST(Draft, OutlivesATimeToLiveThatIsSetLater) {
+  Scenario s;
+  ScriptedSession draft = draft_of(s, "a");
+  ASSERT_TRUE(draft.set_ttl(3s).ok());
+  s.wait(30s);
+  EXPECT_EQ(publish(s, draft).outcome(), "ok");
+}
+
+TEST(Draft, ThatIsDeletedLosesItsNameEvenIfEtcdFillsAtThatMoment) {
+  Scenario s;
+  ASSERT_TRUE(publish(s, draft_of(s, "a")).ok());
+  s.etcd().tap([&](const KvTxn& txn) {
+    for (const KvWrite& write : txn.writes) {
+      if (!write.value && is_draft_name(write.key)) s.etcd().fill();
+    }
+  });
+  ASSERT_TRUE(ScriptedSession::remove(s.client("b"), kName).ok());
+  EXPECT_EQ(keys_in_etcd(s), 0);
 }
 
 }  // namespace

@@ -9,6 +9,12 @@ namespace {
 using Texts = std::vector<std::string>;
 
 // It reads one block ahead.
+// Fixes the stream's version, and takes no block.
+void begin_stream(Handle& handle, StreamId stream) {
+  handle.next(stream, kScriptTimeout, [](const auto&) {});
+  handle.cancel({handle.next_call() - 1, handle.next_call()});
+}
+
 class TextStream {
  public:
   TextStream(Scenario& s, const ScriptedSession& session)
@@ -30,6 +36,7 @@ class TextStream {
     while (!texts.back().starts_with('<')) texts.push_back(next());
     return texts;
   }
+  void begin() { begin_stream(handle_, id_); }
   void close() { handle_.close_stream(id_); }
 
  private:
@@ -137,6 +144,7 @@ TEST(Holds, AnOwnersStreamHoldsAgainstAWriteThatWasCalledJustBeforeIt) {
   GatePtr late = s.hold(replies(Request::kAccept) & to(owner.host()));
   const auto truncated = owner.truncate(1);
   TextStream stream(s, owner);
+  stream.begin();
   ASSERT_TRUE(s.world().run_until([&] { return s.world().count("repair.releases") > 0; }));
   s.wait(100ms);
   late.reset();
@@ -180,6 +188,7 @@ Result<std::optional<Block>> first_of_a_stream(bool truncates, StreamOptions opt
   const GatePtr gap = hide_headers(s, "heir");
   ScriptedSession heir = *s.resume("heir");
   const StreamId stream = heir.handle().open_stream(Blocks::kAll, std::move(options));
+  begin_stream(heir.handle(), stream);
   EXPECT_TRUE((truncates ? heir.truncate(0) : heir.write(0, "new", kCritical)).ok());
   const Future<std::optional<Block>> next(s.world());
   heir.handle().next(stream, kScriptTimeout, next.callback());
@@ -289,6 +298,27 @@ TEST(Holds, LetASlowReaderReadABlockThatIsOverwrittenAllTheTime) {
   }
   ASSERT_EQ(read.outcome(), "ok");
   EXPECT_THAT(*read, testing::StartsWith("version"));
+}
+
+TEST(OwnersStream, HasTheVersionOfItsFirstNext) {
+  Scenario s;
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("old").ok());
+  const StreamId stream = a.handle().open_stream(Blocks::kAll, {});
+  ASSERT_TRUE(a.write(0, "newer").ok());
+  const Future<std::optional<Block>> first(s.world());
+  a.handle().next(stream, kScriptTimeout, first.callback());
+  EXPECT_EQ((*first).value().data.size(), 5);
+}
+
+TEST(SalvagedHandle, DoesNotCallABlockLostThatALiveOwnerHasChanged) {
+  Scenario s;
+  ScriptedSession a = s.create("a");
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(a.append("old").ok());
+  ScriptedSession salvaged = *ScriptedSession::open(s.client("b"), kName, {.salvage = true});
+  ASSERT_TRUE(a.write(0, "new").ok() && a.truncate(2).ok());
+  s.wait(1min);
+  EXPECT_THAT(salvaged.blocks(), ElementsAre("<unavailable>", "old", "<unavailable>"));
 }
 
 }  // namespace

@@ -416,5 +416,16 @@ TEST_F(WindowInAFullCluster, LeavesTheSessionIdleUntilThereIsRoom) {
   EXPECT_THAT(racks_of(s, a), ElementsAre(kFull));
 }
 
+TEST_F(TruncatedWindow, IsNotCalledProtectedByTheNextOwnerEither) {
+  pause_repair(true);
+  ASSERT_EQ(*truncation(a, 3), "unprotected");
+  ScriptedSession b = *s.resume("b");
+  EXPECT_EQ(*truncation(b, 3), "unprotected");
+  pause_repair(false);
+  ScriptedSession c = *s.resume("c");
+  EXPECT_EQ(*truncation(c, 3), "protected");
+  EXPECT_THAT(racks_of(s, c), ElementsAre(kBulk, kFull, kFull));
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

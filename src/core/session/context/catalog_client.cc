@@ -439,7 +439,9 @@ Pending CatalogClient::lookup(const std::string& name, Freshness freshness,
 
 Pending CatalogClient::reload(const wire::Manifest& known, Freshness freshness,
                               Callback<wire::SessionView> done) {
-  return ask_for_view(lookup_request(known.name(), freshness), known.id(), std::move(done));
+  wire::Request request = lookup_request(known.name(), freshness);
+  request.mutable_lookup()->set_session_id(known.id());
+  return ask_for_view(std::move(request), known.id(), std::move(done));
 }
 
 Pending CatalogClient::refresh(const wire::Manifest& known, int64_t seen_revision,

@@ -22,6 +22,11 @@ void change(wire::Mark& mark, const Action& action, const Tally& promises,
   if (const auto* claim = std::get_if<Claim>(&action)) {
     mark.set_owner(raw(claim->handle));
     mark.clear_compacting();
+    if (mark.replacer() == claim->settled) mark.clear_replacer();
+  }
+  const auto* warn = std::get_if<Warn>(&action);
+  if (warn && (mark.replacer() == 0 || mark.replacer() == warn->settled)) {
+    mark.set_replacer(warn->draft);
   }
   const auto* retake = std::get_if<Retake>(&action);
   if (retake && retake->ttl_ms) change_ttl(manifest, mark, *retake->ttl_ms);
@@ -69,7 +74,7 @@ Move Proposer::after_failure(const Tally& tally) {
   if (tally.outcome != Outcome::kRefused) return {Move::kNoMajority};
   const auto* retake = std::get_if<Retake>(action_);
   if (retake && deposes(tally.highest, retake->handle, own_)) return {Move::kFenced};
-  if (is<Delete>(*action_) && cannot_be_outbid(tally.promised)) return {Move::kCannotOutbid};
+  if (is<Delete, Warn>(*action_) && cannot_be_outbid(tally.promised)) return {Move::kCannotOutbid};
   if (is<Observe, Touch, Salvage>(*action_)) return outlast(tally.promised);
   promised_ = std::max(promised_, tally.promised);
   return {refusals_++ % 2 == 0 ? Move::kTakeBallot : Move::kTakeBallotLater};

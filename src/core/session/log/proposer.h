@@ -32,6 +32,13 @@ struct Retake {
 // Makes `handle` the owner.
 struct Claim {
   HandleId handle{};
+  uint64_t settled = 0;  // A draft that can no longer replace the session. Its warning goes.
+};
+// As Settle, and the mark warns that this draft may replace the session, unless it already warns of
+// another than `settled` (R20). It ends with kLost if a slot has a ballot that cannot be outbid.
+struct Warn {
+  uint64_t draft = 0;
+  uint64_t settled = 0;
 };
 // Closes the view's open extent, and ends as soon as it knows a later one. The result's mark is
 // then the one with which that extent started.
@@ -50,8 +57,8 @@ struct DeleteIfUnused {
   bool is_expiry = false;
 };
 
-using Action =
-    std::variant<Observe, Touch, Salvage, Settle, Retake, Claim, Roll, Delete, DeleteIfUnused>;
+using Action = std::variant<Observe, Touch, Salvage, Settle, Retake, Claim, Warn, Roll, Delete,
+                            DeleteIfUnused>;
 
 template <typename... Actions>
 bool is(const Action& action) {

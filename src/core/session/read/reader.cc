@@ -261,7 +261,7 @@ class Reader::Read : public Fetch, Backlog::Call {
     if (extent && has_unlisted_holders(*extent)) {
       return end(lost_for_now("its holders have changed too often to ask all the earlier ones"));
     }
-    if (!log_.is_being_compacted(version_->place.position)) return end(lost());
+    if (!log_.is_being_compacted(version_->place.position)) return end_with_loss(lost());
     Clock& clock = reader_.context_.runtime.clock;
     if (request_.is_for_a_move || clock.now() - wanted_since_ >= flow::kSilenceBeforeLost) {
       return end(
@@ -282,7 +282,7 @@ class Reader::Read : public Fetch, Backlog::Call {
         const auto sends = [this](const Source& one) { return still_sends(log_.view(), one.node); };
         if (std::ranges::any_of(witnesses_, sends)) asking_ = WhomToAsk::kFormerHoldersToo;
         if (!is_still_wanted()) return try_again();
-        has_doubts() ? doubt() : end(lost_for_now(why_unproven()));
+        has_doubts() ? doubt() : end_with_loss(lost_for_now(why_unproven()));
       });
     }
     reader_.context_.runtime.counters.add("read.verdicts_disproved");
@@ -349,8 +349,9 @@ class Reader::Read : public Fetch, Backlog::Call {
         const bool settled = !filled->newer_view && log_.last_gap() == gap;
         const bool exists = request_.index < log_.table().size();
         if (!settled || !exists || log_.certain_version(request_.index)) return on_confirmed();
-        if (log_.loss_of({request_.index}) == ErrorCode::kLost) return end(lost());
-        end(lost_for_now(log_.are_gaps_final()
+        if (log_.loss_of({request_.index}) == ErrorCode::kLost) return end_with_loss(lost());
+        end_with_loss(
+            lost_for_now(log_.are_gaps_final()
                              ? "a lost record may have replaced it, which only an older handle "
                                "could rule out"
                              : "too few nodes answer to tell its latest version"));
@@ -373,6 +374,16 @@ class Reader::Read : public Fetch, Backlog::Call {
     reader_.context_.runtime.counters.add(code == ErrorCode::kLost ? "read.lost"
                                                                    : "read.lost_for_now");
     return {code, fmt::format("block {} {}", request_.index, what), {request_.index}};
+  }
+
+  void end_with_loss(const Error& loss) {
+    if (!log_.is_frozen()) return end(loss);
+    gather_.reset();
+    reload_ = nullptr;
+    step_ = reader_.later_log_.refresh([this, loss](const Status& found) {
+      if (!found && !found.is_loss()) return end(found.error());
+      end(reader_.later_log_.has_changed(request_.index) ? changed_error(request_.index) : loss);
+    });
   }
 
   void end(Result<Block> result) {

@@ -6,6 +6,7 @@
 
 #include "core/session/context/coalescer.h"
 #include "core/session/log/catch_up.h"
+#include "core/session/read/later_log.h"
 #include "core/stripe/gather.h"
 
 namespace shardkeep {
@@ -60,6 +61,7 @@ class Reader {
   Confirm confirm_;
   Coalescer<Freshness> holders_;
   Coalescer<GapsFilled> gaps_;
+  LaterLog later_log_{context_, log_};  // Only a salvaged handle uses it.
   Forming<Convoy> convoys_;
 };
 

@@ -32,7 +32,11 @@ Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions opt
       on_version_(std::move(on_version)),
       skips_(std::move(skips)),
       snapshot_(context, reader),
-      chosen_below_(options_.first) {
+      chosen_below_(options_.first) {}
+
+void Stream::begin(bool may_be_behind) {
+  if (std::exchange(has_begun_, true) || error_) return;
+  if (table_ == TableState::kCurrent && may_be_behind) table_ = TableState::kStale;
   // The version must be the one from which the blocks are chosen.
   if (table_ == TableState::kCurrent) snapshot_.take();
   if (table_ != TableState::kStale) choose();
@@ -62,6 +66,7 @@ void Stream::choose() {
 }
 
 void Stream::on_headers() {
+  if (!has_begun_) return;
   choose();
   if (!confirm_) return;
   read_ahead();
@@ -71,7 +76,7 @@ void Stream::on_headers() {
 void Stream::on_listing_ended(const Status& outcome) {
   if (!outcome) return fail(outcome.error());
   // No write has come between, so this is the same version, now without the listing's gaps.
-  if (table_ == TableState::kListing && !error_) snapshot_.take();
+  if (table_ == TableState::kListing && has_begun_ && !error_) snapshot_.take();
   table_ = TableState::kCurrent;
   on_headers();
 }

@@ -16,7 +16,7 @@ class Stream {
  public:
   // This decides when the stream chooses its blocks.
   enum class TableState : uint8_t {
-    kCurrent,  // An owner's: at once.
+    kCurrent,  // An owner's: at the first `next`.
     kListing,  // An owner's that still lacks headers, and takes no writes meanwhile: as they come.
     kStale,    // A read-only handle's: after the first confirmation.
   };
@@ -35,6 +35,10 @@ class Stream {
 
   // Its owner is about to overwrite or to truncate.
   void expect_changes() { snapshot_.expect_changes(); }
+
+  // Call this before each `next`. If the owner's table may be behind what readers have seen at the
+  // first, the version is that of the first confirmation, as on a read-only handle (R10).
+  void begin(bool may_be_behind);
 
   // Only one call may be in progress at a time. After `hurry_after`, its block goes ahead of what
   // the process's other streams are reading in advance. Cancelling it fails a stream that reads
@@ -96,6 +100,7 @@ class Stream {
   uint32_t chosen_below_ = 0;
   std::deque<uint32_t> chosen_;  // Those that have not had their turn.
   StreamSize size_;
+  bool has_begun_ = false;
   bool confirmed_ = false;
   Time confirmed_at_{};
   std::optional<Error> error_;

@@ -39,6 +39,8 @@ struct Change {
   std::string name;
   // The change continues the one before it, so its timeout starts only when it is next in line.
   bool chained = false;
+  bool continues_a_batch =
+      false;  // Whose first change has been taken, however busy the process is.
   // Handle::failures_reported() as the caller knew it, if the change comes from another thread. The
   // change fails if there has been a failure since, because it would otherwise take the place of
   // the write that failed.

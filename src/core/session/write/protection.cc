@@ -35,6 +35,20 @@ void Protection::on_blocks_returned() {
   if (!waiters_.empty()) start_asking();
 }
 
+void Protection::on_resumed() {
+  if (may_have_returned_blocks(log_.table().size())) on_blocks_returned();
+}
+
+void Protection::on_truncated(uint32_t blocks) {
+  if (!may_have_returned_blocks(blocks)) owed_since_.reset();
+}
+
+// The first blocks of a session are always written as critical.
+bool Protection::may_have_returned_blocks(uint32_t blocks) const {
+  const WindowSize window = window_of(log_.manifest());
+  return window.last > 0 && blocks > window.first;
+}
+
 void Protection::wait(uint64_t call, Duration timeout, Patience patience, Callback<Ok> done) {
   const auto [entry, is_new] = waiters_.try_emplace(call, Waiter{patience, std::move(done)});
   check(is_new, "a call waits for the window once");

@@ -25,6 +25,10 @@ class Protection {
 
   // Call this when a truncation that brought blocks back is in the log.
   void on_blocks_returned();
+  // An earlier owner may have truncated, and the log need not show that any more.
+  void on_resumed();
+  // Call this when any truncation is in the log.
+  void on_truncated(uint32_t blocks);
   // Whether the steward has yet to say that those have their parity.
   bool is_owed() const { return owed_since_.has_value(); }
 
@@ -44,6 +48,7 @@ class Protection {
     Pending call;
   };
 
+  bool may_have_returned_blocks(uint32_t blocks) const;
   void start_asking();
   void ask();
   void on_reply(NodeId node, const wire::Reply& reply);

@@ -102,7 +102,7 @@ void Writer::submit(Change change, std::optional<Duration> timeout, Callback<uin
 // A batch is taken or refused as a whole. A change without data costs little, and may free memory.
 bool Writer::is_overloaded_for(const Change& change, Duration timeout) const {
   const Time now = context_.runtime.clock.now();
-  if (change.chained || change.data.empty()) return false;
+  if (change.chained || change.continues_a_batch || change.data.empty()) return false;
   // Beside reads that pile up, a longer queue would keep writes late for long after the overload.
   const bool is_crowded = context_.flows.of(wire::PACED).backlog().is_growing() &&
                           context_.pipeline_records >= kWritesOfAnOverload;
@@ -114,6 +114,7 @@ bool Writer::is_overloaded_for(const Change& change, Duration timeout) const {
 
 void Writer::cancel(CallRange calls, const Error& error) {
   protection_.cancel(calls, error);
+  untold_.disown(calls);
   for (const Record& record : records_) {
     if (record.given_up || !calls.contains(record.write.change.call)) continue;
     return fail_from(record.write.id, error);
@@ -395,12 +396,13 @@ void Writer::on_chosen(std::vector<Version> truncated) {
          log_.includes(records_.front().extent, id_of(records_.front().plan.header))) {
     Record& record = records_.front();
     const wire::RecordHeader& header = record.plan.header;
-    if (auto old = log_.learn(record.extent, header, record.held.value_or(SlotMask{}))) {
+    const auto old = log_.learn(record.extent, header, record.held.value_or(SlotMask{}));
+    if (old) {
       superseded.push_back(*old);
     } else if (header.has_block() && record.plan.index >= log_.table().size()) {
       superseded.push_back(Version::of({.number = header.number()}, record.extent, header));
     }
-    acknowledge(record);
+    acknowledge(record, old && old->size != header.block().size());
     record_bytes_ -= header.block().size();
     context_.pipeline_bytes -= header.block().size();
     --context_.pipeline_records;
@@ -416,13 +418,20 @@ void Writer::on_chosen(std::vector<Version> truncated) {
 }
 
 // A truncation has taken effect by now, so it succeeds however its wait for the steward ends.
-void Writer::acknowledge(Record& record) {
+void Writer::acknowledge(Record& record, bool resizes) {
   Write& write = record.write;
   if (write.timeout) {
     ++callers_writes_;
+    if (record.plan.header.has_block()) {
+      untold_.on_written(write.change.call, record.plan.index, resizes, !record.given_up);
+    }
     const Time now = context_.runtime.clock.now();
     context_.write_pace.on_acknowledged(write.change.data.size(),
                                         now - (write.due - *write.timeout), now);
+  }
+  if (is_truncation(record.plan.header)) {
+    protection_.on_truncated(record.plan.blocks_after);
+    untold_.on_truncated(record.plan.blocks_after);
   }
   if (record.plan.makes_blocks_critical) protection_.on_blocks_returned();
   Callback<uint32_t> done = std::exchange(write.done, nullptr);

@@ -12,6 +12,7 @@
 #include "core/session/write/protection.h"
 #include "core/session/write/release.h"
 #include "core/session/write/roller.h"
+#include "core/session/write/untold_writes.h"
 #include "core/stripe/scatter.h"
 
 namespace shardkeep {
@@ -37,6 +38,7 @@ class Writer : Owner::Listener {
 
   Owner& owner() { return owner_; }
   Protection& protection() { return protection_; }
+  const UntoldWrites& untold() const { return untold_; }
   // How many of the caller's writes have been acknowledged. Housekeeping does not count.
   uint64_t callers_writes() const { return callers_writes_; }
   uint64_t failures_reported() const { return *failures_reported_; }
@@ -94,7 +96,7 @@ class Writer : Owner::Listener {
   void propose_stored();
   bool is_stuck();
   bool is_held_up_by_housekeeping();
-  void acknowledge(Record& record);
+  void acknowledge(Record& record, bool resizes);
 
   void on_full(const Error& full);
   void give_up_housekeeping(const Error& why);
@@ -113,6 +115,7 @@ class Writer : Owner::Listener {
   Roller roller_;
   Releaser releaser_;
   Protection protection_;
+  UntoldWrites untold_;
   uint64_t next_id_ = 1;
   std::deque<Write> queue_;
   std::deque<Record> records_;

@@ -1,0 +1,136 @@
+#include "core/session/read/wholeness.h"
+
+#include "core/session/read/reader.h"
+#include "core/stripe/scatter.h"
+
+namespace shardkeep {
+namespace {
+
+// The evidence gets dearer only while a block is in doubt: outlines, then headers, then a read.
+class CheckWholeness : public Operation {
+ public:
+  CheckWholeness(Context& context, const wire::SessionView& view, Callback<wire::SessionView> done)
+      : context_(context), done_(std::move(done)) {
+    step_ = catch_up(
+        context, log_, lister_, view, log_end::Touch{}, Headers::kAll,
+        [this](const Status& found) { found ? list(Detail::kOutlines) : end(found.error()); });
+  }
+
+ private:
+  enum class Detail : uint8_t { kOutlines, kHeaders };
+  using Listing = std::tuple<ExtentId, Source, Detail>;
+
+  // An outline may show an abandoned record of the same number, so outlines count only if they show
+  // the block's parity too.
+  bool is_readable(const Version& version, const wire::Code& code) const {
+    return version.size == 0 || version.held.count() >= code.k() ||
+           static_cast<int>(log_.known_holders(version).count()) >= bulk_spread(code).least;
+  }
+
+  bool are_all_readable() {
+    const uint32_t certain_below = log_.certain_below();
+    const wire::Extent* extent = nullptr;
+    for (; next_ < log_.table().size(); ++next_) {
+      const Version* version =
+          next_ < certain_below ? log_.table().version(next_) : log_.certain_version(next_);
+      if (!version) return false;
+      if (!extent || ExtentId{extent->id()} != version->extent) {
+        extent = find_extent(log_.manifest(), version->extent);
+      }
+      if (!extent || !is_readable(*version, extent->code())) return false;
+    }
+    return true;
+  }
+
+  void list(Detail detail) {
+    if (are_all_readable()) return end(log_.view());
+    detail_ = detail;
+    for (const wire::Extent& extent : log_.manifest().extents()) {
+      if (!has_a_block_in_doubt(extent)) continue;
+      for (const Source& source : sources_to_ask(log_.view(), extent, WhomToAsk::kHolders)) {
+        const Listing listing{ExtentId{extent.id()}, source, detail};
+        if (!listings_.contains(listing)) ask(listing, 0);
+      }
+    }
+    await_listings();
+  }
+
+  bool has_a_block_in_doubt(const wire::Extent& extent) const {
+    const ExtentId id{extent.id()};
+    for (const auto [first, end] : log_.blocks_written_in(id).ranges()) {
+      for (uint32_t index = std::max(first, next_); index < end; ++index) {
+        const Version* version = log_.table().version(index);
+        if (version && version->extent == id && !is_readable(*version, extent.code())) return true;
+      }
+    }
+    return false;
+  }
+
+  void ask(const Listing& listing, uint32_t from) {
+    const auto& [extent, source, detail] = listing;
+    wire::Request request;
+    wire::List& list = *request.mutable_list();
+    list.mutable_slot()->set_extent(raw(extent));
+    list.mutable_slot()->set_slot(source.slot);
+    list.set_from(from);
+    list.set_joined(true);
+    if (detail == Detail::kOutlines)
+      list.set_outline_beyond(context_.limits.headers_without_outline);
+    listings_[listing] =
+        context_.peers.at(source.address, source.node)
+            .call(request, [=, this](const wire::Reply& reply) { on_reply(listing, from, reply); });
+  }
+
+  void on_reply(const Listing& listing, uint32_t from, const wire::Reply& reply) {
+    const auto finished = listings_.extract(listing);
+    if (reply.status() == wire::Reply::OK) {
+      log_.learn(std::get<ExtentId>(listing), std::get<Source>(listing).slot, reply.listing());
+      if (reply.listing().next() > from) ask(listing, reply.listing().next());
+    }
+    if (detail_) are_all_readable() ? end(log_.view()) : await_listings();
+  }
+
+  void await_listings() {
+    const Duration patience = listings_.empty() ? Duration{} : context_.peers.silence_timeout();
+    step_ = context_.runtime.clock.after(
+        patience, [this] { detail_ == Detail::kOutlines ? list(Detail::kHeaders) : read(); });
+  }
+
+  // Only a read gives a verdict (R11). It also finds the holders that repair has named meanwhile.
+  void read() {
+    detail_.reset();
+    step_ = reader_.read({.index = next_}, [this](const Result<Block>& block) {
+      if (!block && next_ < log_.table().size()) return end(block.error());
+      ++next_;
+      list(Detail::kOutlines);
+    });
+  }
+
+  void end(Result<wire::SessionView> outcome) {
+    step_ = nullptr;
+    listings_.clear();
+    finish(done_, std::move(outcome));
+  }
+
+  Context& context_;
+  Callback<wire::SessionView> done_;
+  Log log_;
+  HeaderLister lister_{context_, log_};
+  Reader reader_{context_, log_, lister_, [this](Callback<Ok> confirmed) {
+                   return catch_up(context_, log_, lister_, log_.view(), log_end::Observe{},
+                                   Headers::kAll, std::move(confirmed));
+                 }};
+  uint32_t next_ = 0;             // The blocks below it are readable.
+  std::optional<Detail> detail_;  // None during a read.
+  std::map<Listing, Pending> listings_;
+  Pending step_;
+};
+
+}  // namespace
+
+Pending check_wholeness(Context& context, const wire::SessionView& view,
+                        Callback<wire::SessionView> done) {
+  return std::make_unique<CheckWholeness>(context, view, std::move(done));
+}
+
+}  // namespace shardkeep

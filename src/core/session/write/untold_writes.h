@@ -1,0 +1,41 @@
+// The blocks whose latest write took effect although its caller was not told so. The caller's
+// buffer may lack those bytes, so the owner's list must not vouch for them to a `restore` (R19).
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "base/range_set.h"
+#include "core/session/write/change.h"
+
+namespace shardkeep {
+
+class UntoldWrites {
+ public:
+  // A caller's write is in the log. `resizes` if it has overwritten a block of another size.
+  void on_written(uint64_t call, uint32_t index, bool resizes, bool is_told);
+  void on_truncated(uint32_t blocks);
+  // These calls were abandoned, or have failed as a whole, after some may have been acknowledged.
+  void disown(CallRange calls);
+
+  // A change of size also shifts all later blocks in the buffer.
+  bool affect(uint32_t index) const {
+    return blocks_.contains(index) || (!resized_.empty() && *resized_.begin() < index);
+  }
+
+ private:
+  // Consecutive calls that have written consecutive blocks.
+  struct Run {
+    CallRange calls;
+    uint32_t first_index = 0;
+    bool resizes = false;
+
+    uint32_t index_of(uint64_t call) const { return first_index + (call - calls.first); }
+  };
+
+  RangeSet blocks_;
+  std::set<uint32_t> resized_;
+  std::deque<Run> latest_told_;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,56 @@
+// An owner's list vouches only for the writes of which its caller was told (R19).
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+class OwnersList : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (int i = 0; i < 3; ++i) ASSERT_TRUE(a.append("old").ok());
+    s.wait(1s);
+  }
+  void write_in_doubt(const std::string& text) {
+    GatePtr unheard = s.hold(replies(Request::kAccept));
+    const Future<uint32_t> written = a.write(1, text);
+    ASSERT_TRUE(s.until_held(unheard));
+    cancel_the_last_call();
+    ASSERT_EQ(written.outcome(), "in_doubt");
+    unheard.reset();
+    ASSERT_EQ(*a.read(1), text);
+  }
+  void cancel_the_last_call() {
+    a.handle().cancel({a.handle().next_call() - 1, a.handle().next_call()});
+  }
+  std::vector<bool> has_versions() const {
+    std::vector<bool> all(3);
+    for (uint32_t index = 0; index < 3; ++index) all[index] = a.handle().info(index).version != 0;
+    return all;
+  }
+
+  Scenario s;
+  ScriptedSession a = s.create("a");
+};
+
+TEST_F(OwnersList, HasNoVersionForAWriteInDoubtUntilTheBlockIsWrittenAgain) {
+  write_in_doubt("new");
+  EXPECT_THAT(has_versions(), ElementsAre(true, false, true));
+  ASSERT_TRUE(a.write(1, "new").ok());
+  EXPECT_THAT(has_versions(), ElementsAre(true, true, true));
+}
+
+TEST_F(OwnersList, NorForTheBlocksThatItHasShifted) {
+  write_in_doubt("longer");
+  EXPECT_THAT(has_versions(), ElementsAre(true, false, false));
+  ASSERT_TRUE(a.write(1, "new").ok());
+  EXPECT_THAT(has_versions(), ElementsAre(true, true, true));
+}
+
+TEST_F(OwnersList, NorForAWriteThatWasAbandonedAsItEnded) {
+  ASSERT_TRUE(a.write(1, "new").ok());
+  cancel_the_last_call();
+  EXPECT_THAT(has_versions(), ElementsAre(true, false, true));
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
