@@ -352,6 +352,14 @@ def test_a_save_without_before_comes_by_the_way_of_its_lookup(make):
     assert make(False).find(keys) == keys
 
 
+def test_chunks_whose_predecessor_has_gone_since_their_lookup_are_posted(make):
+    a, b, keys = make(False), make(False), keys_of("abcdef")
+    assert b.turn("ab") == 0 and a.find(keys) == keys[:2]
+    b.space.clear()
+    assert a.save(keys[2:]) and b.turn("abcd") == 0
+    assert make(False).find(keys) == keys and make(False).find(keys[4:]) == keys[4:]
+
+
 def test_a_chunk_whose_signpost_failed_is_not_confirmed(make, monkeypatch):
     def create(client, name, really_create=shardkeep.Client.create, **options):
         if ">" in name:

@@ -88,7 +88,7 @@ class Index:
             self.homes.clear()
 
     def way_to(self, key: str | None) -> list[str]:
-        """This key and its predecessors, from the earliest at which a search can begin."""
+        """This key and its predecessors, from the earliest at which a search can begin, if any."""
         way: dict[str, None] = {}
         usable = 0
         while key and key not in way:
@@ -96,7 +96,7 @@ class Index:
             if previous == "" or key in self.homes:
                 usable = len(way)
             key = previous
-        return list(way)[: usable or None][::-1]
+        return list(way)[:usable][::-1]
 
     def _drop(self, pack: Pack) -> None:
         if self._packs.get(pack.head) is pack:

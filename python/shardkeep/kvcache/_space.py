@@ -151,8 +151,8 @@ class Space:
             raise Invalid("a key must have from 1 to 64 letters or digits, as a hash in hex does")
         if not keys or not self._link.admits("store", len(keys)):
             return [False] * len(keys)
-        leads, to_post = self._divide(keys, before)
-        savings, patience = [], _PATIENCE if to_post else 1
+        leads = self._divide(keys) if before is None else self._leads(keys, before)
+        savings, patience = [], _PATIENCE if self._to_post(keys, before) else 1
         for first, end in pairwise([*sorted(leads), len(keys)]):
             its = keys[first:end], blocks[self._layout.span(first, end - first)]
             savings.append(Saving(self._finder, leads[first], *its, patience, deadline))
@@ -162,6 +162,7 @@ class Space:
         turns: dict[str, Pack] = {}
         for first, saving in zip(sorted(leads), savings):
             turns |= saving.turns | _turn_behind_overlap(keys, first, homes)
+        to_post = self._to_post(keys, before)  # A predecessor may have turned out to be gone.
         others = {key: homes[key] for key in to_post if key in homes and key not in turns}
         for posts in (turns, others):  # There are few turns, so that those are awaited.
             if not self._post(posts, deadline):
@@ -256,12 +257,8 @@ class Space:
         unknown = [(key, pack) for key, pack in search.starts.items() if key not in pack.signposts]
         self._link.run_later("signpost", [partial(finder.renew_signpost, *its) for its in unknown])
 
-    def _divide(
-        self, keys: Sequence[str], before: Sequence[str] | None
-    ) -> tuple[dict[int, Sequence[str]], list[str]]:
-        """Where each sequence starts, with the keys that lead to it, and the keys to post."""
-        if before is not None:
-            return self._leads(keys, before), []
+    def _divide(self, keys: Sequence[str]) -> dict[int, Sequence[str]]:
+        """Where each sequence starts, with the keys that lead to it."""
         known, step = list(map(self._index.predecessors.get, keys)), self._layout.pack_chunks
         starts = {at: k for at, k in enumerate(known) if not at or k not in (None, keys[at - 1])}
         # A long sequence is cut where its packs will be full, so that all are written at once.
@@ -269,13 +266,22 @@ class Space:
             pack = self._index.homes.get(starts[first] or "")
             taken = pack.length % step if pack and pack.ends_with(starts[first]) else 0
             starts |= dict.fromkeys(range(first + step - taken, end, step))
-        leads: dict[int, Sequence[str]] = {at: self._index.way_to(k) for at, k in starts.items()}
-        # A key that is posted may have another copy, behind which nobody would find the next one.
-        posted: dict[str, None] = {}
-        for key, previous in zip(keys, known):
-            if previous is None or previous in posted or self._any_key:
-                posted[key] = None
-        return leads, list(posted)
+        return {at: self._index.way_to(previous) for at, previous in starts.items()}
+
+    def _to_post(self, keys: Sequence[str], before: Sequence[str] | None) -> list[str]:
+        """The keys to which no way is known.
+
+        Each may have another copy, behind which nobody would find the next. So that is posted too.
+        """
+        needs_post: dict[str, bool] = {}
+        for key in keys if before is None else ():
+            if (previous := self._index.predecessors.get(key)) is None or self._any_key:
+                needs_post[key] = True
+            elif previous in needs_post:
+                needs_post[key] = needs_post[previous]
+            else:
+                needs_post[key] = bool(previous) and not self._index.way_to(previous)
+        return list(filter(needs_post.get, needs_post))
 
     def _read(
         self, pack: Pack, keys: Sequence[str], blocks: Sequence[memoryview], deadline: float
