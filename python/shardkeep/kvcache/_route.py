@@ -48,7 +48,7 @@ class Route:
         """The positions that may name a branch: the first, and wherever a known one leaves off.
 
         Release 0.2.0 filled gaps in the same branch. So a position that came after a later one, or
-        after another request's, counts as a gap too.
+        after another request's, counts as a gap too, and a branch may begin behind it.
         """
         turns = {self.after(0)}
         for start, held in self._held.items():
@@ -58,5 +58,6 @@ class Route:
                     break
                 if end > in_order[-1]:
                     in_order.append(end)
-            turns |= set(map(self.after, [*in_order, self.reach(start)])).difference(in_order)
+            turns |= set(map(self.after, in_order)).difference(in_order)
+            turns |= set(map(self.after, filter(None, held))).difference(held)
         return turns - {0}
