@@ -16,7 +16,10 @@ has not written.
 copies, and its successor lay behind the one that a search does not reach. So a save now stays in the pack by which it came, mends the seam
 between parts that it wrote side by side, and posts the keys that follow a posted one. Two of 340 further
 runs failed, both without `before`, where a save came to its keys by way of their predecessor alone. It now comes from as far back as the
-lookups have told it, and posts its keys if that way has gone.
+lookups have told it, and posts its keys if that way has gone. An independent test then raced threads: one that found its key appended
+since its search began a second pack with it. It now looks again. Racing servers still hid chunks without `before`, because each cut a
+long save into parts at other places. Those seams had now caused two faults, and [their gain](flat-keys.md#speed) was never established. So
+such a save now fills its packs in turn, and the mending of seams is gone.
 
 **The options that lost,** both reasoned: a signpost for every key, as [before](flat-keys.md#the-options), and opening every pack again at
 each call, which reads etcd and gives up the ownership.

@@ -8,6 +8,7 @@ the first packs to make room for the last.
 
 **The fix.** A search holds its own packs and gives the answer itself. A load or a save with `before` searches only the stretch that its
 keys are in. A higher limit would only have moved the fault.
+An independent test showed that without `before`, a load from the middle still missed. So a search notes the heads of the packs that were dropped.
 
 **The cost.** A search's memory follows its prompt, for as long as the call lasts.
 

@@ -360,6 +360,18 @@ def test_chunks_whose_predecessor_has_gone_since_their_lookup_are_posted(make):
     assert make(False).find(keys) == keys and make(False).find(keys[4:]) == keys[4:]
 
 
+def test_a_chunk_that_another_thread_adds_during_a_save_begins_no_pack(engine, monkeypatch, stored):
+    def list_slowly(client, *arguments, **options):
+        monkeypatch.undo()
+        assert a.save(keys[1:3], keys[:1])
+        return client.sessions(*arguments, **options)
+
+    a, keys = engine(), keys_of("abcd")
+    assert a.find(keys) == [] and a.save(keys[:1])
+    monkeypatch.setattr(shardkeep.Client, "sessions", list_slowly)
+    assert a.save(keys[1:], keys[:1]) and stored() == {"a": "abcd"}
+
+
 def test_a_chunk_whose_signpost_failed_is_not_confirmed(make, monkeypatch):
     def create(client, name, really_create=shardkeep.Client.create, **options):
         if ">" in name:
@@ -373,6 +385,8 @@ def test_a_chunk_whose_signpost_failed_is_not_confirmed(make, monkeypatch):
 def test_a_prompt_that_is_longer_than_the_index_is_found_whole(engine, monkeypatch):
     monkeypatch.setattr(_index, "_MOST_BLOCKS", 8)
     assert [engine(pack_chunks=2).turn("abcdefghij") for _ in range(2)] == [0, 10]
+    a, keys = engine(pack_chunks=2), keys_of("abcdefghij")
+    assert a.find(keys) == keys and a.load(keys[1:], keys[:1]) == keys[1:]
 
 
 @pytest.fixture

@@ -25,7 +25,7 @@ class Notes(Generic[T]):
 
     def update(self, notes: dict[str, T]) -> None:
         with self._lock:
-            if len(newer := self._generations[0]) > _MOST_NOTES:
+            if notes and len(newer := self._generations[0]) > _MOST_NOTES:
                 self._generations = {}, newer
             self._generations[0].update(notes)
 
@@ -45,6 +45,8 @@ class Index:
         self.predecessors = Notes[str]()
         #: When all the packs of a stretch were last renewed, by its last key.
         self.renewals = Notes[float]()
+        #: The heads of the packs of keys that a search has found, and for which there was no room.
+        self.overflow = Notes[str]()
         self._most_keys = _MOST_BLOCKS // blocks_of_a_chunk
         self._packs: dict[str, Pack] = {}  # By head, in the order of their last use.
         self._lock = threading.Lock()

@@ -64,7 +64,13 @@ class Saving:
             self._finish(held, map(search.homes.__getitem__, held))
             return
         previous = self._lead[-1] if self._lead else ""
-        pack = self._own_pack(search.homes.get(previous), previous, rest[0])
+        pack = search.homes.get(previous)
+        if pack and self._may_extend(pack, previous):
+            pack = self._take_over(pack)
+        elif pack and rest[0] in pack.places:  # Another thread has added it since the search.
+            return
+        else:
+            pack = self._begin(rest[0])
         with pack.writing:  # Another thread may have been quicker, and the next step looks again.
             if not pack.has_failed and (
                 pack.ends_with(previous) if pack.length else pack.head == rest[0]
@@ -79,14 +85,13 @@ class Saving:
             self.turns[rest[0]] = pack
         return search
 
-    def _own_pack(self, pack: Pack | None, previous: str, key: str) -> Pack:
-        finder = self._finder
-        if pack and self._may_extend(pack, previous):
-            self._head = pack.head
-            is_ours = pack.is_owned and not pack.has_failed
-            return pack if is_ours else finder.resume(pack.head, self._deadline)
+    def _take_over(self, pack: Pack) -> Pack:
+        self._head, is_ours = pack.head, pack.is_owned and not pack.has_failed
+        return pack if is_ours else self._finder.resume(pack.head, self._deadline)
+
+    def _begin(self, key: str) -> Pack:
         is_abandoned, self._head = self._head == key, key
-        return (finder.resume if is_abandoned else finder.create)(key, self._deadline)
+        return (self._finder.resume if is_abandoned else self._finder.create)(key, self._deadline)
 
     def _append(self, pack: Pack, keys: Sequence[str]) -> None:
         # It stops at a key that may be stored, which the next step looks for.

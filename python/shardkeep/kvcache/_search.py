@@ -62,6 +62,8 @@ class Search:
         heads = [key] if is_tried or self._index.pack(key) else []
         if hint:
             heads.insert(0 if goes_on else 1, hint.head)
+        elif head := self._index.overflow.get(key):
+            heads.append(head)
         packs = map(self._pack_named, heads)
         return next((pack for pack in packs if pack and key in pack.places), None)
 
@@ -86,7 +88,8 @@ class Search:
         held = list(takewhile(pack.places.__contains__, keys[at : at + len(pack.places)]))
         self.homes.update(dict.fromkeys(held, pack))
         self._index.prefer(pack, held)
-        if keys[at] != pack.head:
+        has_grown = at and self.homes.get(keys[at - 1]) is pack
+        if keys[at] != pack.head and not has_grown:
             (self.turns if at else self.starts)[keys[at]] = pack
         return at + len(held)
 

@@ -159,9 +159,7 @@ class Space:
         with self._link.counting_failure("store"):
             self._link.run_all([*(each.run for each in savings), *self._renewal(before, deadline)])
         homes = reduce(ior, (saving.homes for saving in savings))
-        turns: dict[str, Pack] = {}
-        for first, saving in zip(sorted(leads), savings):
-            turns |= saving.turns | _turn_behind_overlap(keys, first, homes)
+        turns = reduce(ior, (saving.turns for saving in savings))
         to_post = self._to_post(keys, before)  # A predecessor may have turned out to be gone.
         others = {key: homes[key] for key in to_post if key in homes and key not in turns}
         for posts in (turns, others):  # There are few turns, so that those are awaited.
@@ -216,6 +214,8 @@ class Space:
         finds = [partial(find, leads[first], keys[first:end]) for first, end in spans]
         with self._link.counting_failure("open"):
             self._link.run_all([*finds, *self._renewal(before, deadline)])
+        dropped = filterfalse(self._index.homes.__contains__, homes)
+        self._index.overflow.update({key: homes[key].head for key in dropped})
         return homes
 
     def _leads(self, keys: Sequence[str], before: Sequence[str]) -> dict[int, Sequence[str]]:
@@ -259,14 +259,11 @@ class Space:
 
     def _divide(self, keys: Sequence[str]) -> dict[int, Sequence[str]]:
         """Where each sequence starts, with the keys that lead to it."""
-        known, step = list(map(self._index.predecessors.get, keys)), self._layout.pack_chunks
-        starts = {at: k for at, k in enumerate(known) if not at or k not in (None, keys[at - 1])}
-        # A long sequence is cut where its packs will be full, so that all are written at once.
-        for first, end in pairwise([*starts, len(keys)]):
-            pack = self._index.homes.get(starts[first] or "")
-            taken = pack.length % step if pack and pack.ends_with(starts[first]) else 0
-            starts |= dict.fromkeys(range(first + step - taken, end, step))
-        return {at: self._index.way_to(previous) for at, previous in starts.items()}
+        return {
+            at: self._index.way_to(previous)
+            for at, previous in enumerate(map(self._index.predecessors.get, keys))
+            if not at or previous not in (None, keys[at - 1])
+        }
 
     def _to_post(self, keys: Sequence[str], before: Sequence[str] | None) -> list[str]:
         """The keys to which no way is known.
@@ -304,15 +301,6 @@ class Space:
             with self._link.counting_failure("free"):
                 self._finder.cut_off(pack.head, lost, deadline)
         return [key not in failures for key in keys]
-
-
-def _turn_behind_overlap(keys: Sequence[str], cut: int, homes: dict[str, Pack]) -> dict[str, Pack]:
-    """Where others leave the pack before a cut, if that has turned out to reach beyond it."""
-    pack = homes.get(keys[cut - 1]) if cut else None
-    if not pack or keys[cut] not in pack.places:
-        return {}
-    key = next(filterfalse(pack.places.__contains__, keys[cut:]), "")
-    return {key: homes[key]} if key in homes and homes[key].head != key else {}
 
 
 def _is_plain(text: str) -> bool:
