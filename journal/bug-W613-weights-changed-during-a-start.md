@@ -20,6 +20,8 @@ wraps the one method that all five kinds of update pass through.
 
 **What is left.** Nothing shows a change of mounts, or a file server whose clock lags by more than the engine's start. A folder above the
 model's that is moved into place and then gains an entry looks like one that only gained an entry, as /tmp does all the time.
+An independent test showed that with a marker file. So the two nearest folders now count as moved if their own folder has changed too, unless
+that is sticky. The same test attached SGLang's backend after an update, which it now knows by a note that SGLang leaves on the model.
 [W750](bug-W750-weights-that-change-later.md) is about vLLM's updates.
 
 **The cost.** An engine that writes or downloads its model's folder within its own process shares nothing until its next start. Nor does

@@ -10,6 +10,8 @@ again kept its chunks, even over a restart.
 **The fix.** Each request now has a variant, which is part of its sessions' names, or of its salt for LMCache. It has a sample of the
 adapter's files, by W613's rule, and a random mark that changes at each update. vLLM tells no connector of an update, so we wrap the
 engine's call to its workers, and go by the name of the method. Requests that are in progress then store no more.
+The first version remembered that an adapter was unchanged, and took a missing folder for a name on a hub. An independent test showed both,
+with a link that was moved and moved back, and with a download that was removed after loading. Each request now checks again.
 
 **The option that lost,** reasoned: taking a reset of vLLM's caches for an update. Operators also reset them for other reasons, and an
 update needs no reset.

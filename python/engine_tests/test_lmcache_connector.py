@@ -52,7 +52,7 @@ def test_requests_with_equal_tokens_share_a_key_only_if_all_else_is_equal():
         {},
         {"cache_salt": "mine"},
         {"mm_features": [IMAGE]},
-        *({"lora_request": LoRARequest(name, 1, path)} for name, path in ("ax", "ay", "bx")),
+        *({"lora_request": LoRARequest(a, 1, f"hub/{b}")} for a, b in ("ax", "ay", "bx")),
         *({"prompt_embeds": torch.full((8, 4), value)} for value in (1.0, 2.0)),
         {"prompt_embeds": torch.ones(8, 4), "prompt_is_token_ids": [True] + [False] * 7},
     ]
@@ -95,7 +95,7 @@ def test_an_update_of_the_weights_changes_the_keys_and_ends_the_stores_in_progre
 
 
 def test_a_request_keeps_its_salt_when_it_is_preempted():
-    engine, request = connector(), request_of(lora_request=LoRARequest("a", 1, "x"))
+    engine, request = connector(), request_of(lora_request=LoRARequest("a", 1, "hub/x"))
     first = engine._get_or_create_request_tracker(request)
     first.state, request.status = type(first.state).READY, RequestStatus.PREEMPTED
     second = engine._get_or_create_request_tracker(request)

@@ -13,6 +13,7 @@ import torch
 from sglang.srt.disaggregation.role_switch import _release_prefix_cache_for_role_switch
 from sglang.srt.mem_cache.hicache_storage import PoolHitPolicy, PoolTransfer
 from sglang_parts import OURS, PAGE, after, attach, host_pool, memory_of, tokens_of
+from shardkeep.sglang import _updates
 
 KEYS = [os.urandom(32).hex() for _ in range(200)]
 
@@ -141,6 +142,13 @@ def test_servers_whose_weights_were_written_after_their_start_share_nothing(star
     first, second = (start(with_flags={"model_path": str(tmp_path)}) for _ in range(2))
     first.batch_set_v1(KEYS[:1], tokens_of(0, 1), after([]))
     assert [each.batch_exists(KEYS[:1], after([])) for each in (first, second)] == [1, 0]
+
+
+@pytest.mark.parametrize("notes", [{}, {"_weights_invalid_error": None}])
+def test_a_backend_that_is_attached_after_an_update_has_keys_of_its_own(notes):
+    model = SimpleNamespace(**notes)
+    self = SimpleNamespace(tp_worker=Mock(model_runner=Mock(model=model)))  # noqa: F841
+    assert (_updates._Weights().keys(KEYS) == KEYS) == (not notes)
 
 
 def test_a_servers_switch_of_role_deletes_no_page(start):

@@ -45,6 +45,7 @@ def start(script, tmp_path):
         "mv -T site/following site/stable",
         "mv site/v1 site/v0 && mv site/v2 site/v1",
         "mv site old && mv next site",
+        "rm -r site && mv next site && touch site/DEPLOYED",
         "mv site/v2.blob site/v1.blob",
         "cp --preserve=timestamps site/v2.blob site/v1.blob",
         "rm site/v1/config.json",
@@ -57,7 +58,29 @@ def test_an_engine_whose_files_changed_while_it_started_shares_with_no_other(sta
 
 
 def test_files_beside_the_model_may_come_and_go(start):
-    assert start("touch log site/log && rm -r site/v2 && cat site/current/* > copy") == start()
+    assert start("touch site/log && rm -r site/v2") == start("cat site/current/* > copy") == start()
+
+
+@pytest.mark.parametrize(
+    ("meanwhile", "is_shared"),
+    [
+        ("true", True),
+        ("ln -sfT v2 site/stable && ln -sfT v1 site/stable", False),
+        ("rm -f site/current", False),
+    ],
+)
+def test_an_adapter_is_shared_only_while_it_stays_in_place(start, script, meanwhile, is_shared):
+    source = """
+        import logging, subprocess, sys
+        from shardkeep.kvcache._identity import identify_files
+
+        logging.disable()
+        identify_files("site/current")
+        subprocess.run(sys.argv[1], shell=True, check=True)
+        print(identify_files("site/current"))
+    """
+    start()
+    assert (script(source, meanwhile) == script(source, meanwhile)) == is_shared
 
 
 @dataclass

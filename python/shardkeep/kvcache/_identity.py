@@ -10,6 +10,7 @@ import hashlib
 import logging
 import os
 import re
+import stat
 import time
 import uuid
 from collections.abc import Iterator, Mapping
@@ -25,6 +26,9 @@ _logger = logging.getLogger("shardkeep.kvcache")
 # Other settings are taken for paths only if they have a slash, or "auto" might name a folder.
 _NAME_OF_A_PATH = re.compile(r"(path|file|config|model)$", re.IGNORECASE)
 _ADDRESS = re.compile(r" at 0x[0-9a-f]+")
+_REMOTE = re.compile(r"[\w.-]+/[\w.:-]+|\w+://.*")
+# So many folders above a model may have been swapped whenever they and their own folders changed.
+_NEAR_LEVELS = 2
 _DOUBT = (
     "shardkeep: %s has changed since this process began, so what the engine has loaded cannot be "
     "identified. Its KV cache is not shared with other servers until this one is restarted"
@@ -53,8 +57,9 @@ def identify_engine(
         _logger.debug("shardkeep: the fingerprint has %s, whose hash is %s", name, digest)
     # This comes after the samples, so that it also sees a change while they were taken.
     began = _start_of_process()
-    if changed := sorted(path for path in paths if _has_changed(path, began)):
-        _logger.warning(_DOUBT, changed[0])
+    changed = sorted(path for path in paths if _has_changed(path, began))
+    if changed or (os.path.isabs(model) and _is_gone(model)):
+        _logger.warning(_DOUBT, [*changed, model][0])
         return uuid.uuid4().hex[: len(identity)]
     return identity
 
@@ -63,19 +68,23 @@ def identify_files(path: str) -> str:
     """For files that the engine reads at any time, such as a LoRA adapter. It never raises."""
     try:
         statuses = (file.stat() for file in sorted(files_of(path)))
-        versions = tuple((status.st_ino, status.st_ctime_ns) for status in statuses)
-        return _identify_version(path, versions)
+        version = tuple((status.st_ino, status.st_ctime_ns) for status in statuses)
+        samples = _samples_of_version(path, version)
+        is_in_doubt = _is_gone(path) or _has_changed(path, _start_of_process())
+        return _private_name(path, version) if is_in_doubt else samples
     except (OSError, Error):
         return uuid.uuid4().hex
 
 
 @functools.lru_cache(4096)
-def _identify_version(path: str, _version: object) -> str:
-    samples = sorted(samples_of(path).items())
-    if _has_changed(path, _start_of_process()):
-        _logger.warning(_DOUBT, path)
-        return uuid.uuid4().hex
-    return repr(samples)
+def _samples_of_version(path: str, _version: object) -> str:
+    return repr(sorted(samples_of(path).items()))
+
+
+@functools.lru_cache(4096)
+def _private_name(path: str, _version: object) -> str:
+    _logger.warning(_DOUBT, path)
+    return uuid.uuid4().hex
 
 
 def _flatten(name: str, value: Any, ignored: re.Pattern[str]) -> Iterator[tuple[str, object]]:
@@ -117,6 +126,12 @@ def _start_of_process() -> float:
     return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK")
 
 
+def _is_gone(name: str) -> bool:
+    """Whether it was a path of this machine, as opposed to a name on a hub or an address."""
+    is_remote = _REMOTE.fullmatch(name) and not os.path.exists(name.partition("/")[0])
+    return not is_remote and not os.path.exists(name)
+
+
 def _has_changed(path: str, since: float) -> bool:
     """It goes by the inodes' times of change, which neither copying nor renaming can preserve."""
     try:
@@ -130,13 +145,19 @@ def _has_changed(path: str, since: float) -> bool:
 
 def _leads_elsewhere(path: Path, since: float) -> bool:
     """Whether a link or a folder on the way to `path` has been put in its place since then."""
-    for step in (path, *path.parents):
+    for level, step in enumerate((path, *path.parents)):
         status = step.lstat()
         is_recent = status.st_ctime >= since
         if step.is_symlink():
             if is_recent or _leads_elsewhere(step.parent / step.readlink(), since):
                 return True
-        # A new entry sets both of a folder's times, and is usual in /tmp. Moving it sets only one.
-        elif is_recent and status.st_ctime_ns != status.st_mtime_ns:
+        elif is_recent and _may_have_moved(step, level, since):
             return True
     return False
+
+
+def _may_have_moved(folder: Path, level: int, since: float) -> bool:
+    """A move sets only one of a folder's times, but a new entry then sets both and hides it."""
+    own, above = folder.stat(), folder.parent.stat()
+    is_busy = level > _NEAR_LEVELS or above.st_mode & stat.S_ISVTX  # As /tmp always is.
+    return own.st_ctime_ns != own.st_mtime_ns or (not is_busy and above.st_mtime >= since)

@@ -14,10 +14,12 @@ from typing import Any
 
 from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
 
+from ..kvcache._settings import values_of_callers
+
 
 class _Weights:
     def __init__(self) -> None:
-        self._mark = ""
+        self._mark = secrets.token_hex(8) if _were_updated() else ""
         observe = SchedulerWeightUpdaterManager._observe_weight_load
 
         @contextmanager
@@ -35,6 +37,13 @@ class _Weights:
         """The keys under which pages with these hashes are stored."""
         mark = self._mark
         return [mark + each[len(mark) :] for each in hashes] if mark else hashes
+
+
+def _were_updated() -> bool:
+    """A running scheduler may attach the backend. Each update has left a note on its model."""
+    workers = (getattr(caller, "tp_worker", None) for caller in values_of_callers("self"))
+    runners = (getattr(worker, "model_runner", None) for worker in workers)
+    return any(hasattr(getattr(each, "model", None), "_weights_invalid_error") for each in runners)
 
 
 keys_of = _Weights().keys

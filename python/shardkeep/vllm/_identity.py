@@ -21,7 +21,7 @@ _HARMLESS = """
 
     *model_config.tokenizer* *.skip_tokenizer_init *.served_model_name *.hf_token *model_config.seed
     *.allowed_local_media_path *.allowed_media_domains *.max_logprobs *.logprobs_mode
-    *model_config.*generation_config *.logits_processors *.renderer_num_workers *.enforce_eager
+    *model_config.*generation_config *.logits_processors *.renderer_num_workers
     *.enable_sleep_mode *.enable_prompt_embeds *.mm_processor_cache_* *.mm_shm_cache_*
     *.limit_per_prompt *.skip_mm_profiling *.max_loras *.max_cpu_loras
 
