@@ -49,6 +49,15 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Only {{ $value }} racks have room, which is too few for new data."}
 
+      # A node that is down is not scraped, so it does not count either.
+      - alert: ShardkeepTooFewZonesWithRoom
+        expr: >
+          sum(clamp_max(sum by (zone) (max by (zone, rack) (shardkeep_zone_takes_data)),
+          scalar(max(shardkeep_zone_racks_counted)))) < max(shardkeep_zone_racks_needed)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The racks that are up and have room lie in too few zones for new data."}
+
       - alert: ShardkeepFillingUp
         expr: sum(shardkeep_memory_free_bytes) / sum(shardkeep_memory_capacity_bytes) < 0.2
         for: 15m

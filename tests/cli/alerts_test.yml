@@ -61,6 +61,26 @@ tests:
             exp_annotations: {summary: "Only 2 racks have room, which is too few for new data."}
       - {eval_time: 15m, alertname: ShardkeepTooFewRacksWithRoom}
 
+  - name: a large zone does not make up for a small one that is full or down
+    interval: 1m
+    input_series:
+      - {series: 'shardkeep_zone_racks_counted{instance="a"}', values: 2x20}
+      - {series: 'shardkeep_zone_racks_needed{instance="a"}', values: 3x20}
+      - {series: 'shardkeep_zone_takes_data{zone="large",rack="ra"}', values: 1x20}
+      - {series: 'shardkeep_zone_takes_data{zone="large",rack="rb"}', values: 1x20}
+      - {series: 'shardkeep_zone_takes_data{zone="large",rack="rc"}', values: 1x20}
+      - {series: 'shardkeep_zone_takes_data{zone="small",rack="rd"}', values: 1x4 0x4 1x4 stale}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: ShardkeepTooFewZonesWithRoom}
+      - eval_time: 9m
+        alertname: ShardkeepTooFewZonesWithRoom
+        exp_alerts: &too_few_zones
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: The racks that are up and have room lie in too few zones for new data.
+      - {eval_time: 14m, alertname: ShardkeepTooFewZonesWithRoom}
+      - {eval_time: 19m, alertname: ShardkeepTooFewZonesWithRoom, exp_alerts: *too_few_zones}
+
   - name: one node that cannot reach etcd wakes nobody, and most do
     interval: 1m
     input_series:

@@ -27,13 +27,6 @@ uint32_t min_k_of(const wire::ClusterSettings& settings) {
   return std::min(max_k_of(settings), tolerance_of(settings) < kDefaultTolerance ? 1U : 3U);
 }
 
-// Two data fragments take one slot less than three, and the majority of the slots is the same. It
-// must not shrink, because a rollback of etcd relies on it (R8).
-wire::ClusterSettings with_narrowest_code(wire::ClusterSettings settings) {
-  if (min_k_of(settings) == 3) settings.set_max_k(2);
-  return settings;
-}
-
 // Extra slots let a session be written through as many failures as its critical blocks can be read
 // through, without a roll and so without etcd. They are left out if they would take the racks that
 // repair needs after those failures.
@@ -44,6 +37,13 @@ uint32_t extra_slots_for(const wire::Code& code, int racks) {
 }
 
 }  // namespace
+
+// Two data fragments take one slot less than three, and the majority of the slots is the same. It
+// must not shrink, because a rollback of etcd relies on it (R8).
+wire::ClusterSettings with_narrowest_code(wire::ClusterSettings settings) {
+  if (min_k_of(settings) == 3) settings.set_max_k(2);
+  return settings;
+}
 
 Status validate(const wire::ClusterSettings& settings) {
   const uint64_t tolerance = tolerance_of(settings);

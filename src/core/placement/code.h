@@ -28,6 +28,8 @@ Status check_expected(const wire::ClusterSettings& expected, const wire::Cluster
 
 uint32_t tolerance_of(const wire::ClusterSettings& settings);
 int fewest_racks(const wire::ClusterSettings& settings);
+// With these, an extent may do with one rack less, and takes more memory.
+wire::ClusterSettings with_narrowest_code(wire::ClusterSettings settings);
 
 // A cluster that has had its fewest racks can go on with one less, as a drain needs, if a narrower
 // code fits there. These are its settings for new extents. `racks_left` counts the racks that are

@@ -11,6 +11,7 @@
 #include "base/printable.h"
 #include "core/placement/code.h"
 #include "core/placement/room.h"
+#include "core/placement/topology.h"
 
 namespace shardkeep {
 namespace {
@@ -68,10 +69,31 @@ void add_memory(MetricsBuilder& metrics, const wire::MemoryUse& memory) {
                 memory.uncommitted_bytes());
 }
 
+// Only a few racks of each zone count, so the alerts on racks would miss a lack of zones.
+void add_zones(MetricsBuilder& metrics, const std::string& rack, bool takes_data,
+               const wire::Members& members) {
+  std::vector<const wire::Member*> all;
+  std::string zone;
+  for (const auto& entry : members.entries()) {
+    all.push_back(&entry.member());
+    if (entry.member().rack() == rack) zone = std::max(zone, entry.member().zone());
+  }
+  const Topology topology(all);
+  if (!topology.must_tolerate_a_zone()) return;
+  metrics.gauge("zone_takes_data", "As shardkeep_takes_data, with eight zones or more.",
+                takes_data ? 1 : 0,
+                {{"rack", rack}, {"zone", zone.empty() ? "rack " + rack : zone}});
+  metrics.gauge("zone_racks_counted", "The most racks of one zone that count for new data.",
+                racks_counted_in_a_zone(members.settings(), topology.zones()));
+  metrics.gauge("zone_racks_needed", "The fewest racks, counted so, that new data needs.",
+                fewest_racks(with_narrowest_code(members.settings())));
+}
+
 // New data needs room in many racks at once, so the sum of free memory does not show a full
 // cluster.
 void add_room(MetricsBuilder& metrics, const wire::NodeReport& report,
-              const wire::RepairSettings& settings) {
+              const wire::Members& members) {
+  const wire::RepairSettings& settings = members.settings().repair();
   const wire::Member& self = report.member();
   const bool is_drained = std::ranges::any_of(settings.drained(), [&](const std::string& name) {
     return name == self.name() || name == self.rack();
@@ -79,6 +101,7 @@ void add_room(MetricsBuilder& metrics, const wire::NodeReport& report,
   const bool is_full = !has_room(report.memory().free_bytes(), report.memory().capacity_bytes());
   metrics.gauge("takes_data", "1 unless this node is full or drained.",
                 is_drained || is_full ? 0 : 1, {{"rack", self.rack()}});
+  add_zones(metrics, self.rack(), !is_drained && !is_full, members);
 }
 
 // Each session has one steward, so these add up over the nodes.
@@ -169,7 +192,7 @@ std::string metrics_text(const wire::NodeReport& report, const wire::Members& me
   add_repair(metrics, report.repair());
   if (report.ready()) {
     add_members(metrics, members);
-    add_room(metrics, report, members.settings().repair());
+    add_room(metrics, report, members);
   }
   for (const std::string_view name : kCountersWithAlerts) metrics.counter(name, 0);
   for (const auto& counter : report.counters()) metrics.counter(counter.name(), counter.value());
