@@ -49,8 +49,9 @@ void NodeSearch::keep_surviving_holders() {
       survivors.push_back(peer);
     }
   }
-  is_desperate_ = constraints_.even_if_full &&
-                  !could_lose_a_zone(open_extent(manifest_), static_cast<int>(survivors.size()));
+  votes_left_ = static_cast<int>(survivors.size());
+  is_desperate_ =
+      constraints_.even_if_full && !could_lose_a_zone(open_extent(manifest_), votes_left_);
   if (std::ssize(survivors) == open_extent(manifest_).slots_size()) return;
   for (const KnownMember* peer : survivors) {
     const auto rack = ctx_.topology->index_of(peer->member().rack());
@@ -76,6 +77,9 @@ void NodeSearch::step() {
   if (crowds_a_zone_ && !is_desperate_ && lacks_room_in_other_zones()) crowds_a_zone_ = false;
   if (!code && crowds_a_zone_)
     code = code_for(settings_, std::min(usable, fewest_racks(settings_)));
+  // Otherwise no node would get its vote back while one of the fewest racks is down.
+  if (!code && crowds_a_zone_ && usable > votes_left_)
+    code = code_for(with_narrowest_code(settings_), usable);
   if (!code) {
     if (!std::exchange(last_resort_, true)) return step();
     if (constraints_.even_if_full && needs_room_) return fall_back_to_full_nodes();

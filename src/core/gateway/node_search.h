@@ -103,6 +103,7 @@ class NodeSearch : public Operation {
   bool last_resort_ = false;              // Hints and `avoid` no longer exclude a node.
   bool needs_room_ = true;
   bool takes_drained_nodes_ = false;  // The other racks are too few, even with the full ones.
+  int votes_left_ = 0;                // Of the open extent, in a roll.
   bool is_desperate_ = false;   // The session needs this roll, and could not lose a zone as it is.
   bool crowds_a_zone_ = false;  // It is a roll, and the other zones are down, or it is desperate.
   std::vector<RackProbes> probes_;

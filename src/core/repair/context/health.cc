@@ -302,7 +302,7 @@ Fitness Health::fitness_for_repair(NodeId node) const {
   return fitness(node);
 }
 
-bool Health::has_racks_for_an_extent(bool may_crowd_a_zone) const {
+bool Health::has_racks_for_an_extent(bool may_crowd_a_zone, bool may_be_narrowest) const {
   const FitnessOf fitness_of = [this](const Rack&, NodeId node) {
     return membership_.is_up(node) ? fitness(node) : Fitness::kOut;
   };
@@ -312,7 +312,8 @@ bool Health::has_racks_for_an_extent(bool may_crowd_a_zone) const {
   });
   const wire::ClusterSettings settings = settings_for_extents(*topology, membership_);
   if (!may_crowd_a_zone) return code_for_zones(settings, usable).has_value();
-  return std::reduce(usable.begin(), usable.end()) >= fewest_racks(settings);
+  return std::reduce(usable.begin(), usable.end()) >=
+         fewest_racks(may_be_narrowest ? with_narrowest_code(settings) : settings);
 }
 
 bool Health::is_below_the_fewest_racks() const {

@@ -69,7 +69,7 @@ class Health {
   Fitness fitness_for_repair(NodeId node) const;
 
   std::shared_ptr<const Topology> topology() const { return topology_.get(); }
-  bool has_racks_for_an_extent(bool may_crowd_a_zone) const;
+  bool has_racks_for_an_extent(bool may_crowd_a_zone, bool may_be_narrowest = false) const;
   bool is_below_the_fewest_racks() const;  // So that a new extent gets the narrowest code.
 
  private:

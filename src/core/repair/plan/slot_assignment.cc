@@ -193,7 +193,9 @@ class SlotAssigner : Planning {
     if (!must && !(should && has_replacement(slot, Fitness::kGood))) return false;
     // The tolerance of racks needs every vote, so a lost one is worth a crowded zone.
     // A drain is not, but it may leave a zone as crowded as it is.
-    if (!ctx.health.has_racks_for_an_extent(!votes || do_drains_keep_their_zones())) {
+    // A vote that its node can have back is worth the narrowest code too.
+    if (!ctx.health.has_racks_for_an_extent(!votes || do_drains_keep_their_zones(),
+                                            !votes && !holder.is_silent())) {
       plan.blocked_reason = ctx.health.has_racks_for_an_extent(true) ? kNoZones : kNoRacksToRoll;
       return false;
     }

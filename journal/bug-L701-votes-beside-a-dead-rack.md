@@ -1,0 +1,17 @@
+# L701: with one of nine racks dead, single reboots lost every session
+
+A model that read the code of `7c022a74` suspected it, and the simulator showed it.
+
+**How it showed.** One of nine racks died and was not forgotten. The other nodes rebooted one at a time, ten minutes apart. The session lost its majority and its blocks.
+
+**Cause.** Only a roll gives a node its vote back, or refills its slot of the open extent. A roll needed nine racks. The code for eight was used only once the ninth had been drained or forgotten.
+
+**Fix.** A roll uses that code whenever it gains a vote by it. It has the full tolerance, and the same majority. The steward asks for such a roll for a holder that answers and has lost its vote.
+
+**An option that lost.** To use that code for every roll while a rack is down would also keep a full extent from stopping writes (H602). But each restart of a rack would then make whole extents cost a third more.
+
+**Cost.** Until that extent is full, a critical byte in it takes 3 bytes and a bulk byte 2, in place of 2.33 and 1.67.
+
+**What remains** is L702, in [suspects-repair](suspects-repair.md).
+
+**Test.** `FewestRacks.GiveRebootedNodesTheirVotesBackWhileOneIsDead` fails without the fix.
