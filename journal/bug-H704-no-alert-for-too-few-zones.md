@@ -6,7 +6,7 @@ An independent test of the real programs, by a model, found it on `7c022a74`, un
 
 **Cause.** The alerts count racks. With eight zones or more, only two racks of each zone count.
 
-**Fix.** Such a cluster exports three more gauges, and `ShardkeepTooFewZonesWithRoom` counts as placement does. A node cannot export the verdict itself, since it does not know the others' free memory.
+**Fix.** Nodes export three more gauges, and `ShardkeepTooFewZonesWithRoom` counts as placement does. A node cannot export the verdict itself, since it does not know the others' free memory.
 
 **Cost.** One series with labels for each node, and two without. The alarms that only `status` works out, such as wrong clocks and crowded zones, still reach no metric.
 

@@ -79,14 +79,14 @@ void add_zones(MetricsBuilder& metrics, const std::string& rack, bool takes_data
     if (entry.member().rack() == rack) zone = std::max(zone, entry.member().zone());
   }
   const Topology topology(all);
-  if (!topology.must_tolerate_a_zone()) return;
-  metrics.gauge("zone_takes_data", "As shardkeep_takes_data, with eight zones or more.",
+  const bool has_zones = topology.must_tolerate_a_zone();
+  metrics.gauge("zone_takes_data", "1 unless this node is full or drained, by its zone.",
                 takes_data ? 1 : 0,
                 {{"rack", rack}, {"zone", zone.empty() ? "rack " + rack : zone}});
   metrics.gauge("zone_racks_counted", "The most racks of one zone that count for new data.",
-                racks_counted_in_a_zone(members.settings(), topology.zones()));
+                has_zones ? racks_counted_in_a_zone(members.settings(), topology.zones()) : 0);
   metrics.gauge("zone_racks_needed", "The fewest racks, counted so, that new data needs.",
-                fewest_racks(with_narrowest_code(members.settings())));
+                has_zones ? fewest_racks(with_narrowest_code(members.settings())) : 0);
 }
 
 // New data needs room in many racks at once, so the sum of free memory does not show a full
