@@ -105,7 +105,7 @@ plant(AnObjectionLeavesWithItsSession AStewardStillObjectsJustAfterItHasHandedOv
 plant(SafetyTrustsAnOldView NothingMayStopWhileAStewardHasNotHeardOfAReboot core/repair/steward/safety.cc
   [[return mix(member.node(), member.incarnation());]] [[return member.node();]])
 plant(ReadinessOverlooksAReservedExtent WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent
-  core/repair/repair.cc [[!manifest->successors().empty()]] [[false]])
+  core/repair/repair.cc [[!read->manifest->successors().empty()]] [[false]])
 plant(ANodeVouchesFromAnOldManifest WaitsForASessionWhoseNewHoldersWereNotToldOfTheSeal
   core/repair/repair.cc [[  add_sessions_in_doubt(asked_at, safety);]] [[]])
 plant(AStewardTrustsItsHints IsNotCalledHealthyBeforeTheNewHoldersRebootIsRepaired
