@@ -107,6 +107,11 @@ void Etcd::roll_back_to(Revision revision) {
   for (Member& member : members_) member.copy = revision;
 }
 
+void Etcd::roll_back_to(const KeySpace& snapshot) {
+  keys_ = snapshot;
+  roll_back_to(keys_.revision());
+}
+
 void Etcd::replace_with_empty_cluster() {
   roll_back_to(1);
   renew_id();

@@ -55,6 +55,7 @@ class Etcd {
 
   // These simulate operators' mistakes (R13).
   void roll_back_to(Revision revision);
+  void roll_back_to(const KeySpace& snapshot);
   void renew_id() { cluster_id_ = random_.next() | 1; }
   void replace_with_empty_cluster();
 

@@ -124,7 +124,7 @@ class Story {
 
   void back_up() {
     note("backup");
-    backups_.push_back(cluster_.etcd().keys().revision());
+    backups_.push_back(cluster_.etcd().keys());
   }
 
   // A call is in doubt, and perhaps only one node has its mark. With disks, that node is off until
@@ -193,20 +193,24 @@ class Story {
     world().run_for(10s);
   }
 
+  // To any snapshot, even one that an earlier rollback has undone. A call may be in doubt, and the
+  // nodes may fail together with etcd.
   void roll_back() {
     note("rollback");
+    State in_doubt = state_;
+    if (chance(random_, 0.5)) change(in_doubt);
+    world().run_for(spread(random_, 100us, 100ms));
     client().crash();
-    const bool restarts = chance(random_, 0.3);
+    const bool restarts = chance(random_, 0.4);
     for (Node& node : cluster_.nodes()) {
-      if (restarts) node.crash();
+      if (restarts) has_disks() ? node.power_off() : node.crash();
     }
-    if (chance(random_, 0.5)) backups_.resize(1 + random_.below(backups_.size()));
-    cluster_.etcd().roll_back_to(backups_.back());
+    cluster_.etcd().roll_back_to(one_of(random_, backups_));
     cluster_.etcd().renew_id();
     note("snapshot");
     epoch::AcceptOptions options{.cluster = cluster_.id()};
     for (Node& node : cluster_.nodes()) {
-      if (restarts) node.start();
+      if (restarts) has_disks() ? node.power_on() : node.start();
       options.seeds.push_back(node.host().address);
     }
     const Future<epoch::Acceptance> accepted(world());
@@ -217,7 +221,7 @@ class Story {
     for (const auto& [name, why] : outcome.left) require(false, "it is not recovered: " + why);
     require(outcome.recovered == 1 && outcome.cut_short.empty() && outcome.later.empty(),
             "it is listed, although it is all there");
-    if (!failed()) resume(state_);
+    if (!failed()) resume(in_doubt);
     if (!failed()) settle();
   }
 
@@ -228,7 +232,7 @@ class Story {
   std::optional<ScriptedSession> owner_;
   State state_;
   int texts_made_ = 0;
-  std::vector<Revision> backups_;
+  std::vector<KeySpace> backups_;
   RunResult result_;
 };
 
