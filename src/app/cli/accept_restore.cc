@@ -2,9 +2,9 @@
 
 #include "app/cli/ask.h"
 #include "app/cli/commands.h"
+#include "app/cli/escaped.h"
 #include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
-#include "base/printable.h"
 #include "core/epoch/procedure.h"
 #include "wire/draft.h"
 
@@ -19,7 +19,7 @@ size_t print_losses(const epoch::Acceptance& outcome) {
   std::set<std::string> named;
   const auto print = [&](const std::string& name, const std::string& what) {
     named.insert(name);
-    fmt::print("{}: {}\n", printable(name), what);
+    fmt::print("{}: {}\n", escaped(name), what);
   };
   const auto fate_of = [&](const std::string& name) -> std::string {
     return outcome.held_back.contains(name) ? "held back, because " : "recovered, but ";
@@ -41,7 +41,7 @@ size_t print_losses(const epoch::Acceptance& outcome) {
 void print_later_sessions(const epoch::Acceptance& outcome, bool are_freed) {
   for (const std::string& name : outcome.later) {
     fmt::print("Not in the snapshot, and {}: {}\n", are_freed ? "given up" : "kept on the nodes",
-               printable(name));
+               escaped(name));
   }
   if (outcome.later.empty() || are_freed) return;
   fmt::print(
@@ -56,7 +56,7 @@ void print_outcome(const epoch::Acceptance& outcome, const AcceptFlags& flags) {
   size_t explained = 0;
   for (const auto& [name, why] : outcome.left) {
     if (!outcome.lack_parts.contains(name) && ++explained > kSessionsExplained) continue;
-    fmt::print("{}: not recovered yet: {}\n", printable(std::string(public_name(name))), why);
+    fmt::print("{}: not recovered yet: {}\n", escaped(public_name(name)), why);
   }
   fmt::print("Sessions recovered: {}. Lost: {}. Still to recover: {}.\n", outcome.recovered, lost,
              outcome.left.size());
@@ -83,8 +83,7 @@ auto telling_of_waits() {
     const std::string advice = advice_for(so_far);
     if (std::exchange(told, advice) == advice) return;
     for (const std::string& name : so_far.lack_parts)
-      fmt::print(stderr, "{}: {}\n", printable(std::string(public_name(name))),
-                 so_far.left.at(name));
+      fmt::print(stderr, "{}: {}\n", escaped(public_name(name)), so_far.left.at(name));
     fmt::print(stderr, "Waiting: {}\n", advice);
   };
 }

@@ -38,13 +38,13 @@ def test_a_session_whose_blocks_are_given_up_is_named_and_counted():
 def test_a_session_that_the_snapshot_lacks_is_named_and_kept_until_it_is_given_up():
     with Site(4) as site:
         save_snapshot(site, "snapshot")
-        with site.connect(30).create("later") as session:
+        with site.connect(30).create("später") as session:
             session.append(b"data")
         lose_etcd(site, "snapshot")
         for _ in range(2):
             code, said = accept(site)
             assert code == 0
-            assert "Not in the snapshot, and kept on the nodes: later\n" in said
+            assert "Not in the snapshot, and kept on the nodes: später\n" in said
         assert fragments(site) > 0
-        assert "and given up: later\n" in accept(site, "--free-later-sessions")[1]
+        assert "and given up: später\n" in accept(site, "--free-later-sessions")[1]
         until(lambda: fragments(site) == 0)
