@@ -24,8 +24,12 @@ def test_a_session_whose_blocks_are_given_up_is_named_and_counted():
             session.append(bytes(50_000))
         save_snapshot(site, "snapshot")
         lose_etcd(site, "snapshot")
-        site.cut_power(1, 2, 3)
-        for i in (1, 2, 3):
+        # One fragment stays, of the two that the block needs.
+        reports = json.loads(site.run("status", "--json"))["nodes"]
+        kept = max(reports, key=lambda node: node["memory"]["fragments"])["name"]
+        wiped = [i for i in site.racks if f"node-{i}" != kept]
+        site.cut_power(*wiped)
+        for i in wiped:
             site.launch(i)
         for flags in (["--without-newer-nodes"], []):
             code, said = accept(site, *flags)
