@@ -25,4 +25,5 @@ etcd's majority. `Mark` and `Publish` have a new field each, which 0.3.0 ignores
 checks the silence again, so a request that has waited does no harm. But a resume can still miss that decision if the nodes return between the check and
 etcd's commit, or if its member of etcd is behind for the whole outage. Refusing such a replacement would close this, and would break that promise.
 
-**Tests.** The suites `DeadPublisher` and `Replacement`.
+**Tests.** The suites `DeadPublisher` and `Replacement`, the campaign's runs with drafts, and spec/replacing.pml. The last two each catch this bug and
+L607 when they are planted.

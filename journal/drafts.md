@@ -35,5 +35,5 @@ Only opening a name is atomic. A `get` that had opened the old session was told 
 
 ## Tests
 
-The suites `Draft` and `RivalDrafts`, two planted bugs, and spec/drafts.pml, which holds in 150,407 states and catches three more. The campaign's
-oracle makes no drafts.
+The suites `Draft` and `RivalDrafts`, two planted bugs, and spec/drafts.pml, which holds in 150,407 states and catches three more. The campaign
+made no drafts until [L602](bug-L602-a-replacement-undid-a-resume.md).

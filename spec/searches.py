@@ -130,6 +130,7 @@ ROLLBACK = Search("etcd is rolled back, and the cluster enters a new epoch", "ro
 UNDO = Search("nodes free around a rollback of etcd", "undoing.pml", {})
 PUBLISH = Search("an extent is published while its nodes reboot", "publishing.pml", {})
 DRAFTS = Search("drafts compete for a name", "drafts.pml", {})
+REPLACE = Search("a replacement races with a resume and a deletion", "replacing.pml", {})
 FINAL = Search("a verdict of lost races with a move and two rebuilds", "finality.pml", {})
 
 QUICK = [
@@ -143,6 +144,7 @@ QUICK = [
     ROLLBACK,
     UNDO,
     DRAFTS,
+    REPLACE,
     PUBLISH,
     ROLL,
     STEWARDED,
@@ -236,6 +238,11 @@ PLANTED = [
     DRAFTS.planted("BUG_UNLINK_UNCHECKED", "a draft's link is removed after its heir has taken it"),
     DRAFTS.planted("BUG_STAGE_UNCHECKED", "a draft that was given up replaces a session"),
     DRAFTS.planted("BUG_REFUSAL_UNRECORDED", "a draft is published after it was refused"),
+    REPLACE.planted("BUG_NO_WARNING", "a replacement leaves no warning for a resume"),
+    REPLACE.planted("BUG_RESUME_ONLY_LOOKS", "a resume leaves a late replacement possible"),
+    REPLACE.planted("BUG_DELETION_IGNORES_THE_HEIR", "a deletion gives the name to an heir"),
+    REPLACE.planted("BUG_DISCARD_LEAVES_THE_OLD", "a draft without its name is called published"),
+    REPLACE.planted("BUG_BLOCKS_UNCHECKED", "a draft with a lost block replaces a session"),
     PUBLISH.planted("BUG_PUBLISHES_WITHOUT_COMPARING", "publishing compares no registrations"),
     PUBLISH.planted("BUG_REVISION_READ_AFTER_AGREEING", "publishing compares too late a revision"),
     PUBLISH.planted("BUG_LOOKS_BEFORE_REGISTERING", "publishing follows a node's last look"),

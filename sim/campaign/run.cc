@@ -1,6 +1,7 @@
 #include "sim/campaign/run.h"
 
 #include "sim/campaign/convergence_check.h"
+#include "sim/campaign/drafts.h"
 #include "sim/campaign/maintenance.h"
 #include "sim/campaign/nemesis.h"
 #include "sim/campaign/redundancy.h"
@@ -9,7 +10,7 @@
 namespace shardkeep::sim {
 namespace {
 
-constexpr uint64_t kSeedsPerSurvivor = 16;
+constexpr uint64_t kSeedsPerSecondRun = 16;  // Of each kind.
 
 void furnish(Cluster& cluster, const SeedConfig& config) {
   for (int i = 0; i < config.clients; ++i) cluster.client(fmt::format("client-{}", i));
@@ -75,10 +76,11 @@ RunResult run_faults(uint64_t seed, std::ostream* trace) {
 
 RunResult run_seed(uint64_t seed, std::ostream* trace) {
   RunResult result = run_faults(seed, trace);
-  if (!result.violation.empty() || seed % kSeedsPerSurvivor != 0) return result;
-  RunResult survived = run_survivor(seed, trace);
-  survived.counters.merge(result.counters);
-  return survived;
+  const uint64_t turn = seed % kSeedsPerSecondRun;
+  if (!result.violation.empty() || turn > 1) return result;
+  RunResult second = turn == 0 ? run_survivor(seed, trace) : run_drafts(seed, trace);
+  second.counters.merge(result.counters);
+  return second;
 }
 
 }  // namespace shardkeep::sim

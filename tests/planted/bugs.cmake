@@ -531,6 +531,14 @@ plant(CompactionChangesVersions campaign core/session/records/table.cc
   [[header.block().version()}]] [[0}]])
 
 # R20
+plant(AResumeIgnoresAWarning BreakNoPromiseOfAReplacement core/session/sessions.cc
+  [[!handle_->is_read_only() &&]] [[false &&]])
+plant(ADeletionIgnoresAnHeir BreakNoPromiseOfAReplacement core/session/delete.cc
+  [[reply.view().manifest().heir() == 0 ?]] [[reply.has_view() ?]])
+plant(ADiscardLeavesTheReplacedSession HasTakenEffectOnceADiscardCallsTheDraftPublished
+  core/session/replacement.cc [[ see_it_named();]] [[ refuse();]])
+plant(ADraftWithALostBlockIsPublished BreakNoPromiseOfAReplacement core/session/read/wholeness.cc
+  [[version.size == 0 ||]] [[true ||]])
 plant(AReplacedSessionLeavesItsNameFree ReplacesOneSessionAfterAnotherAndLeavesNothingOnceItIsDeleted
   core/manifests/manifests.cc [[if (manifest.heir() == 0) return change;]] [[if (manifest.id() != 0) return change;]])
 plant(APublishedDraftIsDiscarded IsSeenOnlyOnceItIsPublishedWithAllTheWritesBefore core/manifests/links.cc

@@ -1,0 +1,146 @@
+#include "sim/campaign/drafts.h"
+
+#include <list>
+
+#include "sim/campaign/draft_oracle.h"
+#include "sim/cluster/script.h"
+#include "sim/world/random.h"
+
+namespace shardkeep::sim {
+namespace {
+
+using wire::Request;
+
+constexpr const char* kContestedName = "contested";
+constexpr int kDraftsInARun = 8;
+constexpr std::array<std::byte, 40> kDraftsBlock{};
+
+class DraftRun {
+ public:
+  DraftRun(uint64_t seed, std::ostream* trace)
+      : random_(seed),
+        cluster_({.limits = {.extent_records = one_of(random_, {2U, 5U, 100U})}}, seed) {
+    if (trace != nullptr) world().trace().write_to(trace);
+  }
+  ~DraftRun() {
+    for (Client& client : cluster_.clients()) client.crash();
+  }
+
+  RunResult run() {
+    if (chance(random_, 0.7))
+      std::ignore = ScriptedSession::create(cluster_.client("user"), kContestedName).wait();
+    for (int number = 0; number < kDraftsInARun && !verdict_.failed(); ++number) {
+      write_a_draft(cluster_.client(fmt::format("publisher-{}", number)));
+      for (int calls = between(random_, 0, 4); calls > 0; --calls) {
+        world().run_for(spread(random_, 1ms, 1s));
+        use_the_name();
+      }
+    }
+    world().run_for(30s);
+    use_the_name();
+    world().run_for(kScriptTimeout);
+    RunResult result{verdict_.violation()};
+    for (const auto& [name, count] : world().counters().values())
+      result.counters[std::string(name)] = count;
+    return result;
+  }
+
+ private:
+  World& world() { return cluster_.world(); }
+  void later(Duration pause, std::function<void()> act) {
+    timers_.push_back(world().scheduler().after(pause, std::move(act)));
+  }
+  void keep_for_a_while(std::shared_ptr<void> fault) {
+    const auto entry = faults_.insert(faults_.end(), std::move(fault));
+    later(spread(random_, 100ms, 10s), [this, entry] { faults_.erase(entry); });
+  }
+
+  void write_a_draft(Client& client) {
+    const auto created = ScriptedSession::create(
+        client, kContestedName, {.critical_first = 0, .critical_last = 0, .draft = true});
+    if (!created.ok()) return;
+    ScriptedSession draft = *created;
+    for (int blocks = between(random_, 1, 12); blocks > 0; --blocks) {
+      if (!draft.append("a block of a draft").ok()) return draft.close();
+    }
+    if (chance(random_, 0.15)) {
+      std::vector<Node*> nodes = holders_of(cluster_, draft.handle().log().manifest().extents(0));
+      nodes.resize(between(random_, 2, 3));
+      world().trace().say("FAULT {} holders of a draft reboot", nodes.size());
+      power_cycle(nodes);
+      world().run_for(spread(random_, 10ms, 10s));
+    }
+    if (chance(random_, 0.5))
+      keep_for_a_while(cluster_.network().hold(requests(Request::kManifestChanged)));
+    if (chance(random_, 0.3))
+      keep_for_a_while(cluster_.network().hold(requests(Request::kPublish) & from(client.host())));
+    for (int member = 0; member < cluster_.etcd().size(); ++member) {
+      if (chance(random_, 0.3)) keep_for_a_while(cluster_.etcd().hold_back_copy(member));
+    }
+    publish(client, draft.handle());
+  }
+
+  void publish(Client& client, Handle& draft) {
+    const uint64_t id = draft.log().manifest().id();
+    const bool replaces = chance(random_, 0.9);
+    const Duration timeout = chance(random_, 0.4) ? spread(random_, 1ms, 100ms) : kScriptTimeout;
+    oracle_.on_publishing(draft.log());
+    draft.publish({.kind = Change::Kind::kNothing}, replaces, timeout,
+                  [this, id, &draft](const Status& outcome) {
+                    say(fmt::format("publish {:x}", id), outcome);
+                    oracle_.on_publisher_ended(id);
+                    if (outcome) return oracle_.on_called_published(id);
+                    if (!outcome.is(ErrorCode::kInDoubt)) return oracle_.on_refused(id);
+                    if (chance(random_, 0.5)) discard(draft, id);
+                  });
+    if (!chance(random_, 0.4)) return;
+    later(spread(random_, 1ms, 100ms), [this, id, &client] {
+      world().trace().say("FAULT the publisher of {:x} dies", id);
+      client.crash();
+      oracle_.on_publisher_ended(id);
+    });
+  }
+
+  void discard(Handle& draft, uint64_t id) {
+    draft.discard(kScriptTimeout, [this, id](const Status& outcome) {
+      say(fmt::format("discard {:x}", id), outcome);
+      if (outcome.is(ErrorCode::kInvalid)) oracle_.on_called_published(id);
+    });
+  }
+
+  void use_the_name() {
+    Client& client = cluster_.client("user");
+    const Duration began = world().now();
+    const auto on_handle = [this, began](const Result<HandlePtr>& found) {
+      if (!found) return say("resume or open", found.error());
+      Handle& handle = **found;
+      const uint64_t id = handle.log().manifest().id();
+      say(fmt::format("{} {:x}", handle.is_read_only() ? "open" : "resume", id), Ok{});
+      oracle_.on_found(id, !handle.is_read_only(), began);
+      handle.change({.data = kDraftsBlock}, kScriptTimeout, [](const auto&) {});
+    };
+    if (chance(random_, 0.6)) return client.resume(kContestedName, kScriptTimeout, on_handle);
+    if (chance(random_, 0.6)) return client.open(kContestedName, {}, kScriptTimeout, on_handle);
+    client.remove(kContestedName, {}, kScriptTimeout, [this, began](const Status& outcome) {
+      say("remove", outcome);
+      if (outcome) oracle_.on_deleted(began);
+    });
+  }
+
+  void say(const std::string& call, const Status& outcome) {
+    world().trace().say("CALL {}: {}", call, outcome ? "OK" : outcome.error().message);
+  }
+
+  Random random_;
+  Cluster cluster_;
+  Verdict verdict_{cluster_.world().trace()};
+  DraftOracle oracle_{cluster_, verdict_};
+  std::list<std::shared_ptr<void>> faults_;
+  std::vector<Pending> timers_;
+};
+
+}  // namespace
+
+RunResult run_drafts(uint64_t seed, std::ostream* trace) { return DraftRun(seed, trace).run(); }
+
+}  // namespace shardkeep::sim
