@@ -5,7 +5,6 @@ import signal
 import threading
 
 import rig
-
 import shardkeep
 
 
