@@ -65,7 +65,8 @@ class Drive::Opened final : public Disk {
       for (const auto& [offset, bytes, key] : pieces) {
         if (key.empty()) image_.read(offset, bytes.span);
         if (key.empty() && offset < drive_.unreadable_below_) {
-          std::ranges::fill(bytes.span, std::byte{0xee});
+          // A buffer that is used again may have the right bytes already.
+          if (chance(drive_.random_, 0.5)) std::ranges::fill(bytes.span, std::byte{0xee});
           has_read_all = false;
         }
         if (const auto value = image_.index.find(key); value != image_.index.end()) {

@@ -74,6 +74,9 @@ class DiskStore final : public Storage {
   // which `done` is told at once. Destroying the store drops the callback.
   void load(const std::shared_ptr<Visit>& visit, std::function<void(bool had_room)> done);
 
+  // Says which of the records from this number to the page's end are unreadable.
+  void add_unreadable(HoldingKey key, uint32_t from, wire::Listing& page) const;
+
   // Commits are numbered. These are the ones that have the latest change of a holding.
   struct Commits {
     uint64_t of_vote = 0;  // Or of whether it exists.

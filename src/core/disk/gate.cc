@@ -17,6 +17,7 @@ struct Scope {
 
   Kind kind = kNothing;
   wire::SlotRef slot = {};
+  uint32_t listed_from = 0;
 };
 
 Scope scope_of(const Request& request) {
@@ -38,7 +39,7 @@ Scope scope_of(const Request& request) {
     case Request::kBatch:
       return {Scope::kHolding, request.batch().slot()};
     case Request::kList:
-      return {Scope::kHolding, request.list().slot()};
+      return {Scope::kHolding, request.list().slot(), request.list().from()};
     case Request::kRelease:
       return {Scope::kHolding, request.release().slot()};
     case Request::kAgree:
@@ -117,6 +118,8 @@ void Gate::fetch_what_is_held(const wire::Release& release) {
 void Gate::answer(Call& call, Reply reply, Bytes payload) {
   const Scope& scope = call.scope;
   if (reply.has_vote()) reply.set_vote_on_disk(store_.vote_on_disk(scope.slot));
+  if (reply.has_listing())
+    store_.add_unreadable(scope.key(), scope.listed_from, *reply.mutable_listing());
   const bool promises_nothing =
       reply.status() == Reply::OK && scope.kind != Scope::kEverything &&
       (reply.partial() || (scope.kind == Scope::kBytes && payload.size() > 0));

@@ -78,6 +78,12 @@ void DiskStore::note_unreadable(const FragmentName& name) {
   if (unreadable_.size() == 1) try_unreadable_after(name, kUnreadableRetryPause);
 }
 
+void DiskStore::add_unreadable(HoldingKey key, uint32_t from, wire::Listing& page) const {
+  const FragmentName end{key, {page.has_next() ? page.next() : UINT32_MAX}};
+  for (auto at = unreadable_.lower_bound({key, {from}}); at != unreadable_.end() && *at < end; ++at)
+    page.add_unreadable(at->record.number);
+}
+
 // One at a time and in turn, so that a bad sector holds up neither the others nor its neighbours.
 void DiskStore::try_unreadable_after(FragmentName last, Duration pause) {
   next_try_ = runtime_.clock.after(pause, [this, last] {
@@ -190,7 +196,7 @@ void DiskStore::end_load(Load& load, bool has_read_all) {
     const auto wanted = loads_.find(name);
     if (wanted == loads_.end() || wanted->second.get() != &load) return true;
     loads_.erase(wanted);
-    if (!has_read_all && checksum_of(name, bytes) != find_record(name)->checksum) {
+    if (!has_read_all) {  // Even right bytes prove nothing, as the buffer may have had them before.
       note_unreadable(name);
       load.unreadable.push_back(name);
       return true;

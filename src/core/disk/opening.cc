@@ -101,14 +101,14 @@ void DiskStore::verify_last_commit() {
   disk_->read(pieces_of(buffers), [&](bool has) { has_read_all = has; });
   disk_->drain();
   for (const auto& [name, bytes] : buffers) {
-    const auto [key, id] = name;
-    const uint64_t found =
-        fragment_checksum(key.extent, static_cast<int>(key.slot), id, bytes.span);
-    if (found == find_record(name)->checksum) continue;
     if (!has_read_all) {
       note_unreadable(name);
       continue;
     }
+    const auto [key, id] = name;
+    const uint64_t found =
+        fragment_checksum(key.extent, static_cast<int>(key.slot), id, bytes.span);
+    if (found == find_record(name)->checksum) continue;
     runtime_.counters.add("disk.torn_fragments");
     note_damage(key);
     drop_fragment(key, id);

@@ -1,4 +1,5 @@
 // A read that a disk fails says nothing about the bytes (R16).
+#include "core/store/storage.h"
 #include "tests/scenarios/rollback.h"
 
 namespace shardkeep::sim {
@@ -29,6 +30,12 @@ class ReadErrors : public testing::Test {
     s_.wait(10s);
   }
 
+  void drain(Node& node) {
+    Request request;
+    request.mutable_steer()->set_drain(node.name());
+    EXPECT_EQ(ask(s_.client("operator"), node, request).status(), wire::Reply::OK);
+  }
+
   uint64_t blocks_counted_as_lost() {
     uint64_t lost = 0;
     for (Node& node : s_.nodes()) lost += node.server().report().repair().lost_blocks();
@@ -55,6 +62,33 @@ TEST_F(ReadErrors, AtAStartAreNotTakenForATornWrite) {
   fail_all_reads(true);
   empty_the_caches();
   fail_all_reads(false);
+  EXPECT_EQ((*s_.resume("b")).blocks(), texts_);
+}
+
+TEST_F(ReadErrors, KeepADrainFromFreeingWhatItCouldNotCopy) {
+  empty_the_caches();
+  const std::vector<Node*> holders = holders_of(s_, s_.manifest(kName)->extents(0));
+  const std::vector<Node*> failing(holders.begin(), holders.begin() + 5);
+  for (Node* node : failing) s_.add_node(node->rack());
+  s_.wait(10s);
+  for (Node* node : failing) node->drive().fail_reads_below(UINT64_MAX);
+  empty_the_caches();
+  for (Node* node : failing) drain(*node);
+  s_.wait(10min);
+  fail_all_reads(false);
+  s_.wait(10min);
+  EXPECT_EQ((*s_.resume("b")).blocks(), texts_);
+  for (Node* node : failing) EXPECT_EQ(node->server().store().memory_use().fragments(), 0);
+}
+
+TEST_F(ReadErrors, ThatStayDoNotKeepOneNodeFromBeingDrained) {
+  Node& failing = *s_.holders()[0];
+  s_.add_node(failing.rack());
+  failing.drive().fail_reads_below(UINT64_MAX);
+  empty_the_caches();
+  drain(failing);
+  s_.wait(10min);
+  EXPECT_EQ(failing.server().store().memory_use().fragments(), 0);
   EXPECT_EQ((*s_.resume("b")).blocks(), texts_);
 }
 

@@ -145,7 +145,13 @@ SlotMask ExtentState::needed_of(const ListedRecord& record, const Leaving& leavi
     fragments.wanted =
         std::min(fragments.wanted, racks() - racks_of(vacant | (leaving.holders & ~moving)));
   }
-  return headers_needed_of(record, leaving) |
+  // A block that is lost without its unreadable fragments comes back if the errors pass.
+  SlotMask unreadable;
+  if (record.unreadable.any() && (includes(record.id) ? fragments.least : fragments.wanted) > 0) {
+    unreadable = record.unreadable & ~record.fragments() & leaving.slots();
+    fragments = kEveryCopy;
+  }
+  return unreadable | headers_needed_of(record, leaving) |
          still_needed(fragments,
                       copies_of(record.holders.fragment, record.incoming.fragment, leaving));
 }

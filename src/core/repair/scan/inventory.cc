@@ -183,8 +183,12 @@ ListedRecord ExtentInventory::at(size_t index) const {
     return ListedRecord::Slots{slots.header & listed, slots.fragment & listed};
   };
   const ListedRecord& record = records_[index];
-  return {record.id, record.header, record.name, only(record.holders, listed_holders_),
-          only(record.incoming, listed_incoming_)};
+  return {record.id,
+          record.header,
+          record.name,
+          only(record.holders, listed_holders_),
+          only(record.incoming, listed_incoming_),
+          record.unreadable};
 }
 
 std::optional<ListedRecord> ExtentInventory::find(RecordId id) const {
@@ -214,6 +218,8 @@ void ExtentInventory::add(const NodeInventory& contents, wire::Listing& page,
     ListedRecord::Slots& side = contents.is_incoming ? record.incoming : record.holders;
     side.header.set(contents.slot);
     side.fragment.set(contents.slot, page.held(i));
+    if (std::ranges::binary_search(page.unreadable(), id.number))
+      record.unreadable.set(contents.slot);
     return true;
   });
   if (added.empty()) return;

@@ -31,6 +31,7 @@ struct ListedRecord {
   std::string_view name;
   Slots holders;
   Slots incoming;
+  SlotMask unreadable;  // One of the slot's nodes has the fragment, but its disk fails to read it.
 
   void copy_header_to(wire::RecordHeader& whole) const;
   SlotMask headers() const { return holders.header | incoming.header; }
