@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "app/daemon/fatal_error.h"
+#include "app/daemon/volumes.h"
 #include "base/hash.h"
 #include "io/file/output_file.h"
 
@@ -61,6 +62,7 @@ uint64_t read_etcd_id(const std::filesystem::path& path) {
 }
 
 File locked(const std::filesystem::path& folder) {
+  require_its_volume(folder / "node-id");
   or_throw(make_directories(folder));
   File lock = or_throw(File::open(folder, O_RDONLY | O_DIRECTORY));
   if (!lock.try_lock()) {
@@ -86,6 +88,10 @@ IdentityFile::IdentityFile(const std::filesystem::path& folder, Random& random)
 }
 
 Status IdentityFile::write(const IdentityRecord& record) {
+  if (!lock_.is_at(path_.parent_path())) {
+    return Error{ErrorCode::kInvalid,
+                 path_.parent_path().string() + " is no longer this node's folder"};
+  }
   if (record.etcd_id != record_.etcd_id) {
     const auto path = path_.parent_path() / "etcd-id";
     if (Status written = replace_file(path, text_of_id(record.etcd_id), kPrivateIfNew); !written)

@@ -13,6 +13,7 @@
 #include "app/daemon/fatal_error.h"
 #include "app/daemon/identity_file.h"
 #include "app/daemon/priority.h"
+#include "app/daemon/volumes.h"
 #include "app/daemon/witness_segment.h"
 #include "core/server/server.h"
 #include "core/store/storage.h"
@@ -131,11 +132,18 @@ class Node {
             .cluster_id = config_.cluster_id};
   }
 
+  std::unique_ptr<Disk> open_disk() {
+    const auto note = std::filesystem::path(config_.dir) / "disk-volume";
+    require_its_volume(files_of_drive(config_.disk_dir).front(), note);
+    auto disk = or_throw(open_drive(loop_, config_.disk_dir, config_.disk_bytes));
+    note_its_volume(config_.disk_dir, note);
+    return disk;
+  }
+
   std::unique_ptr<Server> open_server() {
     const Incarnation last = witness().incarnation();
     const bool has_disk = config_.disk_bytes > 0;
-    auto disk =
-        has_disk ? or_throw(open_drive(loop_, config_.disk_dir, config_.disk_bytes)) : nullptr;
+    auto disk = has_disk ? open_disk() : nullptr;
     auto server =
         or_throw_about(has_disk ? config_.arena + " and " + config_.disk_dir : config_.arena,
                        Server::open(loop_.runtime(), loop_.transport(), etcd_.for_the_server(),

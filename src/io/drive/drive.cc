@@ -122,6 +122,8 @@ class Drive final : public Disk {
     lock_ = ::open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
     if (lock_ < 0) return cannot("open", folder_, std::generic_category().message(errno));
     if (flock(lock_, LOCK_EX | LOCK_NB) != 0) return cannot("use", folder_, "another node has it");
+    if (const fs::path open = fmt::format("/proc/self/fd/{}", lock_); fs::exists(open, error))
+      index_path_ = open / kIndex;
     if (Status opened = open_file(); !opened) return opened;
     if (Status opened = open_index(); !opened) return opened;
     // Any of these folders may be new.
@@ -242,9 +244,9 @@ class Drive final : public Disk {
 
   Status open_index() {
     const auto try_to_open = [this] {
-      mkdir((folder_ / kIndex).c_str(), 0700);
+      mkdir(index_path_.c_str(), 0700);
       rocksdb::DB* opened = nullptr;
-      auto status = rocksdb::DB::Open(options_for(index_bytes()), folder_ / kIndex, &opened);
+      auto status = rocksdb::DB::Open(options_for(index_bytes()), index_path_, &opened);
       index_.reset(opened);
       if (status.ok() && !has_no_gap()) status = rocksdb::Status::Corruption("commits are missing");
       if (!status.ok()) index_.reset();
@@ -269,10 +271,10 @@ class Drive final : public Disk {
 
   void discard_index(std::string_view why) const {
     std::error_code error;
-    if (!fs::exists(folder_ / kIndex, error)) return;
+    if (!fs::exists(index_path_, error)) return;
     spdlog::warn("the disk in {} counts as blank, and repair refills it: {}", folder_.string(),
                  why);
-    fs::remove_all(folder_ / kIndex, error);
+    fs::remove_all(index_path_, error);
   }
 
   // The next start would meet the same damage.
@@ -316,6 +318,9 @@ class Drive final : public Disk {
 
   EventLoop& loop_;
   const fs::path folder_;
+  // RocksDB opens files by name as it goes, and must not get into a volume that is mounted over its
+  // folder. So this leads through the open folder, where the system allows that.
+  fs::path index_path_ = folder_ / kIndex;
   const uint64_t bytes_;
   int lock_ = -1;
   PageFile file_;

@@ -1,0 +1,24 @@
+# L768 and L769: nodes that start before their volume is mounted
+
+**Found by** an independent test of W621's fix, by a model.
+
+**How it showed.** After a power cut, nodes started without their volume, made empty folders and joined. Every session was *lost*, and
+stayed so after the mount until it was recovered. If the volume was mounted while they ran, the next start deleted the real index, and
+all data with it.
+
+**Causes.** A node could not tell an unmounted volume from a blank disk, on which it must start. And RocksDB opens files by name, so
+after the mount its new files and its deletions went to the real index.
+
+**Fix (L768).**
+
+- A node refuses to start in an empty folder beneath a mount point that is not mounted. It takes those from `/etc/fstab`, and notes its
+  disk's in `dir`. The exit code lets the service try again. A blank disk that is mounted starts as before.
+- The index is reached through the open folder, and the identity is written only to the folder that the node has locked.
+
+**The option that lost** was to refuse any disk that has gone missing. That breaks machines whose disks are wiped at each boot.
+
+**What remains (L769).** If `dir` itself is on a volume that `/etc/fstab` does not list, the machine has no memory of it. Not tried yet:
+put that mount point into the member's record, so that a new machine can check it before it takes the name. By reading, a unit
+whose `ReadWritePaths` is the mount point itself defeats the check too, because systemd then mounts that folder onto itself.
+
+**Tests.** `test_late_volumes.py`.

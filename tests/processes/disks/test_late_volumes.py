@@ -1,0 +1,80 @@
+"""After a power cut, nodes start before their volume is mounted. No disk is harmed."""
+
+import subprocess
+
+import pytest
+import rig
+
+
+class Machines(rig.Site):
+    """The folder that `key` names is on a volume."""
+
+    def __init__(self, folder, key):
+        super().__init__(3, memory="16MiB")
+        self.volume, self.point = folder / "volume", folder / "mnt"
+        self.volume.mkdir()
+        self.point.mkdir()
+        self.mount()
+        for i in self.racks:
+            self.flags[i].update({"disk": "32MiB", key: self.point / f"node-{i}"})
+
+    def mount(self):
+        subprocess.run(["mount", "--bind", self.volume, self.point], check=True)
+
+    def unmount(self):
+        subprocess.run(["umount", self.point], check=True)
+
+    def outcomes_after_a_boot_without_the_volume(self):
+        names = rig.fill(self, 3)
+        self.cut_power(*self.racks)
+        self.unmount()
+        for i in self.racks:
+            self.launch(i)
+        for i in self.racks:
+            self.is_ready(i, 20)
+        codes = {self.processes[i].poll() for i in self.racks}
+        self.stop(*self.racks)
+        self.mount()
+        for i in self.racks:
+            self.arena(i).unlink(missing_ok=True)
+        self.start(*self.racks)
+        return rig.outcomes(self, names), codes
+
+
+ALL_THERE_AND_WORTH_RETRYING = ({"ok": 3}, {6})
+
+
+def test_a_node_remembers_the_volume_of_its_disk(tmp_path):
+    with Machines(tmp_path, "disk-dir") as site:
+        assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
+
+
+@pytest.mark.parametrize("is_listed", [False, True], ids=["unlisted", "control_in_fstab"])
+@pytest.mark.known_bug("L769", "assert site.outcomes_after.*'Lost'|self.start")
+@pytest.mark.takes(30)
+def test_a_node_waits_for_the_volume_of_its_identity(tmp_path, is_listed):
+    with Machines(tmp_path, "dir") as site:
+        if is_listed:
+            (tmp_path / "etc").mkdir()
+            (tmp_path / "etc/fstab").write_text(f"{site.volume} {site.point}/ none bind 0 0\n")
+            layers = f"lowerdir={tmp_path}/etc:/etc"  # Only this test's namespace sees that.
+            subprocess.run(["mount", "-t", "overlay", "-o", layers, "none", "/etc"], check=True)
+        assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
+
+
+def test_a_running_node_writes_nothing_to_a_volume_that_is_mounted_over_its_folder(tmp_path):
+    with Machines(tmp_path, "disk-dir") as site:
+        other = tmp_path / "other"
+        for i in site.racks:
+            (other / f"node-{i}/fragments.index").mkdir(parents=True)
+        logs = set(site.volume.glob("*/fragments.index/*.log"))
+        subprocess.run(["mount", "--bind", other, site.point], check=True)
+        session = site.connect(30).create("s")
+
+        def index_has_begun_a_new_log():
+            session.append_batch([bytes(100)] * 100, critical=True)
+            found = [*site.volume.glob("*/*/*.log"), *other.glob("*/*/*.log")]
+            return set(found) - logs
+
+        rig.until(index_has_begun_a_new_log, 120)
+        assert not list(other.glob("*/*/*"))
