@@ -23,5 +23,5 @@ comes back. That a task's only stored question is its first: the first may have 
 **Tests.** `test_unseen_questions.py` and `test_random_chats.py`. The reference of `test_random_graphs.py` gave an answer to a later question in
 story 0, so it now matches ids exactly too.
 
-**The cost.** A bare answer that comes before any question is ignored, and the question is asked. After an update a bare answer reads the checkpoint
-before it, and is ignored if that has been pruned or lost. A record of writes has one more field, `answered`, which older releases ignore.
+**The cost.** A bare answer that comes before any question is ignored, and the question is asked. [W736](bug-W736-questions-with-new-ids.md)
+has what this fix got wrong. A record of writes has one more field, `answered`, which older releases ignore.

@@ -16,16 +16,15 @@ names a stored question. _delivery.py keeps an answer that is taken from any oth
 import re
 import time
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
 from typing import Any, NamedTuple
 
 from langgraph.checkpoint.base import WRITES_IDX_MAP, PendingWrite
 from langgraph.checkpoint.serde.base import SerializerProtocol
-from langgraph.checkpoint.serde.types import INTERRUPT, RESUME, TASKS
+from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
 
-from .. import Invalid, Lost, LostForNow, Unavailable
-from ._contents import loader, metadata_at
-from ._thread import NULL_TASK, TOP, Thread
+from .. import Invalid, Unavailable
+from ._contents import has_moved_on
+from ._thread import BREAKPOINT, NULL_TASK, TOP, Thread
 
 # A live worker stores a question within milliseconds, and a dead one makes the answer wait this long.
 _LONGEST_WAIT_S = 2
@@ -62,12 +61,25 @@ class Answer:
         return max(_SHORTEST_PAUSE_S, (time.monotonic() - self._began) / 4)
 
 
+Site = list[str]  # The nodes that lead to a question, and its number within its task.
+
+
+class Likeness(NamedTuple):
+    """How to know a question that is asked again under a new id."""
+
+    site: Site | None  # Releases up to 0.3.0 did not store it.
+    value: Any
+    may_be_edited: bool  # The site alone tells, since an update may have changed the value.
+
+
 class _Question(NamedTuple):
     id: str
     task: str
     place: int
     run: str | None
     follows_an_answer: bool  # One that the same task has taken.
+    value: Any
+    header: Any
 
 
 class Questions:
@@ -84,14 +96,13 @@ class Questions:
         self._streams = thread.log.streams.copy()
         self._writes = thread.writes(space, start) if start else []
 
-    def check(self, answer: Answer) -> None:
+    def check(self, answer: Answer, writes: list[range]) -> None:
         """Raises if the answer could go to another question than its own."""
         streams = {run: at for run, at in self._streams.items() if run not in answer.silent_runs}
         if answer.ids and self._is_the_head:  # Whoever goes back may answer anew.
             self._check_ids(answer.ids)
         if not streams:
             return
-        _, writes = self._before_updates()
         if _are_among(answer.ids, asked := list(self._asked_in(writes))):
             return
         if not answer.ids and _are_the_latest(self._waiting(asked, writes), asked, streams):
@@ -109,68 +120,31 @@ class Questions:
             "with Command(resume={interrupt.id: answer})"
         )
 
-    def shown_by_streams(self) -> set[str]:
+    def shown(self, writes: list[range]) -> set[str]:
         """A stream may show a subgraph's question, and be left before the top graph repeats it."""
-        waiting = self._waiting(list(self._asked_in(self._writes)), self._writes)
-        return {it.id for it in waiting if it.run in self._log.streamers}
+        waiting = self._waiting(list(self._asked_in(writes)), writes)
+        return {it.id for it in waiting if self._space == TOP or it.run in self._log.streamers}
 
-    def asked_afresh(self, *, is_forked: bool) -> set[str] | None:
-        """The node that will ask a stored question again under a new id, or None if none is stored.
+    def likenesses(self, writes: list[range], *, is_forked: bool) -> list[Likeness]:
+        """An update or a fork makes a task start again, without its answers. And a subgraph that
+        was retried, or has no checkpoints, has other ids in each run."""
+        waiting = self._waiting(asked := list(self._asked_in(writes)), writes)
+        headers = {it.start: self._log.header(it) for it in writes}
+        if starts_again := is_forked or writes != self._writes:
+            earlier = [it for at, it in headers.items() if asked and at <= asked[0].place]
+            is_first = len({it.id for it in asked}) == 1 and not any(
+                it.get("answered") for it in earlier
+            )
+            waiting = asked[-1:] * is_first
+        else:  # Only while no later run has been there, which may have answered it.
+            last_run = headers[writes[-1].start].get("run") if writes else None
+            waiting = [it for it in waiting if self._space == TOP and it.run == last_run]
+        return [_likeness(it, starts_again) for it in waiting]
 
-        An update or a fork makes a task start again without its answers. So a bare answer is for
-        its first question only if it has asked no other.
-        """
-        origin, writes = self._before_updates()
-        if origin and not self._has_begun(writes):
-            return None
-        asked = {it.id: it.task for it in self._asked_in(writes)}
-        if not origin or len(asked) != 1 or (origin == self._start and not is_forked):
-            return set()
+    def is_at_a_breakpoint(self, writes: list[range]) -> bool:
         headers = [self._log.header(it) for it in writes]
-        first = next(n for n, it in enumerate(writes) if INTERRUPT in self._channels(it))
-        if any(it.get("answered") for it in headers[: first + 1]):
-            return set()  # An earlier question got its answer without having been stored here.
-        tasks = (it["task"] for it in headers)
-        kind, _, rest = next(path for path, id_ in tasks if id_ in asked.values()).partition(", ")
-        if kind.endswith("pull"):
-            return {rest}
-        sends = self._sends(origin)
-        return {it.node for n, it in enumerate(sends) if rest.startswith(f"{n:010}")}
-
-    def _before_updates(self) -> tuple[str | None, list[range]]:
-        """The checkpoint that its sender saw, and the writes on it. None, if that is gone."""
-        thread, space, id_, writes = self._thread, self._space, self._start, self._writes
-        if not id_:
-            return None, writes
-        with suppress(Lost, LostForNow):
-            while id_ and thread.has(space, id_):
-                if self._has_begun(writes) or not (earlier := self._updated(id_)):
-                    return id_, writes
-                id_, writes = earlier, thread.writes(space, earlier)
-        return None, []
-
-    def _updated(self, checkpoint_id: str) -> str | None:
-        """The checkpoint of which this one is an update or a copy."""
-        thread, space = self._thread, self._space
-        record = thread.checkpoint(space, checkpoint_id)
-        if metadata_at(self._serde, self._log, record).get("source") not in ("update", "fork"):
-            return None
-        header = self._log.header(record)
-        if "origin" not in header:
-            return header["parent"] and str(header["parent"])
-        keys = self._log.erased | self._log.key_of
-        originals = (key for at, key in keys.items() if at.start == header["origin"][0])
-        return next((key.split(" ", 2)[2] for key in originals), None)
-
-    def _has_begun(self, writes: list[range]) -> bool:
-        """Whether a task has asked or failed there, or an answer has come."""
-        return any(self._channels(it) & WRITES_IDX_MAP.keys() for it in writes)
-
-    def _sends(self, checkpoint_id: str) -> Sequence[Any]:
-        with suppress(Lost, LostForNow):
-            if loaded := loader(self._serde, self._thread, self._space, checkpoint_id)():
-                return list(loaded.checkpoint["channel_values"].get(TASKS, ()))
-        return ()
+        of_tasks = [it for it in headers if it["task"][1] != BREAKPOINT]
+        return len(of_tasks) < len(headers) and not has_moved_on(of_tasks)
 
     def _check_ids(self, ids: set[str]) -> None:
         """Tells the sender of an old answer that its task has asked another question since."""
@@ -229,7 +203,9 @@ class Questions:
             for (channel, kind), blob in zip(header["writes"], blobs):
                 value = self._serde.loads_typed((kind, blob)) if channel == INTERRUPT else ()
                 for asked in questions_in(value):
-                    yield _Question(asked.id, *where, RESUME in self._channels(record))
+                    yield _Question(
+                        asked.id, *where, RESUME in self._channels(record), asked.value, header
+                    )
 
     def _read_ahead(self, writes: list[range]) -> list[range]:
         """Gives those that are not lost."""
@@ -241,6 +217,12 @@ class Questions:
 
     def _channels(self, record: range) -> set[str]:
         return {channel for channel, _ in self._log.header(record)["writes"]}
+
+
+def _likeness(question: _Question, starts_again: bool) -> Likeness:
+    site = question.header.get("sites", {}).get(question.id)
+    is_the_nodes_only_task = "pull" in question.header["task"][0].partition(",")[0]
+    return Likeness(site, question.value, bool(site) and starts_again and is_the_nodes_only_task)
 
 
 def _are_among(ids: set[str], asked: Iterable[_Question]) -> bool:

@@ -12,11 +12,12 @@ from langgraph.checkpoint.base import (
     DeltaChannelHistory,
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
 
 from .. import Lost
 from ._fixed_values import FixedValues, Typed
 from ._log import Log, digest
-from ._thread import NULL_TASK, Origin, Thread
+from ._thread import BREAKPOINT, NULL_TASK, Origin, Thread
 
 if TYPE_CHECKING:
     from ._runs import Run
@@ -32,6 +33,7 @@ class Loaded(NamedTuple):
     metadata: CheckpointMetadata
     writes: list[tuple[str, str, Any]]
     origin: Origin
+    asked: list[range]  # The writes that say what an answer is for.
 
 
 class _Write(NamedTuple):
@@ -84,7 +86,25 @@ def _load(serde: SerializerProtocol, log: Log, record: range, writes: Sequence[r
     checkpoint["channel_values"] = dict(zip(header["inline"], small)) | large
     pending = [_decode(serde, it, read) for it in _counted({at: read[at][0] for at in writes})]
     origin = Origin.of(record, header)
-    return Loaded(header["namespace"], header["parent"], checkpoint, metadata, pending, origin)
+    asked = [range(*it) for it in header.get("asked", ())]
+    if not asked or has_moved_on([read[at][0] for at in writes]):
+        asked = list(writes)
+    asked = [it for it in asked if it in log.key_of]
+    return Loaded(
+        header["namespace"], header["parent"], checkpoint, metadata, pending, origin, asked
+    )
+
+
+def has_moved_on(writes: Sequence[Any]) -> bool:
+    """Whether, by these headers, a run has stopped, asked, or may have taken an answer."""
+    with_an_outcome = {it.get("run") for it in writes if it["task"][1] != NULL_TASK}
+    for it in writes:
+        task, channels = it["task"][1], dict(it["writes"])
+        if task == BREAKPOINT or INTERRUPT in channels or it.get("answered"):
+            return True
+        if RESUME in channels and (task != NULL_TASK or it.get("run") not in with_an_outcome):
+            return True
+    return False
 
 
 def _decode(
@@ -198,6 +218,9 @@ def store_checkpoint(
     }
     if run.is_an_update and metadata.get("source") == "fork" and run.origin_read:
         header["origin"] = run.origin_read
+    if run.is_an_update:
+        base = next(reversed(run.asked_read), "") if "origin" in header else parent or ""
+        header["asked"] = [[it.start, it.stop] for it in run.asked_read.get(base, ())]
     # It must be safe from the moment that it is the latest. What the head needs is so already.
     if parent != thread.head(space):
         thread.promote(space, thread.needed_ancestors(space, header, all_or_none=True))

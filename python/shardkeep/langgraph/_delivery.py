@@ -9,27 +9,37 @@ Whether the thread has stored all that a sender can have seen is decided in _ans
 """
 
 import dataclasses
+import inspect
 import sys
+import traceback
+from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 
-from langgraph._internal._constants import CONFIG_KEY_SCRATCHPAD
+from langgraph._internal._constants import CONFIG_KEY_SCRATCHPAD, PUSH
+from langgraph.checkpoint.serde.base import SerializerProtocol
 from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
 from langgraph.config import get_config
-from langgraph.types import Command, _interrupt_id
+from langgraph.types import Command, _interrupt_id, interrupt
 
-from ._answers import ids_in, questions_in
+from ._answers import Likeness, Site, ids_in, questions_in
 from ._thread import NULL_TASK
 
 
 class Targets:
-    """What a run's bare answer may be for."""
+    """What a run's bare answer may be for, and what the run has asked and answered."""
 
     def __init__(self) -> None:
-        self.is_new = False  # The run has brought the answer, and not found it stored.
         self.ids: set[str] = set()  # Of the questions that its sender can have seen.
-        self.nodes: dict[str, set[str]] = {}  # By namespace. They start afresh, with new ids.
-        self.checkpoints: set[str] = set()  # Of the run's graphs that this saver stores.
-        self.answered_at: set[str] = set()  # Those at which a task has got an answer in this run.
+        self.likenesses: list[Likeness] = []  # Of those that may come again under a new id.
+        self.breakpoints: set[str] = set()  # The namespaces whose first step may ask anything.
+        self.sites: dict[str, Site] = {}  # Of its own questions, by id.
+        self.answered_at: set[str] = set()  # The checkpoints at which a task has got an answer.
+
+    def sites_in(self, writes: Sequence[tuple[str, Any]]) -> dict[str, Site]:
+        asked = [it for channel, it in writes if channel == INTERRUPT and self.sites]
+        ids = {question.id for it in asked for question in questions_in(it)}
+        return {id_: self.sites[id_] for id_ in ids if id_ in self.sites}
 
 
 class _ByExactId(dict[str, Any]):
@@ -53,57 +63,43 @@ class BareAnswer:
     A task that finds none asks the scratchpad of the task around it. This is the outermost one.
     """
 
-    def __init__(self, loop: Any, targets: Targets):
-        writes = loop.checkpoint_pending_writes
+    def __init__(self, loop: Any, serde: SerializerProtocol, targets: Targets):
+        writes, keys = loop.checkpoint_pending_writes, loop.config["configurable"]
+        self._serde, self._targets, self._around = serde, targets, keys.get(CONFIG_KEY_SCRATCHPAD)
         self._unused = [it[2] for it in writes if it[:2] == (NULL_TASK, RESUME)]
         targets.ids |= {q.id for it in writes if it[1] == INTERRUPT for q in questions_in(it[2])}
-        self._targets = targets
-        if self._unused:
-            writes[:] = [it for it in writes if it[:2] != (NULL_TASK, RESUME)]
-            keys = loop.config["configurable"] | {CONFIG_KEY_SCRATCHPAD: self}
-            loop.config = loop.config | {"configurable": keys}
+        writes[:] = [it for it in writes if it[:2] != (NULL_TASK, RESUME)]
+        loop.config = loop.config | {"configurable": keys | {CONFIG_KEY_SCRATCHPAD: self}}
 
     def get_null_resume(self, consume: bool = False) -> Any:
         """`interrupt` calls this, and asks its question if it gets None."""
-        if not self._is_for(task := get_config()["configurable"]):
-            return None
-        try:
-            answer = self._unused.pop() if consume else self._unused[-1]
-        except IndexError:
-            return None
-        self._targets.answered_at.update(task["checkpoint_map"].values())
-        return answer
+        task = (config := get_config())["configurable"]
+        place, number = task["checkpoint_ns"], len(task[CONFIG_KEY_SCRATCHPAD].resume)
+        nodes = [it.partition(":")[0] for it in place.split("|") if not it.isdigit()]
+        id_, site = _interrupt_id(place, number), [*nodes, str(number)]
+        self._targets.sites[id_] = site
+        if self._unused and self._is_for(id_, place, site, config["metadata"]):
+            with suppress(IndexError):  # A task beside this one was faster.
+                answer = self._unused.pop() if consume else self._unused[-1]
+                self._targets.answered_at.update(task["checkpoint_map"].values())
+                return answer
+        return self._around.get_null_resume(consume) if self._around else None
 
     def expire(self) -> None:
         self._unused.clear()
 
-    def _is_for(self, task: dict[str, Any]) -> bool:
-        place: str = task["checkpoint_ns"]
-        if _interrupt_id(place, len(task[CONFIG_KEY_SCRATCHPAD].resume)) in self._targets.ids:
+    def _is_for(self, id_: str, place: str, site: Site, metadata: dict[str, Any]) -> bool:
+        targets = self._targets
+        if id_ in targets.ids:
             return True
-        steps = {id_ for it, id_ in task["checkpoint_map"].items() if place.startswith(f"{it}|")}
-        if self._targets.ids and not steps <= self._targets.checkpoints:
-            return True  # A subgraph that is not stored here may have new ids each time.
-        path = _nodes_on(place)
-        afresh = self._targets.nodes.copy().items()
-        starts = ([*_nodes_on(namespace), node] for namespace, nodes in afresh for node in nodes)
-        return any(path[: len(start)] == start for start in starts)
+        if any(not it or place.startswith(f"{it}|") for it in targets.breakpoints.copy()):
+            return True
+        alike = [it for it in targets.likenesses if it.site in (site, None)]
+        if any(it.may_be_edited for it in alike) and metadata["langgraph_path"][0] != PUSH:
+            return True
+        return any(self._serde.dumps_typed(it.value) == self._being_asked() for it in alike)
 
-
-def _nodes_on(namespace: str) -> list[str]:
-    return [part.partition(":")[0] for part in namespace.split("|") if part]
-
-
-def nodes_at_a_breakpoint(loop: Any) -> set[str]:
-    """Those before which the loop has stopped. A bare answer is meant for what they ask first."""
-    seen = loop.checkpoint["versions_seen"]
-    newest = {
-        node: max(int(str(it).partition(".")[0]) for it in versions.values())
-        for node, versions in seen.items()
-        if versions and node in loop.nodes
-    }
-    ran_last = {node for node, number in newest.items() if number == max(newest.values())}
-    after, before = (
-        set(loop.nodes if it == "*" else it) for it in (loop.interrupt_after, loop.interrupt_before)
-    )
-    return set(loop.nodes) if ran_last & after else before
+    def _being_asked(self) -> tuple[str, bytes]:
+        frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+        call = next(it for it in frames if it.f_code is inspect.unwrap(interrupt).__code__)
+        return self._serde.dumps_typed(call.f_locals["value"])

@@ -2,12 +2,15 @@
 
 LangGraph queues a checkpoint or a task's writes with the run's own objects, and goes on. A channel,
 a reducer or a node may then change any of them in place. So they are serialised at once, before the
-save waits for anything. The bytes go along in the save's context, and a wrapper of the saver still
-sees the objects. One that it replaces is serialised when it reaches the saver.
+save waits for anything, and the bytes go along in the save's context.
+
+A wrapper or a subclass may change the values, or the serialiser's key, before it calls the saver.
+So it gets deep copies instead, which are serialised when it passes them on.
 """
 
+import copy
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from typing import Any
 
@@ -17,6 +20,31 @@ from langgraph.checkpoint.serde.base import SerializerProtocol
 Typed = tuple[str, bytes]
 
 _OF_THIS_SAVE: ContextVar["FixedValues | None"] = ContextVar("shardkeep_values", default=None)
+
+
+def saves_directly(saver: Any) -> bool:
+    """Whether nothing comes between LangGraph and this package's own methods."""
+    methods = (getattr(saver, name) for name in ("put", "aput", "put_writes", "aput_writes"))
+    return all(getattr(it, "__globals__", {}).get("__package__") == __package__ for it in methods)
+
+
+def copies_of(values: Iterable[tuple[str, Any]]) -> list[tuple[str, Any]]:
+    return [(channel, _copy(value)) for channel, value in values]
+
+
+def new_values(checkpoint: Checkpoint, new_versions: ChannelVersions) -> list[tuple[str, Any]]:
+    return [it for it in checkpoint["channel_values"].items() if it[0] in new_versions]
+
+
+def with_copies(checkpoint: Checkpoint, new_versions: ChannelVersions) -> Checkpoint:
+    copies = dict(copies_of(new_values(checkpoint, new_versions)))
+    return {**checkpoint, "channel_values": checkpoint["channel_values"] | copies}
+
+
+def _copy(value: Any) -> Any:
+    with suppress(Exception):  # The wrapper may be there to take such a value out.
+        return copy.deepcopy(value)
+    return value
 
 
 class FixedValues:

@@ -8,9 +8,9 @@ from importlib import metadata, util
 from types import CodeType
 from typing import Any
 
-_LOOP = """_first _suppress_interrupt put_writes after_tick submit input config durability nodes
-    checkpoint checkpoint_pending_writes checkpointer checkpointer_put_writes
-    _checkpointer_put_after_previous interrupt_before interrupt_after"""
+_LOOP = """_first _suppress_interrupt put_writes after_tick submit input config durability
+    checkpoint_config checkpoint_pending_writes checkpointer checkpointer_put_writes
+    _checkpointer_put_after_previous status"""
 _ENTERING = "self stack submit _first _suppress_interrupt"
 _STREAMING = "stream put_writes after_tick"
 
@@ -24,7 +24,7 @@ _NAMES_IN = {
     "pregel.main:Pregel.ainvoke": "astream",
     "pregel._algo:_scratchpad": "resume_map next_id parent_scratchpad get_null_resume",
     "pregel._algo:prepare_single_task": "CONFIG_KEY_SCRATCHPAD CONFIG_KEY_CHECKPOINT_MAP",
-    "types:interrupt": "CONFIG_KEY_SCRATCHPAD _interrupt_id get_null_resume resume",
+    "types:interrupt": "CONFIG_KEY_SCRATCHPAD _interrupt_id get_null_resume resume value",
 }
 
 

@@ -18,8 +18,9 @@ from langgraph.checkpoint.serde.types import INTERRUPT
 from langgraph.errors import GraphBubbleUp
 from langgraph.pregel._loop import PregelLoop
 
-from ._delivery import BareAnswer, Targets, nodes_at_a_breakpoint, with_exact_ids
-from ._fixed_values import FixedValues
+from ._delivery import BareAnswer, Targets, with_exact_ids
+from ._fixed_values import FixedValues, copies_of, saves_directly, with_copies
+from ._thread import BREAKPOINT
 
 Save = Future[Any] | asyncio.Future[Any]
 
@@ -80,6 +81,7 @@ class Watch:
         self.is_left = False  # Its stream has been closed or cancelled.
         self._serde, self._namespace, self._targets = serde, namespace, targets
         self._checkpoint = FixedValues(serde)
+        self._is_direct = saves_directly(loop.checkpointer)
         self._saves: dict[Save, bool] = {}  # Whether each is of a checkpoint.
         self._lacks_a_checkpoint = False
         self._failure: BaseException | None = None
@@ -122,12 +124,18 @@ class Watch:
         self._saves.pop(save, None)
 
     def hand_over(self, queue: Callable[..., Save], given: list[Any], is_checkpoint: bool) -> Save:
+        values = FixedValues(self._serde)
         if is_checkpoint:
             *_, checkpoint, _, new_versions = given
-            values = self._checkpoint = self._checkpoint.for_next(checkpoint, new_versions)
+            if self._is_direct:
+                values = self._checkpoint = self._checkpoint.for_next(checkpoint, new_versions)
+            else:
+                given[-3] = with_copies(checkpoint, new_versions)
+        elif self._is_direct:
+            given[1] = list(given[1])
+            values.fix(given[1])
         else:
-            writes = given[1] = list(given[1])
-            values = FixedValues(self._serde).fix(writes)
+            given[1] = copies_of(given[1])
         with values.handed_on():
             save = queue(*given)
         self._saves[save] = is_checkpoint
@@ -135,11 +143,8 @@ class Watch:
         return save
 
     def note_start(self, loop: Any) -> None:
-        self._targets.checkpoints.add(loop.checkpoint["id"])
         if not self._namespace:
-            self._answer = BareAnswer(loop, self._targets)
-        if self._targets.is_new and not self._targets.ids:
-            self._targets.nodes.setdefault(self._namespace, nodes_at_a_breakpoint(loop))
+            self._answer = BareAnswer(loop, self._serde, self._targets)
 
     def note_writes(self, task: str, writes: Sequence[tuple[str, Any]]) -> None:
         if any(channel == INTERRUPT for channel, _ in writes):
@@ -147,10 +152,9 @@ class Watch:
         else:
             self.askers.discard(task)
 
-    def note_end_of_step(self, loop: Any) -> None:
-        self._targets.checkpoints.add(loop.checkpoint["id"])
+    def note_end_of_step(self) -> None:
         self.askers = set()
-        self._targets.nodes.pop(self._namespace, None)
+        self._targets.breakpoints.discard(self._namespace)
         if self._answer:
             self._answer.expire()
 
@@ -185,13 +189,14 @@ def _watched(base: Any) -> type:
             super().put_writes(task_id, writes, **options)
 
         def after_tick(self) -> None:
-            try:
-                super().after_tick()
-            finally:  # It raises at a breakpoint.
-                self.shardkeep_watch.note_end_of_step(self)
+            self.shardkeep_watch.note_end_of_step()
+            super().after_tick()
 
         def _suppress_interrupt(self, kind: Any, error: Any, traceback: Any) -> Any:
             self.shardkeep_watch.is_left = isinstance(error, GeneratorExit | asyncio.CancelledError)
-            return super()._suppress_interrupt(kind, error, traceback)
+            is_suppressed = super()._suppress_interrupt(kind, error, traceback)
+            if self.status in ("interrupt_before", "interrupt_after"):
+                self.submit(self.checkpointer_put_writes, self.checkpoint_config, [], BREAKPOINT)
+            return is_suppressed
 
     return Watched

@@ -43,17 +43,38 @@ def tuple_of(thread_id: Any, loaded: Loaded) -> CheckpointTuple:
 
 def _start_of(run: Run, loaded: Loaded | None, questions: Questions) -> Loaded | None:
     if run.answer:
-        questions.check(run.answer)
+        questions.check(run.answer, loaded.asked if loaded else [])
     if loaded is None:
         return None
     return loaded._replace(writes=questions.without_old_answer(loaded.writes, run.answer))
 
 
-def _note_targets(run: Run, namespace: str, questions: Questions, *, is_forked: bool) -> None:
-    run.targets.is_new = True
-    run.targets.ids.update(questions.shown_by_streams())
-    if (nodes := questions.asked_afresh(is_forked=is_forked)) is not None:
-        run.targets.nodes[namespace] = nodes
+def _note_targets(run: Run, loaded: Loaded, questions: Questions, *, is_forked: bool) -> None:
+    run.targets.ids.update(questions.shown(loaded.asked))
+    run.targets.likenesses += questions.likenesses(loaded.asked, is_forked=is_forked)
+    if questions.is_at_a_breakpoint(loaded.asked):
+        run.targets.breakpoints.add(loaded.namespace)
+
+
+def _for_an_update(thread: Thread, loaded: Loaded) -> list[range]:
+    """The writes that an update of this checkpoint must keep, for an answer that follows it."""
+    if (
+        loaded.asked
+        != thread.writes(digest(loaded.namespace), loaded.checkpoint["id"])[: len(loaded.asked)]
+    ):
+        return loaded.asked  # It is an update itself.
+    return loaded.asked if _contents.has_moved_on([*map(thread.log.header, loaded.asked)]) else []
+
+
+def _with_questions(thread: Thread, loaded: Loaded | None) -> Loaded | None:
+    """An update by 0.3.0 or earlier does not say where they are. They may be on its parent."""
+    if not (loaded and loaded.parent and loaded.metadata.get("source") == "update"):
+        return loaded
+    space = digest(loaded.namespace)
+    if loaded.asked or "asked" in thread.header(space, loaded.checkpoint["id"]):
+        return loaded
+    thread.log.read_ahead(writes := thread.writes(space, loaded.parent))
+    return loaded._replace(asked=writes * all(it in thread.log.headers for it in writes))
 
 
 def read(
@@ -72,15 +93,23 @@ def read(
         view, version = thread, thread.log.version if thread else Version()
         head = thread.head(space) if thread else None
         load = _contents.loader(serde, thread, space, named or head, even_if_spared=is_a_walk)
-        if not (thread and run.runtime):
+        if not (thread and run.id):
             return load
-        return functools.partial(start, load, Questions(serde, thread, space, named or head))
+        if run.is_an_update:
+            return functools.partial(before_an_update, load, thread)
+        questions = Questions(serde, thread, space, named or head)
+        return lambda: start(_with_questions(thread, load()) if run.answer else load(), questions)
 
-    def start(load: Callable[[], Loaded | None], questions: Questions) -> Loaded | None:
-        loaded = _start_of(run, load(), questions) if begins else load()
+    def before_an_update(load: Callable[[], Loaded | None], thread: Thread) -> Loaded | None:
+        if loaded := load():
+            run.asked_read[loaded.checkpoint["id"]] = _for_an_update(thread, loaded)
+        return loaded
+
+    def start(loaded: Loaded | None, questions: Questions) -> Loaded | None:
+        loaded = _start_of(run, loaded, questions) if begins else loaded
         # A loop that names its checkpoint then reads the head too, only to compare them.
-        if run.answer and not run.answer.ids and space not in run.spaces_read:
-            _note_targets(run, namespace, questions, is_forked=bool(namespace and named))
+        if loaded and run.answer and not run.answer.ids and space not in run.spaces_read:
+            _note_targets(run, loaded, questions, is_forked=bool(namespace and named))
         return loaded
 
     with run.doubting():

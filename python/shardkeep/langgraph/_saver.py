@@ -30,7 +30,7 @@ from .._arguments import Seconds
 from . import _contents, _edits
 from ._answers import TooEarly
 from ._contents import Loaded
-from ._fixed_values import FixedValues
+from ._fixed_values import FixedValues, copies_of, new_values, saves_directly, with_copies
 from ._log import UnfinishedCopy, digest
 from ._ownership import Hold, Holds
 from ._queues import Queues
@@ -41,10 +41,6 @@ from ._workers import IS_A_WORKER, Workers
 
 P = ParamSpec("P")
 T = TypeVar("T")
-
-
-def _new_values(checkpoint: Checkpoint, new_versions: ChannelVersions) -> list[tuple[str, Any]]:
-    return [it for it in checkpoint["channel_values"].items() if it[0] in new_versions]
 
 
 def _ids(given: Sequence[object], what: str) -> list[str]:
@@ -192,7 +188,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         contents = namespace, parent, checkpoint, get_checkpoint_metadata(config, metadata)
         hold, has_tried = self._hold(run.thread_id), False
         is_allowed = run.condition_for_checkpoint(config, id_, metadata.get("source"))
-        fixed = FixedValues.of_this_save(self.serde).fix(_new_values(checkpoint, new_versions))
+        fixed = FixedValues.of_this_save(self.serde).fix(new_values(checkpoint, new_versions))
 
         def store(thread: Thread) -> None:
             nonlocal has_tried
@@ -243,6 +239,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
                 "run": run.id,
                 "run_id": run_id,
                 "answered": base in run.targets.answered_at,
+                "sites": run.targets.sites_in(writes),
             }
             is_inert = run.are_inert(base, channels)
             with run.writing(thread, may_show=stands_for_a_task(base, task_id)):
@@ -309,8 +306,10 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
+        if not saves_directly(self):
+            checkpoint = with_copies(checkpoint, new_versions)
         save = functools.partial(self._aput, config, checkpoint, metadata, new_versions)
-        return await self._asave(config, _new_values(checkpoint, new_versions), save)
+        return await self._asave(config, new_values(checkpoint, new_versions), save)
 
     async def aput_writes(
         self,
@@ -319,7 +318,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         task_id: str,
         task_path: str = "",
     ) -> None:
-        writes = [*writes]
+        writes = [*writes] if saves_directly(self) else copies_of(writes)
         await self._asave(
             config, writes, functools.partial(self._aput_writes, config, writes, task_id, task_path)
         )
@@ -368,7 +367,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         values: Sequence[tuple[str, Any]],
         save: Callable[[], Coroutine[Any, Any, T]],
     ) -> T:
-        fixed = FixedValues.of_this_save(self.serde).fix(values)
+        fixed = FixedValues.of_this_save(self.serde).fix(values if saves_directly(self) else ())
         with fixed.handed_on(), self._queues.saving(self._runs.of(config)) as pauses:
             for pause in pauses:
                 await asyncio.sleep(pause)

@@ -23,6 +23,9 @@ from ._log import Log, digest
 
 TOP = digest("")
 NULL_TASK = "00000000-0000-0000-0000-000000000000"  # It writes what a run is given as a Command.
+BREAKPOINT = (
+    "breakpoint"  # In place of a task: a record without writes says that a run stopped here.
+)
 
 # A walk through ancestors reads this many records ahead for each that it has passed, so its round
 # trips grow with the logarithm of its length.
@@ -214,7 +217,9 @@ class Thread:
         yield from self.writes(space, checkpoint_id)
 
     def state(self, space: str, checkpoint_id: str) -> Iterator[range]:
-        """The checkpoint and its values."""
+        """The checkpoint, its values, and the questions that waited where it was an update."""
+        asked = (range(*it) for it in self.header(space, checkpoint_id).get("asked", ()))
+        yield from (it for it in asked if it in self.log.key_of)
         yield from self._by_key[f"c {space} {checkpoint_id}"]
         for place in self.header(space, checkpoint_id)["apart"].values():
             yield range(*place)

@@ -6,6 +6,7 @@ from typing import Annotated, TypedDict
 
 from langgraph.checkpoint.base import BaseCheckpointSaver
 from langgraph.graph import START, StateGraph
+from langgraph.types import interrupt
 
 
 class State(TypedDict):
@@ -22,6 +23,17 @@ def id_of(thread):
 
 def chain(state=State, **nodes):
     return StateGraph(state).add_sequence([*nodes.items()]).add_edge(START, next(iter(nodes)))
+
+
+def asking(*questions):
+    return lambda _: {"log": [f"{it}={interrupt(it)}" for it in questions]}
+
+
+def routed(route, **nodes):
+    builder = chain(route=lambda _: None)
+    for name, node in nodes.items():
+        builder.add_node(name, node)
+    return builder.add_conditional_edges("route", route)
 
 
 def asked(result):

@@ -16,19 +16,24 @@ from langgraph.types import _interrupt_id
 ADDRESS = ("thread_id", "checkpoint_ns", "checkpoint_id")
 
 
+def turn_of(config):
+    return config.get("metadata", {}).get("turn")
+
+
 class Reference(InMemorySaver):
     """Where LangGraph's savers disagree, this follows SqliteSaver: a checkpoint has only the values
     that it was stored with, and its config has only its address.
 
     All of them let a later write change an older checkpoint. Here one is rebuilt only from the
     writes that its parent had when it was stored, or for a copy, when its original was. Nor does
-    the deletion of another run change it.
+    the deletion of another run change it. They also drop what a task writes when a run that goes
+    back repeats it. Here that run's checkpoint gets the channels that the first result lacked.
     """
 
     def __init__(self, delay=0):
         super().__init__()
         self.delay, self.channels, self.built_on, self.originals = delay, {}, {}, {}
-        self.saves, self.states, self.rebuilt = [], {}, {}
+        self.saves, self.states, self.rebuilt, self.repeated = [], {}, {}, {}
 
     def put(self, config, checkpoint, *more):
         time.sleep(random.uniform(0, self.delay))
@@ -37,11 +42,16 @@ class Reference(InMemorySaver):
         writes = Counter(write[:2] for write in self.writes.get(parent, {}).copy().values())
         state = parent, frozenset(checkpoint["channel_versions"].items())  # A copy has the same.
         self.states[checkpoint["id"]] = state
+        self.repeated.setdefault(state, self.repeated.get((parent, turn_of(config)), []))
         self.built_on[checkpoint["id"]] = self.originals.setdefault(state, writes)
         return self.save(super().put, config, checkpoint, *more)
 
     def put_writes(self, config, writes, task_id, task_path=""):
         self.save(super().put_writes, config, list(writes), task_id, task_path)
+        base = tuple(map(config["configurable"].get, ADDRESS))
+        stored = {write[:2] for write in self.writes[base].copy().values()}
+        dropped = [(task_id, *write) for write in writes if (task_id, write[0]) not in stored]
+        self.repeated.setdefault((base, turn_of(config)), []).extend(dropped)
 
     def save(self, method, config, *arguments):
         self.saves.append((method, config, copy.deepcopy(arguments)))
@@ -62,16 +72,19 @@ class Reference(InMemorySaver):
             method(config, *arguments)
 
     def get_delta_channel_history(self, **options):
-        left, older = Counter(), {}
+        left, older, repeated = Counter(), {}, []
 
         def get_tuple(config):
-            nonlocal left
+            nonlocal left, repeated
             if not (found := self.get_tuple(config)):
                 return None
             writes = []
             for write in found.pending_writes:
                 left[write[:2]] -= 1
                 writes += [write] * (left[write[:2]] >= 0)
+            for write in copy.deepcopy(repeated):
+                writes.insert([*(it[0] for it in writes), write[0]].index(write[0]), write)
+            repeated = self.repeated[self.states[found.checkpoint["id"]]]
             left = self.built_on[found.checkpoint["id"]].copy()
             if (state := self.states[found.checkpoint["id"]]) in self.rebuilt:
                 older.update(copy.deepcopy(self.rebuilt[state]))

@@ -8,7 +8,7 @@ from typing import Annotated, TypedDict
 
 import pytest
 import shardkeep
-from graph_parts import asked, chain, new_thread
+from graph_parts import asked, asking, chain, new_thread, routed
 from langgraph.func import entrypoint, task
 from langgraph.types import Command, Send, interrupt
 from shardkeep.langgraph import ShardkeepSaver, _answers
@@ -23,10 +23,6 @@ def client():
 @pytest.fixture(autouse=True)
 def short_wait(monkeypatch):
     monkeypatch.setattr(_answers, "_LONGEST_WAIT_S", 0.05)
-
-
-def asking(*questions):
-    return lambda _: {"log": [f"{it}={interrupt(it)}" for it in questions]}
 
 
 def failing_between_two_questions(saver, shape):
@@ -109,13 +105,6 @@ def test_an_answer_that_no_write_shows_as_taken_does_not_go_to_the_next_question
     with suppress(ConnectionError):
         graph.invoke(Command(resume="A"), thread)
     assert asked(graph.invoke(None, thread)) == ["b"]
-
-
-def routed(route, **nodes):
-    builder = chain(route=lambda _: None)
-    for name, node in nodes.items():
-        builder.add_node(name, node)
-    return builder.add_conditional_edges("route", route)
 
 
 @pytest.mark.parametrize("is_second", [False, True], ids=["first question", "second question"])

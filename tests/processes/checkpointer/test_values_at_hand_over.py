@@ -5,16 +5,19 @@ import collections
 import copy
 import dataclasses
 import threading
+from contextvars import ContextVar
 from typing import Annotated, Any, TypedDict
 
 import pytest
 import shardkeep
-from graph_parts import Wrapper, chain, new_thread
+from graph_parts import Wrapper, chain, id_of, new_thread
 from langgraph.channels import AnyValue, DeltaChannel, Topic
 from langgraph.checkpoint.base import empty_checkpoint
+from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 from langgraph.graph import START
 from langgraph.types import Command, interrupt
 from shardkeep.langgraph import ShardkeepSaver
+from shardkeep.langgraph._ownership import Hold
 
 
 @pytest.fixture(scope="module")
@@ -23,18 +26,18 @@ def client():
         yield cluster.connect(timeout=60)
 
 
-class Stalled(ShardkeepSaver):
-    def __init__(self, client):
-        super().__init__(client)
-        self.may_store = threading.Event()
+@pytest.fixture
+def saver(client, monkeypatch):
+    """It stores nothing until the test allows it."""
+    saver, write = ShardkeepSaver(client), Hold.write
+    saver.may_store = threading.Event()
 
-    def put(self, *arguments):
-        assert self.may_store.wait(120)
-        return super().put(*arguments)
+    def stalled(*arguments, **options):
+        assert saver.may_store.wait(120)
+        write(*arguments, **options)
 
-    def put_writes(self, config, writes, task_id, task_path=""):
-        assert self.may_store.wait(120)
-        super().put_writes(config, writes, task_id, task_path)
+    monkeypatch.setattr(Hold, "write", stalled)
+    return saver
 
 
 @dataclasses.dataclass
@@ -71,9 +74,9 @@ KINDS = {
 
 @pytest.mark.parametrize("how", ["invoke", "ainvoke", "wrapped"])
 @pytest.mark.parametrize("kind", KINDS)
-def test_each_checkpoint_has_what_the_next_step_began_with(client, kind, how):
+def test_each_checkpoint_has_what_the_next_step_began_with(saver, kind, how):
     (channel, given, add), seen, results = KINDS[kind], {}, {}
-    saver, thread = Stalled(client), new_thread()
+    thread = new_thread()
 
     def step(word):
         def node(state):
@@ -106,8 +109,8 @@ def test_a_topic_gets_a_write_once_if_its_neighbour_asks(client, durability):
     assert graph.invoke(Command(resume="yes"), thread) == {"value": ["order", "charge"]}
 
 
-def test_a_direct_async_call_takes_its_values_before_it_waits(client):
-    saver, thread, value = Stalled(client), new_thread(), ["before"]
+def test_a_direct_async_call_takes_its_values_before_it_waits(saver):
+    thread, value = new_thread(), ["before"]
     checkpoint = empty_checkpoint() | {"channel_values": {"x": value}, "channel_versions": {"x": 1}}
     on_it = {"configurable": thread["configurable"] | {"checkpoint_id": checkpoint["id"]}}
 
@@ -134,3 +137,62 @@ def test_a_subclass_may_replace_a_value_that_cannot_be_serialised(client):
     graph = chain(step=lambda _: {"log": [threading.Lock()]}).compile(Redacting(client))
     graph.invoke({"log": []}, thread := new_thread(), durability="exit")
     assert graph.get_state(thread).values == {"log": ["redacted"]}
+
+
+class Profile(TypedDict):
+    user: dict
+
+
+@pytest.mark.parametrize("case", ["in place", "control"])
+def test_a_secret_that_a_subclass_removes_is_not_stored(client, case):
+    def clean(channel, value):
+        if channel == "user":
+            value = value if case == "in place" else dict(value)
+            value.pop("token", None)
+        return value
+
+    class Redacting(ShardkeepSaver):
+        def put(self, config, checkpoint, *more):
+            values = {k: clean(k, v) for k, v in checkpoint["channel_values"].items()}
+            assert "SECRET" not in repr(values)
+            return super().put(config, checkpoint | {"channel_values": values}, *more)
+
+        def put_writes(self, config, writes, task_id, task_path=""):
+            super().put_writes(config, [(k, clean(k, v)) for k, v in writes], task_id, task_path)
+
+    builder = chain(Profile, login=lambda _: {"user": {"name": "n", "token": "SECRET"}})
+    graph, thread = builder.compile(Redacting(client)), new_thread()
+    graph.invoke({"user": {}}, thread, durability="sync")
+    assert "SECRET" not in repr(list(ShardkeepSaver(client).list(thread)))
+
+
+@pytest.mark.parametrize("case", ["key of the thread", "control"])
+def test_a_serialiser_runs_with_the_key_that_a_subclass_has_chosen(client, case):
+    key = ContextVar("key", default="shared")
+
+    class Cipher:
+        def encrypt(self, plain):
+            return "mock", key.get().encode() + b":" + plain
+
+        def decrypt(self, name, data):
+            used, _, plain = data.partition(b":")
+            assert used.decode() == key.get(), "encrypted with another key"
+            return plain
+
+    def keyed(name):
+        def method(self, config, *more):
+            token = key.set("shared" if case == "control" else id_of(config))
+            try:
+                return getattr(ShardkeepSaver, name)(self, config, *more)
+            finally:
+                key.reset(token)
+
+        return method
+
+    class Keyed(ShardkeepSaver):
+        put, put_writes, get_tuple = map(keyed, ("put", "put_writes", "get_tuple"))
+
+    saver, thread = Keyed(client, serde=EncryptedSerializer(Cipher())), new_thread()
+    graph = chain(work=lambda _: {"log": ["x"]}).compile(saver)
+    graph.invoke({"log": []}, thread)
+    assert graph.get_state(thread).values == {"log": ["x"]}
