@@ -2,6 +2,7 @@
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 import shardkeep
@@ -88,6 +89,40 @@ def test_a_stream_that_is_neither_read_nor_closed_does_not_fence_the_next_run(cl
         await asyncio.ensure_future(anext(left))
         await graph.ainvoke({"log": ["next"]}, thread, durability="exit")
         await left.aclose()
+
+    graph = chain(work=work).compile(Telling(client))
+    asyncio.run(main())
+    assert graph.get_state(thread).values == {"log": ["left", "next", "re next"]}
+
+
+@pytest.mark.known_bug("H738", "ainvoke.* -> Fenced")
+@pytest.mark.parametrize("case", ["kept", "control closed"])
+def test_an_event_stream_that_was_left_does_not_fence_the_next_run(client, case):
+    thread, has_begun, has_saved = new_thread(), asyncio.Event(), asyncio.Event()
+
+    class Telling(ShardkeepSaver):
+        async def aput_writes(self, config, writes, task_id, task_path=""):
+            await super().aput_writes(config, writes, task_id, task_path)
+            if ("log", ["re left"]) in writes:
+                has_saved.set()
+
+    async def work(state):
+        get_stream_writer()("working")
+        if (word := state["log"][-1]) == "next":
+            has_begun.set()
+            with suppress(TimeoutError):  # A cure would hold that save back.
+                await asyncio.wait_for(has_saved.wait(), 2)
+        await has_begun.wait()
+        return {"log": [f"re {word}"]}
+
+    async def main():
+        options = {"stream_mode": "custom", "durability": "sync"}
+        async for event in (left := graph.astream_events({"log": ["left"]}, thread, **options)):
+            if event["data"].get("chunk") == "working":
+                break
+        if case != "kept":
+            await left.aclose()
+        await graph.ainvoke({"log": ["next"]}, thread, durability="exit")
 
     graph = chain(work=work).compile(Telling(client))
     asyncio.run(main())
