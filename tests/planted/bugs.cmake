@@ -29,7 +29,7 @@ plant(ATrimIgnoresATruncation IsGivenUpIfTheSessionHasBecomeShorter core/repair/
   [[found->mark.blocks() >= blocks]] [[(found->mark.blocks() >= blocks || true)]])
 plant(AClearanceIgnoresATruncation AClearanceIsRefusedIfTheSessionBecameShorterBeforeItsNotice core/repair/rebuild/clearance.cc
   [[notice(), blocks_.size()]] [[notice(), 0]])
-plant(AVerdictIgnoresNewNotices CallsNoWindowProtectedIfItHearsOfMovesOnlyAfterAddingTheParity core/repair/steward/window_watch.cc
+plant(AVerdictIgnoresNewNotices NorIfItThenHearsOnlyOfTheirNotices core/repair/steward/window_watch.cc
   [[!add_notice(notice_, notice)]] [[!add_notice(notice_, notice) || true]])
 plant(ASwapOutlastsItsNotice ASwapDoesNotOutlastTheManifestOfItsNotice core/repair/rebuild/manifest_changes.cc
   [[if (clearance.only_at)]] [[if (false)]])
@@ -106,7 +106,7 @@ plant(SafetyTrustsAnOldView NothingMayStopWhileAStewardHasNotHeardOfAReboot core
   [[return mix(member.node(), member.incarnation());]] [[return member.node();]])
 plant(ReadinessOverlooksAReservedExtent WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent
   core/repair/repair.cc [[!read->manifest->successors().empty()]] [[false]])
-plant(ANodeVouchesFromAnOldManifest WaitsForASessionWhoseNewHoldersWereNotToldOfTheSeal
+plant(ANodeVouchesFromAnOldManifest AllowsNoStopWhileTheStewardCannotReadTheManifest
   core/repair/repair.cc [[  add_sessions_in_doubt(asked_at, safety);]] [[]])
 plant(AStewardTrustsItsHints IsNotCalledHealthyBeforeTheNewHoldersRebootIsRepaired
   core/repair/steward/steward.cc [[  doubts_.add(session, time);]] [[  std::ignore = session;]])

@@ -96,6 +96,24 @@ class RivalSteward : public RepairTest {
     return gate;
   }
 
+  void hear_of_the_moves_after_adding_the_parity() {
+    Node& first = steward("s");
+    GatePtr notices;
+    GatePtr slow_etcd = delay_a_rivals_swap(/*reaches_etcd=*/false, [&] {
+      notices = hold(from(first.host()) & requests(Request::kPeek) &
+                     [](const Packet& sent) { return sent.request->peek().has_notice(); });
+    });
+    const Future<std::string> outcome = truncation(*owner, 4);
+    ASSERT_TRUE(within(6s, [&] { return racks_of_the_window() == 12; }));
+    GatePtr no_repair = hold(requests(Request::kRebuild));
+    notices.reset();
+    EXPECT_EQ(*outcome, "unprotected");
+
+    slow_etcd.reset();
+    no_repair.reset();
+    EXPECT_TRUE(within(1min, [&] { return moves() == 0 && racks_of_the_window() == 12; }));
+  }
+
   void restart_the_spare_nodes() {
     for (size_t slot = kFirstSpareSlot; slot < old.size(); ++slot) {
       old[slot]->crash();
@@ -137,21 +155,15 @@ TEST_F(RivalSteward, CallsNoWindowProtectedOnHoldersThatWaitForEtcd) {
 
 // In the tests above, the voters tell the steward of the moves before it adds any parity.
 TEST_F(RivalSteward, CallsNoWindowProtectedIfItHearsOfMovesOnlyAfterAddingTheParity) {
-  Node& first = steward("s");
-  GatePtr notices;
-  GatePtr slow_etcd = delay_a_rivals_swap(/*reaches_etcd=*/false, [&] {
-    notices = hold(from(first.host()) & requests(Request::kPeek) &
-                   [](const Packet& sent) { return sent.request->peek().has_notice(); });
-  });
-  const Future<std::string> outcome = truncation(*owner, 4);
-  ASSERT_TRUE(within(6s, [&] { return racks_of_the_window() == 12; }));
-  GatePtr no_repair = hold(requests(Request::kRebuild));
-  notices.reset();
-  EXPECT_EQ(*outcome, "unprotected");
+  hear_of_the_moves_after_adding_the_parity();
+}
 
-  slow_etcd.reset();
-  no_repair.reset();
-  EXPECT_TRUE(within(1min, [&] { return moves() == 0 && racks_of_the_window() == 12; }));
+// A new manifest would void the scan by itself, since the steward has been away.
+TEST_F(RivalSteward, NorIfItThenHearsOnlyOfTheirNotices) {
+  cluster().network().tap([](const Packet& packet) {
+    if (packet.reply) const_cast<wire::Reply*>(packet.reply)->clear_later_manifest();
+  });
+  hear_of_the_moves_after_adding_the_parity();
 }
 
 TEST_F(RivalSteward, ASwapDoesNotOutlastTheManifestOfItsNotice) {
