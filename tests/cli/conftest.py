@@ -71,7 +71,16 @@ class Shell:
     def stop_all(self, processes, how=signal.SIGTERM):
         for process in processes:
             os.kill(process["pid"], how)
-        self.until(lambda: not any(Path(f"/proc/{p['pid']}/fd/0").exists() for p in processes))
+        self.until(lambda: all(map(self.has_ended, processes)))
+
+    @staticmethod
+    def has_ended(process):
+        """Its locks and ports are held until its last thread has gone, which may not be the first."""
+        try:
+            status = Path(f"/proc/{process['pid']}/status").read_text()
+        except OSError:
+            return True
+        return "State:\tZ" in status and "Threads:\t1\n" in status
 
     def power_off(self, nodes):
         self.stop_all(nodes, signal.SIGKILL)
