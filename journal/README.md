@@ -220,6 +220,13 @@ These led to [epochs](epochs.md) and [the census](census.md). The entries call a
 - [H14](bug-H14-recovery-after-a-restore.md): after a rollback of etcd, `recover` never ended.
 - [H30](bug-H30-forgotten-extents.md): extents that a rollback had undone were never freed.
 - [H503](bug-H503-restore-of-tiny-sessions.md): a cluster that is full of tiny sessions cannot finish a rollback.
+- [L603](bug-L603-rollback-revives-a-write.md): a rollback brought back a write that a revival had discarded.
+- [L604](bug-L604-copies-forget-drops.md): a compaction, a rolling reboot and a rollback lost a session.
+- [L605](bug-L605-rollback-after-a-power-cut.md): one power cut since the snapshot made a rollback lose writes.
+- [L606](bug-L606-blocks-given-up-in-silence.md): `--without-newer-nodes` gave up blocks, and named nothing.
+- [W720](bug-W720-length-of-an-old-recovery.md): a recovery of 0.2.0 is said to have kept no block.
+- [pasts](pasts.md): what a slot knows of the log before it.
+- [rollback-safeguard](rollback-safeguard.md): a safeguard for rollbacks.
 
 ### Identity and membership
 
@@ -242,6 +249,8 @@ Which cluster a node or a client belongs to, and which nodes are members. See [i
 - [H141](bug-H141-restarts-without-etcd.md): restarts during an outage of etcd delayed a client by 5 s.
 - [H182](bug-H182-move-without-etcd.md): a member that moved while etcd had no majority could count as replaced.
 - [H505](bug-H505-withheld-fragments.md): a node that waited for etcd withheld a fragment that reads and repair needed.
+- [L768 and L769](bug-L768-late-volumes.md): nodes that start before their volume is mounted.
+- [W621](bug-W621-working-directory.md): a node's folder depended on the working directory.
 
 ### The critical window
 
@@ -257,6 +266,7 @@ Owners used to change a block's parity themselves. Now [only the steward does](c
 - [H35](bug-H35-promotion-in-a-full-cluster.md): a late promotion in a full cluster held up truncations, eviction and expiry.
 - [H120](bug-H120-long-window-in-a-full-cluster.md): in a full cluster, a truncation under a long window timed out.
 - [H159](bug-H159-own-eviction.md): a promotion rolled without end while it awaited its own session's eviction.
+- [L608](bug-L608-the-next-owner-was-told-protected.md): the next owner's truncation claimed a protection that was not there.
 
 ### Moving and freeing fragments
 
@@ -271,6 +281,7 @@ These led to [one rule before every free](freeing.md).
 - [L197](bug-L197-silent-spare-given-up.md): a move gave up a spare fragment for unverified ones.
 - [L215](bug-L215-parked-as-it-returns.md): a node that was parked just as it returned was not recalled.
 - [H220](bug-H220-parked-beside-an-open-move.md): a drain never ended if its node was parked beside a move that stayed open.
+- [L700](bug-L700-repair-stores-unfetched-bytes.md): repair stored bytes that it had never fetched.
 
 ### Stewards, and repair that stops
 
@@ -288,6 +299,9 @@ These led to [one rule before every free](freeing.md).
 - [H18](bug-H18-flapping-rack-of-three.md): one flapping rack of three was rebuilt at every flap.
 - [H31](bug-H31-drain-at-the-fewest-racks.md): a drain at nine racks did not end without a new rack.
 - [H101](bug-H101-stewards-that-disagree.md): two stewards moved a session to and fro after every write.
+- [L601](bug-L601-steward-misses-a-move.md): a steward vouched for a session by a manifest that was out of date.
+- [L701](bug-L701-votes-beside-a-dead-rack.md): with one of nine racks dead, single reboots lost every session.
+- [suspects-repair](suspects-repair.md): three suspicions about repair and membership, tried.
 
 ### Zones
 
@@ -298,6 +312,7 @@ These led to [one rule before every free](freeing.md).
 - [L57](bug-L57-trimmed-while-silent.md): repair freed the fragments that kept blocks safe from a zone while one rack was stopped.
 - [L196](bug-L196-room-only-in-a-zone-at-its-limit.md): repair stayed stuck on full nodes if the only room was in a zone at its limit.
 - [H121](bug-H121-unequal-zones-refuse.md): unequal zones refused sessions and held up drains without need.
+- [W610](bug-W610-drain-of-a-zone.md): the drain of a zone succeeded and did nothing.
 
 ### Full nodes, quotas and eviction
 
@@ -314,7 +329,8 @@ These led to [one rule before every free](freeing.md).
 - [H420, H421](bug-H420-holds-under-a-quota.md): a reader's hold kept its tenant full, and a drain from ending.
 - [H507, W530](bug-H507-overwrites-at-a-quota.md): quick overwrites met a quota, and a tenant at its quota was told to add nodes.
 - [H509](bug-H509-slots-of-an-empty-draft.md): the slots of a failed import held up a drain for ten minutes.
-- [H511](bug-H511-repair-stalls-beside-lost-blocks.md), open: repair stalls for want of a rack, although other blocks need none.
+- [H511](bug-H511-repair-stalls-beside-lost-blocks.md): one lost block stalled the repair of the others.
+- [H766](bug-H766-quota-refuses-a-revival.md): a tenant's quota refused its revival.
 
 ### Whether a node may stop
 
@@ -329,6 +345,7 @@ See [safe to stop](safe-to-stop.md).
 - [L111](bug-L111-votes-under-an-alarm.md): `ok-to-stop` and `status` counted the votes that a node with the alarm of a rollback withholds.
 - [T60](bug-T60-stale-token-keys.md): `ok-to-stop` counted on a node that lacked the newest token key.
 - [T103](bug-T103-withheld-vote.md): `status` and `ok-to-stop` counted a vote that was withheld.
+- [L609](bug-L609-stop-spends-a-lost-blocks-return.md): an allowed reboot turned *lost for now* into *lost*.
 
 ### What `status` and the alerts say
 
@@ -347,6 +364,24 @@ See [safe to stop](safe-to-stop.md).
 - [T200](bug-T200-readable-as-a-loss-is-found.md): `status` called everything readable at the moment that a loss was found.
 - [T302](bug-T302-loss-on-show.md): the count of lost blocks was above zero after only two racks had died.
 - [T303](bug-T303-margin-behind-a-handshake.md): `status` showed too small a margin after reboots.
+- [H704](bug-H704-no-alert-for-too-few-zones.md): with zones, a cluster that refused all new data paged nobody.
+- [W603](bug-W603-restored-session-stays-lost.md): `status` called a restored session lost, and advised deleting it.
+- [W604](bug-W604-removed-disk-goes-unnoticed.md): `status` promised that removed disks outlive a power cut.
+- [W605](bug-W605-idle-without-the-tolerance.md): repair was called idle while sessions lacked their tolerance.
+
+### Disks
+
+- [H761](bug-H761-second-start-on-xfs.md): on XFS a node started only once.
+- [H762](bug-H762-overwrites-on-btrfs.md): on btrfs, overwrites ended nodes of a half-empty cluster.
+- [L613](bug-L613-passing-read-error.md): a passing read error destroyed fragments.
+- [L760](bug-L760-later-rocksdb.md): a node erased an index that a later RocksDB had written.
+
+### Drafts and replacements
+
+- [L602](bug-L602-a-replacement-undid-a-resume.md): a replacement undid the writes after a later resume.
+- [L607](bug-L607-a-draft-with-lost-blocks-was-published.md): a draft with lost blocks replaced an intact session.
+- [L710](bug-L710-a-live-draft-expired.md): a live draft expired after `set_ttl`.
+- [W606](bug-W606-a-deleted-session-stayed-listed.md): a deleted session stayed in the listing.
 
 ### Reads, writes and pipelines
 
@@ -363,6 +398,11 @@ See [safe to stop](safe-to-stop.md).
 - [W105](bug-W105-chain-handed-over.md): in C++, a chain that is handed to another thread could leave a hole, so a pipeline is now a value.
 - [H20](bug-H20-documented-limits.md): two documented limits could not be reached.
 - [H188](bug-H188-one-id-for-two-extents.md): a manifest with one id for two extents crashed its reader.
+- [W601](bug-W601-a-list-vouched-for-a-write-in-doubt.md): an owner's list vouched for a write in doubt.
+- [W608](bug-W608-a-streams-version-and-a-namesakes-expiry.md): a stream's version was too old, and a deleted session was called expired.
+- [W622](bug-W622-a-write-took-a-refused-ones-place.md): in C++, a write took the index of a refused one.
+- [W623](bug-W623-a-salvage-called-a-healthy-block-lost.md): a salvaged handle called a healthy block lost.
+- [W711](bug-W711-an-overloaded-batch-was-stored-in-part.md): a batch that was refused as overloaded was stored in part.
 
 ### Overload, and other sessions' latency
 
@@ -404,6 +444,7 @@ See [lateness](lateness.md).
 - [W130](bug-W130-denied-after-the-fact.md): a deletion failed as *denied*, and had taken effect.
 - [H3](bug-H3-renewed-certificates.md): renewing certificates dropped etcd's hosts.
 - [H19](bug-H19-revoked-token.md): a read with a revoked token waited for its deadline.
+- [S601](bug-S601-forged-mark.md): a forged mark led an administrator into another tenant's session.
 
 ### The C++ and Python libraries
 
@@ -416,6 +457,11 @@ See [lateness](lateness.md).
 - [H51](bug-H51-restore-timeout.md): a `restore` could wait twice its timeout for the first block.
 - [H167](bug-H167-connect-without-descriptors.md): `connect` threw an exception if the process had no descriptor left.
 - [H195](bug-H195-bare-oserror.md): without a free descriptor, a Python call raised a bare `OSError`.
+- [H765](bug-H765-go-slice-of-a-struct.md): the example in Go panicked on a slice of a struct's field.
+- [W602](bug-W602-log-line-in-piped-data.md): a log line landed in piped data.
+- [W607](bug-W607-a-size-of-zero-after-a-fork.md): after a fork, a session had no blocks.
+- [W763](bug-W763-export-to-an-async-file.md): an export to an async file succeeded and wrote nothing.
+- [W764](bug-W764-zero-byte-in-c.md): C listed a session under another name.
 
 ### The command line
 
@@ -427,6 +473,9 @@ See [lateness](lateness.md).
 - [S8](bug-S8-private-draft.md): other users could read the draft of a `get`.
 - [H25](bug-H25-operators-commands.md): one rack could block operators' commands, and a frozen node repeated an old one.
 - [H28](bug-H28-undrain-and-update-racks.md): `undrain` did nothing, and `update-racks` stuck.
+- [L610, W609 and S603](bug-L610-one-way-to-replace-a-file.md): four ways to replace a file.
+- [L611](bug-L611-signal-deletes-disks.md): a reboot deleted the cluster of `up --disk`.
+- [L612](bug-L612-copied-folder.md): `down` of a copied folder destroyed the original.
 
 ### LangGraph: runs that overtake each other
 
@@ -444,6 +493,11 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [W211](bug-W211-answer-in-another-branch.md): an answer to an old question entered another branch's `DeltaChannel`.
 - [W460](bug-W460-answer-of-another-worker.md): another worker's early answer went to an earlier LangGraph question.
 - [H32](bug-H32-early-answer.md): an interrupt that was answered at once fenced a lone worker.
+- [H619](bug-H619-stream-taken-for-left.md): a stream that was still being read was fenced.
+- [W616](bug-W616-repeated-answer.md): a repeated answer approved a question that nobody had seen.
+- [W617](bug-W617-update-beside-a-stream.md): after an update beside a stream, an answer went to an earlier question.
+- [W618](bug-W618-unserialisable-value.md): after a value that could not be serialised, an answer went to an earlier question.
+- [W730](bug-W730-answer-without-a-write.md): `invoke(None)` gave the last answer to the next question too.
 
 ### LangGraph: pruning, deleting, copying and expiry
 
@@ -467,6 +521,10 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [W213](bug-W213-prune-during-a-retry.md): a prune ended a run while its write was tried again.
 - [H76](bug-H76-pruned-subgraph-state.md): a pruned state of a subgraph was *unavailable* for ever.
 - [H172](bug-H172-lost-history-stops-a-deletion.md): lost history in one thread kept `delete_for_runs` from all later ones.
+- [H618](bug-H618-prune-as-a-use.md): a nightly prune kept idle threads from expiring.
+- [H733](bug-H733-streams-in-a-full-cluster.md): refused streams kept `prune` from working in a full cluster.
+- [L614](bug-L614-deleted-ancestors.md): deleting an old run destroyed its thread.
+- [L615](bug-L615-ttl-of-an-earlier-stream.md): the end of an earlier stream brought its ttl back.
 
 ### LangGraph: storing and reading a step
 
@@ -484,13 +542,33 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [W235](bug-W235-routes-of-a-task-and-an-update.md): a LangGraph step followed the routes of a task and of its update.
 - [H29](bug-H29-history-holds-up-a-run.md): a reader of lost history held up a run.
 - [H75](bug-H75-async-calls-wait-for-workers.md): an async graph's open threads waited behind new ones while etcd was away.
+- [H734](bug-H734-saver-after-a-fork.md): an inherited saver failed once on each thread after a fork.
+- [H735](bug-H735-writes-of-a-refused-exit.md): a run whose only checkpoint was refused left its writes.
+- [L732](bug-L732-hidden-failure-of-a-subgraph.md): a run succeeded although a subgraph's checkpoint was not stored.
+- [W615](bug-W615-values-changed-in-place.md): a write was applied twice.
+- [W619](bug-W619-history-by-clocks.md): the history followed the workers' clocks.
+- [W620](bug-W620-private-names.md): a new release of LangGraph could turn the checks off.
+- [W731](bug-W731-forgotten-failure.md): a failed save was forgotten, and an answer approved another draft.
 
-### vLLM
+### The KV caches
 
 - [W5](bug-W5-vllm-images.md): vLLM answered from another user's image.
 - [W6](bug-W6-vllm-several-machines.md): vLLM on several machines loaded another prompt's cache.
 - [W303](bug-W303-gaps-in-a-branch.md): so did chunks that came later still, until a branch grew only at its far end.
 - [H189](bug-H189-chunks-out-of-order.md): chunks that vLLM offered out of order were stored twice, and hid a branch.
+- [H620](bug-H620-clear-left-windows.md): SGLang's `clear` left the pages of sliding windows.
+- [H621](bug-H621-time-in-the-queue.md): time in vLLM's queue used up `timeout`.
+- [H751](bug-H751-a-switch-of-role-cleared-all.md): one SGLang server's switch of role deleted every server's pages.
+- [H752](bug-H752-gaps-that-0.2-left.md): a gap in a branch of release 0.2.0 could never be filled.
+- [L616](bug-L616-saves-that-nobody-finds.md): `save` confirmed chunks that no other server could find.
+- [L617](bug-L617-a-prompt-erased-a-conversation.md): a stranger's prompt erased a conversation in vLLM.
+- [L618](bug-L618-prefixes-in-use-expired.md): a prefix that was in use expired, and so did signposts.
+- [L619](bug-L619-long-prompts.md): a prompt of over 131,072 blocks was never found whole.
+- [W611](bug-W611-lmcache-reused-memory.md): behind a slow link, LMCache's adapter stored another prompt's bytes.
+- [W612](bug-W612-lmcache-keys.md): with LMCache, a request loaded the chunks of another adapter, embedding or image.
+- [W613](bug-W613-weights-changed-during-a-start.md): old weights' chunks were stored under the new weights' fingerprint.
+- [W614](bug-W614-settings-in-the-fingerprint.md): servers with different settings shared their KV cache.
+- [W750](bug-W750-weights-that-change-later.md): vLLM loaded old chunks after an update of its weights, or of an adapter.
 
 ### The project's own tests
 
@@ -498,3 +576,5 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [Tests of placed blocks did not allow for spare slots](bug-flaky-placed-stream.md).
 - [A test of witnesses counted those of dead processes](bug-flaky-witness-test.md).
 - [Four more tests failed now and then](bug-flaky-tests-under-load.md).
+- [T601](bug-T601-half-built-loop.md): a half-built event loop failed a test now and then.
+- [T770](bug-T770-restart-before-the-last-thread.md): tests restarted a node before its last thread had ended.
