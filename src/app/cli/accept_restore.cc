@@ -46,7 +46,7 @@ void print_later_sessions(const epoch::Acceptance& outcome, bool are_freed) {
   if (outcome.later.empty() || are_freed) return;
   fmt::print(
       "Only a rollback to a newer snapshot can bring those back. To free their space, run this "
-      "command with --free-later-sessions.\n");
+      "command with --free-later-sessions. Nodes that still run 0.3.0 have kept nothing.\n");
 }
 
 void print_outcome(const epoch::Acceptance& outcome, const AcceptFlags& flags) {

@@ -53,6 +53,10 @@ bool Trace::has_records() const {
   return std::ranges::any_of(slots, [](const FoundSlot& found) { return found.records > 0; });
 }
 
+bool has_records(const Traces& traces) {
+  return std::ranges::any_of(traces, [](const auto& entry) { return entry.second.has_records(); });
+}
+
 void add_finding(Findings& findings, const wire::Member& member,
                  const wire::Holdings::Entry& holding) {
   if (holding.slot() >= kMaxSlots) return;

@@ -40,6 +40,7 @@ struct Trace {
 };
 
 using Traces = std::map<ExtentId, Trace>;
+bool has_records(const Traces& traces);
 // Under one name there may be remains of deleted sessions too.
 using Findings = std::map<SessionId, Traces>;
 

@@ -26,13 +26,10 @@ wire::Holdings list_spared(const Storage& store, const std::string& from) {
   for (size_t examined = 0; at != sessions.end() && examined < kHoldingsExaminedPerPage; ++at) {
     const auto& [session, keys] = *at;
     examined += keys.size();
-    std::set<uint64_t> spared = spared_ids(store, session);
-    for (const HoldingKey key : keys) {
-      const HoldingView& holding = *store.find(key);
-      if (!holding.last_record() || spared.erase(holding.state.session_id()) == 0) continue;
+    for (const uint64_t id : spared_ids_with_records(store, session)) {
       wire::StoredHolding& state = *page.add_entries()->mutable_state();
       state.set_session(session);
-      state.set_session_id(holding.state.session_id());
+      state.set_session_id(id);
     }
   }
   if (at != sessions.end()) page.mutable_next()->set_session(at->first);

@@ -7,6 +7,7 @@
 #include "core/epoch/later_sessions.h"
 #include "core/epoch/retrace.h"
 #include "core/epoch/tuning.h"
+#include "core/holder/sparing.h"
 #include "core/session/multi_step_call.h"
 #include "core/session/sessions.h"
 #include "wire/draft.h"
@@ -14,6 +15,12 @@
 
 namespace shardkeep::epoch {
 namespace {
+
+bool has_turned_up(const wire::Manifest& manifest, const Result<Findings>& findings) {
+  if (!has_vanished(manifest) || !findings) return false;
+  const auto found = findings->find(SessionId{manifest.id()});
+  return found != findings->end() && has_records(found->second);
+}
 
 class RetraceCall : public MultiStepCall<wire::SessionView> {
  public:
@@ -23,6 +30,16 @@ class RetraceCall : public MultiStepCall<wire::SessionView> {
     step_ = context.catalog_client.ask(std::move(request), [this](const wire::Reply& reply) {
       reply.has_view() ? end(reply.view()) : end(error_of(reply));
     });
+  }
+};
+
+class EraseCall : public MultiStepCall<wire::SessionView> {
+ public:
+  EraseCall(Context& context, const wire::Manifest& manifest, Duration timeout,
+            Callback<wire::SessionView> done)
+      : MultiStepCall(context, timeout, std::move(done)) {
+    step_ = context.catalog_client.erase(manifest, ExtentId{open_extent(manifest).id()},
+                                         [this](auto left) { end(std::move(left)); });
   }
 };
 
@@ -137,6 +154,8 @@ class Procedure : public Operation {
     has_census_served_ = static_cast<bool>(findings);
     if (!findings && await_a_census_.contains(name)) return await_members(name, findings.error());
     ask(name, {}, [this, name, findings = std::move(findings)](const wire::SessionView& old) {
+      if (is_retraced(old.manifest()) && !has_turned_up(old.manifest(), findings))
+        return on_retraced(name, old.manifest());
       if (findings) return carry_over(name, old, *findings);
       await_members(name, findings.error());
       end_work_on(name);
@@ -171,18 +190,20 @@ class Procedure : public Operation {
                             });
   }
 
-  // `if_old` runs if the manifest is then still one of an earlier epoch.
+  bool is_retraced(const wire::Manifest& manifest) const {
+    return epoch_of(manifest) == result_.epoch;
+  }
+
   void ask(const std::string& name, wire::Request request,
-           std::function<void(const wire::SessionView&)> if_old) {
+           std::function<void(const wire::SessionView&)> then) {
     request.set_from_era(result_.epoch);
     request.mutable_retrace()->set_session(name);
-    auto on_view = [this, name, if_old = std::move(if_old)](const Result<wire::SessionView>& view) {
+    auto on_view = [this, name, then = std::move(then)](const Result<wire::SessionView>& view) {
       if (view.is(ErrorCode::kInvalid)) result_.unreadable[name] = view.error().message;
       if (view.is(ErrorCode::kInvalid) || view.is(ErrorCode::kNotFound)) return settle(name);
       if (!view) return put_off(name, view.error().message);
-      const wire::Manifest& manifest = view->manifest();
-      ids_[name] = manifest.id();
-      epoch_of(manifest) == result_.epoch ? on_retraced(name, manifest) : if_old(*view);
+      ids_[name] = view->manifest().id();
+      then(*view);
     };
     working_[name] = std::make_unique<RetraceCall>(context_, std::move(request), options_.patience,
                                                    std::move(on_view));
@@ -197,10 +218,10 @@ class Procedure : public Operation {
   void carry_over(const std::string& name, const wire::SessionView& old, Findings findings) {
     Retraced retraced = retrace(old.manifest(), findings[SessionId{old.manifest().id()}],
                                 census_->members(), result_.epoch);
+    if (!awaits_recovery(retraced.manifest) || retraced.manifest.heir() != 0)
+      return replace(name, old.revision(), std::move(retraced.manifest));
     if (retraced.gives_something_up && !options_.without_newer_nodes)
       return await_newer_nodes(name);
-    if (!awaits_recovery(retraced.manifest))
-      return replace(name, old.revision(), std::move(retraced.manifest));
     // The check does not rest on the retracing's reasons, so it catches that one's mistakes too.
     auto on_counted = [this, name, revision = old.revision(), lacks_a_slot = retraced.lacks_a_slot,
                        manifest = retraced.manifest](const Result<uint32_t>& missing) mutable {
@@ -225,16 +246,20 @@ class Procedure : public Operation {
     wire::Request request;
     pack(*request.mutable_retrace()->mutable_retraced() = std::move(retraced));
     request.mutable_retrace()->set_replaces(revision);
-    ask(name, std::move(request),
-        [this, name](const auto&) { put_off(name, "its manifest has changed in etcd"); });
+    ask(name, std::move(request), [this, name](const wire::SessionView& now) {
+      is_retraced(now.manifest()) ? on_retraced(name, now.manifest())
+                                  : put_off(name, "its manifest has changed in etcd");
+    });
   }
 
   void on_retraced(const std::string& name, const wire::Manifest& manifest) {
     await_a_census_.erase(name);
     if (manifest.retraced_in() == 0) return settle(name);
+    if (manifest.heir() != 0 && (awaits_recovery(manifest) || has_vanished(manifest)))
+      return finish_replacement(name, manifest);
     const std::string shown(is_unpublished(manifest) ? name : public_name(name));
     if (awaits_recovery(manifest) && manifest.strands_records()) return hold_back(name, shown);
-    if (manifest.vanished_at() == manifest.recoveries()) {
+    if (has_vanished(manifest)) {
       result_.lost.insert(shown);
       return settle(name);
     }
@@ -243,6 +268,16 @@ class Procedure : public Operation {
     if (!awaits_recovery(manifest)) return settle(name);
     const bool needs_a_word = manifest.blocks_not_found() > 0 && !options_.without_newer_nodes;
     needs_a_word ? hold_back(name, shown) : recover(name, shown);
+  }
+
+  // The snapshot has decided it (R20), so the name is the heir's, and so is what the operator is
+  // told of it. The deletion needs no mark, because the epoch has ended all votes.
+  void finish_replacement(const std::string& name, const wire::Manifest& manifest) {
+    const auto on_erased = [this, name](const Result<wire::SessionView>& left) {
+      if (left.is(ErrorCode::kNotFound)) return settle(name);
+      put_off(name, left ? "its manifest has changed in etcd" : left.error().message);
+    };
+    working_[name] = std::make_unique<EraseCall>(context_, manifest, options_.patience, on_erased);
   }
 
   void hold_back(const std::string& name, const std::string& shown) {

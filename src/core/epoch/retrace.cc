@@ -3,6 +3,7 @@
 #include "core/catalog/epoch_record.h"
 #include "core/epoch/found_holders.h"
 #include "core/epoch/line.h"
+#include "core/holder/sparing.h"
 #include "core/paxos/mark.h"
 #include "core/paxos/roll.h"
 #include "core/paxos/ttl.h"
@@ -46,16 +47,21 @@ wire::Manifest continued(wire::Manifest manifest, const Line& line) {
   return manifest;
 }
 
+// No extent has the count that an earlier retracing has given a session which it did not find.
+wire::Manifest as_last_used(wire::Manifest snapshot) {
+  if (has_vanished(snapshot)) snapshot.set_recoveries(open_extent(snapshot).recoveries());
+  return snapshot;
+}
+
 }  // namespace
 
 Retraced retrace(const wire::Manifest& snapshot, const Traces& traces,
                  const std::set<NodeId>& members, uint64_t epoch) {
-  const Line line = find_line(snapshot, traces);
+  const Line line = find_line(as_last_used(snapshot), traces);
   wire::Manifest manifest = continued(snapshot, line);
   const Link& last = line.links.back();
   const bool is_anything_left =
-      last.trace.voters >= majority_of(last.extent) ||
-      std::ranges::any_of(traces, [](const auto& entry) { return entry.second.has_records(); });
+      last.trace.voters >= majority_of(last.extent) || has_records(traces);
   bool lacks_a_slot = false;
   bool lacks_slots = false;  // So many that a block may be lost for it.
   const Trace none;

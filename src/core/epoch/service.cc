@@ -85,7 +85,8 @@ void RollbackService::retrace(JobRef job, const wire::Retrace& request) {
     const uint64_t epoch = catalog_.stamp().epoch;
     if (read->manifest && epoch_of(*read->manifest) != epoch && is_unpublished(*read->manifest))
       return remove_draft(job, *read);
-    if (!request.has_retraced() || !read->manifest || epoch_of(*read->manifest) == epoch ||
+    if (!request.has_retraced() || !read->manifest ||
+        (epoch_of(*read->manifest) == epoch && !has_vanished(*read->manifest)) ||
         read->changed_at != request.replaces()) {
       return answer(job, with_manifest(*read));
     }
@@ -95,7 +96,16 @@ void RollbackService::retrace(JobRef job, const wire::Retrace& request) {
         retraced.name() != request.session() || retraced.id() != read->manifest->id()) {
       return answer(job, reply_of(Reply::INVALID, "the retraced manifest is malformed"));
     }
-    job->step = manifests_.carry_over(*read, retraced, on_swapped);
+    const auto again = [retraced](wire::Manifest& manifest) {
+      if (!has_vanished(manifest) || manifest.heir() != retraced.heir())
+        return Manifests::EditAction::kLeave;
+      manifest = retraced;
+      return Manifests::EditAction::kSwapQuietly;
+    };
+    job->step = epoch_of(*read->manifest) != epoch
+                    ? manifests_.carry_over(*read, retraced, on_swapped)
+                    : manifests_.update(request.session(), SessionId{retraced.id()}, again,
+                                        Urgency::kForeground, on_swapped);
   });
 }
 

@@ -411,6 +411,7 @@ bool GarbageCollector::is_garbage(const HoldingSnapshot& snapshot, const Manifes
   // The session was deleted, or lost the race for its name. A late Create is refused even after the
   // winner has been deleted.
   if (read.manifest->id() != state.session_id()) return true;
+  if (has_vanished(*read.manifest)) return false;
   if (const wire::Extent* extent =
           find_extent(*read.manifest, snapshot.key.extent, state.position())) {
     return !names(*extent, snapshot.key.slot, self_);

@@ -86,3 +86,17 @@ def test_a_snapshot_of_the_last_release_is_followed_through_a_later_power_cut(sh
     restore_etcd(shell, member, snapshot, "new")
     assert b"Sessions recovered: 1. Lost: 0." in shell.run("accept-restore")
     assert shell.run("get", "s") == b"abc"
+
+
+@pytest.mark.known_bug("L724", "kept on the nodes")
+def test_no_session_is_said_to_be_kept_that_nodes_of_the_last_release_free(shell):
+    shell.program = program_of(LAST)
+    cluster = shell.up_small()
+    nodes, (member,) = cluster["nodes"], cluster["etcd"]
+    snapshot = take_snapshot(shell, member, "snapshot")
+    shell.run("put", "later", "-", "--critical", stdin=b"a")
+    shell.until(lambda: shell.status()["ok_to_stop_any"])
+    holder = max(shell.status()["nodes"], key=lambda node: node["memory"]["fragments"])["name"]
+    upgrade(shell, next(node for node in nodes if node["name"] == holder))
+    restore_etcd(shell, member, snapshot, "new")
+    assert b"kept on the nodes" not in shell.run("accept-restore")

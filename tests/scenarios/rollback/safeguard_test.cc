@@ -1,5 +1,6 @@
 // Whatever a rollback of etcd cannot bring back whole is named, and nothing of it is freed until
 // the operator says so (R8).
+#include "core/repair/steward/safety.h"
 #include "core/store/storage.h"
 #include "tests/scenarios/procedures.h"
 
@@ -216,6 +217,67 @@ TEST_F(Safeguard, SparesADraftOfTheSnapshotThatWasPublishedSince) {
   ASSERT_TRUE(accept_rollback(s, {.frees_later_sessions = true}).ok());
   s.wait(1min);
   EXPECT_EQ(records(), 0);
+}
+
+TEST_F(Safeguard, LetsNoNodeBeStoppedThatSparesASessionInItsMemory) {
+  append(create(kName), 1);
+  roll_back();
+  Request request;
+  request.mutable_ok_to_stop()->set_name(s.nodes()[0].name());
+  for (const bool gives_it_up : {false, true}) {
+    ASSERT_TRUE(accept_rollback(s, {.frees_later_sessions = gives_it_up}).ok());
+    s.wait(1min);
+    const wire::Safety safety = ask(s.client("operator"), s.nodes()[1], request).safety();
+    EXPECT_EQ(repair::is_safe(safety), gives_it_up);
+  }
+}
+
+TEST_F(Safeguard, KeepsASessionThatOnlyLateNodesHaveAndRecoversItInTheNextRun) {
+  ScriptedSession a = create(kName);
+  append(a, 1);
+  back_up();
+  std::vector<Node*> newer;
+  for (Node* old : s.holders()) {
+    newer.push_back(&s.add_node(old->rack()));
+    s.wait(10s);
+    Request request;
+    request.mutable_steer()->set_drain(old->name());
+    ASSERT_EQ(ask(s.client("operator"), *old, request).status(), wire::Reply::OK);
+    s.wait(2min);
+  }
+  append(a, 2);
+  for (Node* node : newer) node->crash();
+  roll_back();
+  ASSERT_THAT((*accept_rollback(s)).lost, ElementsAre(kName));
+  start_all_that_are_down(s);
+  expect_that_nothing_is_freed();
+  const epoch::Acceptance again = *accept_rollback(s);
+  EXPECT_THAT(again.lost, IsEmpty());
+  EXPECT_THAT(again.cut_short, IsEmpty());
+  s.wait(10min);
+  EXPECT_THAT(recovered_blocks(s), ElementsAre("0", "1", "2"));
+}
+
+TEST_F(Safeguard, ListsNoSessionWhoseHeirIsInTheSnapshot) {
+  append(create(kName), 1);
+  for (int i = 0; i < 2; ++i) {  // The second time, the old session was a draft itself.
+    ScriptedSession draft = create(kName, {.draft = true});
+    append(draft, 1);
+    GatePtr removals = s.hold(requests(Request::kRemove));
+    const Future<Ok> published(s.world());
+    draft.handle().publish({.kind = Change::Kind::kNothing}, /*replaces=*/true, kScriptTimeout,
+                           published.callback());
+    ASSERT_TRUE(s.until_held(removals));
+    back_up();
+    removals.reset();
+    ASSERT_TRUE(published.ok());
+    s.wait(1min);
+    roll_back();
+    const epoch::Acceptance acceptance = *accept_rollback(s);
+    EXPECT_THAT(acceptance.lost, IsEmpty());
+    EXPECT_THAT(acceptance.left, IsEmpty());
+    EXPECT_THAT(recovered_blocks(s), ElementsAre(std::to_string(written - 1)));
+  }
 }
 
 // A tenant chooses its sessions' ids.

@@ -400,6 +400,13 @@ void add_unchecked(const std::string& session, wire::Safety& safety) {
   name_session(session, kUnchecked, safety);
 }
 
+void add_spared(const std::string& session, wire::Safety& safety) {
+  add_short(session,
+            "a rollback of etcd has left it without repair, and perhaps others: `shardkeep "
+            "accept-restore` names them, and --free-later-sessions gives them up",
+            safety);
+}
+
 void add_unread(const std::string& session, wire::Safety& safety) {
   safety.set_unchecked_sessions(safety.unchecked_sessions() + 1);
   name_session(session, kUnread, safety);

@@ -73,5 +73,7 @@ void add_damaged(const std::string& session, wire::Safety& safety);
 void add_unchecked(const std::string& session, wire::Safety& safety);
 // For a session whose manifest is in doubt (context/manifest_doubts.h).
 void add_unread(const std::string& session, wire::Safety& safety);
+// See holder/sparing.h.
+void add_spared(const std::string& session, wire::Safety& safety);
 
 }  // namespace shardkeep::repair
