@@ -12,6 +12,9 @@ of the seven. Only one of the three had kept its memory, and the block was lost.
 **Fix.** Nobody can know what a silent node has, so every fragment that is left may be the deciding one. While silent members could bring a block back, no node that has one of
 its fragments may stop. The same goes for records behind a gap in the log, which are not rebuilt either. `/readyz` uses the very judgement of `ok-to-stop`.
 
+**What the first form missed.** A second such test hid a block behind read errors on three disks, whose nodes answer. Stops were allowed, and lost it. Unreadable fragments now count like those of
+silent nodes (`ReadErrors.AllowNoStopOfANodeWithAFragmentOfABlockThatTheyHide`).
+
 **Options that lost** (reasoned).
 
 - To count the fragments in the rack or zone that is to stop mends only the second case.

@@ -6,7 +6,10 @@ A model that read the code of `7c022a74` suspected it, and the simulator showed 
 
 **Cause.** Only a roll gives a node its vote back, or refills its slot of the open extent. A roll needed nine racks. The code for eight was used only once the ninth had been drained or forgotten.
 
-**Fix.** A roll uses that code whenever it gains a vote by it. It has the full tolerance, and the same majority. The steward asks for such a roll for a holder that answers and has lost its vote.
+**Fix.** A roll uses that code whenever it gains a vote by it. It has the full tolerance, and the same majority.
+
+**What the first form missed.** The steward asked for such a roll only for a holder that answered. An independent test of the real programs, by a model, replaced machines in place of rebooting them, and every
+session lost its majority. The steward now counts votes, as the gateway does.
 
 **An option that lost.** To use that code for every roll while a rack is down would also keep a full extent from stopping writes (H602). But each restart of a rack would then make whole extents cost a third more.
 
@@ -14,4 +17,4 @@ A model that read the code of `7c022a74` suspected it, and the simulator showed 
 
 **What remains** is L702, in [suspects-repair](suspects-repair.md).
 
-**Test.** `FewestRacks.GiveRebootedNodesTheirVotesBackWhileOneIsDead` fails without the fix.
+**Tests.** `FewestRacks.*` fail without the fix.

@@ -1,4 +1,5 @@
 // A read that a disk fails says nothing about the bytes (R16).
+#include "core/repair/steward/safety.h"
 #include "core/store/storage.h"
 #include "tests/scenarios/rollback.h"
 
@@ -79,6 +80,27 @@ TEST_F(ReadErrors, KeepADrainFromFreeingWhatItCouldNotCopy) {
   s_.wait(10min);
   EXPECT_EQ((*s_.resume("b")).blocks(), texts_);
   for (Node* node : failing) EXPECT_EQ(node->server().store().memory_use().fragments(), 0);
+}
+
+TEST_F(ReadErrors, AllowNoStopOfANodeWithAFragmentOfABlockThatTheyHide) {
+  empty_the_caches();
+  const std::vector<Node*> holders = holders_of(s_, s_.manifest(kName)->extents(0));
+  for (int slot = 0; slot < 3; ++slot) holders[slot]->drive().fail_reads_below(UINT64_MAX);
+  empty_the_caches();
+  ASSERT_FALSE((*s_.resume("b")).read(1).ok());
+  s_.wait(10min);
+  ASSERT_GT(blocks_counted_as_lost(), 0);
+  const auto may_stop = [&](int slot) {
+    Request request;
+    request.mutable_ok_to_stop()->set_name(holders[slot]->name());
+    const wire::Reply reply = ask(s_.client("operator"), *holders.back(), request);
+    return reply.has_safety() && repair::is_safe(reply.safety());
+  };
+  EXPECT_FALSE(may_stop(0));
+  EXPECT_FALSE(may_stop(5));
+  fail_all_reads(false);
+  s_.wait(2min);
+  EXPECT_TRUE(may_stop(5));
 }
 
 TEST_F(ReadErrors, ThatStayDoNotKeepOneNodeFromBeingDrained) {

@@ -23,5 +23,24 @@ TEST_F(FewestRacks, GiveRebootedNodesTheirVotesBackWhileOneIsDead) {
   expect_intact("s");
 }
 
+TEST_F(FewestRacks, GiveVotesToMachinesThatReplaceOthersWhileOneIsDead) {
+  start({.racks = 9});
+  leave("s", 2, 2);
+  const std::vector<Node*> old = holders("s");
+  old[0]->power_off();
+  for (int slot = 1; slot < 5; ++slot) {
+    old[slot]->power_off();
+    if (slot % 2 == 0) {
+      cluster().add_node(old[slot]->rack());
+    } else {
+      old[slot]->replace_identity();
+      old[slot]->power_on();
+    }
+    run_for(5min);
+    EXPECT_EQ(count("repair.rolls"), slot);
+  }
+  expect_intact("s");
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "core/paxos/mark.h"
+#include "core/placement/code.h"
+#include "core/repair/context/stewardship.h"
 #include "core/repair/plan/guests.h"
 
 namespace shardkeep::repair {
@@ -193,9 +195,12 @@ class SlotAssigner : Planning {
     if (!must && !(should && has_replacement(slot, Fitness::kGood))) return false;
     // The tolerance of racks needs every vote, so a lost one is worth a crowded zone.
     // A drain is not, but it may leave a zone as crowded as it is.
-    // A vote that its node can have back is worth the narrowest code too.
+    // The narrowest code is worth its memory if it has more votes than are left.
+    const bool narrowest_gains =
+        !votes && votes_of(state.extent, ctx.membership) <
+                      fewest_racks(with_narrowest_code(ctx.membership.settings()));
     if (!ctx.health.has_racks_for_an_extent(!votes || do_drains_keep_their_zones(),
-                                            !votes && !holder.is_silent())) {
+                                            narrowest_gains)) {
       plan.blocked_reason = ctx.health.has_racks_for_an_extent(true) ? kNoZones : kNoRacksToRoll;
       return false;
     }

@@ -62,7 +62,7 @@ void ExtentState::add(const ListedRecord& record) {
     holders_lack.fragment |= record.fragments() & ~record.holders.fragment;
     incoming_lack.header |= record.headers() & ~record.incoming.header;
     incoming_lack.fragment |= record.fragments() & ~record.incoming.fragment;
-    if (returning.any()) remains |= record.fragments();
+    if (returning.any()) remains |= record.fragments() | record.unreadable;
   }
   if (!includes(record.id)) return;
   ++logged;
@@ -103,10 +103,11 @@ void ExtentState::add(const ListedRecord& record) {
 }
 
 // Any of the silent nodes may return empty, so each fragment that is left may be the deciding one.
+// One that a disk fails to read may come back too.
 void ExtentState::add_lost(const LiveRecord& record) {
   const auto with = [&](SlotMask slots) { return static_cast<int>((record.held | slots).count()); };
-  silent_may_have_a_lost_block |= with(silent) >= k();
-  if (with(returning) >= k()) remains |= record.held;
+  silent_may_have_a_lost_block |= silent.any() && with(silent | record.unreadable) >= k();
+  if (with(returning | record.unreadable) >= k()) remains |= record.held | record.unreadable;
 }
 
 // Without silent nodes a gap is there for good, and its undecided records can never be read.

@@ -29,7 +29,8 @@ constexpr const char* kDamagedManifest =
     "or give the session up with `shardkeep rm`";
 constexpr const char* kLastHope =
     "a lost block may come back, and may need every fragment that is left: start the nodes that "
-    "are down, `shardkeep forget` them, or `shardkeep drain` what is to stop";
+    "are down and mend disks that fail reads, `shardkeep forget` those nodes, or `shardkeep drain` "
+    "what is to stop";
 constexpr const char* kTooMuchInZone =
     "the zone has more of its racks than a bulk block can do without: stop one rack at a time";
 constexpr const char* kUnderRepair = "it is being repaired: wait";
