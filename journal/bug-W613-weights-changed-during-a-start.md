@@ -9,7 +9,7 @@ did the same. It also kept its fingerprint when the weights of a running server 
 **The fix.** After sampling, the adapter compares the start of its process with the time at which each inode last changed: the files, the
 folder, and every link and folder on the way to them. If one is later, the server gets a random fingerprint and logs why. It still has a
 cache of its own. In SGLang, each update of the weights gives the keys a new random mark. SGLang tells no backend of one, so the backend
-wraps the one method that all five kinds of update pass through.
+wraps the methods that every update passes through.
 
 **The options that lost,** all reasoned:
 

@@ -12,8 +12,7 @@ logged.
 **The options that lost,** both reasoned:
 
 - vLLM's own hash of its configuration. It is made for compiled code, so it has the sizes of batches, and promises nothing about a chunk.
-- Every variable with the engine's prefix. Kubernetes sets some of those for each service of that name, so only those that the engine knows
-  count.
+- Only the variables that SGLang declares. Its code reads others too, so all with its prefix count, except those that Kubernetes sets.
 
 **The cost.** One cold cache at the upgrade. Servers that differ in a kernel, or in any setting that is harmless but not listed, no longer
 share. The lists have run only on a CPU. If a setting differs by machine only on a GPU, that costs hits and never a token.

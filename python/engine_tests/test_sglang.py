@@ -131,10 +131,12 @@ def test_a_variable_keeps_servers_apart_unless_it_is_harmless(start, monkeypatch
     for name, hits in {
         "SGLANG_LOG_MS": 1,
         "SGLANG_SERVICE_HOST": 1,
+        "SGLANG_OF_A_PLUGIN": 0,
         "SGLANG_INT4_WEIGHT": 0,
     }.items():
         monkeypatch.setenv(name, "1")
         assert start().batch_exists(KEYS[:1], after([])) == hits
+        monkeypatch.delenv(name)
 
 
 def test_servers_whose_weights_were_written_after_their_start_share_nothing(start, tmp_path):
@@ -149,6 +151,14 @@ def test_a_backend_that_is_attached_after_an_update_has_keys_of_its_own(notes):
     model = SimpleNamespace(**notes)
     self = SimpleNamespace(tp_worker=Mock(model_runner=Mock(model=model)))  # noqa: F841
     assert (_updates._Weights().keys(KEYS) == KEYS) == (not notes)
+
+
+@pytest.mark.parametrize("call", ["begin_weight_update", "end_weight_update"])
+def test_so_has_one_whose_weights_a_trainer_may_have_written_in_place(monkeypatch, call):
+    monkeypatch.setattr(_updates.WeightUpdater, call, lambda updater: "its result")
+    weights = _updates._Weights()
+    assert getattr(_updates.WeightUpdater, call)(None) == "its result"
+    assert weights.keys(KEYS) != KEYS
 
 
 def test_a_servers_switch_of_role_deletes_no_page(start):

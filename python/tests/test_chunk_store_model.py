@@ -5,9 +5,10 @@ No two calls overlap, so a seed replays a failure. Expiry and eviction are delet
 
 import random
 import time
+from concurrent import futures
 
 import pytest
-from shardkeep.kvcache import _branch, _index, _space
+from shardkeep.kvcache import _branch, _index
 from test_chunk_store import keys_of, make  # noqa: F401
 
 STEPS = 60
@@ -61,7 +62,9 @@ class Site:
         self.save(engine, keys, hits)
 
     def save_without_a_lookup(self, engine, keys):
-        self.save(engine, keys, self.draw.randrange(len(keys)))
+        self.save(engine, keys, first := self.draw.randrange(len(keys)))
+        if len(keys) - first > 16:  # So many signposts are promised only in the background.
+            futures.wait(engine.store._link._later.copy())
 
     def save_late(self, engine, keys):
         hits = self.find(engine, keys)
@@ -111,7 +114,6 @@ def test_whatever_is_confirmed_is_found_by_every_server(
     draw = random.Random(seed)
     options = {"sizes": [99], "pack_chunks": draw.choice([4, 8, 32]), "timeout": 3 * RENEWAL_S}
     monkeypatch.setattr(_branch, "_RENEWAL_S", RENEWAL_S)
-    monkeypatch.setattr(_space, "_MOST_AWAITED_POSTS", 99)
     if seed % 3 == 2:  # Prompts are then longer than the index.
         monkeypatch.setattr(_index, "_MOST_BLOCKS", 10)
     site = Site(draw, lambda: make(knows_before, **options), client, name)

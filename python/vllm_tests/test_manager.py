@@ -189,9 +189,12 @@ def test_any_flag_keeps_servers_apart_unless_it_is_harmless(scheduler):
 
 def test_so_does_any_of_vllms_variables(scheduler, monkeypatch):
     scheduler().turn("abc")
-    for name, hits in {"VLLM_DP_RANK": 3, "VLLM_SERVICE": 3, "VLLM_BATCH_INVARIANT": 0}.items():
+    harmless = dict.fromkeys(["VLLM_DP_RANK", "VLLM_SERVICE"], 3)
+    others = dict.fromkeys(["VLLM_BATCH_INVARIANT", "VLLM_VIDEO_LOADER_BACKEND"], 0)
+    for name, hits in (harmless | others).items():
         monkeypatch.setenv(name, "1")
         assert scheduler().turn("abc") == hits
+        monkeypatch.delenv(name)
 
 
 def test_servers_whose_files_were_written_after_their_start_share_nothing(scheduler, tmp_path):

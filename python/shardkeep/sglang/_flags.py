@@ -39,10 +39,11 @@ _VARIABLES = """
     *_PORT *_PORT_BASE ZMQ_* *API_KEY *_DIR *TIMEOUT* LOG_* LOGGING_* *_LOG_* *METRICS* TRACE_*
     OTLP_* PROFILE_* HICACHE_* DISAGG* MOONCAKE_* *CPU_AFFINITY *OMP_THREADS_BIND
 """
+_OF_KUBERNETES = "*SERVICE_HOST *SERVICE_PORT* *PORT_*_TCP*"  # For a service called sglang.
 
 HARMLESS = " ".join(
     [
         *(f"flags.{name}" for name in (_SERVING + _WATCHING + _SCHEDULING + _PLACEMENT).split()),
-        *(f"env.SGLANG_{name}" for name in _VARIABLES.split()),
+        *(f"env.SGLANG_{name}" for name in (_VARIABLES + _OF_KUBERNETES).split()),
     ]
 )

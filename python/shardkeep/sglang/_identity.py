@@ -8,7 +8,6 @@ from collections.abc import Mapping
 from typing import Any
 
 import sglang
-from sglang.srt.environ import envs
 from sglang.srt.runtime_context import get_context
 
 from .._errors import Invalid
@@ -54,12 +53,11 @@ def is_shared_by_ranks(config: Any, pools: Mapping[str, Any]) -> bool:
 
 def identify(config: Any, pools: Mapping[str, Any]) -> str:
     flags = get_context().resolved_server_args_dict()
-    known = (name for name in os.environ if name.startswith("SGLANG_") and hasattr(envs, name))
     settings = {
         "sglang": sglang.__version__,
         "served": config.model_name,  # SGLang has added the format and the type of the KV cache.
         "flags": flags,
-        "env": {name: os.environ[name] for name in known},
+        "env": {name: value for name, value in os.environ.items() if name.startswith("SGLANG_")},
         "pools": {name: [getattr(pool, f, None) for f in _SHAPE] for name, pool in pools.items()},
         "tp": None if is_shared_by_ranks(config, pools) else [config.tp_rank, config.tp_size],
         "pp": [config.pp_rank, config.pp_size],

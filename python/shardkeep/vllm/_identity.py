@@ -54,11 +54,14 @@ _DERIVED = """
     *parallel_config.world_size
     *compilation_time *.enabled_custom_ops *.disabled_custom_ops *.inductor_compile_config.*_pass
 """
+# These change no compiled code, but they do change what an image or a video becomes.
+_OF_MEDIA = ["VLLM_VIDEO_LOADER_BACKEND", "VLLM_MEDIA_CONNECTOR"]
 
 
 def identify(model: str, config: Any, revision: str | None, layout: object = None) -> str:
     """`config` is the engine's whole configuration, and `layout` what that does not say."""
-    known = (name for name in vllm.envs.compile_factors() if name.startswith("VLLM_"))
+    known = [name for name in vllm.envs.compile_factors() if name.startswith("VLLM_")]
+    known += _OF_MEDIA
     variables = {name: os.environ[name] for name in known if name in os.environ}
     settings = {"vllm": vllm.__version__, "config": config, "env": variables, "layout": layout}
     return identify_engine(model, revision, settings, _HARMLESS + _DERIVED)
