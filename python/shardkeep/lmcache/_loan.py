@@ -16,8 +16,8 @@ import numpy
 from ..kvcache import Space
 
 _BUFFER_BYTES = 64 << 20  # For each transfer in progress, unless one chunk is larger.
-_USABLE_SHARE = 0.9  # Of a lock's time.
-_RETURN_SHARE = 0.95
+_USABLE_SHARE = 0.98  # Of a lock's time.
+_RETURN_SHARE = 0.99
 
 
 class Loan:
