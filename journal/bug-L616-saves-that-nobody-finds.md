@@ -19,7 +19,8 @@ runs failed, both without `before`, where a save came to its keys by way of thei
 lookups have told it, and posts its keys if that way has gone. An independent test then raced threads: one that found its key appended
 since its search began a second pack with it. It now looks again. Racing servers still hid chunks without `before`, because each cut a
 long save into parts at other places. Those seams had now caused two faults, and [their gain](flat-keys.md#speed) was never established. So
-such a save now fills its packs in turn, and the mending of seams is gone.
+such a save now fills its packs in turn, and the mending of seams is gone. One more seed showed a save that looked ahead with no hole before it, and
+so relied on a pack that others pass by.
 
 **The options that lost,** both reasoned: a signpost for every key, as [before](flat-keys.md#the-options), and opening every pack again at
 each call, which reads etcd and gives up the ownership.

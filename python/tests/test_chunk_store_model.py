@@ -101,7 +101,7 @@ class Site:
         self.find_anew(self.draw.choice(self.prompts))
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", [*range(6), 20, 40, 94])  # The last three have found bugs.
 @pytest.mark.parametrize("knows_before", [True, False], ids=["before", "flat"])
 def test_whatever_is_confirmed_is_found_by_every_server(
     make,  # noqa: F811

@@ -71,7 +71,10 @@ class Index:
                 return
             self._packs.pop(pack.head, None)
             self._packs[pack.head] = pack
-            self.homes.update(dict.fromkeys(appended if old is pack else pack.places, pack))
+            if old is not pack:  # A key that another pack has too stays where it was last found.
+                own = (key for key in pack.places if self.homes.get(key, pack).head == pack.head)
+                self.homes.update(dict.fromkeys(own, pack))
+            self.homes.update(dict.fromkeys(appended, pack))
             if old and old is not pack:
                 pack.signposts = old.signposts
                 self._drop(old)

@@ -51,9 +51,12 @@ class Search:
             if pack := self._pack_at(keys[at], not at, goes_on and not at):
                 places.add(self._enter(pack, keys, at))
                 continue
-            first = max(at, asked_until)
-            asked_until = max(first, at + (1 if keys[at] in self.homes else patience))
-            places |= self._follow_signposts(keys, first, asked_until)
+            # It looks ahead only from a hole, or it would find packs that others pass by.
+            for count in (1, patience):
+                first, asked_until = max(at, asked_until), max(at + count, asked_until)
+                places |= self._follow_signposts(keys, first, asked_until)
+                if keys[at] in self.homes:
+                    break
 
     def _pack_at(self, key: str, is_start: bool, goes_on: bool) -> Pack | None:
         hint = self._index.homes.get(key)
