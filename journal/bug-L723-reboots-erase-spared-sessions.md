@@ -6,7 +6,7 @@
 
 **Cause.** Such a session has no manifest, and so no steward to repair it or to object.
 
-**Fix.** A node without a disk objects to its own stop while it spares records. Readiness is left alone, since the session would keep every node from getting
+**Fix.** A node without a disk objects to its own stop while it spares a session. Readiness is left alone, since the session would keep every node from getting
 ready after a rollback. Failures still wear such a session down, because repair needs a manifest.
 
 **Cost.** Rolling reboots wait for `--free-later-sessions`.

@@ -24,7 +24,7 @@ All were reasoned, and only the chosen ones were built.
 ## What it showed
 
 `shardkeep-sim --rollbacks` was written for this. It mixes rollbacks with power cuts, late disks, recoveries, compaction, drains and reboots, and
-excuses nothing. With the pasts, none of its first 3,000 seeds failed.
+excuses nothing. With the pasts, none of its first 3,000 seeds failed. It has one session and no late or newer nodes, so it missed L721 to L726.
 
 ## Costs
 

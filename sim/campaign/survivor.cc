@@ -258,6 +258,11 @@ class Survivor {
     if (!(*accepted).lost.empty() || !(*accepted).held_back.empty()) recover();
     may_lack_writes_ = !cluster_.manifest(kName)->recoveries_were_exact();
     take_stock();
+    if (!(*accepted).held_back.empty()) {
+      const uint32_t lost = std::ranges::count(blocks_, kLost);
+      require(lost > 0 && lost == (*accepted).incomplete[kName],
+              "the session is held back for blocks that it does not lack");
+    }
     resume();
   }
 

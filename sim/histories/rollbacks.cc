@@ -162,6 +162,8 @@ void History::on_rolled_back_manifest(Session& session, const wire::Manifest& ma
   const bool is_undisturbed = last_destruction_ < rolled_back_at_;
   if (session.is_intact && is_undisturbed && manifest.was_cut_short())
     fail("wrong", "{} is listed as cut short, although it is all there", session.name);
+  if (session.is_intact && last_destruction_ < Duration{} && manifest.blocks_not_found() > 0)
+    fail("wrong", "{} is said to lack blocks, although nothing was destroyed", session.name);
   if (session.must_be_whole && is_undisturbed) {
     if (!was_retraced) fail("lost", "{} is given up, although it is all there", session.name);
   } else if (!session.is_whole_unless_listed || !is_undisturbed || manifest.was_cut_short()) {

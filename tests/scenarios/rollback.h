@@ -45,6 +45,15 @@ inline epoch::Acceptance go_through_a_rollback(Scenario& s, Revision backup) {
   return acceptance;
 }
 
+// The sessions of the snapshot that the command names, for whatever reason.
+inline std::set<std::string> listed_in(epoch::Acceptance acceptance) {
+  std::set<std::string> names = std::move(acceptance.cut_short);
+  names.merge(acceptance.held_back);
+  names.merge(acceptance.lost);
+  for (const auto& [name, blocks] : acceptance.incomplete) names.insert(name);
+  return names;
+}
+
 // What a new handle reads, provided that it says that writes may be missing.
 inline std::vector<std::string> recovered_blocks(Scenario& s, const std::string& client = "after") {
   const Future<ScriptedSession> resumed = s.resume(client);

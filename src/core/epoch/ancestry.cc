@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/paxos/mark.h"
 #include "wire/extent.h"
 #include "wire/lineage.h"
 
@@ -18,6 +19,8 @@ Ancestry::Ancestry(const wire::Manifest& snapshot, const Traces& traces) {
   }
   if (!newest) return;
   missing_ = numbers_in(newest->past->missing());
+  if (const wire::Mark* cut = newest->cut_at(newest->position - 1); cut && length_of(*cut) == 0)
+    missing_.add(newest->position - 1, newest->position);
   counts_[UINT64_MAX] = newest->recoveries;
   for (const Trace* next = newest; next;) next = add_cuts(*next->past, traces);
 

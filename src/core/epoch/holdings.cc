@@ -26,7 +26,7 @@ wire::Holdings list_spared(const Storage& store, const std::string& from) {
   for (size_t examined = 0; at != sessions.end() && examined < kHoldingsExaminedPerPage; ++at) {
     const auto& [session, keys] = *at;
     examined += keys.size();
-    for (const uint64_t id : spared_ids_with_records(store, session)) {
+    for (const uint64_t id : spared_ids(store, session)) {
       wire::StoredHolding& state = *page.add_entries()->mutable_state();
       state.set_session(session);
       state.set_session_id(id);

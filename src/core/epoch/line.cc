@@ -203,6 +203,12 @@ Line find_line(const wire::Manifest& snapshot, const Traces& traces) {
   const std::vector<const Trace*> strays = strays_of(snapshot, traces, line);
   line.is_cut_short = has_rolled || !is_certain(last) || !strays.empty();
   line.strands_records = std::ranges::any_of(strays, &Trace::has_records);
+  for (const auto& [id, trace] : traces) {
+    if (!line.is_cut_short && !last.trace.mark().deletion() && trace.position < UINT32_MAX &&
+        trace.recoveries > last.trace.recoveries) {
+      line.last_position_taken = std::max(line.last_position_taken, trace.position);
+    }
+  }
   return line;
 }
 

@@ -20,6 +20,8 @@ struct Line {
   wire::TimeToLive ttl;
   bool is_cut_short = false;     // The log may have gone on beyond the last link's mark.
   bool strands_records = false;  // Nodes have some of what came then.
+  // By empty extents of later recoveries that could not be joined. A newer snapshot may name them.
+  uint64_t last_position_taken = 0;
 };
 
 Line find_line(const wire::Manifest& snapshot, const Traces& traces);

@@ -33,9 +33,14 @@ wire::Manifest continued(wire::Manifest manifest, const Line& line) {
   }
   // An extent with copies was sealed, and only a sealed one can name them. So an extent that no
   // node has stands in for its successor, until the recovery replaces that.
+  // A stand-in also keeps the recovery out of the positions that are taken.
   const auto& [trace, extent] = line.links.back();
-  if (trace.final_mark || !is_as_placed(extent, trace.slots)) {
-    roll(manifest, trace.mark(), extent);
+  if (trace.final_mark || !is_as_placed(extent, trace.slots) ||
+      line.last_position_taken > trace.position) {
+    wire::Mark mark = trace.mark();
+    if (length_of(mark) == 0) mark.set_blocks(last_extent(manifest).mark().blocks());
+    roll(manifest, std::move(mark), extent);
+    last_extent(manifest).set_position(std::max(trace.position + 1, line.last_position_taken));
     last_extent(manifest).set_id(~extent.id());
   }
   auto& extents = *manifest.mutable_extents();

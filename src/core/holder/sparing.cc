@@ -1,7 +1,5 @@
 #include "core/holder/sparing.h"
 
-#include <algorithm>
-
 #include "core/catalog/epoch_record.h"
 
 namespace shardkeep {
@@ -28,16 +26,6 @@ std::set<uint64_t> spared_ids(const Storage& store, const std::string& session) 
       of_this_epoch.insert(state.session_id());
   }
   std::erase_if(ids, [&](uint64_t id) { return of_this_epoch.contains(id); });
-  return ids;
-}
-
-std::set<uint64_t> spared_ids_with_records(const Storage& store, const std::string& session) {
-  std::set<uint64_t> ids = spared_ids(store, session);
-  std::erase_if(ids, [&](uint64_t id) {
-    return std::ranges::none_of(store.sessions().at(session), [&](HoldingKey key) {
-      return store.find(key)->state.session_id() == id && store.find(key)->last_record();
-    });
-  });
   return ids;
 }
 

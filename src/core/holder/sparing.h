@@ -15,8 +15,6 @@ void set_sparing(Storage& store, bool spares);
 // The sessions of that name which must stay even if etcd lacks them: none of their slots here shows
 // that etcd has had them in this epoch.
 std::set<uint64_t> spared_ids(const Storage& store, const std::string& session);
-// Those of them of which the node has records.
-std::set<uint64_t> spared_ids_with_records(const Storage& store, const std::string& session);
 
 // Whether no member had anything of the session when it was retraced. Nodes that were late for that
 // may have all of it. So it is kept until it is deleted, and each run of the command looks again.

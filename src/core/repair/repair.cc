@@ -13,7 +13,7 @@ namespace {
 void add_a_spared_session(const RepairContext& ctx, wire::Safety& safety) {
   if (!ctx.store.anchor().spares() || ctx.membership.self().has_disk()) return;
   for (const std::string& session : ctx.cache.unsettled()) {
-    std::set<uint64_t> ids = spared_ids_with_records(ctx.store, session);
+    std::set<uint64_t> ids = spared_ids(ctx.store, session);
     const ManifestRead* read = ctx.cache.find(session);
     if (read && read->manifest) ids.erase(read->manifest->id());
     if (!ids.empty()) return add_spared(session, safety);

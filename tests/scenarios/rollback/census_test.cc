@@ -63,7 +63,7 @@ class Census : public testing::Test {
     roll_etcd_back(s, backup);
     const epoch::Acceptance acceptance = *accept_rollback(s);
     EXPECT_THAT(acceptance.left, IsEmpty());
-    EXPECT_THAT(acceptance.cut_short, IsEmpty());
+    EXPECT_THAT(listed_in(acceptance), IsEmpty());
     return recovered_blocks(s);
   }
 
@@ -163,9 +163,16 @@ TEST_F(Census, KeepsATimeToLiveThatWasSetAfterTwoRecoveries) {
   EXPECT_EQ(s.manifest(kName)->ttl_ms(), 24h / 1ms);
 }
 
+TEST_F(Census, ListsNoSessionThatWasIdleSinceTwoRecoveries) {
+  for (int i = 0; i < 2; ++i) recover_after_a_loss_of_all_votes();
+  s.wait(1min);
+  EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0"));
+}
+
 // Its slots are as release 0.3.0 made them.
 class CensusWithoutPasts : public Census {
-  const GatePtr stripping_ = s.hold(requests(Request::kAgree) & [](const Packet& packet) {
+ protected:
+  GatePtr until_the_upgrade = s.hold(requests(Request::kAgree) & [](const Packet& packet) {
     const_cast<Request&>(*packet.request).mutable_agree()->clear_past();  // NOLINT: on its way.
     return false;
   });
@@ -178,6 +185,7 @@ TEST_F(CensusWithoutPasts, ListsASessionWhoseRecoveriesItCannotFollow) {
   s.wait(1min);
   EXPECT_THAT(go_through_a_rollback(s, backup).held_back, ElementsAre(kName));
   ASSERT_TRUE(recover(s).ok());
+  EXPECT_THAT((*accept_rollback(s)).cut_short, ElementsAre(kName));
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0"));
 }
 
@@ -203,6 +211,18 @@ TEST_F(CensusWithoutPasts, ListsNoSessionThatWasIdleSinceRecoveriesThatItCannotF
   for (int i = 0; i < 2; ++i) recover_after_a_loss_of_all_votes();
   s.wait(1min);
   EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0"));
+}
+
+TEST_F(CensusWithoutPasts, LeavesThePositionOfARecoverysEmptyExtentToANewerSnapshot) {
+  recover_after_a_loss_of_all_votes();
+  until_the_upgrade.reset();
+  const KeySpace newer = s.etcd().keys();
+  ASSERT_THAT(blocks_after_a_rollback(), ElementsAre("a0"));
+  ASSERT_TRUE((*s.resume("b")).append("b1").ok());
+  s.wait(1min);
+  s.etcd().roll_back_to(newer);
+  back_up();
+  EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0", "b1"));
 }
 
 // Block 0 was overwritten in that extent, and its first version has been freed.

@@ -19,7 +19,7 @@ class RollOnFullNodes : public testing::Test {
     s.wait(10s);
     taken.clear();
     EXPECT_TRUE(a.append("a1").ok());
-    const bool is_listed = !go_through_a_rollback(s, backup).cut_short.empty();
+    const bool is_listed = !listed_in(go_through_a_rollback(s, backup)).empty();
     const std::vector<std::string> blocks = recovered_blocks(s);
     EXPECT_EQ(is_listed, blocks.size() < 2);
     return blocks;

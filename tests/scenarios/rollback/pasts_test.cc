@@ -75,7 +75,7 @@ class Pasts : public testing::Test {
     }
     const epoch::Acceptance acceptance = *accept_rollback(s);
     ASSERT_THAT(acceptance.left, IsEmpty());
-    EXPECT_THAT(acceptance.cut_short, IsEmpty());
+    EXPECT_THAT(listed_in(acceptance), IsEmpty());
     EXPECT_EQ(recovered_blocks(s), written);
   }
 

@@ -56,7 +56,7 @@ TEST_F(Rollback, RecoversASessionWithTheWritesAfterTheSnapshotAndRestartsNoProce
   const epoch::Acceptance acceptance = *accept_rollback(s);
   EXPECT_TRUE(acceptance.has_begun_it);
   EXPECT_EQ(acceptance.recovered, 1);
-  EXPECT_THAT(acceptance.cut_short, IsEmpty());
+  EXPECT_THAT(listed_in(acceptance), IsEmpty());
   s.wait(1s);
   for (Node& node : s.nodes()) {
     EXPECT_THAT(before, Not(Contains(node.incarnation())));
@@ -281,7 +281,7 @@ TEST_F(RollbackAfterRolls, FollowsEveryRollThatItHasUndone) {
   ScriptedSession a = create_and_back_up();
   append(a, 10);
   ASSERT_GE(s.position(), 4);
-  EXPECT_THAT(go_through_a_rollback(s, backup).cut_short, IsEmpty());
+  EXPECT_THAT(listed_in(go_through_a_rollback(s, backup)), IsEmpty());
   EXPECT_EQ(recovered_blocks(s), written);
   s.wait(20min);
   EXPECT_EQ(recovered_blocks(s), written);
@@ -306,7 +306,7 @@ TEST_F(RollbackAfterRolls, FindsTheExtentsBehindThoseThatWereDropped) {
   s.wait(1min);
   ASSERT_FALSE(find_extent(*s.manifest(kName), open));
   roll_etcd_back(s, backup);
-  EXPECT_THAT((*accept_rollback(s)).cut_short, IsEmpty());
+  EXPECT_THAT(listed_in(*accept_rollback(s)), IsEmpty());
   EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "a1", "11"));
 }
 
@@ -370,7 +370,7 @@ TEST_F(Rollback, NeedsTheOperatorsWordAfterThreeHoldersLostTheirMemoryThoughNoNo
   s.wait(5s);
   EXPECT_TRUE((*accept_rollback(s)).awaits_newer_nodes);
   EXPECT_TRUE(is_put_off(s.resume("b")));
-  EXPECT_THAT((*accept_rollback(s, {.without_newer_nodes = true})).cut_short, IsEmpty());
+  EXPECT_THAT(listed_in(*accept_rollback(s, {.without_newer_nodes = true})), IsEmpty());
   EXPECT_EQ(recovered_blocks(s), written);
 }
 
@@ -403,7 +403,7 @@ class RollbackWithoutNewerNodes : public Rollback {
 
 TEST_F(RollbackWithoutNewerNodes, FindsTheirWritesOnceTheyHaveStarted) {
   start_all_that_are_down(s);
-  EXPECT_THAT((*accept_rollback(s)).cut_short, IsEmpty());
+  EXPECT_THAT(listed_in(*accept_rollback(s)), IsEmpty());
   EXPECT_EQ(recovered_blocks(s), written);
 }
 

@@ -169,6 +169,19 @@ TEST_F(Safeguard, LetsANewerSnapshotBringSuchASessionBack) {
   EXPECT_THAT(recovered_blocks(s), ElementsAre("0", "1", "2"));
 }
 
+TEST_F(Safeguard, SparesSuchASessionEvenIfItIsEmpty) {
+  create(kName);
+  const KeySpace newer = s.etcd().keys();
+  roll_back();
+  EXPECT_THAT((*accept_rollback(s)).later, ElementsAre(kName));
+  s.wait(30min);
+  s.etcd().roll_back_to(newer);
+  back_up();
+  roll_back();
+  EXPECT_EQ((*accept_rollback(s)).recovered, 1);
+  EXPECT_THAT(recovered_blocks(s), IsEmpty());
+}
+
 TEST_F(Safeguard, SparesSuchASessionWhileOthersOfItsNameComeAndGo) {
   append(create(kName), 1);
   back_up();
@@ -253,7 +266,7 @@ TEST_F(Safeguard, KeepsASessionThatOnlyLateNodesHaveAndRecoversItInTheNextRun) {
   expect_that_nothing_is_freed();
   const epoch::Acceptance again = *accept_rollback(s);
   EXPECT_THAT(again.lost, IsEmpty());
-  EXPECT_THAT(again.cut_short, IsEmpty());
+  EXPECT_THAT(listed_in(again), IsEmpty());
   s.wait(10min);
   EXPECT_THAT(recovered_blocks(s), ElementsAre("0", "1", "2"));
 }

@@ -296,7 +296,7 @@ TEST(UndoneRoll, ThatWasNotChosenCostsNoWrite) {
     ASSERT_TRUE(a.append("a1").ok() && s.until_held(missed));
     s.wait(5ms);
     missed->drop();
-    EXPECT_THAT(go_through_a_rollback(s, backup).cut_short, testing::IsEmpty());
+    EXPECT_THAT(listed_in(go_through_a_rollback(s, backup)), testing::IsEmpty());
     EXPECT_THAT(recovered_blocks(s), ElementsAre("a0", "a1"));
   }
 }
