@@ -15,10 +15,13 @@ after the mount its new files and its deletions went to the real index.
   disk's in `dir`. The exit code lets the service try again. A blank disk that is mounted starts as before.
 - The index is reached through the open folder, and the identity is written only to the folder that the node has locked.
 
+A second independent test, by a model, got past the first version in three ways, which are closed: an old copy beneath the mount point, a
+link in fstab, and a mount of the folder onto itself, as systemd's `ReadWritePaths` makes.
+
 **The option that lost** was to refuse any disk that has gone missing. That breaks machines whose disks are wiped at each boot.
 
 **What remains (L769).** If `dir` itself is on a volume that `/etc/fstab` does not list, the machine has no memory of it. Not tried yet:
-put that mount point into the member's record, so that a new machine can check it before it takes the name. By reading, a unit
-whose `ReadWritePaths` is the mount point itself defeats the check too, because systemd then mounts that folder onto itself.
+put that mount point into the member's record, so that a new machine can check it before it takes the name. By reading, a container
+cannot tell either whether its host has mounted a volume.
 
 **Tests.** `test_late_volumes.py`.

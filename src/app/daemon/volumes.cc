@@ -1,7 +1,9 @@
 #include "app/daemon/volumes.h"
 
+#include <dirent.h>
 #include <fmt/core.h>
 #include <mntent.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <memory>
@@ -34,9 +36,33 @@ std::set<fs::path> points_above(const fs::path& path, const char* table) {
   std::set<fs::path> points;
   const std::unique_ptr<FILE, int (*)(FILE*)> file(setmntent(table, "re"), endmntent);
   while (const mntent* entry = file ? getmntent(file.get()) : nullptr) {
-    const fs::path point = (fs::path(entry->mnt_dir) / "").parent_path();
+    fs::path point = (fs::path(entry->mnt_dir) / "").parent_path();
+    // The kernel's table has no links, and looking at each of its volumes could hang.
+    if (point.is_absolute() && table != kMounted) point = without_links(point);
     if (contains(point, path)) points.insert(point);
   }
+  return points;
+}
+
+// As systemd does for the folders that a service may write. The parent's entry has the inode of
+// what lies beneath a mount.
+bool is_bound_onto_itself(const fs::path& point) {
+  struct stat mounted {};
+  struct stat parent {};
+  if (stat(point.c_str(), &mounted) != 0 || stat(point.parent_path().c_str(), &parent) != 0 ||
+      mounted.st_dev != parent.st_dev) {
+    return false;
+  }
+  const std::unique_ptr<DIR, int (*)(DIR*)> folder(opendir(point.parent_path().c_str()), closedir);
+  while (const dirent* entry = folder ? readdir(folder.get()) : nullptr) {
+    if (point.filename() == entry->d_name) return entry->d_ino == mounted.st_ino;
+  }
+  return false;
+}
+
+std::set<fs::path> volumes_above(const fs::path& path) {
+  std::set<fs::path> points = points_above(path, kMounted);
+  std::erase_if(points, is_bound_onto_itself);
   return points;
 }
 
@@ -48,8 +74,7 @@ fs::path noted_in(const fs::path& note) {
 }  // namespace
 
 void require_its_volume(const fs::path& file, const fs::path& note) {
-  if (std::error_code error; fs::exists(file, error)) return;
-  const std::set<fs::path> mounted = points_above(file, kMounted);
+  const std::set<fs::path> mounted = volumes_above(file);
   const auto require = [&](const fs::path& point, const fs::path& source) {
     if (point == "/" || mounted.empty() || mounted.contains(point)) return;
     throw FatalError(ErrorCode::kUnavailable,
@@ -57,12 +82,13 @@ void require_its_volume(const fs::path& file, const fs::path& note) {
                                  "take it out of {} if it has gone for good",
                                  file.parent_path().string(), point.string(), source.string()));
   };
-  for (const fs::path& point : points_above(file, _PATH_MNTTAB)) require(point, _PATH_MNTTAB);
   if (const fs::path point = noted_in(note); contains(point, file)) require(point, note);
+  if (std::error_code error; fs::exists(file, error)) return;
+  for (const fs::path& point : points_above(file, _PATH_MNTTAB)) require(point, _PATH_MNTTAB);
 }
 
 void note_its_volume(const fs::path& folder, const fs::path& note) {
-  const std::set<fs::path> mounted = points_above(folder, kMounted);
+  const std::set<fs::path> mounted = volumes_above(folder);
   if (mounted.empty() || noted_in(note) == *mounted.rbegin()) return;
   or_throw(replace_file(note, mounted.rbegin()->string(), kPrivateIfNew));
 }

@@ -6,8 +6,8 @@
 
 namespace shardkeep {
 
-// Throws FatalError if `file` is missing, and lies in a volume that is not mounted. Volumes are
-// known from /etc/fstab, and from the `note`.
+// Throws FatalError if `file` lies in a volume that is not mounted. That is the one in the `note`,
+// and if the file is missing also any in /etc/fstab.
 void require_its_volume(const std::filesystem::path& file, const std::filesystem::path& note = {});
 
 // Writes to `note` where the volume of that folder is mounted.

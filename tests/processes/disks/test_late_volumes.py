@@ -24,10 +24,11 @@ class Machines(rig.Site):
     def unmount(self):
         subprocess.run(["umount", self.point], check=True)
 
-    def outcomes_after_a_boot_without_the_volume(self):
+    def outcomes_after_a_boot_without_the_volume(self, leave_at_the_point=lambda: None):
         names = rig.fill(self, 3)
         self.cut_power(*self.racks)
         self.unmount()
+        leave_at_the_point()
         for i in self.racks:
             self.launch(i)
         for i in self.racks:
@@ -44,9 +45,18 @@ class Machines(rig.Site):
 ALL_THERE_AND_WORTH_RETRYING = ({"ok": 3}, {6})
 
 
-def test_a_node_remembers_the_volume_of_its_disk(tmp_path):
+@pytest.mark.parametrize("found", ["nothing", "a_copy", "a_mount_onto_itself"])
+def test_a_node_remembers_the_volume_of_its_disk(tmp_path, found):
     with Machines(tmp_path, "disk-dir") as site:
-        assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
+        command = {
+            "nothing": ["true"],
+            "a_copy": ["cp", "-aT", site.volume, site.point],
+            "a_mount_onto_itself": ["mount", "--bind", site.point, site.point],
+        }[found]
+        outcomes = site.outcomes_after_a_boot_without_the_volume(
+            lambda: subprocess.check_call(command)
+        )
+        assert outcomes == ALL_THERE_AND_WORTH_RETRYING
 
 
 @pytest.mark.parametrize("is_listed", [False, True], ids=["unlisted", "control_in_fstab"])
@@ -56,7 +66,8 @@ def test_a_node_waits_for_the_volume_of_its_identity(tmp_path, is_listed):
     with Machines(tmp_path, "dir") as site:
         if is_listed:
             (tmp_path / "etc").mkdir()
-            (tmp_path / "etc/fstab").write_text(f"{site.volume} {site.point}/ none bind 0 0\n")
+            (tmp_path / "link").symlink_to(site.point)
+            (tmp_path / "etc/fstab").write_text(f"{site.volume} {tmp_path}/link/ none bind 0 0\n")
             layers = f"lowerdir={tmp_path}/etc:/etc"  # Only this test's namespace sees that.
             subprocess.run(["mount", "-t", "overlay", "-o", layers, "none", "/etc"], check=True)
         assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
