@@ -17,8 +17,8 @@ lock ends, because a late report makes LMCache release the next holder's lock. T
 - Checking after the store, and cutting the chunk off. Others can load it meanwhile, or for good if the process dies. Reasoned.
 - Starting a task only if its whole transfer fits within the lock. With a lock of 10 s, the reproduction then loaded 61 prompts, against 109
   now. A copy needs no lock, so the rule went.
-- Using nine tenths of the lock. With the defaults, the reproduction then loaded 87 prompts in one run and 45 in another, none of them
-  wrong, where it asks for more than 50. The last tenth dropped stores for nothing.
+- Using nine tenths of the lock. With the defaults, the reproduction then loaded 87 prompts in one run and 45 in another,
+  where it asks for more than 50. The last tenth dropped stores for nothing.
 
 **The other adapters.** vLLM keeps a job's rows until the tier reports the job. SGLang frees a transfer's pages only after the
 acknowledgement that follows our call. Neither has a time limit. This was read in their code.
