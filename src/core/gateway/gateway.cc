@@ -176,6 +176,7 @@ void Gateway::start(Job& job) {
   switch (job.request.body_case()) {
     case Request::kLookup:
       if (job.request.lookup().writable()) return lookup(job, Consistency::kProven);
+      if (job.request.lookup().logged()) return lookup(job, Consistency::kLogged);
       return lookup(job, job.request.lookup().linearizable() ? Consistency::kLinearizable
                                                              : Consistency::kAnyCopy);
     case Request::kPrepare:

@@ -58,6 +58,29 @@ TEST(StaleEtcd, ControlInWhichAFullOneSaysThatAMissingSessionIsNotFound) {
   EXPECT_EQ(s.resume("a").outcome(), "not_found");
 }
 
+// The extent that was open in the stale manifest has been dropped, and its slots are freed.
+TEST(StaleEtcd, DoesNotMakeAResumeSayLost) {
+  Scenario s({.racks = 14, .nodes_per_rack = 4, .limits = {.extent_records = 2}});
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  const KvReply before = sample_etcd(s);
+  const std::vector<Node*> first = s.holders();
+  Node& gateway = *std::ranges::find_if(
+      s.nodes(), [&](Node& node) { return std::ranges::count(first, &node) == 0; });
+  const GatePtr reads =
+      s.hold(from(gateway.host()) & to({&s.etcd().host(0), &s.etcd().host(1), &s.etcd().host(2)}) &
+             ~etcd_writes());
+  GatePtr writes = s.hold(from(gateway.host()) & etcd_writes());
+  for (int i = 0; i < 20; ++i) ASSERT_TRUE(a.write(0, "a0").ok());
+  s.wait(20s);
+  writes->drop();
+
+  Client client(s.world(), "worker", {gateway.host().address}, {});
+  const Future<ScriptedSession> resumed = ScriptedSession::resume(client, kName);
+  answer_as_before(s, *reads, before, resumed);
+  EXPECT_EQ(resumed.outcome(), "ok");
+}
+
 TEST(StaleEtcd, DoesNotMakeACreateSayThatADeletedSessionExists) {
   Scenario s({.racks = 14, .nodes_per_rack = 4});
   const auto name_of = [](int i) { return "session-" + std::to_string(i); };

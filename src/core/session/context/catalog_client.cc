@@ -29,6 +29,7 @@ wire::Request lookup_request(const std::string& name, Freshness freshness) {
   request.mutable_lookup()->set_session(name);
   request.mutable_lookup()->set_linearizable(freshness != Freshness::kMaybeStale);
   request.mutable_lookup()->set_writable(freshness == Freshness::kWritable);
+  request.mutable_lookup()->set_logged(freshness == Freshness::kLogged);
   return request;
 }
 
@@ -340,12 +341,13 @@ class CatalogClient::HedgedRequest : public Operation {
 class CatalogClient::Refresh : public Operation {
  public:
   Refresh(CatalogClient& catalog_client, const wire::Manifest& known, int64_t seen_revision,
-          Callback<Refreshed> done)
+          bool is_logged, Callback<Refreshed> done)
       : catalog_client_(catalog_client), seen_revision_(seen_revision), done_(std::move(done)) {
     known_.set_name(known.name());
     known_.set_id(known.id());
-    current_ = catalog_client.reload(known_, Freshness::kLinearizable, [this](auto view) {
-      view ? end(Refreshed{*std::move(view), Freshness::kLinearizable}) : end(view.error());
+    const Freshness freshness = is_logged ? Freshness::kLogged : Freshness::kLinearizable;
+    current_ = catalog_client.reload(known_, freshness, [this, freshness](auto view) {
+      view ? end(Refreshed{*std::move(view), freshness}) : end(view.error());
     });
     ask_for_a_copy_later();
   }
@@ -445,8 +447,8 @@ Pending CatalogClient::reload(const wire::Manifest& known, Freshness freshness,
 }
 
 Pending CatalogClient::refresh(const wire::Manifest& known, int64_t seen_revision,
-                               Callback<Refreshed> done) {
-  return std::make_unique<Refresh>(*this, known, seen_revision, std::move(done));
+                               Callback<Refreshed> done, bool is_logged) {
+  return std::make_unique<Refresh>(*this, known, seen_revision, is_logged, std::move(done));
 }
 
 Pending CatalogClient::prepare(const wire::Manifest& manifest, const BannedNodes& banned,

@@ -15,6 +15,7 @@ namespace shardkeep {
 enum class Freshness : uint8_t {
   kMaybeStale,
   kLinearizable,
+  kLogged,    // Linearizable even if a member of etcd has been paused. *Lost* needs that.
   kWritable,  // Linearizable, from an etcd that has just taken a write.
 };
 
@@ -58,7 +59,7 @@ class CatalogClient {
   // member's copy that is newer than `seen_revision`. Such a copy shows a change, but does not
   // prove that there is no later one.
   [[nodiscard]] Pending refresh(const wire::Manifest& known, int64_t seen_revision,
-                                Callback<Refreshed> done);
+                                Callback<Refreshed> done, bool is_logged = false);
 
   // Has a gateway place the extent after the manifest's last one, or its first if it has none yet.
   [[nodiscard]] Pending prepare(const wire::Manifest& manifest, const BannedNodes& banned,

@@ -59,7 +59,7 @@ class FillGaps : public Operation {
         end(GapsFilled{.complete = is_complete()});
       }
     };
-    check_ = context_.catalog_client.reload(log_.manifest(), Freshness::kLinearizable, on_view);
+    check_ = context_.catalog_client.reload(log_.manifest(), Freshness::kLogged, on_view);
   }
 
   // Time is counted in ticks, so that a pause of this process is not taken for the slots' silence.
@@ -82,7 +82,8 @@ class FillGaps : public Operation {
     lister_.ask_former_holders_too();
     const bool last_lookup = waited_ >= kSilenceBeforeLost;
     reload_ = context_.catalog_client.refresh(
-        log_.manifest(), log_.newest_revision(), [this, last_lookup](auto refreshed) {
+        log_.manifest(), log_.newest_revision(),
+        [this, last_lookup](auto refreshed) {
           const Pending finished = std::move(reload_);
           if (!refreshed) return end(refreshed.error());
           wire::SessionView& view = refreshed->view;
@@ -104,7 +105,8 @@ class FillGaps : public Operation {
             if (has_proof(asked_since)) log_.note_gaps_proven();
             end(GapsFilled{.complete = is_complete()});
           }
-        });
+        },
+        /*is_logged=*/last_lookup);
   }
 
   // Whether the session was recovered, or an extent with a gap was sealed or dropped. Other changes

@@ -303,6 +303,7 @@ class FindLogEnd : public Operation {
   // Runs `if_same` only if a linearizable read of the manifest has nothing new to try.
   void reload(std::function<void(const wire::SessionView&)> if_same, int64_t seen_revision = 0) {
     is_polling_ = false;
+    const bool may_end_as_lost = context_.trusts_marks && slots_->has_lost_its_majority();
     reload_ = context_.catalog_client.refresh(
         view_.manifest(), std::max(seen_revision, view_.revision()),
         [this, if_same = std::move(if_same)](Result<Refreshed> refreshed) {
@@ -326,7 +327,8 @@ class FindLogEnd : public Operation {
           slots_->note(view_);
           has_successors_ = !is_behind && !view.manifest().successors().empty();
           if_same(view);
-        });
+        },
+        may_end_as_lost);
   }
 
   void move_to(wire::SessionView view) {

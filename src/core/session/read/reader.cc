@@ -210,7 +210,8 @@ class Reader::Read : public Fetch, Backlog::Call {
   // Either verdict needs the manifest and the mark, read again, to name the same record and
   // holders (R11).
   void make_sure_it_is_lost() {
-    step_ = reader_.holders_.join([this](const Result<Freshness>& reloaded) {
+    auto& holders = is_proven_ ? reader_.holders_after_a_proof_ : reader_.holders_;
+    step_ = holders.join([this](const Result<Freshness>& reloaded) {
       confirm([this, reloaded] {
         if (!reloaded) return end(reloaded.error());
         if (!is_still_wanted()) return try_again();
@@ -432,7 +433,11 @@ Reader::Reader(Context& context, Log& log, HeaderLister& lister, Confirm confirm
     : context_(context),
       log_(log),
       confirm_(std::move(confirm)),
-      holders_(context.runtime.clock, [this](auto done) { return reload_holders(done); }),
+      holders_(context.runtime.clock,
+               [this](auto done) { return reload_holders(/*is_logged=*/false, done); }),
+      holders_after_a_proof_(
+          context.runtime.clock,
+          [this](auto done) { return reload_holders(/*is_logged=*/true, done); }),
       gaps_(context.runtime.clock, [&](Callback<GapsFilled> done) {
         return fill_gaps(context, log, lister, std::nullopt, std::nullopt, std::move(done));
       }) {}
@@ -441,13 +446,15 @@ std::unique_ptr<Fetch> Reader::read(ReadRequest request, Callback<Block> done) {
   return std::make_unique<Read>(*this, std::move(request), std::move(done));
 }
 
-Pending Reader::reload_holders(Callback<Freshness> done) {
-  return context_.catalog_client.refresh(log_.manifest(), log_.newest_revision(),
-                                         [this, done = std::move(done)](auto refreshed) {
-                                           if (!refreshed) return done(refreshed.error());
-                                           log_.update_holders(refreshed->view);
-                                           done(refreshed->freshness);
-                                         });
+Pending Reader::reload_holders(bool is_logged, Callback<Freshness> done) {
+  return context_.catalog_client.refresh(
+      log_.manifest(), log_.newest_revision(),
+      [this, done = std::move(done)](auto refreshed) {
+        if (!refreshed) return done(refreshed.error());
+        log_.update_holders(refreshed->view);
+        done(refreshed->freshness);
+      },
+      is_logged);
 }
 
 Result<Block> place_block(Context& context, const ReadRequest& request, const BlockInfo& info) {

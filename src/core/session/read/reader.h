@@ -54,12 +54,13 @@ class Reader {
  private:
   class Read;
 
-  Pending reload_holders(Callback<Freshness> done);
+  Pending reload_holders(bool is_logged, Callback<Freshness> done);
 
   Context& context_;
   Log& log_;
   Confirm confirm_;
   Coalescer<Freshness> holders_;
+  Coalescer<Freshness> holders_after_a_proof_;
   Coalescer<GapsFilled> gaps_;
   LaterLog later_log_{context_, log_};  // Only a salvaged handle uses it.
   Forming<Convoy> convoys_;
