@@ -21,7 +21,10 @@ first leaves a warning in the old session's mark, which every resume reads. Its 
 **What it cost.** A replacement takes one more write to etcd and two rounds on the old session. The first resume after one that was cut short needs
 etcd's majority. `Mark` and `Publish` have a new field each, which 0.3.0 ignores, so the fix is whole only once nodes and clients are upgraded.
 
-**What is left.** A session whose majority is silent cannot be warned, and its replacement is promised to take effect once the nodes return. The gateway
+A second independent test found three regressions, which are mended. A `discard` left its warning behind, and now takes it back. A short timeout ran out while
+the publisher awaited the verdict on silent slots, so it now takes the gateway's word. And a salvage failed while the old session could not be deleted.
+
+**What is left** is the known issue L712. A session whose majority is silent cannot be warned, and its replacement is promised to take effect once the nodes return. The gateway
 checks the silence again, so a request that has waited does no harm. But a resume can still miss that decision if the nodes return between the check and
 etcd's commit, or if its member of etcd is behind for the whole outage. Refusing such a replacement would close this, and would break that promise.
 

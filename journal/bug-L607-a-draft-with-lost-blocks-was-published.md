@@ -5,12 +5,15 @@ Found by an independent test of the real programs, by a model.
 
 **The cause.** `publish` waited for the writes' acknowledgements, which may be minutes old, and never looked at the blocks.
 
-**The fix.** `check_wholeness` lists the draft as a new reader would. Outlines suffice for a block that has its parity. Otherwise it counts fragments by
-their headers, and a block that is still in doubt is read, which gives the verdict. A draft with a *lost* block is discarded.
+**The fix.** `check_wholeness` lists the draft as a new reader would. The nodes verify their fragments, and a block that is
+still in doubt is read, which gives the verdict. A draft with a *lost* block is discarded.
 
 Reading every block lost because it doubles an import's traffic. Asking the steward lost because a paused or busy repair would stop publications.
 
-**What it cost.** One listing of the draft for each publication, within its timeout. The fragments' checksums are not verified. A loss after the check is a loss
+The first fix verified nothing, and a second independent test published a lost block with two dead racks and one flipped bit.
+
+**What it cost.** Each publication has the nodes read the draft once, within its timeout. Beyond 1 GiB or 16,384 blocks, only extents in which a block lacks parity
+are verified, so three corrupt fragments of one block go unnoticed there. A loss after the check is a loss
 after the publication, also while that waits for the old session's silent nodes.
 
 **Tests.** The suite `DraftWithoutRacks`.

@@ -106,7 +106,13 @@ nb::object Call::result() const {
   return (*state_)->outcome();
 }
 
+// Even if the call has ended, the handle must learn that nobody takes its outcome.
 void Call::cancel() {
+  if (running_ && !state_.is_inherited()) running_->cancel();
+  stop();
+}
+
+void Call::stop() {
   const auto running = std::exchange(running_, std::nullopt);
   if (running && !state_.is_inherited()) {
     if (!has_ended()) running->cancel();

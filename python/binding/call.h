@@ -58,7 +58,7 @@ class Call {
  public:
   Call();
   Call(Call&& other) noexcept;
-  ~Call() { cancel(); }
+  ~Call() { stop(); }
 
   // The buffer's memory, which is kept until this object is cancelled or destroyed.
   std::span<std::byte> borrow(nb::handle buffer, bool writable);
@@ -99,6 +99,8 @@ class Call {
   void cancel();
 
  private:
+  void stop();
+
   using Outcome = std::function<nb::object()>;
   struct State {
     void end(Outcome result);

@@ -336,14 +336,23 @@ class Session(SessionBase[Blocks]):
         If one fails, so do all behind it, and its Error is raised. With `return_errors`, errors
         take the place of indexes instead. `timeout` is for the whole batch.
         """
+        calls: list[_native.Call[list[int | Error]]] = []
 
         def start(pipeline: _native.Pipeline) -> _native.Call[list[int | Error]]:
             views = check.views(buffers, check.readable)
             labels = [""] * len(views) if names is None else check.block_names(names)
             options = check.write_options(critical, None, timeout, pipeline)
-            return self._native.append_batch(views, labels, options)
+            calls.append(self._native.append_batch(views, labels, options))
+            return calls[0]
 
-        return checked(await self._write(start), return_errors)
+        try:
+            return checked(await self._write(start), return_errors)
+        except Error:
+            if calls:
+                calls[0].cancel()  # So that `list` does not vouch for the blocks that were stored.
+            raise
+        finally:
+            calls.clear()
 
     async def extend(
         self,

@@ -88,3 +88,29 @@ def test_a_refused_restore_costs_nothing_of_what_is_held(session):
     buffer[:] = b"##??"
     session.restore(buffer, have=have)
     assert buffer == b"##bb"
+
+
+def test_a_list_has_no_versions_for_the_stored_part_of_a_batch_that_has_raised(session):
+    session.append(b"a", name="taken")
+    with pytest.raises(shardkeep.Exists):
+        session.append_batch([b"b", b"c"], names=[None, "taken"])
+    assert [bool(info.version) for info in session.list()] == [True, False]
+
+
+def test_a_list_has_no_version_for_a_write_that_was_cancelled_after_its_end(
+    cluster, new_client, session
+):
+    async def version_after_a_late_cancellation():
+        async with aio.connect(cluster.seeds) as client:
+            owner = await client.resume(session.name)
+            write = asyncio.ensure_future(owner.append(b"a"))
+            await asyncio.sleep(0)
+            while not len(owner):  # The loop stands still until the write has ended.
+                pass
+            assert new_client().open(session.name).read(0) == b"a"
+            write.cancel()
+            with pytest.raises(asyncio.CancelledError):
+                await write
+            return (await owner.info(0)).version
+
+    assert asyncio.run(version_after_a_late_cancellation()) == 0

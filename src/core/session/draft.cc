@@ -45,6 +45,14 @@ class KeepAlive : public Operation {
   Pending touch_;
 };
 
+bool are_most_slots_down(const wire::SessionView& view) {
+  const wire::Extent& open = open_extent(view.manifest());
+  const auto is_up = [&](const wire::Slot& slot) {
+    return may_be_alive(view, NodeId{slot.holder().node()});
+  };
+  return std::ranges::count_if(open.slots(), is_up) < majority_of(open);
+}
+
 class Publish : public Operation {
  public:
   // The check is a use, so no expiry that is under way takes the session (R12).
@@ -92,16 +100,24 @@ class Publish : public Operation {
     });
   }
 
+  // The verdict on silent slots takes seconds, so the gateway's word for it is tried first.
   void warn(const wire::SessionView& holder) {
+    if (are_most_slots_down(holder) && !std::exchange(has_presumed_silence_, true)) {
+      return ask_to_replace(holder.manifest(), /*is_silent=*/true);
+    }
     const log_end::Warn action{.draft = draft_.id(), .settled = settled_rival_};
     step_ = find_log_end(context_, holder, action, [this, holder](const Result<LogEnd>& end) {
       if (end.is(ErrorCode::kNotFound)) return find_target();
       if (!end && !end.is_loss()) return finish(done_, end.error());
       if (end && end->mark.replacer() != draft_.id()) return settle_rival(*end);
-      wire::Request request = replacement_of((end ? end->view : holder).manifest(), draft_);
-      request.mutable_publish()->mutable_target()->set_is_silent(end.is(ErrorCode::kLostForNow));
-      ask(std::move(request));
+      ask_to_replace((end ? end->view : holder).manifest(), end.is(ErrorCode::kLostForNow));
     });
+  }
+
+  void ask_to_replace(const wire::Manifest& target, bool is_silent) {
+    wire::Request request = replacement_of(target, draft_);
+    request.mutable_publish()->mutable_target()->set_is_silent(is_silent);
+    ask(std::move(request));
   }
 
   void settle_rival(const LogEnd& end) {
@@ -142,6 +158,7 @@ class Publish : public Operation {
   const std::function<void()> on_sent_;
   Callback<Ok> done_;
   uint64_t settled_rival_ = 0;
+  bool has_presumed_silence_ = false;
   Pending step_;
 };
 

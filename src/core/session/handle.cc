@@ -9,6 +9,7 @@
 #include "core/session/read/batch_read.h"
 #include "core/session/read/stream.h"
 #include "core/session/replacement.h"
+#include "core/session/tuning.h"
 #include "core/session/write/compactor.h"
 #include "core/session/write/ttl_setter.h"
 #include "core/session/write/writer.h"
@@ -249,7 +250,12 @@ void Handle::publish(Change barrier, bool replaces, Duration timeout, Callback<O
       if (!written) return end(written.error());
       if (has_got_its_name_) return end(Ok{});
       *weak.lock() = publish_draft(
-          context_, log_.view(), replaces, timeout, [is_sent] { *is_sent = true; }, on_outcome);
+          context_, log_.view(), replaces, timeout,
+          [this, is_sent, replaces] {
+            *is_sent = true;
+            may_have_warned_ |= replaces;
+          },
+          on_outcome);
     });
     return on_destruction([step] {});
   });
@@ -270,13 +276,19 @@ void Handle::discard(Duration timeout, Callback<Ok> done) {
   };
   run<Ok>(timeout, conclude, [&](auto end) {
     keeping_draft_ = nullptr;
-    const auto on_outcome = [this, end](const Status& outcome) {
+    const auto step = std::make_shared<Pending>();
+    const Time due = context_.runtime.clock.now() + timeout;
+    const auto on_outcome = [this, end, due, &step = *step](const Status& outcome) {
       if (outcome) on_discarded();
       has_got_its_name_ |= outcome.is(ErrorCode::kInvalid);
-      end(outcome);
+      if (!outcome || !may_have_warned_) return end(outcome);
+      const Duration patience =
+          std::clamp((due - context_.runtime.clock.now()) / 2, Duration{}, kWithdrawalPatience);
+      step = withdraw_warning(context_, log_.manifest(), patience, [end] { end(Ok{}); });
     };
-    return discard_draft(context_, log_.manifest(), on_outcome,
-                         [is_published] { *is_published = true; });
+    *step = discard_draft(context_, log_.manifest(), on_outcome,
+                          [is_published] { *is_published = true; });
+    return on_destruction([step] {});
   });
 }
 

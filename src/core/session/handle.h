@@ -113,6 +113,7 @@ class Handle {
   Pending listing_watch_;
   Pending keeping_draft_;
   bool has_got_its_name_ = false;  // As a draft.
+  bool may_have_warned_ = false;   // The session that it was to replace.
   Pending lending_log_;
   Pending confirming_gaps_;  // For the calls that answer from the log alone.
   std::map<StreamId, std::unique_ptr<Stream>> streams_;

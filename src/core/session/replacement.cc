@@ -132,7 +132,40 @@ class SettleReplacement : public Operation {
   Pending step_;
 };
 
+class Withdraw : public Operation {
+ public:
+  Withdraw(Context& context, const wire::Manifest& draft, Duration patience,
+           std::function<void()> done)
+      : done_(std::move(done)),
+        deadline_(context.runtime.clock.after(patience, [this] { end(); })) {
+    const auto on_holder = [this, &context,
+                            id = draft.id()](const Result<wire::SessionView>& holder) {
+      if (!holder || holder->manifest().heir() != 0) return end();
+      step_ = find_log_end(context, *holder, log_end::Warn{.settled = id},
+                           [this](const auto&) { end(); });
+    };
+    step_ = context.catalog_client.lookup(std::string(public_name(draft.name())),
+                                          Freshness::kLinearizable, on_holder);
+  }
+
+ private:
+  void end() {
+    step_ = nullptr;
+    deadline_ = nullptr;
+    finish(done_);
+  }
+
+  std::function<void()> done_;
+  Pending deadline_;
+  Pending step_;
+};
+
 }  // namespace
+
+Pending withdraw_warning(Context& context, const wire::Manifest& draft, Duration patience,
+                         std::function<void()> done) {
+  return std::make_unique<Withdraw>(context, draft, patience, std::move(done));
+}
 
 Pending look_up_past_replacements(Context& context, const std::string& name, Freshness freshness,
                                   Callback<wire::SessionView> done) {

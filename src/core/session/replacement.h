@@ -17,6 +17,11 @@ namespace shardkeep {
 [[nodiscard]] Pending settle_replacement(Context& context, const wire::Manifest& session,
                                          uint64_t draft_id, Callback<uint64_t> done);
 
+// Takes the warning of a draft that is gone out of the mark of the session that has its name. It
+// gives up after `patience`.
+[[nodiscard]] Pending withdraw_warning(Context& context, const wire::Manifest& draft,
+                                       Duration patience, std::function<void()> done);
+
 // The request that gives the draft its name if that is free.
 wire::Request publication_of(const wire::Manifest& draft);
 // The one that puts it in the place of this very session. An empty manifest stands for a free name.

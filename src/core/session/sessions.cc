@@ -110,14 +110,18 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
   ~Open() override { step_ = nullptr; }  // It may be using the handle.
 
  private:
+  // A salvage must work while the session cannot be deleted, so it leaves a replacement to others.
+  bool salvages() const { return log_end::is<log_end::Salvage>(action_); }
+
   void look_up(Freshness freshness) {
-    step_ = look_up_past_replacements(
-        context_, name_, freshness, [this](Result<wire::SessionView> view) {
-          if (!view) return end(view.error());
-          on_timeout_.message =
-              "too few of the session's nodes answered in time: see `shardkeep status`";
-          touches_first_ ? touch(*view) : start(*view);
-        });
+    const auto on_view = [this](Result<wire::SessionView> view) {
+      if (!view) return end(view.error());
+      on_timeout_.message =
+          "too few of the session's nodes answered in time: see `shardkeep status`";
+      touches_first_ ? touch(*view) : start(*view);
+    };
+    step_ = salvages() ? context_.catalog_client.lookup(name_, freshness, on_view)
+                       : look_up_past_replacements(context_, name_, freshness, on_view);
   }
 
   // For a salvage. An end that is lost can take no touch, and is what the salvage is for.
@@ -131,6 +135,7 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
     handle_ = std::make_unique<Handle>(context_);
     step_ = handle_->start(view, action_, headers_, [this](const Status& status) {
       if (!status) return fail(status.error());
+      if (salvages()) return end(std::move(handle_));
       const bool is_warned = !handle_->is_read_only() && handle_->log().mark().replacer() != 0;
       if (!is_warned && handle_->log().manifest().heir() == 0) return end(std::move(handle_));
       step_ = context_.runtime.clock.after({}, [this] { give_way_to_a_replacement(); });

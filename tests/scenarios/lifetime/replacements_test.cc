@@ -1,4 +1,7 @@
 // Replacements whose publisher is cut short, and drafts that are no longer whole (R20).
+#include "core/session/tuning.h"
+#include "core/store/format.h"
+#include "tests/bugs/known_bug.h"
 #include "tests/scenarios/lifetime/drafts.h"
 
 namespace shardkeep::sim {
@@ -79,7 +82,7 @@ TEST(Replacement, HasTakenEffectOnceADiscardCallsTheDraftPublished) {
   EXPECT_EQ(seen(s), "new");
 }
 
-TEST(Replacement, ThatWasDiscardedMakesOnlyOneResumeNeedEtcd) {
+TEST(Replacement, ThatWasDiscardedMakesNoResumeNeedEtcd) {
   Scenario s;
   old_session(s);
   const ScriptedSession draft = draft_of(s, "new");
@@ -88,9 +91,52 @@ TEST(Replacement, ThatWasDiscardedMakesOnlyOneResumeNeedEtcd) {
   lost->drop();
   lost.reset();
   ASSERT_TRUE(discard(s, draft).ok());
-  ASSERT_TRUE(s.resume("b").ok());
   s.etcd().hold_election(5min);
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("old", "old"));
+}
+
+class SilentTarget : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (Node* node : holders) node->crash();
+    s.wait(30s);
+    draft = draft_of(s, "new");
+  }
+  void publish_in_doubt() {
+    const Future<Ok> published(s.world());
+    draft->handle().publish({.kind = Change::Kind::kNothing}, /*replaces=*/true, 2s,
+                            published.callback());
+    ASSERT_EQ(published.outcome(), "in_doubt");
+    draft->close();
+  }
+
+  Scenario s{{.nodes_per_rack = 3}};
+  ScriptedSession owner = old_session(s);
+  std::vector<Node*> holders = s.holders();
+  std::optional<ScriptedSession> draft;
+};
+
+TEST_F(SilentTarget, CanBeSalvagedUntilItsNodesReturnAndIsThenReplaced) {
+  publish_in_doubt();
+  EXPECT_EQ(ScriptedSession::open(s.client("b"), kName, {.salvage = true}).outcome(), "ok");
+  for (Node* node : holders) node->start();
+  s.wait(1min);
+  EXPECT_EQ(seen(s), "new");
+}
+
+TEST_F(SilentTarget, IsNotResumedThroughAMemberOfEtcdThatLacksTheDecision) {
+  KNOWN_BUG_MAY_PASS("L712", "more");
+  const GatePtr no_hints = s.hold(requests(Request::kManifestChanged));
+  std::vector<Pending> stale_copies = s.freeze_copies_of_the_manifest();
+  publish_in_doubt();
+  GatePtr slow_steward = s.hold(requests(Request::kPromise) & ~from(s.client("next").host()));
+  for (Node* node : holders) node->start();
+  s.wait(2s);
+  ASSERT_TRUE((*s.resume("next")).append("more").ok());
+  stale_copies.clear();
+  slow_steward.reset();
+  s.wait(5min);
+  EXPECT_THAT((*s.open("reader")).blocks(), testing::Contains("more"));
 }
 
 class DraftWithoutRacks : public testing::TestWithParam<int> {
@@ -130,8 +176,32 @@ TEST_P(DraftWithoutRacks, IsPublishedOnlyOnceEveryBlockCanBeRead) {
   EXPECT_EQ((*s.open("reader")).blocks(), Texts(GetParam(), "new"));
 }
 
-// Only the longer one is listed by outlines.
+TEST_P(DraftWithoutRacks, ReplacesNothingIfTooManyFragmentsAreCorrupt) {
+  const uint64_t extent = draft.handle().log().manifest().extents(0).id();
+  for (Node* node : holders(3)) {
+    scan_entries(node->memory(), [&](auto, const wire::StoredEntry& entry) {
+      if (entry.extent() == extent && entry.fragment().size() > 0)
+        node->memory()[entry.fragment().offset()] ^= std::byte{1};
+    });
+  }
+  EXPECT_EQ(publish(s, draft).outcome(), "lost");
+  EXPECT_THAT(owner.blocks(), ElementsAre("old"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Blocks, DraftWithoutRacks, testing::Values(3, 40));
+
+TEST(LargeDraft, IsPublishedWithoutTwoRacksAndNotWithoutThree) {
+  for (const size_t racks : {2, 3}) {
+    Scenario s({.racks = 14, .arena_bytes = 16 * kMiB});
+    ScriptedSession draft = s.create("new", {.critical_last = 0, .draft = true});
+    for (uint32_t block = 0; block < kMostBlocksVerifiedInADraft; ++block) draft.append("new");
+    ASSERT_TRUE(draft.append("new").ok());
+    std::vector<Node*> nodes = holders_of(s, draft.handle().log().manifest().extents(0));
+    nodes.resize(racks);
+    power_cycle(nodes);
+    EXPECT_EQ(publish(s, draft).outcome(), racks == 2 ? "ok" : "lost");
+  }
+}
 
 }  // namespace
 }  // namespace shardkeep::sim

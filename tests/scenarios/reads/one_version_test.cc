@@ -8,13 +8,13 @@ namespace {
 
 using Texts = std::vector<std::string>;
 
-// It reads one block ahead.
 // Fixes the stream's version, and takes no block.
 void begin_stream(Handle& handle, StreamId stream) {
   handle.next(stream, kScriptTimeout, [](const auto&) {});
   handle.cancel({handle.next_call() - 1, handle.next_call()});
 }
 
+// It reads one block ahead.
 class TextStream {
  public:
   TextStream(Scenario& s, const ScriptedSession& session)

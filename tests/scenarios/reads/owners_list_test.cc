@@ -46,6 +46,17 @@ TEST_F(OwnersList, NorForTheBlocksThatItHasShifted) {
   EXPECT_THAT(has_versions(), ElementsAre(true, true, true));
 }
 
+TEST_F(OwnersList, NorForTheBlocksBehindAnAbandonedTruncationOrAppend) {
+  for (const bool abandons_the_append : {false, true}) {
+    ASSERT_TRUE(a.truncate(1).ok());
+    if (!abandons_the_append) cancel_the_last_call();
+    ASSERT_TRUE(a.append("new").ok());
+    if (abandons_the_append) cancel_the_last_call();
+    ASSERT_TRUE(a.append("new").ok());
+    EXPECT_THAT(has_versions(), ElementsAre(true, false, false));
+  }
+}
+
 TEST_F(OwnersList, NorForAWriteThatWasAbandonedAsItEnded) {
   ASSERT_TRUE(a.write(1, "new").ok());
   cancel_the_last_call();

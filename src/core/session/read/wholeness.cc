@@ -1,30 +1,41 @@
 #include "core/session/read/wholeness.h"
 
 #include "core/session/read/reader.h"
+#include "core/session/tuning.h"
 #include "core/stripe/scatter.h"
 
 namespace shardkeep {
 namespace {
 
-// The evidence gets dearer only while a block is in doubt: outlines, then headers, then a read.
+// The evidence gets dearer only while a block is in doubt: outlines, then headers whose fragments
+// the nodes have verified, then a read.
 class CheckWholeness : public Operation {
  public:
   CheckWholeness(Context& context, const wire::SessionView& view, Callback<wire::SessionView> done)
       : context_(context), done_(std::move(done)) {
-    step_ = catch_up(
-        context, log_, lister_, view, log_end::Touch{}, Headers::kAll,
-        [this](const Status& found) { found ? list(Detail::kOutlines) : end(found.error()); });
+    step_ = catch_up(context, log_, lister_, view, log_end::Touch{}, Headers::kAll,
+                     [this](const Status& found) { found ? begin() : end(found.error()); });
   }
 
  private:
   enum class Detail : uint8_t { kOutlines, kHeaders };
   using Listing = std::tuple<ExtentId, Source, Detail>;
 
-  // An outline may show an abandoned record of the same number, so outlines count only if they show
-  // the block's parity too.
+  void begin() {
+    uint64_t bytes = 0;
+    log_.table().for_each_version([&](const Version& version) { bytes += version.size; });
+    is_large_ =
+        bytes > kMostBytesVerifiedInADraft || log_.table().size() > kMostBlocksVerifiedInADraft;
+    list(is_large_ ? Detail::kOutlines : Detail::kHeaders);
+  }
+
+  // An outline may show a corrupt fragment, or an abandoned record of the same number. So outlines
+  // count only if they show the block's parity too.
   bool is_readable(const Version& version, const wire::Code& code) const {
-    return version.size == 0 || version.held.count() >= code.k() ||
-           static_cast<int>(log_.known_holders(version).count()) >= bulk_spread(code).least;
+    const auto verified = verified_.find(version.place);
+    if (verified != verified_.end() && verified->second.count() >= code.k()) return true;
+    const auto outlined = static_cast<int>(log_.known_holders(version).count());
+    return version.size == 0 || (is_large_ && outlined >= bulk_spread(code).least);
   }
 
   bool are_all_readable() {
@@ -49,7 +60,7 @@ class CheckWholeness : public Operation {
       if (!has_a_block_in_doubt(extent)) continue;
       for (const Source& source : sources_to_ask(log_.view(), extent, WhomToAsk::kHolders)) {
         const Listing listing{ExtentId{extent.id()}, source, detail};
-        if (!listings_.contains(listing)) ask(listing, 0);
+        if (!listings_.contains(listing) && !listed_.contains(listing)) ask(listing, 0);
       }
     }
     await_listings();
@@ -73,7 +84,7 @@ class CheckWholeness : public Operation {
     list.mutable_slot()->set_extent(raw(extent));
     list.mutable_slot()->set_slot(source.slot);
     list.set_from(from);
-    list.set_joined(true);
+    list.set_verify(detail == Detail::kHeaders);
     if (detail == Detail::kOutlines)
       list.set_outline_beyond(context_.limits.headers_without_outline);
     listings_[listing] =
@@ -85,9 +96,21 @@ class CheckWholeness : public Operation {
     const auto finished = listings_.extract(listing);
     if (reply.status() == wire::Reply::OK) {
       log_.learn(std::get<ExtentId>(listing), std::get<Source>(listing).slot, reply.listing());
-      if (reply.listing().next() > from) ask(listing, reply.listing().next());
+      if (std::get<Detail>(listing) == Detail::kHeaders) note_verified(listing, reply.listing());
+      reply.listing().next() > from ? ask(listing, reply.listing().next())
+                                    : void(listed_.insert(listing));
     }
     if (detail_) are_all_readable() ? end(log_.view()) : await_listings();
+  }
+
+  void note_verified(const Listing& listing, const wire::Listing& page) {
+    for (const wire::Listing::Entry& entry : page.entries()) {
+      const Version* version = log_.table().version(entry.header().block().index());
+      if (entry.held() && version && version->extent == std::get<ExtentId>(listing) &&
+          version->record() == id_of(entry.header())) {
+        verified_[version->place].set(std::get<Source>(listing).slot);
+      }
+    }
   }
 
   void await_listings() {
@@ -123,6 +146,9 @@ class CheckWholeness : public Operation {
   uint32_t next_ = 0;             // The blocks below it are readable.
   std::optional<Detail> detail_;  // None during a read.
   std::map<Listing, Pending> listings_;
+  std::set<Listing> listed_;
+  std::map<LogPlace, SlotMask> verified_;
+  bool is_large_ = false;
   Pending step_;
 };
 

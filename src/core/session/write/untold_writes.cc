@@ -7,27 +7,35 @@ namespace shardkeep {
 void UntoldWrites::on_written(uint64_t call, uint32_t index, bool resizes, bool is_told) {
   if (!is_told) {
     blocks_.add(index, index + 1);
-    if (resizes) resized_.insert(index);
+    if (resizes) resized_.add(index, index + 1);
     return;
   }
   if (blocks_.contains(index)) {
+    resizes |= resized_.contains(index);
     blocks_ = blocks_.without({index, index + 1});
-    resizes |= resized_.erase(index) > 0;
+    resized_ = resized_.without({index, index + 1});
   }
   if (!latest_told_.empty()) {
     Run& last = latest_told_.back();
-    if (last.calls.end == call && last.index_of(call) == index && !last.resizes && !resizes) {
+    if (last.calls.end == call && last.index_of(call) == index && last.resizes == resizes &&
+        !last.truncates) {
       ++last.calls.end;
       return;
     }
   }
-  if (latest_told_.size() == kRunsOfWritesRemembered) latest_told_.pop_front();
-  latest_told_.push_back({{call, call + 1}, index, resizes});
+  remember({{call, call + 1}, index, resizes});
 }
 
-void UntoldWrites::on_truncated(uint32_t blocks) {
+void UntoldWrites::on_truncated(uint64_t call, uint32_t blocks, bool is_told) {
   blocks_ = blocks_.below(blocks);
-  resized_.erase(resized_.lower_bound(blocks), resized_.end());
+  resized_ = resized_.below(blocks);
+  if (!is_told) return resized_.add(blocks, blocks + 1);
+  remember({.calls = {call, call + 1}, .first_index = blocks, .resizes = true, .truncates = true});
+}
+
+void UntoldWrites::remember(const Run& run) {
+  if (latest_told_.size() == kRunsOfWritesRemembered) latest_told_.pop_front();
+  latest_told_.push_back(run);
 }
 
 void UntoldWrites::disown(CallRange calls) {
@@ -35,8 +43,8 @@ void UntoldWrites::disown(CallRange calls) {
     const uint64_t first = std::max(calls.first, run.calls.first);
     const uint64_t end = std::min(calls.end, run.calls.end);
     if (first >= end) continue;
-    blocks_.add(run.index_of(first), run.index_of(end));
-    if (run.resizes) resized_.insert(run.first_index);
+    if (!run.truncates) blocks_.add(run.index_of(first), run.index_of(end));
+    if (run.resizes) resized_.add(run.index_of(first), run.index_of(end));
   }
 }
 

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <deque>
-#include <set>
 
 #include "base/range_set.h"
 #include "core/session/write/change.h"
@@ -12,15 +11,16 @@ namespace shardkeep {
 
 class UntoldWrites {
  public:
-  // A caller's write is in the log. `resizes` if it has overwritten a block of another size.
+  // A caller's write is in the log. `resizes` unless it has overwritten a block of the same size.
   void on_written(uint64_t call, uint32_t index, bool resizes, bool is_told);
-  void on_truncated(uint32_t blocks);
+  void on_truncated(uint64_t call, uint32_t blocks, bool is_told);
   // These calls were abandoned, or have failed as a whole, after some may have been acknowledged.
   void disown(CallRange calls);
 
   // A change of size also shifts all later blocks in the buffer.
   bool affect(uint32_t index) const {
-    return blocks_.contains(index) || (!resized_.empty() && *resized_.begin() < index);
+    return blocks_.contains(index) ||
+           (!resized_.empty() && resized_.ranges().front().start <= index);
   }
 
  private:
@@ -29,12 +29,15 @@ class UntoldWrites {
     CallRange calls;
     uint32_t first_index = 0;
     bool resizes = false;
+    bool truncates = false;
 
     uint32_t index_of(uint64_t call) const { return first_index + (call - calls.first); }
   };
 
+  void remember(const Run& run);
+
   RangeSet blocks_;
-  std::set<uint32_t> resized_;
+  RangeSet resized_;
   std::deque<Run> latest_told_;
 };
 

@@ -402,7 +402,7 @@ void Writer::on_chosen(std::vector<Version> truncated) {
     } else if (header.has_block() && record.plan.index >= log_.table().size()) {
       superseded.push_back(Version::of({.number = header.number()}, record.extent, header));
     }
-    acknowledge(record, old && old->size != header.block().size());
+    acknowledge(record, !old || old->size != header.block().size());
     record_bytes_ -= header.block().size();
     context_.pipeline_bytes -= header.block().size();
     --context_.pipeline_records;
@@ -431,7 +431,7 @@ void Writer::acknowledge(Record& record, bool resizes) {
   }
   if (is_truncation(record.plan.header)) {
     protection_.on_truncated(record.plan.blocks_after);
-    untold_.on_truncated(record.plan.blocks_after);
+    untold_.on_truncated(write.change.call, record.plan.blocks_after, !record.given_up);
   }
   if (record.plan.makes_blocks_critical) protection_.on_blocks_returned();
   Callback<uint32_t> done = std::exchange(write.done, nullptr);
