@@ -6,7 +6,7 @@ Found by an independent test of the real programs, by a model. A pool that serve
 **The cause.** A stream counted as left if the task or thread of its first chunk had ended, or began another run.
 
 **The fix.** Tasks and threads no longer count. A stream is left once it is closed or cancelled. While its reader is only away, its saves wait until
-it is read again, or the later run has changed the thread or ended, for at most the client's timeout.
+it is read again or the later run has fenced it. After the client's timeout it counts as left.
 
 By reasoning, two options lost. Going by the latest chunk's task fails in the same way between two chunks. Counting only closed streams lets the
 nodes of one that was merely dropped fence the next run.

@@ -10,7 +10,8 @@ subgraph was stored, and the answering call's breakpoints.
 **The fix.** The facts are now stored. A question's record has its site: the nodes that lead to it, and its number in its task. Under a new id it must have the
 same site, and the same value unless an update may have edited that. A run that stops at a breakpoint stores an empty write. An update's checkpoint names
 the writes that waited, which so stay critical and outlast a prune. Going by the value alone lost, by reasoning: an edited draft changes it, and two
-questions may share it.
+questions may share it. At first an update named the writes that it had read. The random chats showed that a question can be stored after that, so it
+now looks when it stores. If the waiting question will not be the first to come again, the answer is refused before anything runs.
 
 **Tests.** `test_questions_with_new_ids.py`.
 

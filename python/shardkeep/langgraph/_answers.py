@@ -24,6 +24,7 @@ from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
 
 from .. import Invalid, Unavailable
 from ._contents import has_moved_on
+from ._log import digest
 from ._thread import BREAKPOINT, NULL_TASK, TOP, Thread
 
 # A live worker stores a question within milliseconds, and a dead one makes the answer wait this long.
@@ -119,6 +120,18 @@ class Questions:
             "failed or its worker has died, invoke the graph with None, and answer what it asks "
             "with Command(resume={interrupt.id: answer})"
         )
+
+    def check_after_an_update(self, writes: list[range]) -> None:
+        """Raises if a bare answer's question will not be the first that is asked again."""
+        if writes == self._writes or self.likenesses(writes, is_forked=False):
+            return
+        for it in self._waiting(list(self._asked_in(writes)), writes):
+            node, *_ = it.header.get("sites", {}).get(it.id, [None])
+            if not self._thread.head(digest(node)):  # A subgraph that remembers goes on from there.
+                raise Unavailable(
+                    "an update has made the node that asked start again, so the answer was not "
+                    "taken: invoke the graph with None, and answer what it asks"
+                )
 
     def shown(self, writes: list[range]) -> set[str]:
         """A stream may show a subgraph's question, and be left before the top graph repeats it."""

@@ -86,13 +86,26 @@ def _load(serde: SerializerProtocol, log: Log, record: range, writes: Sequence[r
     checkpoint["channel_values"] = dict(zip(header["inline"], small)) | large
     pending = [_decode(serde, it, read) for it in _counted({at: read[at][0] for at in writes})]
     origin = Origin.of(record, header)
-    asked = [range(*it) for it in header.get("asked", ())]
-    if not asked or has_moved_on([read[at][0] for at in writes]):
-        asked = list(writes)
-    asked = [it for it in asked if it in log.key_of]
+    asked = _asked(log, header, {at: read[at][0] for at in writes})
     return Loaded(
         header["namespace"], header["parent"], checkpoint, metadata, pending, origin, asked
     )
+
+
+def _asked(log: Log, header: Any, writes: dict[range, Any]) -> list[range]:
+    """A checkpoint's own writes, or those that it has inherited as an update."""
+    if has_moved_on([*writes.values()]):
+        return [*writes]
+    return [at for it in header.get("asked", ()) if (at := range(*it)) in log.key_of]
+
+
+def _asked_now(thread: Thread, space: str, checkpoint_id: str | None) -> list[range]:
+    """A question fences nobody, so one may have been stored since an update read the thread."""
+    with suppress(Lost):
+        if checkpoint_id and thread.has(space, checkpoint_id):
+            writes = {at: thread.log.header(at) for at in thread.writes(space, checkpoint_id)}
+            return _asked(thread.log, thread.header(space, checkpoint_id), writes)
+    return []
 
 
 def has_moved_on(writes: Sequence[Any]) -> bool:
@@ -219,8 +232,8 @@ def store_checkpoint(
     if run.is_an_update and metadata.get("source") == "fork" and run.origin_read:
         header["origin"] = run.origin_read
     if run.is_an_update:
-        base = next(reversed(run.asked_read), "") if "origin" in header else parent or ""
-        header["asked"] = [[it.start, it.stop] for it in run.asked_read.get(base, ())]
+        asked = _asked_now(thread, space, run.id_read if "origin" in header else parent)
+        header["asked"] = [[it.start, it.stop] for it in asked]
     # It must be safe from the moment that it is the latest. What the head needs is so already.
     if parent != thread.head(space):
         thread.promote(space, thread.needed_ancestors(space, header, all_or_none=True))

@@ -4,8 +4,8 @@ LangGraph streams an interrupt without waiting until it is stored, and goes on s
 was left. Whoever begins at once would read an older state, and give its answer to an older question.
 
 Nor may a stream that was left fence the run that follows it. One that is closed or cancelled is
-given up. One whose reader is only away may have been left or not, so its saves wait: until it is
-read again, or the later run has changed the thread or ended.
+given up. One whose reader is only away may have been left or not, so it stores nothing unless it is
+read again.
 
 This file only delays or refuses runs, and the rule of _runs.py holds without it.
 """
@@ -94,7 +94,7 @@ class _Queue:
         if self._top.is_left and (is_unread or is_in_the_way):
             self.run.is_given_up = True
         is_overtaken = any(it.run.has_changed for it in self.followers)
-        return is_unread and is_in_the_way and not (self.run.is_given_up or is_overtaken)
+        return is_unread and not (self.run.is_given_up or is_overtaken)
 
     def _can_go_on(self, is_blocking: bool) -> bool:
         """It may have ended, and its event loop may have stopped, or be blocked by the wait."""

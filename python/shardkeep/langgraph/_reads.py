@@ -1,6 +1,5 @@
 """Reads a checkpoint. A run's first read also checks its answer, and opens its stream."""
 
-import functools
 from collections.abc import Callable
 from typing import Any
 
@@ -46,6 +45,8 @@ def _start_of(run: Run, loaded: Loaded | None, questions: Questions) -> Loaded |
         questions.check(run.answer, loaded.asked if loaded else [])
     if loaded is None:
         return None
+    if run.answer and not run.answer.ids:
+        questions.check_after_an_update(loaded.asked)
     return loaded._replace(writes=questions.without_old_answer(loaded.writes, run.answer))
 
 
@@ -54,16 +55,6 @@ def _note_targets(run: Run, loaded: Loaded, questions: Questions, *, is_forked: 
     run.targets.likenesses += questions.likenesses(loaded.asked, is_forked=is_forked)
     if questions.is_at_a_breakpoint(loaded.asked):
         run.targets.breakpoints.add(loaded.namespace)
-
-
-def _for_an_update(thread: Thread, loaded: Loaded) -> list[range]:
-    """The writes that an update of this checkpoint must keep, for an answer that follows it."""
-    if (
-        loaded.asked
-        != thread.writes(digest(loaded.namespace), loaded.checkpoint["id"])[: len(loaded.asked)]
-    ):
-        return loaded.asked  # It is an update itself.
-    return loaded.asked if _contents.has_moved_on([*map(thread.log.header, loaded.asked)]) else []
 
 
 def _with_questions(thread: Thread, loaded: Loaded | None) -> Loaded | None:
@@ -93,17 +84,10 @@ def read(
         view, version = thread, thread.log.version if thread else Version()
         head = thread.head(space) if thread else None
         load = _contents.loader(serde, thread, space, named or head, even_if_spared=is_a_walk)
-        if not (thread and run.id):
+        if not (thread and run.runtime):
             return load
-        if run.is_an_update:
-            return functools.partial(before_an_update, load, thread)
         questions = Questions(serde, thread, space, named or head)
         return lambda: start(_with_questions(thread, load()) if run.answer else load(), questions)
-
-    def before_an_update(load: Callable[[], Loaded | None], thread: Thread) -> Loaded | None:
-        if loaded := load():
-            run.asked_read[loaded.checkpoint["id"]] = _for_an_update(thread, loaded)
-        return loaded
 
     def start(loaded: Loaded | None, questions: Questions) -> Loaded | None:
         loaded = _start_of(run, loaded, questions) if begins else loaded
@@ -121,7 +105,7 @@ def read(
         _edits.open_stream(hold, run)
     if loaded is None:
         return None
-    run.origin_read = loaded.origin
+    run.origin_read, run.id_read = loaded.origin, loaded.checkpoint["id"]
     if run.answer and run.answer.ids:
         run.targets.answered_at.add(loaded.checkpoint["id"])
     if view and view.is_stored(space, loaded.parent) and not view.has(space, loaded.parent):

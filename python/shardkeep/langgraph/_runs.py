@@ -67,7 +67,7 @@ class Run:
         self.id = UPDATE * is_an_update + secrets.token_hex(8) if runtime or is_an_update else ""
         self.version: Version | None = None
         self.origin_read: Origin | None = None
-        self.asked_read: dict[str, list[range]] = {}  # By checkpoint, for an update to pass on.
+        self.id_read: str | None = None
         self.answer: Answer | None = None
         self.targets = Targets()
         self.spaces_read: set[str] = set()

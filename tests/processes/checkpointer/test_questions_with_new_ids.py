@@ -1,5 +1,7 @@
 """A bare answer finds its question under a new id, and takes no other for it."""
 
+import threading
+
 import pytest
 import shardkeep
 from graph_parts import State, asked, asking, chain, id_of, new_thread, routed
@@ -115,3 +117,45 @@ def test_a_repeated_answer_does_not_go_to_a_subgraph_without_checkpoints(saver, 
         graph.invoke(Command(resume="yes"), thread)
     result = graph.invoke(Command(resume="yes"), thread)
     assert asked(result) == ["pay?"], result
+
+
+def test_an_update_knows_of_a_question_that_was_stored_after_its_read(saver):
+    may_store, thread = threading.Event(), new_thread()
+
+    class Late(ShardkeepSaver):
+        def put_writes(self, config, writes, task_id, task_path=""):
+            if "__interrupt__" in dict(writes) and not config["configurable"]["checkpoint_ns"]:
+                assert may_store.wait(120)
+            super().put_writes(config, writes, task_id, task_path)
+
+        def put(self, *arguments):
+            may_store.set()
+            list(stream)
+            return super().put(*arguments)
+
+    builder = chain(inner=chain(ask=asking("a", "b")).compile())
+    graph = builder.compile(saver)
+    streamer, editor = (builder.compile(Late(saver._client)) for _ in range(2))
+    (first,) = graph.invoke({"log": []}, thread)["__interrupt__"]
+    stream = streamer.stream(Command(resume={first.id: "A"}), thread)
+    assert asked(next(stream)) == ["b"]
+    editor.update_state(thread, None, "__copy__")
+    with pytest.raises(shardkeep.Unavailable, match="start again"):
+        graph.invoke(Command(resume="B"), thread)
+
+
+def test_a_subgraph_that_remembers_takes_its_answer_after_an_update_of_its_parent(saver):
+    inner = chain(first=asking("a"), second=asking("b")).compile(True)
+    graph, thread = chain(first=lambda _: None, inner=inner).compile(saver), new_thread()
+    for given in ({"log": []}, Command(resume="A")):
+        graph.invoke(given, thread)
+    graph.update_state(thread, {"log": []})
+    assert graph.invoke(Command(resume="B"), thread) == {"log": ["a=A", "b=B"]}
+
+
+def test_the_last_of_two_parallel_questions_takes_a_bare_answer(saver):
+    graph = routed(lambda _: ["a", "b"], a=asking("a"), b=asking("b")).compile(saver)
+    thread = new_thread()
+    ids = {it.value: it.id for it in graph.invoke({"log": []}, thread)["__interrupt__"]}
+    graph.invoke(Command(resume={ids["a"]: "A"}), thread)
+    assert graph.invoke(Command(resume="B"), thread) == {"log": ["a=A", "b=B"]}

@@ -173,7 +173,7 @@ def story(seed, savers, is_wide):
             if is_wide and (what, where, type(error)) == ("go on", "thread", ZeroDivisionError):
                 failed = answers
             result = repr(error) if isinstance(error, shardkeep.Error) else type(error).__name__
-        if result == [] or (isinstance(result, dict) and not result.get("__interrupt__")):
+        if not result or (isinstance(result, dict) and not result.get("__interrupt__")):
             edited.add(
                 head
             )  # Also at a subgraph's breakpoint, where the state has an old question.
