@@ -13,7 +13,11 @@ the writes that waited, which so stay critical and outlast a prune. Going by the
 questions may share it. At first an update named the writes that it had read. The random chats showed that a question can be stored after that, so it
 now looks when it stores. If the waiting question will not be the first to come again, the answer is refused before anything runs.
 
-**Tests.** `test_questions_with_new_ids.py`.
+A second attempt to break it found four more holes. A breakpoint took the answer to a question beside it, so it now counts only if its run asked nothing.
+A sibling's result made a dead run look as if it had not taken its answer, so now only an error counts.
+A `Send` between two subgraphs was overlooked, so a record now says `sent` for any depth. And values were compared as bytes, which encryption changes.
+
+**Tests.** `test_questions_with_new_ids.py`, `test_breakpoint_stays_open.py`, `test_breakpoint_beside_a_question.py`, `test_send_between_subgraphs.py` and `test_encrypted_questions.py`.
 
 **The cost.** One more append at each breakpoint, and the fields `sites` and `asked`, which older releases ignore. A thread that an older release left at a
 breakpoint, or updated so that its question reads otherwise, ignores one bare answer and asks.

@@ -154,8 +154,14 @@ class Questions:
             waiting = [it for it in waiting if self._space == TOP and it.run == last_run]
         return [_likeness(it, starts_again) for it in waiting]
 
-    def is_at_a_breakpoint(self, writes: list[range]) -> bool:
+    def asking_runs(self, writes: list[range]) -> set[str | None]:
+        return {it.run for it in self._waiting(list(self._asked_in(writes)), writes)}
+
+    def is_at_a_breakpoint(self, writes: list[range], asking_runs: set[str | None]) -> bool:
+        """Not if the run that stopped there also asked a question, which the answer is for."""
         headers = [self._log.header(it) for it in writes]
+        if any(it["task"][1] == BREAKPOINT and it["run"] in asking_runs for it in headers):
+            return False
         of_tasks = [it for it in headers if it["task"][1] != BREAKPOINT]
         return len(of_tasks) < len(headers) and not has_moved_on(of_tasks)
 
@@ -234,7 +240,7 @@ class Questions:
 
 def _likeness(question: _Question, starts_again: bool) -> Likeness:
     site = question.header.get("sites", {}).get(question.id)
-    is_the_nodes_only_task = "pull" in question.header["task"][0].partition(",")[0]
+    is_the_nodes_only_task = not question.header.get("sent")
     return Likeness(site, question.value, bool(site) and starts_again and is_the_nodes_only_task)
 
 

@@ -12,7 +12,7 @@ from langgraph.checkpoint.base import (
     DeltaChannelHistory,
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
-from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
+from langgraph.checkpoint.serde.types import ERROR, INTERRUPT, RESUME
 
 from .. import Lost
 from ._fixed_values import FixedValues, Typed
@@ -110,12 +110,12 @@ def _asked_now(thread: Thread, space: str, checkpoint_id: str | None) -> list[ra
 
 def has_moved_on(writes: Sequence[Any]) -> bool:
     """Whether, by these headers, a run has stopped, asked, or may have taken an answer."""
-    with_an_outcome = {it.get("run") for it in writes if it["task"][1] != NULL_TASK}
+    failed = {it.get("run") for it in writes if ERROR in dict(it["writes"])}
     for it in writes:
         task, channels = it["task"][1], dict(it["writes"])
         if task == BREAKPOINT or INTERRUPT in channels or it.get("answered"):
             return True
-        if RESUME in channels and (task != NULL_TASK or it.get("run") not in with_an_outcome):
+        if RESUME in channels and (task != NULL_TASK or it.get("run") not in failed):
             return True
     return False
 

@@ -32,8 +32,10 @@ class Targets:
     def __init__(self) -> None:
         self.ids: set[str] = set()  # Of the questions that its sender can have seen.
         self.likenesses: list[Likeness] = []  # Of those that may come again under a new id.
+        self.asking_runs: set[str | None] = set()  # Those whose questions wait.
         self.breakpoints: set[str] = set()  # The namespaces whose first step may ask anything.
         self.sites: dict[str, Site] = {}  # Of its own questions, by id.
+        self.sent: set[str] = set()  # The ids of those that a Send leads to, at any depth.
         self.answered_at: set[str] = set()  # The checkpoints at which a task has got an answer.
 
     def sites_in(self, writes: Sequence[tuple[str, Any]]) -> dict[str, Site]:
@@ -97,9 +99,13 @@ class BareAnswer:
         alike = [it for it in targets.likenesses if it.site in (site, None)]
         if any(it.may_be_edited for it in alike) and metadata["langgraph_path"][0] != PUSH:
             return True
-        return any(self._serde.dumps_typed(it.value) == self._being_asked() for it in alike)
+        return any(self._is_being_asked(it.value) for it in alike)
 
-    def _being_asked(self) -> tuple[str, bytes]:
+    def _is_being_asked(self, stored: Any) -> bool:
+        """Bytes cannot be compared, since a serialiser may encrypt."""
         frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
         call = next(it for it in frames if it.f_code is inspect.unwrap(interrupt).__code__)
-        return self._serde.dumps_typed(call.f_locals["value"])
+        as_if_stored = self._serde.loads_typed(self._serde.dumps_typed(call.f_locals["value"]))
+        with suppress(ValueError):  # Arrays have no plain equality.
+            return bool(as_if_stored == stored)
+        return False

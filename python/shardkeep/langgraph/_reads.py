@@ -53,7 +53,8 @@ def _start_of(run: Run, loaded: Loaded | None, questions: Questions) -> Loaded |
 def _note_targets(run: Run, loaded: Loaded, questions: Questions, *, is_forked: bool) -> None:
     run.targets.ids.update(questions.shown(loaded.asked))
     run.targets.likenesses += questions.likenesses(loaded.asked, is_forked=is_forked)
-    if questions.is_at_a_breakpoint(loaded.asked):
+    run.targets.asking_runs |= questions.asking_runs(loaded.asked)
+    if questions.is_at_a_breakpoint(loaded.asked, run.targets.asking_runs):
         run.targets.breakpoints.add(loaded.namespace)
 
 

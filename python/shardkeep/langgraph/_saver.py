@@ -233,13 +233,16 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         def store(thread: Thread) -> None:
             run.check_failures(space, channels, is_ahead=not thread.has(space, base))
             kinds, blobs = _contents.serialise(fixed, writes)
+            sites = run.targets.sites_in(writes)
+            run.targets.sent.update(() if "pull" in task_path.partition(",")[0] else sites)
             header = {
                 "task": (task_path, task_id),
                 "writes": kinds,
                 "run": run.id,
                 "run_id": run_id,
                 "answered": base in run.targets.answered_at,
-                "sites": run.targets.sites_in(writes),
+                "sites": sites,
+                "sent": not run.targets.sent.isdisjoint(sites),
             }
             is_inert = run.are_inert(base, channels)
             with run.writing(thread, may_show=stands_for_a_task(base, task_id)):

@@ -159,3 +159,13 @@ def test_the_last_of_two_parallel_questions_takes_a_bare_answer(saver):
     ids = {it.value: it.id for it in graph.invoke({"log": []}, thread)["__interrupt__"]}
     graph.invoke(Command(resume={ids["a"]: "A"}), thread)
     assert graph.invoke(Command(resume="B"), thread) == {"log": ["a=A", "b=B"]}
+
+
+@pytest.mark.known_bug("H739", "assert not asked.* -> AssertionError")
+@pytest.mark.parametrize("checkpointer", [False, None], ids=["unstored", "control"])
+def test_a_question_whose_id_and_value_both_change_takes_its_answer(saver, checkpointer):
+    words = iter("ab")
+    inner = chain(ask=lambda state: asking(next(words))(state)).compile(checkpointer)
+    graph, thread = chain(inner=inner).compile(saver), new_thread()
+    graph.invoke({"log": []}, thread)
+    assert not asked(graph.invoke(Command(resume="A"), thread))
