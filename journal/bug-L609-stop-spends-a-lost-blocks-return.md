@@ -13,7 +13,8 @@ of the seven. Only one of the three had kept its memory, and the block was lost.
 its fragments may stop. The same goes for records behind a gap in the log, which are not rebuilt either. `/readyz` uses the very judgement of `ok-to-stop`.
 
 **What the first form missed.** A second such test hid a block behind read errors on three disks, whose nodes answer. Stops were allowed, and lost it. Unreadable fragments now count like those of
-silent nodes (`ReadErrors.AllowNoStopOfANodeWithAFragmentOfABlockThatTheyHide`).
+silent nodes (`ReadErrors.AllowNoStopOfANodeWithAFragmentOfABlockThatTheyHide`). It also had new machines take the silent nodes' addresses. Those are no members then, but keep their fragments, so they now
+count until they are forgotten.
 
 **Options that lost** (reasoned).
 

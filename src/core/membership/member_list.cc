@@ -185,6 +185,8 @@ uint64_t MemberList::collect(uint64_t sequence, int limit, wire::News& news) con
 }
 
 void MemberList::take_over(KnownMember& peer, const wire::Rumour& rumour) {
+  // Stewards count on a replaced member's fragments until it is forgotten.
+  const bool is_given_up = peer.replaced && rumour.member().has_given_up_in();
   if (find(peer.id()) == &peer) {
     const bool stays = peer.id() == NodeId{rumour.member().node()} && !rumour.member().departed();
     stays ? unindex(peer) : retire(peer);
@@ -197,6 +199,7 @@ void MemberList::take_over(KnownMember& peer, const wire::Rumour& rumour) {
   peer.replaced = rumour.member().departed();
   peer.up = false;
   peer.presumed_dead = false;
+  if (peer.replaced && is_given_up) on_change_(peer);
   if (peer.replaced) return;  // Its address may be another's by now.
 
   if (const auto rival = by_id_.find(peer.id()); rival != by_id_.end()) {

@@ -152,6 +152,19 @@ TEST_F(BlockThatMayReturn, HoldsUpNothingOnceTheNodesThatCouldBringItBackAreForg
   }
 }
 
+TEST_F(BlockThatMayReturn, HoldsUpStopsUntilNodesThatOnlyLostTheirAddressesAreForgotten) {
+  for (int slot = 0; slot < 3; ++slot) {
+    Node& other = cluster().add_node(old[slot]->rack());
+    other.crash();
+    other.change_host(old[slot]->host().name, other.rack());
+    other.start();
+  }
+  EXPECT_FALSE(within(1min, [&] { return may_stop(old[next]->name()); }));
+  for (int slot = 0; slot < 3; ++slot)
+    steer([&](wire::Steer& s) { s.set_forget(old[slot]->name()); });
+  EXPECT_TRUE(within(1min, [&] { return may_stop(old[next]->name()); }));
+}
+
 TEST_F(BlockThatMayReturn, DoesNotHoldUpTheStopOfANodeThatWasDrained) {
   steer([&](wire::Steer& s) { s.set_drain(old[next]->name()); });
   ASSERT_TRUE(within(1min, [&] { return may_stop(old[next]->name()); }));

@@ -230,6 +230,16 @@ std::set<std::string> Health::flapping_racks() const {
   return racks;
 }
 
+bool Health::may_bring_fragments(NodeId node) const {
+  const auto keeps_them = [&](const auto& entry) {
+    const wire::Member& member = entry.second.member();
+    return member.node() == raw(node) &&
+           (!member.departed() || keeps_its_fragments(member, membership_.epoch()));
+  };
+  return !has_departed(node) ||
+         std::ranges::any_of(membership_.member_list().by_name(), keeps_them);
+}
+
 bool Health::is_drained(NodeId node) const { return membership_.is_drained(node); }
 
 bool Health::has_waited_for_a_successor(NodeId node) const {

@@ -31,6 +31,8 @@ class Health {
   bool has_unreported_changes() const { return !changed_.empty(); }
   // As far as the member list can tell. Only `Departures` can prove it.
   bool has_departed(NodeId node) const { return membership_.find(node) == nullptr; }
+  // Whether it is a member, or has only lost its address to one, and so keeps its fragments (R11).
+  bool may_bring_fragments(NodeId node) const;
   bool is_drained(NodeId node) const;
   // Whether it is drained, and a rack that was to take its place has had the time to start.
   bool has_waited_for_a_successor(NodeId node) const;

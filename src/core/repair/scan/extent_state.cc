@@ -8,13 +8,13 @@
 namespace shardkeep::repair {
 namespace {
 
-// Whether a node of the slot has not been heard, and is still a member.
+// Whether a node of the slot has not been heard, and has not been given up.
 bool may_return(const Health& health, const wire::Slot& slot, const SlotInventory& answers) {
   return std::ranges::any_of(named_in(slot), [&](const wire::Holder* named) {
     const NodeId node{named->node()};
     const auto is_heard = [&](const NodeInventory& a) { return a.node == node && !a.is_silent(); };
     return !is_heard(answers.holder) && !(answers.incoming && is_heard(*answers.incoming)) &&
-           !health.has_departed(node);
+           health.may_bring_fragments(node);
   });
 }
 

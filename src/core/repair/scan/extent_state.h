@@ -55,7 +55,7 @@ struct ExtentState {
   SlotMask vacant;
   SlotMask moving;
   SlotMask drained;    // Of those that are not moving.
-  SlotMask returning;  // Silent, and one of those nodes is still a member.
+  SlotMask returning;  // Silent, and one of those nodes has not been given up.
   Leaving unheard;     // The nodes that make a slot silent.
   // Silent, or on a node that has lost its memory or its votes since it was named, or that has only
   // just taken the slot over.
