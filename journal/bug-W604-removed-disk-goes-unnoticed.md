@@ -10,6 +10,8 @@ An independent test of the real programs, by a model, found it on `7c022a74`.
 
 **An option that lost.** A flag for just those alarms that concern storage would have to be kept right for every new alarm. A revival needs etcd and enough racks too, which is what most of the others are about.
 
-**Cost.** Two descriptors and four calls of stat a second. The removal of single tables from within the index is not noticed until RocksDB needs them.
+**Cost.** Two descriptors and four calls of stat a second.
+
+**W705 is open.** A second such test removed the index's `*.log` files, or truncated the file of fragments, and nothing noticed. The drive would have to check RocksDB's live files and its own size. That has not been tried.
 
 **Test.** `test_removed_disks.py` fails without the fix.

@@ -20,3 +20,16 @@ def test_status_does_not_promise_that_a_removed_disk_outlives_a_power_cut(remove
             path.touch()
         until(lambda: any("disk's files" in alarm for alarm in site.report()["alarms"]))
         assert not site.report()["outlives_a_power_cut"]
+
+
+@pytest.mark.known_bug("W705", "outlives_a_power_cut.*10.* -> TimeoutError")
+def test_nor_that_a_disk_without_the_logs_of_its_index_does():
+    site = Site(3)
+    for i in site.racks:
+        site.flags[i].update({"disk": "32MiB", "tolerance": 1})
+    with site:
+        fill(site, 2)
+        until(lambda: site.report()["outlives_a_power_cut"], 120)
+        for log in (site.dir / "node-1/disk").rglob("*.log"):
+            log.unlink()
+        until(lambda: not site.report()["outlives_a_power_cut"], 10)
