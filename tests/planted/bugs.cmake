@@ -541,5 +541,5 @@ plant(ADraftWithALostBlockIsPublished BreakNoPromiseOfAReplacement core/session/
   [[version.size == 0 ||]] [[true ||]])
 plant(AReplacedSessionLeavesItsNameFree ReplacesOneSessionAfterAnotherAndLeavesNothingOnceItIsDeleted
   core/manifests/manifests.cc [[if (manifest.heir() == 0) return change;]] [[if (manifest.id() != 0) return change;]])
-plant(APublishedDraftIsDiscarded IsSeenOnlyOnceItIsPublishedWithAllTheWritesBefore core/manifests/links.cc
+plant(APublishedDraftIsDiscarded HasTakenEffectOnceADiscardCallsTheDraftPublished core/manifests/links.cc
   [[is_unpublished(manifest) ?]] [[manifest.id() != 0 ?]])
