@@ -173,6 +173,7 @@ When a silent node may be given up. These led to [two errors](two-errors.md) in 
 - [H506](bug-H506-bystander-of-a-flood.md): a client behind a flooded link was told *lost for now*.
 - [H510](bug-H510-a-proof-with-an-old-view.md): a verdict waited for a node that was already presumed dead.
 - [H512](bug-H512-a-stranger-that-greets.md), open: a few bytes from another program count as a dead node's life.
+- [suspects-sessions](suspects-sessions.md): a suspect: *lost* without a proof.
 
 ### Recovering or deleting without a majority
 
@@ -227,6 +228,12 @@ These led to [epochs](epochs.md) and [the census](census.md). The entries call a
 - [W720](bug-W720-length-of-an-old-recovery.md): a recovery of 0.2.0 is said to have kept no block.
 - [pasts](pasts.md): what a slot knows of the log before it.
 - [rollback-safeguard](rollback-safeguard.md): a safeguard for rollbacks.
+- [L721](bug-L721-session-on-late-nodes.md): late nodes freed a session that had been called lost.
+- [L722](bug-L722-replaced-session-called-lost.md): the command called a replaced session lost, and its advice deleted the heir.
+- [L723](bug-L723-reboots-erase-spared-sessions.md): a rolling reboot erased the sessions that were being spared.
+- [L724](bug-L724-rollback-amid-an-upgrade.md): nodes of 0.3.0 free the sessions that the command says are kept.
+- [L725](bug-L725-position-taken-twice.md): a rollback to an older snapshot spoilt one to a newer.
+- [L726](bug-L726-empty-later-session.md): an empty session that the snapshot lacked was neither named nor kept.
 
 ### Identity and membership
 
@@ -382,6 +389,7 @@ See [safe to stop](safe-to-stop.md).
 - [L607](bug-L607-a-draft-with-lost-blocks-was-published.md): a draft with lost blocks replaced an intact session.
 - [L710](bug-L710-a-live-draft-expired.md): a live draft expired after `set_ttl`.
 - [W606](bug-W606-a-deleted-session-stayed-listed.md): a deleted session stayed in the listing.
+- [W713](bug-W713-a-stale-etcd-made-a-session-lost.md): a stale read of etcd made a healthy session *lost*.
 
 ### Reads, writes and pipelines
 
@@ -549,6 +557,10 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [W619](bug-W619-history-by-clocks.md): the history followed the workers' clocks.
 - [W620](bug-W620-private-names.md): a new release of LangGraph could turn the checks off.
 - [W731](bug-W731-forgotten-failure.md): a failed save was forgotten, and an answer approved another draft.
+- [H738](bug-H738-event-stream-that-is-kept.md): an `astream_events` that was left fences the next run (open).
+- [H739](bug-H739-questions-that-change.md): a question whose id and value both change ignores a bare answer (open).
+- [W736](bug-W736-questions-with-new-ids.md): a question with a new id got the wrong bare answer, or none.
+- [W737](bug-W737-serialised-before-a-subclass.md): values were serialised before a subclass had seen them.
 
 ### The KV caches
 
