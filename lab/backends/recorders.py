@@ -6,6 +6,7 @@ The checker needs both records to decide whether an answer of *lost* was justifi
 import os
 import signal
 import sys
+from functools import partial
 
 from lab.errors import LabError
 from lab.programs import PROJECT
@@ -28,13 +29,15 @@ class Recorders:
 
     def await_first_round(self, arena_count):
         def has_lines(kind, count):
+            for recorder in self._recorders:
+                recorder.check_alive()
             path = self._path / f"{kind}.jsonl"
             return path.exists() and path.read_bytes().count(b"\n") >= count
 
-        if not wait_until(
-            lambda: has_lines("catalog", 1) and has_lines("arenas", arena_count), _START_TIMEOUT_S
-        ):
-            raise LabError(f"the recorders did not start:\n{self._recorders[0].log_tail()}")
+        for kind, count in (("catalog", 1), ("arenas", arena_count)):
+            if not wait_until(partial(has_lines, kind, count), _START_TIMEOUT_S):
+                log = self._recorders[0].log_tail()
+                raise LabError(f"the recorder of the {kind} did not start:\n{log}")
 
     def stop(self):
         for recorder in self._recorders:

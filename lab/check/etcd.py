@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 from base64 import b64decode, b64encode
+from collections.abc import Iterator
 
 SILENCE_S = 5  # A member that has lost power does not close its connections.
 RETRY_S = 0.5
@@ -19,17 +20,13 @@ class Recorder:
     def __init__(self, file):
         self._file = file
         self._revision = 0
-        self._lock = threading.Lock()
+        self._created: dict[str, str] = {}  # For each key that exists, the revision that made it.
+        self._lock = threading.RLock()
 
     def follow(self, member: str) -> None:
         while True:
-            connection = http.client.HTTPConnection(member, timeout=SILENCE_S)
-            failures = contextlib.suppress(OSError, ValueError, http.client.HTTPException)
-            with contextlib.closing(connection), failures:
-                watch = _EVERY_KEY | {"start_revision": self._revision + 1}
-                connection.request("POST", "/v3/watch", json.dumps({"create_request": watch}))
-                for line in connection.getresponse():
-                    self.note(json.loads(line).get("result", {}).get("events", []))
+            with contextlib.suppress(OSError, ValueError, http.client.HTTPException):
+                self._watch(member)
             time.sleep(RETRY_S)
 
     def note(self, events: list[dict]) -> None:
@@ -37,10 +34,44 @@ class Recorder:
             changes = [e["kv"] for e in events if int(e["kv"]["mod_revision"]) > self._revision]
             for change in changes:
                 self._revision = int(change["mod_revision"])
+                self._created.pop(change["key"], None)
+                if "create_revision" in change:
+                    self._created[change["key"]] = change["create_revision"]
                 line = {"t": time.monotonic_ns(), "revision": self._revision}
                 line["key"] = b64decode(change["key"]).decode(errors="backslashreplace")
                 print(json.dumps(line | {"value": change.get("value")}), file=self._file)
             self._file.flush()
+
+    def _watch(self, member: str) -> None:
+        watch = _EVERY_KEY | {"start_revision": self._revision + 1}
+        for reply in _ask(member, "watch", {"create_request": watch}):
+            result = reply.get("result", {})
+            self.note(result.get("events", []))
+            # Any node may compact at any write. Then only the oldest state that is left can be had.
+            if oldest := int(result.get("compact_revision", 0)):
+                (listing,) = _ask(member, "kv/range", _EVERY_KEY | {"revision": oldest})
+                self._skip_to(oldest, listing.get("kvs", []))
+                return self._watch(member)
+
+    def _skip_to(self, revision: int, entries: list[dict]) -> None:
+        with self._lock:
+            if revision <= self._revision:
+                return
+            kept = {(entry["key"], entry["create_revision"]) for entry in entries}
+            deleted = sorted(self._created.items() - kept)
+            changes = [{"key": key, "mod_revision": self._revision + 1} for key, _ in deleted]
+            changes += sorted(entries, key=lambda entry: int(entry["mod_revision"]))
+            self.note([{"kv": change} for change in changes])
+            self._revision = revision
+
+
+def _ask(member: str, call: str, request: dict) -> Iterator[dict]:
+    with contextlib.closing(http.client.HTTPConnection(member, timeout=SILENCE_S)) as connection:
+        connection.request("POST", f"/v3/{call}", json.dumps(request))
+        response = connection.getresponse()
+        if response.status != http.HTTPStatus.OK:
+            raise http.client.HTTPException(response.reason)
+        yield from map(json.loads, response)
 
 
 def main(path: str, *members: str) -> None:
