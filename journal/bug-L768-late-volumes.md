@@ -20,8 +20,6 @@ link in fstab, and a mount of the folder onto itself, as systemd's `ReadWritePat
 
 **The option that lost** was to refuse any disk that has gone missing. That breaks machines whose disks are wiped at each boot.
 
-**What remains (L769).** If `dir` itself is on a volume that `/etc/fstab` does not list, the machine has no memory of it. Not tried yet:
-put that mount point into the member's record, so that a new machine can check it before it takes the name. By reading, a container
-cannot tell either whether its host has mounted a volume.
+**What remained** was a `dir` on a volume that `/etc/fstab` does not list, and containers: see [L769](bug-L769-volume-of-the-identity.md).
 
 **Tests.** `test_late_volumes.py`.

@@ -87,6 +87,10 @@ IdentityFile::IdentityFile(const std::filesystem::path& folder, Random& random)
   if (record_.cluster_id != ClusterId{}) record_.etcd_id = read_etcd_id(folder / "etcd-id");
 }
 
+bool IdentityFile::is_in_place() const {
+  return lock_.is_at(path_.parent_path()) && access(path_.c_str(), F_OK) == 0;
+}
+
 Status IdentityFile::write(const IdentityRecord& record) {
   if (!lock_.is_at(path_.parent_path())) {
     return Error{ErrorCode::kInvalid,

@@ -17,7 +17,8 @@ class IdentityFile : public IdentityStore {
   // Locks the folder, so that only one process at a time uses the id.
   IdentityFile(const std::filesystem::path& folder, Random& random);
 
-  const std::filesystem::path& path() const { return path_; }
+  // Whether the next start would find it.
+  bool is_in_place() const;
 
  private:
   Status write(const IdentityRecord& record) override;

@@ -15,6 +15,7 @@
 #include "app/daemon/priority.h"
 #include "app/daemon/volumes.h"
 #include "app/daemon/witness_segment.h"
+#include "base/hash.h"
 #include "core/server/server.h"
 #include "core/store/storage.h"
 #include "io/access/guard.h"
@@ -102,7 +103,7 @@ class Node {
           "reboot: restart such nodes one at a time, each when the last is ready",
           cause, what);
     };
-    if (access(identity_file_.path().c_str(), F_OK) != 0) {
+    if (!identity_file_.is_in_place()) {
       return loss("the file node-id has been removed from --dir", "its identity and its data");
     }
     for (const auto& [path, file] : disk_files_) {
@@ -129,10 +130,16 @@ class Node {
             .address = config_.advertise,
             .rack = config_.rack,
             .zone = config_.zone,
-            .cluster_id = config_.cluster_id};
+            .cluster_id = config_.cluster_id,
+            .folder = config_.disk_bytes > 0 ? hash_of(plain_path(config_.dir)) : 0,
+            .volume = place_.empty() ? 0 : hash_of(place_)};
   }
 
   std::unique_ptr<Disk> open_disk() {
+    if (place_on_volume(config_.dir) != place_) {
+      throw FatalError(ErrorCode::kUnavailable,
+                       "the volume of " + config_.dir + " has changed during the start");
+    }
     const auto note = std::filesystem::path(config_.dir) / "disk-volume";
     require_its_volume(files_of_drive(config_.disk_dir).front(), note);
     auto disk = or_throw(open_drive(loop_, config_.disk_dir, config_.disk_bytes));
@@ -192,7 +199,19 @@ class Node {
     return guard_ == nullptr || guard_->is_administrator(token);
   }
 
+  // The arena is only a cache, and the real node may need its memory.
+  [[noreturn]] void give_way_to_the_member() const {
+    unlink(config_.arena.c_str());
+    throw FatalError(
+        ErrorCode::kUnavailable,
+        fmt::format("the member {0} has {1} on a volume which is not mounted here: mount it. To "
+                    "replace that member with an empty node, run `shardkeep forget {0}`, or give "
+                    "this node another --dir",
+                    config_.name, config_.dir));
+  }
+
   void announce_when_ready(int checks) {
+    if (server_->lacks_its_volume()) give_way_to_the_member();
     if (server_->ready()) return spdlog::info("ready");
     if (checks % kChecksPerComplaint == 0) {
       const wire::NodeReport report = server_->report();
@@ -217,6 +236,9 @@ class Node {
   EventLoop loop_;
   boost::asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT};
   EtcdMembers etcd_;
+  // Taken first. If the volume is mounted just afterwards, an id from beneath must not pass for
+  // its.
+  const std::string place_ = config_.disk_bytes > 0 ? place_on_volume(config_.dir) : "";
   IdentityFile identity_file_;
   ArenaFile arena_;
   Result<WitnessSegment> segment_;

@@ -1,13 +1,13 @@
 #include "app/daemon/volumes.h"
 
-#include <dirent.h>
 #include <fmt/core.h>
 #include <mntent.h>
-#include <sys/stat.h>
 
 #include <algorithm>
+#include <fstream>
 #include <memory>
-#include <set>
+#include <sstream>
+#include <vector>
 
 #include "app/daemon/fatal_error.h"
 #include "io/crypto/watched_files.h"
@@ -18,79 +18,116 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kMounted = "/proc/self/mounts";
+// A path within the file system on a device.
+struct DevicePath {
+  bool operator==(const DevicePath&) const = default;
+
+  std::string device;
+  fs::path path;
+};
+
+struct Mount {
+  DevicePath place_of(const fs::path& path) const {
+    return {root.device, plain_path(root.path / path.lexically_relative(point))};
+  }
+
+  fs::path point;
+  DevicePath root;
+};
 
 fs::path without_links(const fs::path& path) {
   std::error_code error;
   const fs::path real = fs::weakly_canonical(path, error);
-  return error ? path : real;
+  return plain_path(error ? path : real);
 }
 
 bool contains(const fs::path& folder, const fs::path& path) {
-  const fs::path real = without_links(path);
-  return folder.is_absolute() && std::ranges::mismatch(folder, real).in1 == folder.end();
+  return std::ranges::mismatch(folder, path).in1 == folder.end();
 }
 
-// The mount points of the table that lie above the path, the innermost last.
-std::set<fs::path> points_above(const fs::path& path, const char* table) {
-  std::set<fs::path> points;
-  const std::unique_ptr<FILE, int (*)(FILE*)> file(setmntent(table, "re"), endmntent);
+// The kernel writes a space as \040.
+std::string unescaped(std::string text) {
+  for (size_t at = text.find('\\'); at != std::string::npos; at = text.find('\\', at + 1))
+    text.replace(at, 4, 1, static_cast<char>(std::stoi(text.substr(at + 1, 3), nullptr, 8)));
+  return text;
+}
+
+// The mounts on the way to a path, the innermost last. Those that bind a folder onto itself are
+// left out: systemd makes one for each folder that a service may write.
+std::vector<Mount> mounts_above(const fs::path& real) {
+  std::vector<Mount> all;
+  std::ifstream table("/proc/self/mountinfo");
+  for (std::string line, id, device, root, point; std::getline(table, line);) {
+    std::istringstream(line) >> id >> id >> device >> root >> point;
+    if (contains(unescaped(point), real))
+      all.push_back({unescaped(point), {device, unescaped(root)}});
+  }
+  std::ranges::stable_sort(all, {}, &Mount::point);
+  std::vector<Mount> mounts;
+  for (const Mount& mount : all) {
+    if (mounts.empty() || mounts.back().place_of(mount.point) != mount.root)
+      mounts.push_back(mount);
+  }
+  return mounts;
+}
+
+std::vector<fs::path> listed_points_above(const fs::path& real) {
+  std::vector<fs::path> points;
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(setmntent(_PATH_MNTTAB, "re"), endmntent);
   while (const mntent* entry = file ? getmntent(file.get()) : nullptr) {
-    fs::path point = (fs::path(entry->mnt_dir) / "").parent_path();
-    // The kernel's table has no links, and looking at each of its volumes could hang.
-    if (point.is_absolute() && table != kMounted) point = without_links(point);
-    if (contains(point, path)) points.insert(point);
+    if (!fs::path(entry->mnt_dir).is_absolute()) continue;
+    const fs::path point = without_links(entry->mnt_dir);
+    if (point != "/" && contains(point, real)) points.push_back(point);
   }
   return points;
 }
 
-// As systemd does for the folders that a service may write. The parent's entry has the inode of
-// what lies beneath a mount.
-bool is_bound_onto_itself(const fs::path& point) {
-  struct stat mounted {};
-  struct stat parent {};
-  if (stat(point.c_str(), &mounted) != 0 || stat(point.parent_path().c_str(), &parent) != 0 ||
-      mounted.st_dev != parent.st_dev) {
-    return false;
-  }
-  const std::unique_ptr<DIR, int (*)(DIR*)> folder(opendir(point.parent_path().c_str()), closedir);
-  while (const dirent* entry = folder ? readdir(folder.get()) : nullptr) {
-    if (point.filename() == entry->d_name) return entry->d_ino == mounted.st_ino;
-  }
-  return false;
-}
-
-std::set<fs::path> volumes_above(const fs::path& path) {
-  std::set<fs::path> points = points_above(path, kMounted);
-  std::erase_if(points, is_bound_onto_itself);
-  return points;
-}
-
-fs::path noted_in(const fs::path& note) {
+std::string noted_in(const fs::path& note) {
   const auto text = read_small_file(note);
   return text ? *text : "";
 }
 
+std::string note_for(const fs::path& folder) {
+  const std::string place = place_on_volume(folder);
+  return place.empty() ? "" : fmt::format("{}\n{}\n", plain_path(folder), place);
+}
+
 }  // namespace
 
+std::string plain_path(const fs::path& folder) {
+  return (fs::absolute(folder).lexically_normal() / "").parent_path();
+}
+
+std::string place_on_volume(const fs::path& folder) {
+  const fs::path real = without_links(folder);
+  const std::vector<Mount> mounts = mounts_above(real);
+  return mounts.empty() || mounts.back().point == "/" ? "" : mounts.back().place_of(real).path;
+}
+
 void require_its_volume(const fs::path& file, const fs::path& note) {
-  const std::set<fs::path> mounted = volumes_above(file);
-  const auto require = [&](const fs::path& point, const fs::path& source) {
-    if (point == "/" || mounted.empty() || mounted.contains(point)) return;
+  const std::string folder = plain_path(file.parent_path());
+  if (const std::string noted = noted_in(note);
+      noted.starts_with(folder + "\n") && noted != note_for(folder)) {
+    throw FatalError(ErrorCode::kUnavailable,
+                     fmt::format("{} belongs on a volume which is not mounted: mount it, or delete "
+                                 "{} if it has moved or gone for good",
+                                 folder, note.string()));
+  }
+  if (std::error_code error; fs::exists(file, error)) return;
+  const fs::path real = without_links(folder);
+  const std::vector<Mount> mounts = mounts_above(real);
+  for (const fs::path& point : listed_points_above(real)) {
+    if (mounts.empty() || std::ranges::count(mounts, point, &Mount::point) > 0) continue;
     throw FatalError(ErrorCode::kUnavailable,
                      fmt::format("{} belongs on the volume {}, which is not mounted: mount it, or "
                                  "take it out of {} if it has gone for good",
-                                 file.parent_path().string(), point.string(), source.string()));
-  };
-  if (const fs::path point = noted_in(note); contains(point, file)) require(point, note);
-  if (std::error_code error; fs::exists(file, error)) return;
-  for (const fs::path& point : points_above(file, _PATH_MNTTAB)) require(point, _PATH_MNTTAB);
+                                 folder, point.string(), _PATH_MNTTAB));
+  }
 }
 
 void note_its_volume(const fs::path& folder, const fs::path& note) {
-  const std::set<fs::path> mounted = volumes_above(folder);
-  if (mounted.empty() || noted_in(note) == *mounted.rbegin()) return;
-  or_throw(replace_file(note, mounted.rbegin()->string(), kPrivateIfNew));
+  const std::string text = note_for(folder);
+  if (noted_in(note) != text) or_throw(replace_file(note, text, kPrivateIfNew));
 }
 
 }  // namespace shardkeep

@@ -69,6 +69,7 @@ class Membership : LocalMember {
                                         std::optional<Revision> unless_changed_after = {});
 
   bool has_registered() const { return registrar_ && registrar_->has_registered(); }
+  bool lacks_its_volume() const { return registrar_ && registrar_->lacks_its_volume(); }
   // Whether it has heard that it has departed, or that another node has its name, and has not
   // registered since.
   bool is_excluded() const { return excluded_at_ > own_.registered_at(); }

@@ -31,6 +31,11 @@ void keep_addresses_of(const wire::Rumour& last, wire::Member& record) {
   entry.set_taken_at(taken_at);
 }
 
+bool lacks_the_volume_of(const wire::Member& other, const wire::Member& self) {
+  return other.node() != self.node() && !other.departed() && other.volume() != 0 &&
+         other.folder() == self.folder() && other.volume() != self.volume();
+}
+
 }  // namespace
 
 std::string member_key(const std::string& name) { return key_at(hash_of(name)) + name; }
@@ -85,6 +90,8 @@ void Registrar::register_self() {
       const bool is_silent =
           other.node() == silent_namesake_.node() && other.address() == silent_namesake_.address();
       if (may_be_running && !is_silent) return std::nullopt;
+      lacks_its_volume_ = lacks_the_volume_of(other, node_.self());
+      if (lacks_its_volume_) return std::nullopt;
       node_.before_replacing(*predecessor_);
     }
     record_ = node_.self();
@@ -95,6 +102,7 @@ void Registrar::register_self() {
     return Catalog::Change{record_.SerializeAsString()};
   };
   const auto on_outcome = [this](const Result<Catalog::Outcome>& outcome) {
+    if (lacks_its_volume_) return;
     if (outcome && !outcome->applied && predecessor_) return ask_namesake(predecessor_->member());
     if (outcome) {
       is_registered_ = has_registered_ = true;

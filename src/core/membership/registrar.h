@@ -39,6 +39,9 @@ class Registrar {
   // Empty, or the address of a running member that has this node's name. This run of the node then
   // never registers, or it would take that member's place at the member's next restart.
   const Address& namesake() const { return namesake_; }
+  // The member of this name is silent, and has this node's folder on another volume. So this is
+  // probably its machine, before that volume is mounted. This run never registers either.
+  bool lacks_its_volume() const { return lacks_its_volume_; }
 
   // The revision at which a new node of this name took an address that it has since left, or 0.
   Revision has_vacated(const Address& address) const;
@@ -68,6 +71,7 @@ class Registrar {
   int retries_ = 0;
   bool is_registered_ = false;
   bool has_registered_ = false;
+  bool lacks_its_volume_ = false;
   bool is_new_ = false;  // etcd had no record of this node before this run.
   Pending registering_;
   Pending reading_;

@@ -53,6 +53,8 @@ wire::Member member_of(const NodeIdentity& identity, size_t capacity_bytes) {
   member.set_rack(identity.rack);
   member.set_zone(identity.zone);
   member.set_capacity_bytes(capacity_bytes);
+  member.set_folder(identity.folder);
+  member.set_volume(identity.volume);
   return member;
 }
 
@@ -314,6 +316,8 @@ Pending Server::stop(std::function<void()> done) {
 }
 
 bool Server::ready() const { return serving() && roles_->membership.ready(); }
+
+bool Server::lacks_its_volume() const { return serving() && roles_->membership.lacks_its_volume(); }
 
 size_t Server::fleet_size() const { return ready() ? roles_->membership.member_list().size() : 0; }
 

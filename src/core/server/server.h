@@ -70,6 +70,7 @@ class Server : public Service {
   bool serving() const { return roles_ != nullptr; }
   // Whether it also knows the members, and so can answer for the catalog.
   bool ready() const;
+  bool lacks_its_volume() const;  // See Registrar.
   // Once it is ready: empty, or what must happen before the next node may be taken down.
   std::string waiting_for() const;
   // How many members there are, up or down. 0 until it is ready.

@@ -1,5 +1,6 @@
 """After a power cut, nodes start before their volume is mounted. No disk is harmed."""
 
+import shutil
 import subprocess
 
 import pytest
@@ -42,6 +43,24 @@ class Machines(rig.Site):
         return rig.outcomes(self, names), codes
 
 
+class Containers(Machines):
+    """Each node sees only its own folder, which its host makes if it is missing."""
+
+    def __init__(self, folder, key):
+        super().__init__(folder, key)
+        self.inside = folder / "in a container"
+        self.inside.mkdir()
+        for i in self.racks:
+            self.flags[i][key] = self.inside
+
+    def _spawn(self, name, *command):
+        if name in self.racks:
+            script = 'mkdir -p "$1" && mount --bind "$1" "$2" && shift 2 && exec "$@"'
+            folders = self.point / f"node-{name}", self.inside
+            command = ("unshare", "--mount", "sh", "-c", script, "-", *folders, *command)
+        super()._spawn(name, *command)
+
+
 ALL_THERE_AND_WORTH_RETRYING = ({"ok": 3}, {6})
 
 
@@ -60,7 +79,6 @@ def test_a_node_remembers_the_volume_of_its_disk(tmp_path, found):
 
 
 @pytest.mark.parametrize("is_listed", [False, True], ids=["unlisted", "control_in_fstab"])
-@pytest.mark.known_bug("L769", "assert site.outcomes_after.*'Lost'|self.start")
 @pytest.mark.takes(30)
 def test_a_node_waits_for_the_volume_of_its_identity(tmp_path, is_listed):
     with Machines(tmp_path, "dir") as site:
@@ -71,6 +89,29 @@ def test_a_node_waits_for_the_volume_of_its_identity(tmp_path, is_listed):
             layers = f"lowerdir={tmp_path}/etc:/etc"  # Only this test's namespace sees that.
             subprocess.run(["mount", "-t", "overlay", "-o", layers, "none", "/etc"], check=True)
         assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
+
+
+@pytest.mark.parametrize("key", ["dir", "disk-dir"])
+def test_a_container_waits_for_the_volume_of_its_host(tmp_path, key):
+    with Containers(tmp_path, key) as site:
+        assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
+
+
+@pytest.mark.parametrize("volume", ["blank", "forgotten"])
+def test_a_machine_whose_volume_is_gone_joins_empty(tmp_path, volume):
+    with Machines(tmp_path, "dir") as site:
+        names = rig.fill(site, 3)
+        site.cut_power(0)
+        shutil.rmtree(site.point / "node-0")
+        if volume == "forgotten":
+            (site.point / "node-0").mkdir()
+            subprocess.check_call(["mount", "-t", "tmpfs", "other", site.point / "node-0"])
+            for _ in range(2):
+                site.launch(0)
+                assert site.processes[0].wait(120) == 6 and not site.arena(0).exists()
+            site.run("forget", "node-0")
+        site.start(0)
+        assert rig.outcomes(site, names) == {"ok": 3}
 
 
 def test_a_running_node_writes_nothing_to_a_volume_that_is_mounted_over_its_folder(tmp_path):
