@@ -15,6 +15,6 @@ session lost its majority. The steward now counts votes, as the gateway does.
 
 **Cost.** Until that extent is full, a critical byte in it takes 3 bytes and a bulk byte 2, in place of 2.33 and 1.67.
 
-**What remains** is L702, in [suspects-repair](suspects-repair.md).
+**What remained** was [L702](bug-L702-votes-beside-dead-racks.md).
 
 **Tests.** `FewestRacks.*` fail without the fix.

@@ -11,12 +11,7 @@ destroyed blocks. It is fixed with [L601](bug-L601-steward-misses-a-move.md).
 
 With one of nine racks dead, it is fixed as [L701](bug-L701-votes-beside-a-dead-rack.md).
 
-**L702 is open.** With two of nine dead, three single reboots that are ten minutes apart take the majority. The session is then *lost for now*. By the same count, five racks with a tolerance of 2
-lose it with one dead and two reboots (reasoned). `status` shows the falling margin and a STUCK line, and no stop is allowed.
-
-Seven racks could hold an extent of plain copies. Its majority would be four, and a rollback of etcd relies on no extent having a smaller one than five (R8), so that was not built.
-To give a vote back within the same extent would need a change of members in Paxos, which the design does only by rolling.
-The test is `RebootsBesideDeadRacks.LoseNothingInNineRacks`.
+With two dead it showed too, and is fixed as [L702](bug-L702-votes-beside-dead-racks.md).
 
 ## A new machine that takes an address ends the old one's votes
 

@@ -44,6 +44,11 @@ inline int majority_of(const wire::Extent& extent) { return extent.slots_size() 
 // A drain may leave one slot of a sealed extent without a holder (docs/internals/repair.md).
 inline bool is_vacant(const wire::Slot& slot) { return !slot.has_holder(); }
 
+// An extent that was placed while too few racks were up names nodes that never agreed to it (R3).
+// Their slots have an incarnation that no node has, as if those had lost their memory at once.
+inline constexpr uint64_t kAbsent = UINT64_MAX;
+inline bool is_absent(const wire::Slot& slot) { return slot.holder().incarnation() == kAbsent; }
+
 // Every node that may have fragments of the slot: its holder, the incoming one, and the parked
 // ones. Readers ask them in this order, and no other node keeps anything for the slot (R13).
 using NamedNodes = boost::container::small_vector<const wire::Holder*, 2>;

@@ -5,30 +5,6 @@
 namespace shardkeep::sim {
 namespace {
 
-class RebootsBesideDeadRacks : public Operated {
- protected:
-  void reboot_one_at_a_time_with_two_dead_of(int racks) {
-    start({.racks = racks});
-    leave("s", 2, 0);
-    const std::vector<Node*> old = holders("s");
-    for (int slot = 0; slot < 5; ++slot) {
-      slot < 2 ? old[slot]->power_off() : power_cycle({old[slot]});
-      run_for(10min);
-    }
-  }
-};
-
-TEST_F(RebootsBesideDeadRacks, LoseNothingInNineRacks) {
-  KNOWN_BUG("L702", "resume_and_read.*<lost");
-  reboot_one_at_a_time_with_two_dead_of(9);
-  EXPECT_EQ(resume_and_read("s"), written_["s"]);
-}
-
-TEST_F(RebootsBesideDeadRacks, ControlLoseNothingInTen) {
-  reboot_one_at_a_time_with_two_dead_of(10);
-  expect_intact("s");
-}
-
 // Two of three nodes are stopped with their memory, and later start at other addresses.
 class BorrowedAddresses : public Operated {
  protected:

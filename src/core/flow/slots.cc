@@ -29,7 +29,8 @@ Slots::Slots(Peers& peers, const wire::SessionView& view, wire::Extent extent)
 
 void Slots::note(const wire::SessionView& view) {
   for (int slot = 0; slot < size(); ++slot) {
-    departed_[slot] = has_departed(view, NodeId{extent_.slots(slot).holder().node()});
+    const wire::Slot& named = extent_.slots(slot);
+    departed_[slot] = is_absent(named) || has_departed(view, NodeId{named.holder().node()});
   }
 }
 

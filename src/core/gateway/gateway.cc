@@ -60,6 +60,7 @@ std::vector<KvCondition> registrations_unchanged(const Membership& membership,
   std::vector<KvCondition> conditions;
   for (const wire::Slot& slot : extent.slots()) {
     const KnownMember* known = membership.find(NodeId{slot.holder().node()});
+    if (!known && is_absent(slot)) continue;
     // It has been replaced, or is too new for our list. No key has a revision below 0.
     if (!known) return {{member_key(""), KvCondition::Is::kBelow, 0}};
     conditions.push_back({member_key(known->member().name()), KvCondition::Is::kBelow, since + 1});

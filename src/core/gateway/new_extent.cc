@@ -25,6 +25,7 @@ class NewExtent : public Operation {
     agree.set_position(prepare.position());
     constraints_.probe_timeout = prepare.avoid().empty() ? kProbeTimeout : kUrgentProbeTimeout;
     constraints_.even_if_full = prepare.even_if_full();
+    constraints_.cannot_wait = prepare.cannot_wait() || prepare.has_recovery();
     for (const uint64_t node : prepare.avoid()) constraints_.avoid.insert(NodeId{node});
     for (const uint64_t node : prepare.full()) constraints_.full.insert(NodeId{node});
     ctx_.runtime.counters.add("gateway.placements");
@@ -59,7 +60,8 @@ class NewExtent : public Operation {
       const wire::Holder& holder = extent_.slots(slot).holder();
       const KnownMember* known = ctx_.membership.find(NodeId{holder.node()});
       agree.set_slot(slot);
-      if (known && holder.incarnation() != 0) ctx_.peers.at(known->member()).tell(request);
+      if (known && holder.incarnation() != 0 && !is_absent(extent_.slots(slot)))
+        ctx_.peers.at(known->member()).tell(request);
     }
     extent_.Clear();
   }
@@ -85,6 +87,7 @@ class NewExtent : public Operation {
       calls_[slot] =
           ctx_.peers.at(member).call(request_, [this, slot](wire::Reply& r) { on_reply(slot, r); });
     }
+    for (const wire::Holder& absent : found.absent) *extent_.add_slots()->mutable_holder() = absent;
     all_agreed_ = true;
     asked_ = ctx_.runtime.clock.now();
     // The search ended with its slowest probe, which shows how long the slowest answer may take

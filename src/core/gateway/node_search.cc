@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "core/gateway/absent_slots.h"
 #include "core/gateway/tuning.h"
+#include "core/membership/voter.h"
 #include "core/placement/code.h"
 #include "core/placement/room.h"
 #include "wire/extent.h"
@@ -42,16 +44,13 @@ void NodeSearch::keep_surviving_holders() {
   if (!is_roll()) return;
   std::vector<const KnownMember*> survivors;
   for (const wire::Slot& slot : open_extent(manifest_).slots()) {
-    const NodeId node{slot.holder().node()};
-    const KnownMember* peer = ctx_.membership.find(node);
-    if (peer && peer->up && peer->member().incarnation() == slot.holder().incarnation() &&
-        !constraints_.avoid.contains(node)) {
-      survivors.push_back(peer);
-    }
+    const KnownMember* voter = voter_of(slot, ctx_.membership);
+    if (!voter || !voter->up) continue;
+    if (!constraints_.full.contains(voter->id())) ++votes_left_;
+    if (!constraints_.avoid.contains(voter->id())) survivors.push_back(voter);
   }
-  votes_left_ = static_cast<int>(survivors.size());
-  is_desperate_ =
-      constraints_.even_if_full && !could_lose_a_zone(open_extent(manifest_), votes_left_);
+  is_desperate_ = constraints_.even_if_full &&
+                  !could_lose_a_zone(open_extent(manifest_), static_cast<int>(survivors.size()));
   if (std::ssize(survivors) == open_extent(manifest_).slots_size()) return;
   for (const KnownMember* peer : survivors) {
     const auto rack = ctx_.topology->index_of(peer->member().rack());
@@ -77,9 +76,17 @@ void NodeSearch::step() {
   if (crowds_a_zone_ && !is_desperate_ && lacks_room_in_other_zones()) crowds_a_zone_ = false;
   if (!code && crowds_a_zone_)
     code = code_for(settings_, std::min(usable, fewest_racks(settings_)));
-  // Otherwise no node would get its vote back while one of the fewest racks is down.
-  if (!code && crowds_a_zone_ && usable > votes_left_)
-    code = code_for(with_narrowest_code(settings_), usable);
+  // A roll that cannot wait, or that gains a vote, does with the racks that are up.
+  std::vector<wire::Holder> absent;
+  if (!code && crowds_a_zone_ && (constraints_.cannot_wait || usable > votes_left_)) {
+    const wire::ClusterSettings narrowest = with_narrowest_code(settings_);
+    code = code_for(narrowest, fewest_racks(narrowest));
+    if (code && usable < width_of(*code)) {
+      absent =
+          choose_absent(*ctx_.topology, ctx_.membership, is_usable, open_extent(manifest_), *code);
+      if (absent.empty()) code.reset();
+    }
+  }
   if (!code) {
     if (!std::exchange(last_resort_, true)) return step();
     if (constraints_.even_if_full && needs_room_) return fall_back_to_full_nodes();
@@ -95,26 +102,36 @@ void NodeSearch::step() {
     return end({.refusal = std::move(reply)});
   }
 
+  std::vector<size_t> plan = plan_racks(rack_fitness, *code);
+  for (const size_t rack : plan) probe_rack(rack);
+  if (first_wave_ == 0) first_wave_ = probed_;
+
+  const int present = std::min(usable, width_of(*code));
+  const auto has_choice = [this](size_t rack) { return choice_in(rack).has_value(); };
+  if (!std::all_of(plan.begin(), plan.begin() + present, has_choice) ||
+      (absent.empty() && could_fill_a_rack(plan, *code) && !even_out(plan, *code))) {
+    return step_after(std::max(kWaitForSecondChoice, (now() - began_) / 16));
+  }
+  plan.resize(present);
+  if (const uint32_t crowding = crowds_a_zone_ ? put_crowding_last(*ctx_.topology, *code, plan) : 0)
+    code->set_crowding_slots(crowding + absent.size());
+  Outcome outcome{.code = *code, .absent = std::move(absent), .probe_timeout = probe_timeout()};
+  for (const size_t rack : plan) outcome.nodes.push_back(choice_in(rack).value_or(NodeId{}));
+  end(std::move(outcome));
+}
+
+std::vector<size_t> NodeSearch::plan_racks(std::span<const Fitness> rack_fitness,
+                                           const wire::Code& code) const {
+  std::vector<size_t> usable;
+  for (size_t rack = 0; rack < rack_fitness.size(); ++rack) {
+    if (rack_fitness[rack] != Fitness::kOut) usable.push_back(rack);
+  }
+  if (std::ssize(usable) < width_of(code)) return usable;
   // Spare racks only save time, and cost connections. No write waits for a steward's roll.
   const bool is_repair = constraints_.avoid.empty() && std::ranges::any_of(probes_, [](auto& rack) {
                            return rack.survivor.has_value();
                          });
-  auto plan =
-      choose_racks(*ctx_.topology, rack_fitness, manifest_, *code, is_repair ? 0 : kSpareRacks);
-  for (const size_t rack : plan) probe_rack(rack);
-  if (first_wave_ == 0) first_wave_ = probed_;
-
-  const auto has_choice = [this](size_t rack) { return choice_in(rack).has_value(); };
-  if (!std::all_of(plan.begin(), plan.begin() + width_of(*code), has_choice) ||
-      (could_fill_a_rack(plan, *code) && !even_out(plan, *code))) {
-    return step_after(std::max(kWaitForSecondChoice, (now() - began_) / 16));
-  }
-  if (crowds_a_zone_) code->set_crowding_slots(put_crowding_last(*ctx_.topology, *code, plan));
-  Outcome outcome{.code = *code, .probe_timeout = probe_timeout()};
-  for (int slot = 0; slot < width_of(*code); ++slot) {
-    outcome.nodes.push_back(choice_in(plan[slot]).value_or(NodeId{}));
-  }
-  end(std::move(outcome));
+  return choose_racks(*ctx_.topology, rack_fitness, manifest_, code, is_repair ? 0 : kSpareRacks);
 }
 
 // Of the node that would be chosen. Nothing if that is not known, or if the node is not a good one.

@@ -33,13 +33,15 @@ class NodeSearch : public Operation {
     std::string quota_met;  // What one of those said, if it refused for the tenant's quota.
     std::set<NodeId> failed;
     bool even_if_full = false;
+    bool cannot_wait = false;  // The session cannot go on in its open extent.
     std::optional<wire::SlotLimit> slot_limit;
 
     void exclude(NodeId node, const wire::Reply& refusal);
   };
   struct Outcome {
     wire::Code code;
-    std::vector<NodeId> nodes;  // By slot. Empty if there is no place: then see `refusal`.
+    std::vector<NodeId> nodes;         // By slot. Empty if there is no place: then see `refusal`.
+    std::vector<wire::Holder> absent;  // For the slots after those.
     wire::Reply refusal;
     Duration probe_timeout{};  // The timeout that the search ended with.
   };
@@ -66,6 +68,8 @@ class NodeSearch : public Operation {
 
   void keep_surviving_holders();
   void step();
+  std::vector<size_t> plan_racks(std::span<const Fitness> rack_fitness,
+                                 const wire::Code& code) const;
   std::optional<double> free_share_of(size_t rack) const;
   bool could_fill_a_rack(const std::vector<size_t>& plan, const wire::Code& code) const;
   bool even_out(std::vector<size_t>& plan, const wire::Code& code);
@@ -103,7 +107,7 @@ class NodeSearch : public Operation {
   bool last_resort_ = false;              // Hints and `avoid` no longer exclude a node.
   bool needs_room_ = true;
   bool takes_drained_nodes_ = false;  // The other racks are too few, even with the full ones.
-  int votes_left_ = 0;                // Of the open extent, in a roll.
+  int votes_left_ = 0;          // Of the open extent, in a roll, on nodes that are up and not full.
   bool is_desperate_ = false;   // The session needs this roll, and could not lose a zone as it is.
   bool crowds_a_zone_ = false;  // It is a roll, and the other zones are down, or it is desperate.
   std::vector<RackProbes> probes_;

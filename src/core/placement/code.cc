@@ -81,6 +81,10 @@ int fewest_racks(const wire::ClusterSettings& settings) {
   return static_cast<int>(min_k_of(settings) + 2 * tolerance_of(settings));
 }
 
+int fewest_racks_to_go_on(const wire::ClusterSettings& settings) {
+  return fewest_racks(with_narrowest_code(settings)) - static_cast<int>(tolerance_of(settings));
+}
+
 wire::ClusterSettings settings_for_extents(const wire::ClusterSettings& settings, int racks_left,
                                            int racks_ever) {
   const int fewest = fewest_racks(settings);

@@ -31,6 +31,9 @@ int fewest_racks(const wire::ClusterSettings& settings);
 // With these, an extent may do with one rack less, and takes more memory.
 wire::ClusterSettings with_narrowest_code(wire::ClusterSettings settings);
 
+// The fewest on which a session that exists can go on. Its other slots are then absent (R3).
+int fewest_racks_to_go_on(const wire::ClusterSettings& settings);
+
 // A cluster that has had its fewest racks can go on with one less, as a drain needs, if a narrower
 // code fits there. These are its settings for new extents. `racks_left` counts the racks that are
 // not drained, whether they are up or down.

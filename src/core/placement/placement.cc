@@ -195,11 +195,12 @@ uint32_t put_crowding_last(const Topology& topology, const wire::Code& code,
                            std::vector<size_t>& racks) {
   std::vector<uint32_t> in_zone(topology.racks().size());
   auto next = racks.begin();
-  for (auto rack = racks.begin(); rack != racks.begin() + width_of(code); ++rack) {
+  const auto end = racks.begin() + std::min<ptrdiff_t>(width_of(code), std::ssize(racks));
+  for (auto rack = racks.begin(); rack != end; ++rack) {
     if (++in_zone[topology.racks()[*rack].zone] <= zone_limit_of(code))
       std::iter_swap(next++, rack);
   }
-  return width_of(code) - (next - racks.begin());
+  return end - next;
 }
 
 std::vector<NodeId> candidates_in(const Rack& rack, const FitnessOf& fitness_of, uint64_t salt) {

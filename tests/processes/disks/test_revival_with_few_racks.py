@@ -1,12 +1,10 @@
-"""docs/operating/disks.md: "In a cluster with no rack to spare, replace or forget a machine that
-stays dead." In the smallest cluster `forget` gives up that machine's data, and revives nothing."""
+"""A revival needs no more racks than must testify, even in the smallest cluster."""
 
 import pytest
 from rig import Site, fill, outcomes, until
 
 
 @pytest.mark.parametrize("case", ["forgotten", "control_replaced"])
-@pytest.mark.known_bug("H609", "assert any.outcomes")
 @pytest.mark.takes(40)
 def test_sessions_come_back_after_a_power_cut_that_one_machine_does_not_survive(case):
     site = Site(3, memory="16MiB")

@@ -9,7 +9,6 @@ from rig import Site
 @pytest.mark.parametrize(
     "racks", [3, 9, 10], ids=["three_machines", "nine_racks", "control_ten_racks"]
 )
-@pytest.mark.known_bug("H602", "as many records as it may")
 @pytest.mark.takes(25)
 def test_an_open_session_is_written_while_one_rack_is_down(racks):
     with Site(racks, memory="64MiB") as site:

@@ -133,9 +133,7 @@ TEST(Checks, AWriteToFullNodesMayTimeOutOnlyIfTooFewRacksAreUpForANewExtent) {
       if (is_a_rack_down && node.rack() == "rack-4") node.crash();
     }
     // The ledger knows nothing of this, so it stands for a bug in the gateways.
-    for (int member = 0; !is_a_rack_down && member < c.s.etcd().size(); ++member) {
-      c.s.etcd().freeze(member);
-    }
+    for (int member = 0; member < c.s.etcd().size(); ++member) c.s.etcd().freeze(member);
     c.s.wait(5s);
     std::string outcome = "ok";
     while (outcome == "ok") outcome = c.append(owner, 4 * kKiB);

@@ -1,4 +1,4 @@
-// A cluster with just enough racks for its tolerance has one of them down for a long time.
+// A cluster with just enough racks for its tolerance has some of them down for a long time.
 #include "tests/scenarios/operated.h"
 
 namespace shardkeep::sim {
@@ -41,6 +41,159 @@ TEST_F(FewestRacks, GiveVotesToMachinesThatReplaceOthersWhileOneIsDead) {
   }
   expect_intact("s");
 }
+
+struct Outage {
+  int racks;
+  uint32_t tolerance;
+  int dead;
+};
+
+class DeadRacks : public Operated, public testing::WithParamInterface<Outage> {
+ protected:
+  void start_with(size_t disk_bytes = 0) {
+    Shape shape{.racks = GetParam().racks, .disk_bytes = disk_bytes};
+    shape.server.founding.set_tolerance(GetParam().tolerance);
+    shape.limits.extent_records = 3;
+    shape.limits.unrolled_extent_records = 6;
+    start(shape);
+  }
+
+  void kill_racks() {
+    living_ = holders("s");
+    dead_.assign(living_.begin(), living_.begin() + GetParam().dead);
+    living_.erase(living_.begin(), living_.begin() + GetParam().dead);
+    for (Node* node : dead_) node->power_off();
+  }
+
+  void append(ScriptedSession& session, int blocks) {
+    for (int i = 0; i < blocks; ++i) {
+      written_["s"].push_back(text_of(std::to_string(written_["s"].size())));
+      ASSERT_EQ(session.append(written_["s"].back(), {.critical = true}).outcome(), "ok") << i;
+    }
+  }
+
+  void expect_the_full_tolerance() {
+    ASSERT_TRUE(within(1min, [&] { return may_stop(*living_[0]); }));
+    for (uint32_t i = 0; i < GetParam().tolerance; ++i) living_[i]->power_off();
+    EXPECT_EQ(resume_and_read("s"), written_["s"]);
+  }
+
+  std::vector<Node*> dead_;
+  std::vector<Node*> living_;
+};
+
+TEST_P(DeadRacks, StopNoWritesAndGetTheirVotesWhenTheyReturn) {
+  start_with();
+  ScriptedSession session = fill("s", 1, 0);
+  kill_racks();
+  append(session, 20);
+  EXPECT_FALSE(may_stop(*living_[0]));
+  for (Node* node : dead_) node->power_on();
+  expect_the_full_tolerance();
+}
+
+TEST_P(DeadRacks, StopNoWritesOnceForgottenAndAreMadeUpForByNewOnes) {
+  start_with();
+  ScriptedSession session = fill("s", 1, 0);
+  kill_racks();
+  ASSERT_TRUE(forget(cluster(), dead_));
+  append(session, 20);
+  run_for(5min);
+  for (const Node* node : dead_) cluster().add_node("new-" + node->rack());
+  expect_the_full_tolerance();
+}
+
+TEST_P(DeadRacks, KeepTheirVotesWhileTheExtentTakesWrites) {
+  start_with();
+  ScriptedSession session = fill("s", 1, 0);
+  kill_racks();
+  run_for(5min);
+  append(session, 4);
+  run_for(5min);
+  EXPECT_EQ(open_extent(manifest("s")).position(), 0);
+}
+
+TEST_P(DeadRacks, StopNoRevival) {
+  start_with(/*disk_bytes=*/4 * kMiB);
+  leave("s", 2, 0);
+  kill_racks();
+  for (int cut = 0; cut < 3; ++cut) {
+    power_cycle(living_);
+    run_for(30s);
+    const auto resumed = ScriptedSession::resume(cluster().client("owner"), "s");
+    ASSERT_EQ(resumed.outcome(), "ok");
+    ScriptedSession session = *resumed;
+    append(session, 1);
+  }
+  EXPECT_TRUE(manifest("s").recoveries_were_exact());
+  for (Node* node : dead_) node->power_on();
+  expect_the_full_tolerance();
+}
+
+TEST_P(DeadRacks, MayTakeThePlaceOfOthersInARevival) {
+  start_with(/*disk_bytes=*/4 * kMiB);
+  ScriptedSession session = fill("s", 1, 0);
+  kill_racks();
+  append(session, 8);
+  for (Node* node : living_) node->power_off();
+  for (Node* node : dead_) node->power_on();
+  for (size_t i = GetParam().tolerance; i < living_.size(); ++i) living_[i]->power_on();
+  run_for(30s);
+  EXPECT_EQ(resume_and_read("s"), written_["s"]);
+}
+
+TEST_P(DeadRacks, StopNoRecoveryOnceForgotten) {
+  start_with();
+  leave("s", 2, 0);
+  kill_racks();
+  ASSERT_TRUE(forget(cluster(), dead_));
+  for (Node* node : living_) restart_without_witness(*node);
+  run_for(30s);
+  Future<Recovery> recovery(cluster().world());
+  cluster().client("operator").recover("s", {}, kScriptTimeout, recovery.callback());
+  ASSERT_EQ(recovery.outcome(), "ok");
+  EXPECT_EQ(resume_and_read("s"), written_["s"]);
+}
+
+TEST_P(DeadRacks, AreWhatARefusedCreateBlames) {
+  start_with();
+  leave("s", 1, 0);
+  kill_racks();
+  const auto began = cluster().world().now();
+  const auto created = ScriptedSession::create(cluster().client("a"), "new").wait();
+  ASSERT_FALSE(created.ok());
+  EXPECT_THAT(created.error().message, testing::HasSubstr("bring racks back"));
+  EXPECT_LT(cluster().world().now() - began, kScriptTimeout / 2);
+}
+
+std::string name_of_outage(const testing::TestParamInfo<Outage>& info) {
+  return fmt::format("{}Of{}", info.param.dead, info.param.racks);
+}
+
+INSTANTIATE_TEST_SUITE_P(Few, DeadRacks,
+                         testing::Values(Outage{3, 1, 1}, Outage{5, 2, 1}, Outage{6, 2, 2},
+                                         Outage{9, 3, 1}, Outage{9, 3, 3}, Outage{10, 3, 3}),
+                         name_of_outage);
+
+using RebootsBesideDeadRacks = DeadRacks;
+
+TEST_P(RebootsBesideDeadRacks, LoseNothing) {
+  start_with();
+  leave("s", 2, 0);
+  kill_racks();
+  for (Node* node : living_) {
+    run_for(10min);
+    power_cycle({node});
+  }
+  run_for(10min);
+  EXPECT_LE(count("repair.rolls"), living_.size());
+  EXPECT_EQ(resume_and_read("s"), written_["s"]);
+}
+
+INSTANTIATE_TEST_SUITE_P(Few, RebootsBesideDeadRacks,
+                         testing::Values(Outage{5, 2, 1}, Outage{9, 3, 2}, Outage{9, 3, 3},
+                                         Outage{10, 3, 3}),
+                         name_of_outage);
 
 }  // namespace
 }  // namespace shardkeep::sim

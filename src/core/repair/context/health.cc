@@ -312,18 +312,28 @@ Fitness Health::fitness_for_repair(NodeId node) const {
   return fitness(node);
 }
 
-bool Health::has_racks_for_an_extent(bool may_crowd_a_zone, bool may_be_narrowest) const {
-  const FitnessOf fitness_of = [this](const Rack&, NodeId node) {
-    return membership_.is_up(node) ? fitness(node) : Fitness::kOut;
+std::vector<int> Health::usable_racks_by_zone(bool with_drained) const {
+  const FitnessOf fitness_of = [&](const Rack&, NodeId node) {
+    if (!membership_.is_up(node)) return Fitness::kOut;
+    return with_drained ? Fitness::kGood : fitness(node);
   };
   const auto topology = topology_.get();
-  const std::vector<int> usable = topology->count_by_zone([&](size_t rack) {
+  return topology->count_by_zone([&](size_t rack) {
     return best_fitness(topology->racks()[rack], fitness_of) != Fitness::kOut;
   });
-  const wire::ClusterSettings settings = settings_for_extents(*topology, membership_);
+}
+
+bool Health::has_racks_for_an_extent(bool may_crowd_a_zone) const {
+  const std::vector<int> usable = usable_racks_by_zone(/*with_drained=*/false);
+  const wire::ClusterSettings settings = settings_for_extents(*topology_.get(), membership_);
   if (!may_crowd_a_zone) return code_for_zones(settings, usable).has_value();
-  return std::reduce(usable.begin(), usable.end()) >=
-         fewest_racks(may_be_narrowest ? with_narrowest_code(settings) : settings);
+  return std::reduce(usable.begin(), usable.end()) >= fewest_racks(settings);
+}
+
+bool Health::would_a_roll_gain_on(int votes) const {
+  const std::vector<int> up = usable_racks_by_zone(/*with_drained=*/true);
+  return std::reduce(up.begin(), up.end()) >=
+         std::max(votes + 1, fewest_racks_to_go_on(membership_.settings()));
 }
 
 bool Health::is_below_the_fewest_racks() const {

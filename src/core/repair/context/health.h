@@ -71,7 +71,9 @@ class Health {
   Fitness fitness_for_repair(NodeId node) const;
 
   std::shared_ptr<const Topology> topology() const { return topology_.get(); }
-  bool has_racks_for_an_extent(bool may_crowd_a_zone, bool may_be_narrowest = false) const;
+  bool has_racks_for_an_extent(bool may_crowd_a_zone) const;
+  // Whether the racks that are up, drained or not, could give an extent more votes than these.
+  bool would_a_roll_gain_on(int votes) const;
   bool is_below_the_fewest_racks() const;  // So that a new extent gets the narrowest code.
 
  private:
@@ -106,6 +108,7 @@ class Health {
   bool is_recent(const Outage& outage) const;
   void penalise(NodeId node);
   double penalty_of(NodeId node) const;
+  std::vector<int> usable_racks_by_zone(bool with_drained) const;
   bool is_too_many(size_t nodes, size_t one_in) const;
   Time now() const { return runtime_.clock.now(); }
 

@@ -195,12 +195,10 @@ class SlotAssigner : Planning {
     if (!must && !(should && has_replacement(slot, Fitness::kGood))) return false;
     // The tolerance of racks needs every vote, so a lost one is worth a crowded zone.
     // A drain is not, but it may leave a zone as crowded as it is.
-    // The narrowest code is worth its memory if it has more votes than are left.
-    const bool narrowest_gains =
-        !votes && votes_of(state.extent, ctx.membership) <
-                      fewest_racks(with_narrowest_code(ctx.membership.settings()));
-    if (!ctx.health.has_racks_for_an_extent(!votes || do_drains_keep_their_zones(),
-                                            narrowest_gains)) {
+    // A vote is also worth the narrowest code, a drained node, and absent slots.
+    const bool gains =
+        !votes && ctx.health.would_a_roll_gain_on(votes_of(state.extent, ctx.membership));
+    if (!gains && !ctx.health.has_racks_for_an_extent(!votes || do_drains_keep_their_zones())) {
       plan.blocked_reason = ctx.health.has_racks_for_an_extent(true) ? kNoZones : kNoRacksToRoll;
       return false;
     }

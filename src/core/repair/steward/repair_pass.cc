@@ -436,6 +436,7 @@ void RepairPass::note_new_extent() {
   const wire::Extent& open = open_extent(*read->manifest);
   const HoldingView* own = own_slot_if_unused(ctx_, open);
   if (ExtentId{open.id()} == known_.extent() || !own || own->last_record()) return;
+  if (std::ranges::any_of(open.slots(), is_absent)) return;
   known_.set(ExtentId{open.id()}, open.mark(), ctx_.now());
   known_.note_empty(true, known_.news());
 }

@@ -460,6 +460,7 @@ Pending CatalogClient::prepare(const wire::Manifest& manifest, const BannedNodes
   prepare.set_position(manifest.extents().empty() ? 0 : open_extent(manifest).position() + 1);
   prepare.set_even_if_full(banned.even_if_full);
   prepare.set_at_quota(banned.at_quota);
+  prepare.set_cannot_wait(banned.cannot_wait);
   prepare.set_known_successors(manifest.successors_size());
   for (const NodeId node : banned.avoid) prepare.add_avoid(raw(node));
   for (const NodeId node : banned.full) prepare.add_full(raw(node));

@@ -38,9 +38,10 @@ struct Preparation {
 struct BannedNodes {
   std::vector<NodeId> avoid;
   std::set<NodeId> full;
-  // See wire::Prepare for these two.
+  // See wire::Prepare for these three.
   bool even_if_full = false;
   bool at_quota = false;
+  bool cannot_wait = false;
 };
 
 class CatalogClient {

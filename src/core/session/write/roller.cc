@@ -123,8 +123,11 @@ void Roller::prepare() {
     note_full_slots();
   }
   is_checking_ = true;
-  const BannedNodes banned{
-      .avoid = nodes_to_avoid(), .full = found_full_, .at_quota = owner_.slots().is_at_quota()};
+  const bool is_at_limit = length_of(owner_.proposed()) >= context_.limits.unrolled_extent_records;
+  const BannedNodes banned{.avoid = nodes_to_avoid(),
+                           .full = found_full_,
+                           .at_quota = owner_.slots().is_at_quota(),
+                           .cannot_wait = is_at_limit || must_seal_truncation()};
   step_ = find_successor(
       context_, log_.view(), banned, [this](auto result) { on_prepared(std::move(result)); },
       [this] { is_checking_ = false; });

@@ -151,13 +151,14 @@ void Writer::on_deadline(uint64_t id, Duration timeout) {
 // The message for a write that timed out. Full slots alone do not show that the cluster is full:
 // only a roll can, and that needs etcd.
 std::string Writer::why_late() {
+  const std::string& why = roller_.why_no_successor();
   if (records_.empty() && !queue_.empty() && is_beyond_extent_limit(queue_.front())) {
     return "the session's open extent has as many records as it may, and no new one could be "
-           "started in time: see whether etcd is down or full in `shardkeep status`";
+           "started in time: " +
+           (why.empty() ? "see whether etcd is down or full in `shardkeep status`" : why);
   }
   Slots& slots = owner_.slots();
   if (!slots.is_short_of_room()) return "too few of the session's nodes answered in time";
-  const std::string& why = roller_.why_no_successor();
   return "no other nodes were found in time (" + (why.empty() ? "is etcd down?" : why) + "), and " +
          (slots.why_full().empty() ? "the session's own are full" : slots.why_full());
 }
