@@ -12,6 +12,6 @@ An independent test of the real programs, by a model, found it on `7c022a74`.
 
 **Cost.** Two descriptors and four calls of stat a second.
 
-**W705 is open.** A second such test removed the index's `*.log` files, or truncated the file of fragments, and nothing noticed. The drive would have to check RocksDB's live files and its own size. That has not been tried.
+A second such test got past that check: see [W705](bug-W705-parts-of-a-disk-go-unnoticed.md).
 
 **Test.** `test_removed_disks.py` fails without the fix.

@@ -60,7 +60,7 @@ target_include_directories(sk_etcd SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRE
 
 shardkeep_layer(io/access sk_store sk_net)
 
-shardkeep_layer(io/drive sk_net ${ROCKSDB_LIBRARIES})
+shardkeep_layer(io/drive sk_file sk_net ${ROCKSDB_LIBRARIES})
 
 shardkeep_layer(app/client sk_session sk_net)
 

@@ -34,6 +34,19 @@ class Drive::Opened final : public Disk {
   uint64_t file_bytes() const override { return drive_.bytes_ / kDiskPageBytes * kDiskPageBytes; }
   uint64_t index_bytes() const override { return drive_.bytes_ / 8; }
 
+  Result<uint64_t> allocate() override {
+    return std::min(file_bytes(), std::exchange(drive_.cut_at_, UINT64_MAX));
+  }
+
+  void lend(uint64_t offset, uint64_t bytes) override {
+    image_.sectors.erase(image_.sectors.lower_bound(offset / kSectorBytes),
+                         image_.sectors.lower_bound((offset + bytes) / kSectorBytes));
+  }
+  void take_back(uint64_t /*offset*/, uint64_t /*bytes*/) override {}
+  void shrink_index(uint64_t /*lent_bytes*/, std::function<void()> done) override {
+    begin(std::move(done));
+  }
+
   void scan(std::string_view prefix, const See& see) override {
     for (auto at = image_.index.lower_bound(prefix);
          at != image_.index.end() && at->first.starts_with(prefix); ++at) {
@@ -130,6 +143,11 @@ Drive::Drive(World& world, size_t bytes)
 
 std::unique_ptr<Disk> Drive::open(Process& process, std::function<void()> die) {
   return std::make_unique<Opened>(*this, process, std::move(die));
+}
+
+void Drive::cut_file(uint64_t bytes) {
+  cut_at_ = bytes;
+  image_.sectors.erase(image_.sectors.lower_bound(bytes / kSectorBytes), image_.sectors.end());
 }
 
 void Drive::rot(uint64_t offset) {

@@ -32,6 +32,7 @@ class Drive {
   void stall_for(Duration span) { stalls_until_ = world_.now() + span; }
   void fail_next_commit(bool fails = true) { fails_ = fails; }
   void rot(uint64_t offset);
+  void cut_file(uint64_t bytes);  // While the node is down.
   void fail_reads_below(uint64_t offset) { unreadable_below_ = offset; }
 
  private:
@@ -44,6 +45,7 @@ class Drive {
   Duration latency_ = 1ms;
   Duration stalls_until_{};
   bool fails_ = false;
+  uint64_t cut_at_ = UINT64_MAX;
   uint64_t unreadable_below_ = 0;
 };
 

@@ -50,7 +50,8 @@ using Write = std::function<Status(ByteView)>;
 // A regular file is replaced only if `fill` succeeds.
 void write_output(const std::string& path, const std::function<void(const Write&)>& fill) {
   const auto outcome = [&](bool succeeded) {
-    return succeeded ? Status(Ok{}) : file_error("write", path);
+    // Any other code would be taken for the cluster's.
+    return succeeded ? Status(Ok{}) : Error{ErrorCode::kInvalid, file_error("write", path).message};
   };
   const bool is_standard = path == "-";
   OutputFile file;

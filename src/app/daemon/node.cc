@@ -6,7 +6,6 @@
 
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
-#include <map>
 
 #include "app/daemon/arena_file.h"
 #include "app/daemon/etcd_members.h"
@@ -49,7 +48,6 @@ class Node {
         segment_(WitnessSegment::open(config_.arena, arena_.descriptor())),
         server_(open_server()),
         following_etcd_(etcd_.follow(*server_)) {
-    note_disk_files();
     listen();
     open_monitor();
   }
@@ -88,12 +86,6 @@ class Node {
 
   Witness& witness() { return segment_ ? segment_->witness() : witness_of_this_run_; }
 
-  void note_disk_files() {
-    if (config_.disk_bytes == 0) return;
-    for (const auto& path : files_of_drive(config_.disk_dir))
-      disk_files_.emplace(path, or_throw(File::open(path, O_PATH)));
-  }
-
   // `rm`, `ipcrm` and logind's RemoveIPC can remove what this process is using. It goes on working,
   // so without this check nothing would show until the next start.
   std::string what_a_restart_would_lose() {
@@ -106,8 +98,8 @@ class Node {
     if (!identity_file_.is_in_place()) {
       return loss("the file node-id has been removed from --dir", "its identity and its data");
     }
-    for (const auto& [path, file] : disk_files_) {
-      if (!file.is_at(path)) return loss("the disk's files have been removed", "its data");
+    if (disk_ && !disk_->has_its_files()) {
+      return loss("the disk's files have been removed or cut short", "its data");
     }
     if (!arena_.is_at(config_.arena)) {
       return loss("the arena's file has been removed",
@@ -141,7 +133,7 @@ class Node {
                        "the volume of " + config_.dir + " has changed during the start");
     }
     const auto note = std::filesystem::path(config_.dir) / "disk-volume";
-    require_its_volume(files_of_drive(config_.disk_dir).front(), note);
+    require_its_volume(file_of_drive(config_.disk_dir), note);
     auto disk = or_throw(open_drive(loop_, config_.disk_dir, config_.disk_bytes));
     note_its_volume(config_.disk_dir, note);
     return disk;
@@ -151,6 +143,7 @@ class Node {
     const Incarnation last = witness().incarnation();
     const bool has_disk = config_.disk_bytes > 0;
     auto disk = has_disk ? open_disk() : nullptr;
+    disk_ = disk.get();
     auto server =
         or_throw_about(has_disk ? config_.arena + " and " + config_.disk_dir : config_.arena,
                        Server::open(loop_.runtime(), loop_.transport(), etcd_.for_the_server(),
@@ -243,8 +236,8 @@ class Node {
   ArenaFile arena_;
   Result<WitnessSegment> segment_;
   Witness witness_of_this_run_;  // Used only if there is no segment.
+  const Disk* disk_ = nullptr;   // The server's.
   std::unique_ptr<Server> server_;
-  std::map<std::filesystem::path, File> disk_files_;
   Pending following_etcd_;
   std::unique_ptr<Guard> guard_;
   Pending listening_;

@@ -37,6 +37,7 @@ void DiskStore::begin_commit() {
   ++begun_;
   commit_began_at_ = runtime_.clock.now();
   std::vector<DiskPiece> pieces = place_fragments();
+  lend_to_index();
   // Only now, because the index on the disk names these ranges until this commit has ended.
   for (const Range range : std::exchange(released_, {})) free_map_.give_back(range);
 
@@ -51,7 +52,9 @@ void DiskStore::begin_commit() {
 // A holding's small fragments lie together, since they are read and freed together.
 std::vector<DiskPiece> DiskStore::place_fragments() {
   being_written_ = std::exchange(unplaced_, {});
-  bytes_being_written_ = std::exchange(reserved_bytes_, 0);
+  bytes_being_written_ = std::exchange(unplaced_bytes_, 0);
+  reserved_bytes_ = 0;
+  bytes_to_share_pages_.clear();
   label_.clear_written();
   std::vector<DiskPiece> pieces;
   std::map<HoldingKey, std::vector<FragmentName>> small;
@@ -70,8 +73,7 @@ void DiskStore::place_together(const std::vector<FragmentName>& names,
                                std::vector<DiskPiece>& pieces) {
   size_t size = 0;
   for (const FragmentName& name : names) size += being_written_.at(name).size();
-  const bool is_for_index =
-      size < kInIndexBelowBytes && sums_.index_bytes < disk_->index_bytes() / 2;
+  const bool is_for_index = size < kInIndexBelowBytes;
   const size_t padded = is_for_index ? 0 : round_up(size, kDiskPageBytes);
   const Bytes joined =
       names.size() == 1 ? being_written_.at(names[0]) : runtime_.buffers.take(size);
@@ -130,8 +132,9 @@ void DiskStore::write_entries() {
     if (const auto last = holding.last_record()) *stored.mutable_last_record() = record_ref(*last);
     value = stored.SerializeAsString();
   }
-  for (const auto& [start, end] : free_map_.take_changes()) {
-    changes_[hole_key(start)] = end == 0 ? std::nullopt : std::optional(hole_value(end));
+  for (auto [prefix, map] : {std::pair(kHolePrefix, &free_map_), {kLentPrefix, &lent_}}) {
+    for (const auto& [start, end] : map->take_changes())
+      changes_[hole_key(prefix, start)] = end == 0 ? std::nullopt : std::optional(hole_value(end));
   }
   changes_[std::string(kLabelKey)] = label_.SerializeAsString();
 }
@@ -139,11 +142,13 @@ void DiskStore::write_entries() {
 void DiskStore::end_commit() {
   if (witness_) witness_->commit();
   ended_ = begun_;
-  runtime_.counters.add("disk.commit_microseconds",
-                        (runtime_.clock.now() - commit_began_at_) / 1us);
+  const Duration took = runtime_.clock.now() - commit_began_at_;
+  runtime_.counters.add("disk.commit_microseconds", took / 1us);
+  slow_commits_ = took < kSlowCommit ? 0 : slow_commits_ + 1;
   being_written_.clear();
   bytes_being_written_ = 0;
   std::erase_if(changed_holdings_, [&](const auto& one) { return has_ended(one.second.of_all); });
+  take_back_from_index();
   if (needed_ > ended_) begin_commit();
   unload_records_soon();
   wake_waiters();
@@ -188,23 +193,33 @@ void DiskStore::unload_records_soon(Duration delay) {
       if (in_use_for > Duration{} && loaded_bytes_ <= kMaxIndexBytesInUse) {
         return unload_records_soon(in_use_for);
       }
-      if (changed_holdings_.contains(holding.key)) continue;
-      holding.last_in_index = holding.last_record().value_or(RecordId{});
-      holding.records.reset();
-      loaded_bytes_ -= std::exchange(holding.loaded_bytes, 0);
-      loaded_.erase(holding.place_in_loaded);
+      if (!changed_holdings_.contains(holding.key)) unload_records(holding);
     }
   });
 }
 
+void DiskStore::unload_records(Holding& holding) {
+  holding.last_in_index = holding.last_record().value_or(RecordId{});
+  holding.records.reset();
+  loaded_bytes_ -= std::exchange(holding.loaded_bytes, 0);
+  loaded_.erase(holding.place_in_loaded);
+}
+
 bool DiskStore::is_backlogged() const {
-  return reserved_bytes_ + bytes_being_written_ >= kMaxUncommittedBytes;
+  return unplaced_bytes_ + bytes_being_written_ >= kMaxUncommittedBytes;
 }
 
 Duration DiskStore::stalled_for() const {
   const Time now = runtime_.clock.now();
   const Time of_loads = loads_began_at_.empty() ? now : *loads_began_at_.begin();
   return now - std::min(begun_ > ended_ ? commit_began_at_ : now, of_loads);
+}
+
+std::string_view DiskStore::alarm() const {
+  const Time since = runtime_.clock.now() - kDiskAlarmDuration;
+  if (read_failed_at_ > since) return "this node's disk has lately failed reads";
+  const bool is_slow = slow_commits_ >= kSlowCommitsForAnAlarm && commit_began_at_ > since;
+  return is_slow ? "this node's disk takes over a second for each write" : "";
 }
 
 // A stub has no vote, and release 0.2.0 left closed ones that a rollback of etcd has made void.

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "shardkeep/result.h"
 
 namespace shardkeep {
 
@@ -33,7 +34,22 @@ class Disk {
   virtual ~Disk() = default;
 
   virtual uint64_t file_bytes() const = 0;
-  virtual uint64_t index_bytes() const = 0;  // What its keys and values may add up to.
+  virtual uint64_t index_bytes()
+      const = 0;  // What its keys and values may add up to without a loan.
+
+  // Gives the file its size, and returns the size that it had. A start does this only once it knows
+  // the disk for its own, and before it uses the file.
+  virtual Result<uint64_t> allocate() = 0;
+  // False if the next start would not find all that has been committed.
+  virtual bool has_its_files() const { return true; }
+
+  // The index may have the space of these pages of the file from the next commit on, which erases
+  // them as a write would.
+  virtual void lend(uint64_t offset, uint64_t bytes) = 0;
+  virtual void take_back(uint64_t offset, uint64_t bytes) = 0;
+  // Calls `done` once a loan of that size is enough, although entries that were deleted may still
+  // take space. That may take long, so `drain` need not wait for it.
+  virtual void shrink_index(uint64_t lent_bytes, std::function<void()> done) = 0;
 
   // Shows the entries in the order of their keys, and blocks meanwhile. Whatever it shows of an
   // earlier process outlives a power cut, and so does all that this process reads of its file.

@@ -6,13 +6,6 @@
 #include "wire/extent.h"
 
 namespace shardkeep::disk {
-namespace {
-
-uint64_t minus(uint64_t a, uint64_t b) { return a - std::min(a, b); }
-
-uint64_t pages_for(size_t size) { return round_up(size, kDiskPageBytes); }
-
-}  // namespace
 
 void DiskStore::Sums::add(const Record& record, int64_t times) {
   records += times;
@@ -44,10 +37,6 @@ std::optional<RecordId> DiskStore::Holding::last_record() const {
   return records ? records->rbegin()->first : last_in_index;
 }
 
-HoldingView::Usage DiskStore::Holding::usage() const {
-  return {sums.records, state_bytes() + sums.index_bytes + sums.file_bytes};
-}
-
 uint64_t DiskStore::Holding::state_bytes() const {
   return kIndexEntryCharge + state.stored_bytes();
 }
@@ -71,9 +60,7 @@ std::optional<HoldingKey> DiskStore::holding_from(HoldingKey key) const {
 
 bool DiskStore::adopt(HoldingKey key, const wire::StoredHolding& state) {
   if (!holdings_.contains(key)) {
-    // After a power cut every session needs a new slot, however full the index was.
-    const bool revives =
-        state.lineage().by_recovery() && sums_.index_bytes < 2 * disk_->index_bytes();
+    const bool revives = state.lineage().by_recovery() && has_room_to_revive();
     if (!revives && index_room(Purpose::kRoll) == 0) return false;
     add_holding(key, state).created_at = runtime_.clock.now();
     note_change_of_vote(key);
@@ -148,7 +135,7 @@ bool DiskStore::put(HoldingKey key, const wire::RecordHeader& header, const Byte
   count(key, record, +1);
   note_change_of(name);
   if (bytes.size() == 0) return true;
-  reserved_bytes_ += pages_for(bytes.size());
+  reserve_pages(key, bytes.size(), +1);
   keep_in_cache(name, bytes, header);
   unplaced_[name] = std::move(bytes);
   return true;
@@ -216,7 +203,7 @@ void DiskStore::release_record(const FragmentName& name, Record& record) {
 
 void DiskStore::release_fragment(const FragmentName& name, Record& record) {
   if (!record.has_fragment) return;
-  if (unplaced_.erase(name) > 0) reserved_bytes_ -= pages_for(record.size);
+  if (unplaced_.erase(name) > 0) reserve_pages(name.holding, record.size, -1);
   being_written_.erase(name);
   loads_.erase(name);  // Such a read may find another fragment in its place.
   cache_.erase(name);
@@ -277,22 +264,6 @@ bool DiskStore::set_anchor(const wire::CatalogAnchor& anchor) {
   return true;
 }
 
-uint64_t DiskStore::file_room(Purpose purpose) const {
-  const uint64_t kept = purpose == Purpose::kNewData ? repair_reserve_bytes_ : 0;
-  return minus(free_map_.free_bytes(), reserved_bytes_ + kept) / kDiskPageBytes * kDiskPageBytes;
-}
-
-// Each purpose has a sixteenth more than the one before it, and votes have it all (R12).
-uint64_t DiskStore::index_room(Purpose purpose) const {
-  const int sixteenths = 16 - (static_cast<int>(Purpose::kVote) - static_cast<int>(purpose));
-  return minus(disk_->index_bytes() / 16 * sixteenths, sums_.index_bytes);
-}
-
-uint64_t DiskStore::free_bytes() const {
-  return std::min(file_room(Purpose::kNewData),
-                  kFreeBytesPerIndexByte * index_room(Purpose::kNewData));
-}
-
 wire::MemoryUse DiskStore::memory_use() const {
   constexpr size_t kHeapOfAHoldingBytes = 1024;
   constexpr size_t kHeapOfAnEntryBytes = 200;  // In the cache or the free map.
@@ -300,7 +271,7 @@ wire::MemoryUse DiskStore::memory_use() const {
   use.set_capacity_bytes(disk_->file_bytes() + disk_->index_bytes());
   use.set_free_bytes(free_bytes());
   use.set_fragment_bytes(sums_.file_bytes);
-  use.set_header_bytes(sums_.index_bytes);
+  use.set_header_bytes(std::min(sums_.index_bytes, index_share(Purpose::kNewData)) + needed_loan());
   use.set_index_bytes(kHeapOfAHoldingBytes * holdings_.size() + 2 * loaded_bytes_ +
                       kHeapOfAnEntryBytes * (cache_.fragments() + free_map_.holes()));
   use.set_fragments(sums_.fragments);
@@ -308,7 +279,7 @@ wire::MemoryUse DiskStore::memory_use() const {
   use.set_holdings(holdings_.size());
   use.set_cache_capacity_bytes(kDiskPageBytes + cache_.capacity_bytes());
   use.set_cached_bytes(cache_.used_bytes());
-  use.set_uncommitted_bytes(reserved_bytes_ + bytes_being_written_);
+  use.set_uncommitted_bytes(unplaced_bytes_ + bytes_being_written_);
   return use;
 }
 

@@ -3,7 +3,7 @@
 // which gate.h sees to. The arena is only a cache.
 //
 // disk_store.cc has the calls of `Storage`, commits.cc the way to the disk, loads.cc the way back,
-// and opening.cc the start.
+// room.cc the sharing of space between the file and the index, and opening.cc the start.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
@@ -92,6 +92,8 @@ class DiskStore final : public Storage {
 
   bool is_backlogged() const;
   Duration stalled_for() const;  // The age of the oldest read or commit that has not ended.
+  // Short of stalling: empty, or what an operator should know of the device.
+  std::string_view alarm() const;
 
   // R17.
   wire::Reply::VoteOnDisk vote_on_disk(const wire::SlotRef& slot) const;
@@ -143,10 +145,21 @@ class DiskStore final : public Storage {
   void release_fragment(const FragmentName& name, Record& record);
   void release_record(const FragmentName& name, Record& record);
   void note_damage(HoldingKey key);
-  uint64_t file_room(Purpose purpose) const;
-  uint64_t index_room(Purpose purpose) const;
   void keep_in_cache(const FragmentName& name, const Bytes& bytes,
                      const wire::RecordHeader& header);
+
+  // In room.cc.
+  static uint64_t pages_for(size_t size) { return round_up(size, kDiskPageBytes); }
+  void reserve_pages(HoldingKey key, size_t size, int64_t times);
+  uint64_t kept_from(Purpose purpose) const;
+  uint64_t file_room(Purpose purpose) const;
+  uint64_t index_share(Purpose purpose) const;
+  uint64_t index_room(Purpose purpose) const;
+  bool has_room_to_revive() const;
+  uint64_t needed_loan() const;
+  uint64_t loan_step() const;
+  void lend_to_index();
+  void take_back_from_index();
 
   // In commits.cc.
   void note_change();
@@ -159,6 +172,7 @@ class DiskStore final : public Storage {
   void end_commit();
   void wake_waiters();
   void unload_records_soon(Duration delay = {});
+  void unload_records(Holding& holding);
 
   // In loads.cc.
   const Bytes* find_uncommitted(const FragmentName& name) const;
@@ -175,6 +189,7 @@ class DiskStore final : public Storage {
   Status read_label(const ArenaOwner& owner);
   void read_holdings();
   void verify_last_commit();
+  void drop_fragments_beyond(uint64_t file_bytes);
   Status import(Storage& arena, std::optional<Incarnation> voter);
   void begin_incarnation(Witness& witness, bool goes_on);
 
@@ -193,11 +208,16 @@ class DiskStore final : public Storage {
   uint64_t generations_ = 0;
   Sums sums_;  // Its `index_bytes` include the holdings' states.
   FreeMap free_map_;
+  FreeMap lent_;                 // The pages whose space the index has.
+  uint64_t loan_of_commit_ = 0;  // What the latest one needs.
+  std::optional<uint64_t> shrinking_to_;
   Cache cache_;
 
   // For the next commit.
   Fragments unplaced_;
-  uint64_t reserved_bytes_ = 0;  // Pages for those.
+  uint64_t unplaced_bytes_ = 0;  // Each counts as whole pages, which also bounds their number.
+  std::map<HoldingKey, uint64_t> bytes_to_share_pages_;
+  uint64_t reserved_bytes_ = 0;  // The pages that they will take.
   std::vector<Range> released_;
   std::set<FragmentName> changed_records_;
   IndexChanges changes_;
@@ -207,6 +227,7 @@ class DiskStore final : public Storage {
   Fragments being_written_;
   uint64_t bytes_being_written_ = 0;
   Time commit_began_at_;
+  int slow_commits_ = 0;  // In a row.
   uint64_t needed_ = 0;
   uint64_t needed_by_votes_ = 0;
   uint64_t begun_ = 0;
@@ -222,6 +243,7 @@ class DiskStore final : public Storage {
   // them, and are kept and tried again until it has.
   std::set<FragmentName> unreadable_;
   Pending next_try_;
+  Time read_failed_at_ = Time::min();
   std::multiset<Time> loads_began_at_;
   // One that a more urgent request has joined is here twice.
   std::multimap<wire::Priority, std::shared_ptr<Load>> queued_loads_;

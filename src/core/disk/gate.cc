@@ -65,8 +65,11 @@ struct Gate::Call {
   Visit visit;
 };
 
-Gate::Gate(Runtime runtime, DiskStore& store, Serve serve, IsHeld is_held)
-    : runtime_(runtime), store_(store), serve_(std::move(serve)), is_held_(std::move(is_held)) {}
+Gate::Gate(Runtime runtime, DiskStore& store, Serve serve, FindHeld find_held)
+    : runtime_(runtime),
+      store_(store),
+      serve_(std::move(serve)),
+      find_held_(std::move(find_held)) {}
 
 bool Gate::is_stalled() const { return store_.stalled_for() >= kStalledAfter; }
 
@@ -109,9 +112,7 @@ void Gate::attempt(const std::shared_ptr<Call>& call, const Request& request,
 // A released fragment is held in memory, so it must be there first.
 void Gate::fetch_what_is_held(const wire::Release& release) {
   const HoldingKey key{ExtentId{release.slot().extent()}, release.slot().slot()};
-  const HoldingView* holding = store_.find(key);
-  if (!holding || !is_held_(*holding)) return;
-  for (const wire::RecordRef& record : release.superseded()) store_.fragment(key, id_of(record));
+  for (const RecordId id : find_held_(release)) store_.fragment(key, id);
 }
 
 // A reader verifies the bytes of a plain Get, and concludes nothing from their being here.

@@ -14,11 +14,11 @@ class Gate {
  public:
   // It answers Gets, Puts, Lists and Releases at once, and it is harmless to repeat those.
   using Serve = std::function<void(const wire::Request&, const Bytes& payload, Responder)>;
-  // Whether a reader has asked the node to put off freeing something of that holding (R13).
-  using IsHeld = std::function<bool(const HoldingView&)>;
+  // The records whose fragments the node would hold for a reader after that release (R13).
+  using FindHeld = std::function<std::vector<RecordId>(const wire::Release&)>;
 
   // Destroy it just before the store, whose loads call back into it.
-  Gate(Runtime runtime, DiskStore& store, Serve serve, IsHeld is_held);
+  Gate(Runtime runtime, DiskStore& store, Serve serve, FindHeld find_held);
 
   void handle(const wire::Request& request, const Bytes& payload, Responder respond);
 
@@ -34,7 +34,7 @@ class Gate {
   Runtime runtime_;
   DiskStore& store_;
   Serve serve_;
-  IsHeld is_held_;
+  FindHeld find_held_;
   std::list<Pending> held_replies_;  // The transport bounds them.
 };
 

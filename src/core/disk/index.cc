@@ -34,7 +34,7 @@ std::string key_of(std::string_view prefix, const FragmentName& name) {
 
 }  // namespace
 
-std::string hole_key(uint64_t start) { return join(kHolePrefix, start); }
+std::string hole_key(std::string_view prefix, uint64_t start) { return join(prefix, start); }
 std::string hole_value(uint64_t end) { return join("", end); }
 std::string holding_key(HoldingKey key) { return join(kHoldingPrefix, raw(key.extent), key.slot); }
 std::string records_prefix(HoldingKey key) { return join("R", raw(key.extent), key.slot); }

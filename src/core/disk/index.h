@@ -21,9 +21,10 @@ struct FragmentName {
 
 inline constexpr std::string_view kLabelKey = "L";
 inline constexpr std::string_view kHolePrefix = "F";
+inline constexpr std::string_view kLentPrefix = "I";
 inline constexpr std::string_view kHoldingPrefix = "H";
 
-std::string hole_key(uint64_t start);
+std::string hole_key(std::string_view prefix, uint64_t start);
 std::string hole_value(uint64_t end);
 std::string holding_key(HoldingKey key);
 std::string records_prefix(HoldingKey key);

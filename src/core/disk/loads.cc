@@ -72,6 +72,7 @@ void DiskStore::load_in_background(const FragmentName& name) {
 }
 
 void DiskStore::note_unreadable(const FragmentName& name) {
+  read_failed_at_ = runtime_.clock.now();
   if (!unreadable_.insert(name).second) return;
   runtime_.counters.add("disk.unreadable_fragments");
   note_damage(name.holding);

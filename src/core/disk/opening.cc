@@ -4,6 +4,7 @@
 
 #include "coding/checksum.h"
 #include "core/disk/disk_store.h"
+#include "core/disk/tuning.h"
 #include "core/store/store.h"
 #include "wire/extent.h"
 
@@ -36,6 +37,9 @@ Result<std::unique_ptr<DiskStore>> DiskStore::open(Runtime runtime, std::unique_
   auto arena = Store::open(quiet, memory, copy, owner, repair_reserve);
   if (!arena) return arena.error();
   const bool arena_votes = copy.incarnation() == witness.incarnation();
+  const uint64_t earlier_bytes = store->label_.file_bytes();
+  const Result<uint64_t> found_bytes = store->disk_->allocate();
+  if (!found_bytes) return found_bytes.error();
 
   store->read_holdings();
   store->verify_last_commit();
@@ -44,6 +48,7 @@ Result<std::unique_ptr<DiskStore>> DiskStore::open(Runtime runtime, std::unique_
   if (Status imported = store->import(**arena, voter); !imported) return imported.error();
   store->flush();
   if (arena_votes) store->begin_incarnation(witness, /*goes_on=*/true);
+  if (*found_bytes < earlier_bytes) store->drop_fragments_beyond(*found_bytes);
   store->flush();
 
   blank_arena(memory);
@@ -68,8 +73,12 @@ Status DiskStore::read_label(const ArenaOwner& owner) {
 }
 
 void DiskStore::read_holdings() {
-  disk_->scan(kHolePrefix, [&](auto key, auto value) { free_map_.give_back(hole_in(key, value)); });
-  free_map_.take_changes();
+  const auto read = [this](std::string_view prefix, FreeMap& map) {
+    disk_->scan(prefix, [&](auto key, auto value) { map.give_back(hole_in(key, value)); });
+    map.take_changes();
+  };
+  read(kHolePrefix, free_map_);
+  read(kLentPrefix, lent_);
   free_map_.give_back({label_.file_bytes(), disk_->file_bytes()});
   label_.set_file_bytes(disk_->file_bytes());
 
@@ -112,6 +121,22 @@ void DiskStore::verify_last_commit() {
     runtime_.counters.add("disk.torn_fragments");
     note_damage(key);
     drop_fragment(key, id);
+  }
+}
+
+// The file was cut short. Repair would count on those fragments until the scrubber got to them.
+void DiskStore::drop_fragments_beyond(uint64_t file_bytes) {
+  const auto is_beyond = [&](Range range) { return range.end > file_bytes; };
+  for (const auto& [key, holding] : holdings_) {
+    for (auto& [id, record] : records_of(key)) {
+      if (std::ranges::none_of(record.ranges, is_beyond)) continue;
+      runtime_.counters.add("store.corrupt_fragments");
+      note_damage(key);
+      release_fragment({key, id}, record);
+    }
+    if (loaded_bytes_ <= kMaxIndexBytesInUse) continue;
+    flush();
+    while (!loaded_.empty()) unload_records(*loaded_.front());
   }
 }
 

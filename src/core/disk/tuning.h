@@ -8,13 +8,16 @@ namespace shardkeep::disk {
 // A commit's fragments of one holding share pages if they are smaller than this. So padding costs a
 // larger one at most a sixteenth.
 inline constexpr size_t kSharesPagesBelowBytes = 64 * kKiB;
-// If they would leave most of their one page empty, they go into the index while it has room.
+// If they would leave most of their one page empty, they go into the index.
 inline constexpr size_t kInIndexBelowBytes = 2 * kKiB;
 // What the index is charged for an entry beside its header or its state: the key and a few numbers.
 inline constexpr size_t kIndexEntryCharge = 64;
-// A node reports no more free bytes than this for each that its index has left. So it fills up
-// gradually, whichever of the two runs out.
-inline constexpr uint64_t kFreeBytesPerIndexByte = 32;
+// An index that outgrows its share borrows this much of the file for each byte. Compaction needs
+// what the entries leave.
+inline constexpr uint64_t kLentBytesPerIndexByte = 2;
+// It borrows in steps of this share of its own size, so that few commits have to.
+inline constexpr uint64_t kLoanStepOneIn = 64;
+inline constexpr uint64_t kLargestLoanStepBytes = 4 * kMiB;
 
 // A node takes no Put while this much waits for its disk. It also bounds what a start verifies.
 inline constexpr size_t kMaxUncommittedBytes = 64 * kMiB;
@@ -50,6 +53,12 @@ inline constexpr Duration kUnreadableRetryPause = 2s;
 inline constexpr Duration kStalledAfter = 2s;
 // And after this long it counts as switched off, so that repair replaces it.
 inline constexpr Duration kHungAfter = 30s;
+// A node raises an alarm after so many commits in a row that were this slow.
+inline constexpr Duration kSlowCommit = 1s;
+inline constexpr int kSlowCommitsForAnAlarm = 3;
+// That alarm and the one for a failed read last so long after the last sign, since callers avoid a
+// slow disk, and repair soon replaces what it cannot read.
+inline constexpr Duration kDiskAlarmDuration = 10min;
 
 // How often a node whose votes have changed stamps its disk: the longer of these (R17). So a
 // cluster of any size costs etcd at most 33 writes a second.

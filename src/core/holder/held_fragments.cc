@@ -3,21 +3,25 @@
 #include <algorithm>
 
 #include "core/holder/tuning.h"
+#include "wire/extent.h"
 
 namespace shardkeep {
 namespace {
 
-uint64_t charge_for(const Bytes& fragment) { return std::max(fragment.size(), kLeastHeldCharge); }
+uint64_t charge_for(size_t fragment_bytes) { return std::max(fragment_bytes, kLeastHeldCharge); }
 
 // Held fragments cannot leave a cache, so they get only a part of it.
-uint64_t capacity_of(const wire::MemoryUse& use) {
+uint64_t memory_of(const wire::MemoryUse& use) {
   return use.cache_capacity_bytes() > 0 ? use.cache_capacity_bytes() / 2 : use.capacity_bytes();
 }
 
 }  // namespace
 
 HeldFragments::HeldFragments(Runtime runtime, Storage& store)
-    : runtime_(runtime), store_(store), capacity_bytes_(capacity_of(store.memory_use())) {
+    : runtime_(runtime),
+      store_(store),
+      capacity_bytes_(store.memory_use().capacity_bytes()),
+      memory_bytes_(memory_of(store.memory_use())) {
   reclaimer_ = std::make_shared<UnlistedBytes::Reclaimer>(
       [this](const std::string& prefix) { make_room_in_quota(prefix); });
   store.unlisted().set_reclaimer(reclaimer_);
@@ -55,15 +59,39 @@ const HeldFragments::Session* HeldFragments::session_of(const HoldingView& holdi
   return found == sessions_.end() ? nullptr : &found->second;
 }
 
+bool HeldFragments::is_wanted(const HoldingView& holding, RecordId id) const {
+  const Session* session = session_of(holding);
+  const uint64_t position = holding.state.position();
+  return session && session->holds_any({position, id.number}, {position, id.number + 1});
+}
+
+std::vector<RecordId> HeldFragments::would_keep(const wire::Release& release) const {
+  const HoldingView* holding =
+      store_.find({ExtentId{release.slot().extent()}, release.slot().slot()});
+  std::vector<RecordId> kept;
+  uint64_t bytes = bytes_;
+  for (const wire::RecordRef& superseded : release.superseded()) {
+    const RecordId id = id_of(superseded);
+    if (!holding || !is_wanted(*holding, id)) continue;
+    const std::optional<RecordInfo> record = holding->record_from(id);
+    if (!record || record->id != id || !record->has_fragment) continue;
+    const uint64_t charge = charge_for(record->fragment_bytes);
+    if (!can_spare(bytes + charge, 0, memory_bytes_)) continue;
+    bytes += charge;
+    kept.push_back(id);
+  }
+  return kept;
+}
+
 void HeldFragments::keep_if_held(HoldingKey key, RecordId id) {
+  if (!is_wanted(*store_.find(key), id)) return;
   const HoldingState& state = store_.find(key)->state;
-  const Session* held = session_of(*store_.find(key));
   const Place place{state.position(), id.number};
-  if (!held || !held->holds_any(place, {place.first, place.second + 1})) return;
   std::optional<Bytes> bytes = store_.fragment(key, id);
   if (!bytes) return;
-  const uint64_t charge = charge_for(*bytes);
-  if (!can_spare(bytes_ + charge, 0)) return runtime_.counters.add("holder.holds_given_up");
+  const uint64_t charge = charge_for(bytes->size());
+  if (!can_spare(bytes_ + charge, 0, memory_bytes_))
+    return runtime_.counters.add("holder.holds_given_up");
   Session& session = sessions_.at({state.session(), state.session_id()});
   if (!session.fragments.try_emplace({key, id}, Fragment{*std::move(bytes), place}).second) return;
   session.bytes += charge;
@@ -82,18 +110,18 @@ bool HeldFragments::needs(const HoldingView& holding) const {
   const Session* session = session_of(holding);
   const uint64_t position = holding.state.position();
   return session && session->holds_any({position, 0}, {position, UINT32_MAX}) &&
-         !session->has_met_its_quota && can_spare(bytes_ + holding.usage().bytes, 0);
+         !session->has_met_its_quota &&
+         can_spare(bytes_ + holding.usage().bytes, 0, capacity_bytes_);
 }
 
-bool HeldFragments::can_spare(uint64_t held_bytes, uint64_t wanted_bytes) const {
+bool HeldFragments::can_spare(uint64_t held_bytes, uint64_t wanted_bytes, uint64_t of_bytes) const {
   const uint64_t free = store_.free_bytes() - std::min(store_.free_bytes(), wanted_bytes);
-  return held_bytes <=
-         (free >= capacity_bytes_ / kHoldsSpareOneIn ? capacity_bytes_ : free / kHoldsSpareOneIn);
+  return held_bytes <= (free >= of_bytes / kHoldsSpareOneIn ? of_bytes : free / kHoldsSpareOneIn);
 }
 
 // The session that has most goes first, so that one large reader does not cost the others theirs.
 void HeldFragments::make_room_for(size_t bytes) {
-  while (bytes_ > 0 && !can_spare(bytes_, bytes)) {
+  while (bytes_ > 0 && !can_spare(bytes_, bytes, memory_bytes_)) {
     runtime_.counters.add("holder.holds_given_up");
     let_go_of(
         std::ranges::max_element(sessions_, {}, [](auto& s) { return s.second.bytes; })->second);
@@ -125,8 +153,8 @@ void HeldFragments::let_go_of_unheld(Session& session) {
   std::erase_if(session.fragments, [&](const auto& entry) {
     const auto& [bytes, place] = entry.second;
     if (session.holds_any(place, {place.first, place.second + 1})) return false;
-    session.bytes -= charge_for(bytes);
-    bytes_ -= charge_for(bytes);
+    session.bytes -= charge_for(bytes.size());
+    bytes_ -= charge_for(bytes.size());
     return true;
   });
 }

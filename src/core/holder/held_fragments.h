@@ -11,6 +11,7 @@
 
 #include "base/runtime.h"
 #include "core/store/storage.h"
+#include "wire/message.pb.h"
 
 namespace shardkeep {
 
@@ -21,8 +22,10 @@ class HeldFragments {
   void note(const wire::Hold& hold);
   // Call it just before the store drops the fragment of a superseded record.
   void keep_if_held(HoldingKey key, RecordId id);
+  // Those of a release that it would keep, if they were in memory.
+  std::vector<RecordId> would_keep(const wire::Release& release) const;
   std::optional<Bytes> find(HoldingKey key, RecordId id) const;
-  // Whether a reader may need this slot, and the node can spare its memory.
+  // Whether a reader may need this slot, and the node can spare its space in the store.
   bool needs(const HoldingView& holding) const;
 
   // Lets go of as much as it must, now that this many more bytes are about to be stored.
@@ -54,7 +57,8 @@ class HeldFragments {
   };
 
   const Session* session_of(const HoldingView& holding) const;
-  bool can_spare(uint64_t held_bytes, uint64_t wanted_bytes) const;
+  bool is_wanted(const HoldingView& holding, RecordId id) const;
+  bool can_spare(uint64_t held_bytes, uint64_t wanted_bytes, uint64_t of_bytes) const;
   void let_go_of_unheld(Session& session);
   void let_go_of(Session& session);
   void make_room_in_quota(const std::string& prefix);
@@ -62,7 +66,8 @@ class HeldFragments {
 
   Runtime runtime_;
   Storage& store_;
-  const uint64_t capacity_bytes_;
+  const uint64_t capacity_bytes_;  // For slots, which may be on a disk.
+  const uint64_t memory_bytes_;    // For fragments.
   std::map<SessionKey, Session> sessions_;
   uint64_t bytes_ = 0;
   Pending sweep_;

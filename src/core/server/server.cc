@@ -188,8 +188,10 @@ Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transpo
   self->self_.set_has_disk(true);
   self->disk_store_ = &store;
   self->gate_ = std::make_unique<disk::Gate>(
-      runtime, store, std::bind_front(&Server::dispatch, self), [self](const HoldingView& holding) {
-        return self->serving() && self->roles_->holder.held().needs(holding);
+      runtime, store, std::bind_front(&Server::dispatch, self),
+      [self](const wire::Release& release) {
+        return self->serving() ? self->roles_->holder.held().would_keep(release)
+                               : std::vector<RecordId>();
       });
   return server;
 }
@@ -355,6 +357,8 @@ wire::NodeReport Server::report() const {
   if (!disk_alarm_.empty()) report.add_alarms(disk_alarm_);
   if (disk_store_ && disk_store_->stalled_for() >= disk::kStalledAfter) {
     report.add_alarms(kDiskIsStalled);
+  } else if (disk_store_ && !disk_store_->alarm().empty()) {
+    report.add_alarms(std::string(disk_store_->alarm()));
   }
   if (serving()) {
     report.mutable_memory()->set_index_bytes(report.memory().index_bytes() +

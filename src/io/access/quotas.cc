@@ -56,7 +56,7 @@ Pending Quotas::reserve(const Claims& claims, const wire::Request& request,
 
 bool Quotas::charge(const Claims& claims, const wire::Request& request, uint64_t fragment_bytes) {
   if (request.has_batch() && fragment_bytes > 0) {
-    accounts_[claims.tenant].held_bytes += bytes_of_records(request.batch()) + fragment_bytes;
+    accounts_[claims.tenant].admit(bytes_of_records(request.batch()) + fragment_bytes);
   }
   if (!request.has_put()) return true;
   const uint64_t bytes = kRecordChargeBytes + request.put().header().ByteSizeLong();
@@ -66,7 +66,7 @@ bool Quotas::charge(const Claims& claims, const wire::Request& request, uint64_t
     if (!truncates || account.overdraft + bytes > kSlackBytes) return false;
     account.overdraft += bytes;
   }
-  account.held_bytes += bytes + fragment_bytes;
+  account.admit(bytes + fragment_bytes);
   return true;
 }
 
@@ -142,11 +142,13 @@ bool Quotas::fits(const Claims& claims, uint64_t bytes, uint64_t slack_bytes) {
   Account& account = accounts_[claims.tenant];
   if (!std::exchange(account.counts_bytes, true)) account.counted_at = Time::min();
   uint64_t unlisted_bytes = store_.unlisted().with_prefix(claims.prefix());
-  const auto within = [&] {
-    const uint64_t total = account.held_bytes + account.arriving_bytes + unlisted_bytes + bytes;
+  const auto within = [&](uint64_t unseen_bytes = 0) {
+    const uint64_t total =
+        account.held_bytes + account.arriving_bytes + unlisted_bytes + unseen_bytes + bytes;
     return total - std::min(total, slack_bytes) <= share_of(claims.quota_bytes);
   };
-  recount_if_due(claims.tenant, !within());
+  // On a disk, padding or the index can take as much again as was admitted.
+  recount_if_due(claims.tenant, !within(account.admitted_bytes));
   if (within()) return true;
   store_.unlisted().reclaim(claims.prefix());  // No write is refused for a reader's sake (R13).
   unlisted_bytes = store_.unlisted().with_prefix(claims.prefix());

@@ -56,7 +56,13 @@ class Quotas {
 
  private:
   struct Account {
+    void admit(uint64_t bytes) {
+      held_bytes += bytes;
+      admitted_bytes += bytes;
+    }
+
     uint64_t held_bytes = 0;
+    uint64_t admitted_bytes = 0;  // Since the last count.
     uint64_t arriving_bytes = 0;
     uint64_t overdraft = 0;  // Truncations beyond the share, less what has been freed since.
     uint64_t slots = 0;

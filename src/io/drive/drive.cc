@@ -6,6 +6,7 @@
 #include <rocksdb/write_batch.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <boost/asio/post.hpp>
@@ -15,7 +16,9 @@
 #include <list>
 #include <mutex>
 
+#include "io/drive/file_watch.h"
 #include "io/drive/page_file.h"
+#include "io/file/file.h"
 
 namespace shardkeep {
 namespace {
@@ -38,8 +41,22 @@ constexpr const char* kIndex = "fragments.index";
 constexpr std::string_view kLinkPrefix = "C";
 std::string link_of(uint64_t commit) { return fmt::format("{}{:020}", kLinkPrefix, commit); }
 
-Error cannot(std::string_view action, const fs::path& path, std::string_view why) {
-  return {ErrorCode::kInvalid, fmt::format("cannot {} {}: {}", action, path.string(), why)};
+Error cannot(std::string_view action, const fs::path& path, std::string_view why,
+             ErrorCode code = ErrorCode::kInvalid) {
+  return {code, fmt::format("cannot {} {}: {}", action, path.string(), why)};
+}
+
+// What a file, or the files in a folder, take on their file system.
+uint64_t bytes_taken_by(const fs::path& path) {
+  const auto bytes_of = [](const fs::path& file) {
+    struct stat about {};
+    return stat(file.c_str(), &about) == 0 ? about.st_blocks * S_BLKSIZE : 0;
+  };
+  uint64_t bytes = bytes_of(path);
+  std::error_code error;
+  for (fs::directory_iterator entry(path, error), end; entry != end; entry.increment(error))
+    bytes += bytes_of(entry->path());
+  return bytes;
 }
 
 // RocksDB calls a table of a later format corrupt, and tells the two apart only in its message.
@@ -50,6 +67,13 @@ bool is_of_a_later_format(const rocksdb::Status& status) {
 
 bool is_damaged(const rocksdb::Status& status) {
   return status.IsCorruption() && !is_of_a_later_format(status);
+}
+
+// As in `file_error`. RocksDB keeps errno only in its message.
+ErrorCode code_of(const rocksdb::Status& status) {
+  if (status.IsNoSpace()) return ErrorCode::kFull;
+  const bool is_denied = status.ToString().ends_with(std::generic_category().message(EACCES));
+  return status.IsIOError() && !is_denied ? ErrorCode::kUnavailable : ErrorCode::kInvalid;
 }
 
 std::string describe(const rocksdb::Status& status) {
@@ -107,7 +131,9 @@ class Drive final : public Disk {
       : loop_(loop), folder_(std::move(folder)), bytes_(bytes) {}
 
   ~Drive() override {
-    for (auto* threads : {&readers_, &writers_}) {
+    watch_.reset();
+    if (index_) index_->DisableManualCompaction();
+    for (auto* threads : {&readers_, &writers_, &compactor_}) {
       threads->stop();
       threads->join();
     }
@@ -116,12 +142,11 @@ class Drive final : public Disk {
   }
 
   Status open() {
-    std::error_code error;
-    fs::create_directories(folder_, error);
-    if (error) return cannot("create", folder_, error.message());
+    if (Status made = make_directories(folder_); !made) return made;
     lock_ = ::open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-    if (lock_ < 0) return cannot("open", folder_, std::generic_category().message(errno));
+    if (lock_ < 0) return file_error("open", folder_);
     if (flock(lock_, LOCK_EX | LOCK_NB) != 0) return cannot("use", folder_, "another node has it");
+    std::error_code error;
     if (const fs::path open = fmt::format("/proc/self/fd/{}", lock_); fs::exists(open, error))
       index_path_ = open / kIndex;
     if (Status opened = open_file(); !opened) return opened;
@@ -139,6 +164,43 @@ class Drive final : public Disk {
     return (bytes_ - bytes_ / kIndexOneIn - kIndexExtraBytes) / kDiskPageBytes * kDiskPageBytes;
   }
   uint64_t index_bytes() const override { return (bytes_ / kIndexOneIn + kIndexExtraBytes) / 3; }
+
+  Result<uint64_t> allocate() override {
+    std::error_code error;
+    const fs::space_info space = fs::space(folder_, error);
+    const uint64_t taken = bytes_taken_by(folder_ / kFile) + bytes_taken_by(index_path_);
+    if (!error && found_bytes_ < file_bytes() && space.available + taken < bytes_) {
+      return cannot("fill", folder_, fmt::format("only {} MiB are free", space.available / kMiB),
+                    space.capacity < bytes_ ? ErrorCode::kInvalid : ErrorCode::kFull);
+    }
+    error = file_.extend(file_bytes());
+    if (error) return file_error("allocate", folder_ / kFile, error);
+    watch_.emplace([this] { return needed_files(); });
+    return found_bytes_;
+  }
+
+  bool has_its_files() const override { return !watch_ || watch_->are_all_there(); }
+
+  void lend(uint64_t offset, uint64_t bytes) override { loans_.push_back({offset, bytes, true}); }
+  void take_back(uint64_t offset, uint64_t bytes) override {
+    loans_.push_back({offset, bytes, false});
+  }
+
+  // Deleted entries take space until they are compacted. That rewrites the whole index, so it waits
+  // until they use up half of the space that is meant for compaction.
+  void shrink_index(uint64_t lent_bytes, std::function<void()> done) override {
+    boost::asio::post(compactor_, [this, lent_bytes, done = std::move(done)] {
+      if (bytes_taken_by(index_path_) > 2 * index_bytes() + lent_bytes / 4 * 3) {
+        rocksdb::CompactRangeOptions options;
+        options.exclusive_manual_compaction = false;
+        const rocksdb::Status status = index_->CompactRange(options, nullptr, nullptr);
+        if (!status.IsIncomplete()) end_unless_ok(status);
+      }
+      loop_.post([done, alive = std::weak_ptr(alive_)] {
+        if (!alive.expired()) done();
+      });
+    });
+  }
 
   void scan(std::string_view prefix, const See& see) override {
     const std::string end = std::string(prefix) + std::string(32, '\xff');  // No key is as long.
@@ -162,11 +224,12 @@ class Drive final : public Disk {
 
     changes[link_of(commits_)] = commits_ == 0 ? std::optional<std::string>("") : std::nullopt;
     changes[link_of(++commits_)] = "";
-    const int parts = pieces.empty() ? 1 : 2;
+    const int parts = pieces.empty() && loans_.empty() ? 1 : 2;
     const auto job = jobs_.insert(
         jobs_.end(), {std::move(pieces), [done = std::move(done)](bool) { done(); }, parts});
     if (parts == 2) {
-      run(writers_, job, [this, job] {
+      run(writers_, job, [this, job, loans = std::exchange(loans_, {})] {
+        for (const Loan& loan : loans) carry_out(loan);
         if (const auto error = file_.write_and_flush(job->pieces)) end_process(error.message());
       });
     }
@@ -177,7 +240,9 @@ class Drive final : public Disk {
       }
       rocksdb::WriteOptions options;
       options.sync = true;
+      look_at_log();
       end_unless_ok(index_->Write(options, &batch));
+      look_at_log();
     });
   }
 
@@ -218,6 +283,11 @@ class Drive final : public Disk {
     bool has_read_all = true;
   };
   using Jobs = std::list<Job>;
+  struct Loan {
+    uint64_t offset = 0;
+    uint64_t bytes = 0;
+    bool begins = false;
+  };
 
   static uint64_t in_whole_pages(uint64_t bytes) {
     return (bytes + kDiskPageBytes - 1) / kDiskPageBytes * kDiskPageBytes;
@@ -225,21 +295,55 @@ class Drive final : public Disk {
 
   Status open_file() {
     std::error_code error;
-    uint64_t present = fs::file_size(folder_ / kFile, error);
+    found_bytes_ = fs::file_size(folder_ / kFile, error);
     if (error && error != std::errc::no_such_file_or_directory) {
-      return cannot("use", folder_ / kFile, error.message());
+      return file_error("use", folder_ / kFile, error);
     }
-    if (error) present = 0;
-    if (present > file_bytes()) {
+    if (error) found_bytes_ = 0;
+    if (found_bytes_ > file_bytes()) {
       return cannot("shrink", folder_, "give the earlier --disk, or drain the node and empty it");
     }
-    const uint64_t available = fs::space(folder_, error).available;
-    if (present < file_bytes() && available + present < bytes_) {
-      return cannot("fill", folder_, fmt::format("only {} MiB are free", available / kMiB));
+    if (found_bytes_ == 0) discard_index("its file of fragments is gone");
+    error = file_.open(folder_ / kFile);
+    return error ? Status(file_error("open", folder_ / kFile, error)) : Ok{};
+  }
+
+  // After a failure the pages work all the same, and only the folder's size is off.
+  void carry_out(const Loan& loan) {
+    const std::error_code error = loan.begins ? file_.free_pages(loan.offset, loan.bytes)
+                                              : file_.allocate_pages(loan.offset, loan.bytes);
+    if (!error || std::exchange(has_warned_of_a_loan_, true)) return;
+    spdlog::warn("the disk in {} cannot pass space between its fragments and its index: {}",
+                 folder_.string(), error.message());
+  }
+
+  // Gives the name of the index's log, unless that is gone or was cut short. The next write would
+  // bring it back to its length, so it is looked at around each.
+  std::optional<std::string> look_at_log() {
+    const std::scoped_lock lock(log_mutex_);
+    std::unique_ptr<rocksdb::LogFile> log;
+    if (!index_->GetCurrentWalFile(&log).ok()) return std::nullopt;
+    const std::pair end(log->LogNumber(), log->SizeFileBytes());
+    if (end < std::exchange(log_end_, end)) cut_log_ = end.first;
+    return cut_log_ == end.first ? std::nullopt : std::optional(log->PathName());
+  }
+
+  // By the names under which the next start would look for them.
+  std::optional<FileWatch::Names> needed_files() {
+    std::vector<std::string> live;
+    uint64_t manifest_bytes = 0;
+    const std::optional<std::string> log = look_at_log();
+    if (!log || !index_->GetLiveFiles(live, &manifest_bytes, /*flush_memtable=*/false).ok()) {
+      return std::nullopt;
     }
-    if (present == 0) discard_index("its file of fragments is gone");
-    error = file_.open(folder_ / kFile, file_bytes());
-    return error ? Status(cannot("allocate", folder_ / kFile, error.message())) : Ok{};
+    live.push_back(*log);
+    FileWatch::Names names{{folder_ / kFile, FileWatch::kOnlyGrows}};
+    for (const std::string& name : live) {
+      if (name.starts_with("/OPTIONS")) continue;
+      names[folder_ / (kIndex + name)] =
+          name == "/CURRENT" ? FileWatch::kMayBeReplaced : FileWatch::kOnlyGrows;
+    }
+    return names;
   }
 
   Status open_index() {
@@ -257,7 +361,8 @@ class Drive final : public Disk {
       discard_index(status.ToString());
       status = try_to_open();
     }
-    return status.ok() ? Status(Ok{}) : cannot("open", folder_ / kIndex, describe(status));
+    if (status.ok()) return Ok{};
+    return cannot("open", folder_ / kIndex, describe(status), code_of(status));
   }
 
   bool has_no_gap() {
@@ -324,7 +429,14 @@ class Drive final : public Disk {
   const uint64_t bytes_;
   int lock_ = -1;
   PageFile file_;
+  uint64_t found_bytes_ = 0;  // Of the file, at the start.
   std::unique_ptr<rocksdb::DB> index_;
+  std::mutex log_mutex_;
+  std::pair<uint64_t, uint64_t> log_end_;  // Its number and its size.
+  uint64_t cut_log_ = 0;
+  std::optional<FileWatch> watch_;
+  std::vector<Loan> loans_;  // For the next commit.
+  bool has_warned_of_a_loan_ = false;
   Jobs jobs_;
   uint64_t commits_ = 0;
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
@@ -333,6 +445,7 @@ class Drive final : public Disk {
   std::vector<Jobs::iterator> ended_;    // Once for each part.
   boost::asio::thread_pool writers_{2};  // For the file and the index, side by side.
   boost::asio::thread_pool readers_{kReadingThreads};
+  boost::asio::thread_pool compactor_{1};
 };
 
 }  // namespace
@@ -343,9 +456,6 @@ Result<std::unique_ptr<Disk>> open_drive(EventLoop& loop, const fs::path& folder
   return std::unique_ptr<Disk>(std::move(drive));
 }
 
-// RocksDB replaces its other files as it goes.
-std::vector<fs::path> files_of_drive(const fs::path& folder) {
-  return {folder / kFile, folder / kIndex / "IDENTITY"};
-}
+fs::path file_of_drive(const fs::path& folder) { return folder / kFile; }
 
 }  // namespace shardkeep

@@ -4,7 +4,6 @@
 
 #include <filesystem>
 #include <memory>
-#include <vector>
 
 #include "core/disk/disk.h"
 #include "io/net/event_loop.h"
@@ -19,7 +18,7 @@ inline constexpr uint64_t kMinDiskBytes = 32 * kMiB;
 Result<std::unique_ptr<Disk>> open_drive(EventLoop& loop, const std::filesystem::path& folder,
                                          uint64_t bytes);
 
-// The next start finds the data only if these remain the files that they are once it is open.
-std::vector<std::filesystem::path> files_of_drive(const std::filesystem::path& folder);
+// A folder without this file is blank.
+std::filesystem::path file_of_drive(const std::filesystem::path& folder);
 
 }  // namespace shardkeep

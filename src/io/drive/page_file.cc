@@ -28,6 +28,13 @@ void ask_for_writes_in_place(int descriptor) {
   ioctl(descriptor, FS_IOC_SETFLAGS, &flags);
 }
 
+std::error_code change_space(int descriptor, int mode, uint64_t offset, uint64_t bytes) {
+  const auto result =
+      TEMP_FAILURE_RETRY(fallocate(descriptor, mode | FALLOC_FL_KEEP_SIZE,
+                                   static_cast<off_t>(offset), static_cast<off_t>(bytes)));
+  return result == 0 ? std::error_code() : last_error();
+}
+
 // How much of it the device can use where it is.
 size_t direct_bytes(const DiskPiece& piece) {
   const auto address = reinterpret_cast<uintptr_t>(piece.bytes.span.data());
@@ -86,20 +93,33 @@ PageFile::~PageFile() {
   if (descriptor_ >= 0) close(descriptor_);
 }
 
-// A file system without O_DIRECT only makes it slower.
-std::error_code PageFile::open(const std::filesystem::path& path, uint64_t bytes) {
+std::error_code PageFile::open(const std::filesystem::path& path) {
   descriptor_ = ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
-  if (descriptor_ < 0) return last_error();
+  return descriptor_ < 0 ? last_error() : std::error_code();
+}
+
+// A file system without O_DIRECT only makes it slower.
+std::error_code PageFile::extend(uint64_t bytes) const {
   const off_t present = lseek(descriptor_, 0, SEEK_END);
   if (present < 0) return last_error();
   if (present == 0) ask_for_writes_in_place(descriptor_);
   // XFS demands free space even for a range that is allocated already.
   if (const off_t missing = static_cast<off_t>(bytes) - present; missing > 0) {
-    const int error = posix_fallocate(descriptor_, present, missing);
-    if (error != 0) return {error, std::generic_category()};
+    if (const int error = posix_fallocate(descriptor_, present, missing); error != 0) {
+      std::ignore = ftruncate(descriptor_, present);
+      return {error, std::generic_category()};
+    }
   }
   fcntl(descriptor_, F_SETFL, O_DIRECT);
   return fsync(descriptor_) == 0 ? std::error_code() : last_error();
+}
+
+std::error_code PageFile::free_pages(uint64_t offset, uint64_t bytes) const {
+  return change_space(descriptor_, FALLOC_FL_PUNCH_HOLE, offset, bytes);
+}
+
+std::error_code PageFile::allocate_pages(uint64_t offset, uint64_t bytes) const {
+  return change_space(descriptor_, 0, offset, bytes);
 }
 
 std::error_code PageFile::write_and_flush(std::span<const DiskPiece> pieces) const {

@@ -15,8 +15,14 @@ class PageFile {
   PageFile(const PageFile&) = delete;
   ~PageFile();
 
-  // Makes or extends the file, and flushes whatever an earlier process has left unflushed.
-  std::error_code open(const std::filesystem::path& path, uint64_t bytes);
+  std::error_code open(const std::filesystem::path& path);  // Makes it if it is missing.
+  // Also flushes whatever an earlier process has left unflushed. A failure leaves the size as it
+  // was.
+  std::error_code extend(uint64_t bytes) const;
+
+  // These give pages' space to the file system, and take it again.
+  std::error_code free_pages(uint64_t offset, uint64_t bytes) const;
+  std::error_code allocate_pages(uint64_t offset, uint64_t bytes) const;
 
   std::error_code write_and_flush(std::span<const DiskPiece> pieces) const;
   // Leaves out the pieces that have a key. It goes on after an error, and returns the last one.

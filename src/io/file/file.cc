@@ -9,6 +9,37 @@
 #include <system_error>
 
 namespace shardkeep {
+namespace {
+
+ErrorCode code_of(int error) {
+  switch (error) {
+    case ENOSPC:
+    case EDQUOT:
+      return ErrorCode::kFull;
+    // The machine is short of something.
+    case EAGAIN:
+    case EBUSY:
+    case EINTR:
+    case EMFILE:
+    case ENFILE:
+    case ENOBUFS:
+    case ENOLCK:
+    case ENOMEM:
+    // The device or the file server fails, or the kernel has made the volume read-only for that.
+    case EHOSTDOWN:
+    case EIO:
+    case ENODATA:
+    case ENOTCONN:
+    case EROFS:
+    case ESTALE:
+    case ETIMEDOUT:
+      return ErrorCode::kUnavailable;
+    default:
+      return ErrorCode::kInvalid;
+  }
+}
+
+}  // namespace
 
 Result<File> File::open(const std::filesystem::path& path, int flags) {
   const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, 0600);
@@ -30,16 +61,19 @@ bool File::is_at(const std::filesystem::path& path) const {
 }
 
 Error file_error(std::string_view action, const std::filesystem::path& path) {
-  return {ErrorCode::kInvalid, fmt::format("cannot {} {}: {}", action, path.string(),
-                                           std::generic_category().message(errno))};
+  return file_error(action, path, {errno, std::generic_category()});
+}
+
+Error file_error(std::string_view action, const std::filesystem::path& path,
+                 std::error_code error) {
+  return {code_of(error.value()),
+          fmt::format("cannot {} {}: {}", action, path.string(), error.message())};
 }
 
 Status make_directories(const std::filesystem::path& path) {
   std::error_code error;
   std::filesystem::create_directories(path, error);
-  if (!error) return Ok{};
-  errno = error.value();
-  return file_error("create", path);
+  return error ? Status(file_error("create", path, error)) : Ok{};
 }
 
 bool write_all(int descriptor, std::span<const std::byte> bytes) {

@@ -32,8 +32,10 @@ class File {
   int descriptor_;
 };
 
-// "cannot <action> <path>: <what errno says>"
+// "cannot <action> <path>: <what the error, or else errno, says>". What may pass by itself is kFull
+// or kUnavailable, so that a service is started again. All else is kInvalid.
 Error file_error(std::string_view action, const std::filesystem::path& path);
+Error file_error(std::string_view action, const std::filesystem::path& path, std::error_code error);
 
 Status make_directories(const std::filesystem::path& path);
 

@@ -18,7 +18,6 @@ def write(site, size):
 
 
 @pytest.mark.parametrize("store", ["control_memory", "disk"])
-@pytest.mark.known_bug("H607", "-> Full")
 def test_a_disk_takes_what_half_as_much_memory_takes(store):
     site = rig.Site(14, memory="24MiB")
     for i in site.racks if store == "disk" else ():
@@ -31,7 +30,6 @@ def test_a_disk_takes_what_half_as_much_memory_takes(store):
 
 
 @SIZES
-@pytest.mark.known_bug("H607", "too small")
 def test_a_node_gains_a_disk_of_twice_its_memory(size):
     with rig.Site(14, memory="24MiB") as site:
         write(site, size)
@@ -42,7 +40,6 @@ def test_a_node_gains_a_disk_of_twice_its_memory(size):
 
 
 @pytest.mark.parametrize("blocks", [0, 4000], ids=["control_empty_index", "with_an_index"])
-@pytest.mark.known_bug("H615", "cannot fill")
 def test_a_node_takes_a_larger_disk_that_fits(blocks, tmp_path):
     size = f"size={(128 << 20) + (256 << 10)}"
     subprocess.run(["mount", "-t", "tmpfs", "-o", size, "tmpfs", tmp_path], check=True)

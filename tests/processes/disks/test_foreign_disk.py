@@ -5,7 +5,6 @@ import rig
 
 
 @pytest.mark.parametrize("size", ["32MiB", "64MiB"], ids=["control_same_size", "larger"])
-@pytest.mark.known_bug("H615", "cannot shrink")
 def test_a_disk_that_another_node_refused_serves_its_own(size):
     site = rig.Site(3, memory="16MiB")
     for i in site.racks:

@@ -25,7 +25,6 @@ def supervise(site, i, seconds):
 
 
 @pytest.mark.parametrize("cause", ["control-killed", "file-system-full"])
-@pytest.mark.known_bug("H605", "assert site.is_ready.0, 30")
 def test_a_node_comes_back_once_its_file_system_has_room(cause, tmp_path):
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=160m", "volume", tmp_path], check=True)
     try:

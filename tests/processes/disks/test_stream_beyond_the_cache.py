@@ -14,7 +14,6 @@ def block(index):
 
 
 @pytest.mark.parametrize("blocks", [40, 120], ids=["control_small_session", "large_session"])
-@pytest.mark.known_bug("H610", "in stream.* -> Unavailable")
 def test_a_stream_outlasts_one_overwrite(blocks):
     site = rig.Site(5, memory="32MiB")
     for i in site.racks:

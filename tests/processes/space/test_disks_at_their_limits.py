@@ -141,6 +141,45 @@ def test_a_node_stays_within_the_size_of_its_disk(case, tmp_path, mount):
         assert session.read(0) == b"x" and len(session) == 1
 
 
+@pytest.mark.takes(60)
+def test_the_index_and_the_fragments_take_turns_at_one_disk(tmp_path, mount):
+    site = SiteWithDisks(3)
+    for i in site.racks:
+        site.flags[i]["disk-dir"] = tmp_path / str(i)
+        mount(tmp_path / str(i), "size=32m")
+    with site:
+        client = site.connect(60)
+        small = [client.create(f"small-{i}") for i in range(16)]
+        large, block = client.create("large"), bytes(range(256)) * 1024
+
+        def fill_with_small(session):
+            return until_refused(lambda _: session.append(bytes(1900), critical=True), 10_000)
+
+        def fill_with_large():
+            assert not any(map(site.has_ended, site.racks)), site.log(0)[-200:]
+            until_refused(lambda _: large.append(block, critical=True), 1000)
+            return len(large) * len(block)
+
+        assert all(ThreadPoolExecutor(16).map(fill_with_small, small))
+        taken = 1900 * sum(map(len, small))
+        assert sum(file.stat().st_size for file in tmp_path.glob("0/*/*")) > 12 << 20
+        for i in range(16):
+            client.delete(f"small-{i}")
+        until(lambda: fill_with_large() > 1.8 * taken, 120)
+        site.cut_power(*site.racks)
+        site.start(*site.racks)
+        assert [data for _, data in client.resume("large").blocks()] == [block] * len(large)
+
+
+def test_the_log_stays_json_if_it_quotes_a_damaged_index():
+    with SiteWithDisks(3) as site:
+        site.stop(0)
+        (site.disk(0) / "fragments.index/CURRENT").write_bytes(b"MANIFEST-\xff\xfe\n")
+        site.flags[0]["disk-dir"] = site.disk(0).rename(site.dir / "node-0/d\udce9p\udcf4t")
+        site.start(0)
+        assert any("blank" in json.loads(line)["message"] for line in site.log(0).splitlines())
+
+
 def test_a_node_that_starts_on_a_full_file_system_says_so_and_keeps_its_data(tmp_path, mount):
     site = SiteWithDisks(3)
     for i in site.racks:

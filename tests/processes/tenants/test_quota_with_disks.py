@@ -1,7 +1,7 @@
 """A tenant whose quota is a seventh of the cluster appends small blocks until it is refused.
 
-docs/operating/security.md: it is stopped at its quota, while others go on. With disks, headers must
-fit into an index of a 24th of the disk, which all tenants share and of which no quota knows.
+docs/operating/security.md: it is stopped at its quota, while others go on. With disks, their
+headers outgrow the index's own share of the disk.
 """
 
 import contextlib
@@ -26,7 +26,6 @@ class WithDisks(SecureRig):
         pytest.param(True, [bytes(10)] * 1000, id="small_blocks"),
     ],
 )
-@pytest.mark.known_bug("S602", "-> Full")
 def test_a_tenant_with_a_small_quota_leaves_room_for_another(has_disks, batch):
     site = WithDisks(26000, 3, "64MiB") if has_disks else SecureRig(26000, 3, "400MiB")
     with site:

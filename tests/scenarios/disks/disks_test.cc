@@ -330,6 +330,25 @@ TEST(Disks, ThatHangCostOnlyTimeAndAreReplaced) {
   }
 }
 
+TEST(Disks, ThatAreSteadilySlowRaiseAnAlarm) {
+  Scenario s(with_disks());
+  ScriptedSession a = s.create("a");
+  Node& node = *s.holders()[0];
+  const auto is_called_slow = [&] {
+    return testing::Value(node.server().report().alarms(), ElementsAre(HasSubstr("over a second")));
+  };
+  node.drive().stall_for(1500ms);
+  fill(a, 1, 100);
+  s.wait(2s);
+  EXPECT_FALSE(is_called_slow());
+  node.drive().set_latency(10s);
+  for (int i = 0; i < 100 && !is_called_slow(); ++i) {
+    fill(a, 1, 100);
+    s.wait(1s);
+  }
+  EXPECT_TRUE(is_called_slow());
+}
+
 TEST(Disks, ThatRotBeneathTheCacheAreScrubbedAndRepaired) {
   Scenario s(with_disks());
   ScriptedSession a = s.create("a");

@@ -114,6 +114,28 @@ TEST_F(ReadErrors, ThatStayDoNotKeepOneNodeFromBeingDrained) {
   EXPECT_EQ((*s_.resume("b")).blocks(), texts_);
 }
 
+TEST_F(ReadErrors, RaiseAnAlarmThatOutlastsTheirRepair) {
+  Node& failing = *s_.holders()[0];
+  failing.drive().fail_reads_below(UINT64_MAX);
+  s_.wait(3min);
+  fail_all_reads(false);
+  s_.wait(3min);
+  EXPECT_THAT(failing.server().report().alarms(), ElementsAre(testing::HasSubstr("failed reads")));
+  s_.wait(10min);
+  EXPECT_THAT(failing.server().report().alarms(), ElementsAre());
+}
+
+TEST_F(ReadErrors, AreNotNeededToLearnThatTheFileWasCutShort) {
+  Node& node = *s_.holders()[0];
+  s_.wait(10s);
+  node.crash();
+  node.drive().cut_file(32 * kKiB);
+  node.start();
+  EXPECT_EQ(node.server().store().memory_use().fragments(), 1);
+  s_.wait(1min);
+  EXPECT_EQ(node.server().store().memory_use().fragments(), 2);
+}
+
 TEST_F(ReadErrors, ThatStayAreRepairedLikeDamage) {
   for (Node* node : s_.holders()) {
     node->drive().fail_reads_below(1);

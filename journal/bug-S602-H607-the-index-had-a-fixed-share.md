@@ -1,0 +1,30 @@
+# S602 and H607: small blocks filled the index of a disk that was nearly empty
+
+**Found by** an independent test of the real programs, by a model.
+
+**How it showed.** With blocks of 1 KiB, disks were *full* at 11%, and a node could not move its arena to a disk of twice that size.
+A tenant with a seventh of the cluster as its quota made it *full* for everybody in 4 s.
+
+**Causes.** The index could hold a 24th of the disk, and nothing but the store knew of that second limit. Once it was half full, each tiny
+fragment took a page of 4 KiB. And each reserved a whole page until its commit, so that 64 MiB of reservations stood for 2 MB of data.
+
+**Fix.** There is one room. An index that outgrows its share borrows two bytes of the file's free pages for each of its own, and the drive
+punches those pages out, so the folder stays within `disk`. Loans are entries of the index, and change with the commit that needs them. A
+page is lent only once its release is committed, like one that is written. It comes back only after the index has been compacted, if its
+files are too large without. Tiny fragments always go into the index, where they cost less than a page, and fragments reserve the pages that
+they will share. A quota charges each entry at least what it would borrow, and counts again early enough to see padding.
+
+| Option that lost | Why |
+|---|---|
+| Charge a quota 21 times for each byte in the index | It mends S602 alone, and makes quotas as wrong as the disks were |
+| A larger fixed share | It takes from large blocks, for which the system is made, and is still too small for some size |
+| Headers in the file | A new format and a migration, and each listing would read the file |
+| Count the loan, and punch nothing | On a file system of just that size, all nodes would run out of space together |
+| Allocate nothing ahead | Any other program could then take the fragments' space |
+
+**Cost.** A new prefix in the index, without a new version: a disk of 0.3.0 has no loans, and 0.3.0 takes lent pages for used ones. One more
+thread. A file system that cannot punch holes gets a warning, and its folder may outgrow `disk`. The factor of two is reasoned: leveled
+compaction needs about 1.1, and its fixed overhead fits the index's own share. The test below checks it on a file system without a spare byte.
+
+**Tests.** `test_disk_sizes.py`, `test_quota_with_disks.py` and `test_the_index_and_the_fragments_take_turns_at_one_disk` fail without the
+fix. The scenarios `DiskRoom.*` add power cuts, and hold the charge against the room.

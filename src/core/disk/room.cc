@@ -1,0 +1,102 @@
+// How much a disk still takes. The index has a share of its own, and beyond that borrows free pages
+// of the file. So the two fill up together, whatever the size of the blocks, and one figure serves
+// for placement, eviction and quotas.
+#include "core/disk/disk_store.h"
+#include "core/disk/tuning.h"
+#include "core/store/charge.h"
+
+namespace shardkeep::disk {
+namespace {
+
+static_assert(kInIndexBelowBytes * kLentBytesPerIndexByte <= kDiskPageBytes,
+              "the page that is reserved for small fragments pays for them in the index too");
+
+uint64_t minus(uint64_t a, uint64_t b) { return a - std::min(a, b); }
+
+}  // namespace
+
+// With what `charge_for` adds, a quota pays for each entry as if the index had to borrow for it.
+HoldingView::Usage DiskStore::Holding::usage() const {
+  const uint64_t in_index = state_bytes() + sums.index_bytes;
+  const uint64_t added = kHoldingChargeBytes + kRecordChargeBytes * sums.records;
+  return {sums.records,
+          sums.file_bytes + std::max(in_index, minus(kLentBytesPerIndexByte * in_index, added))};
+}
+
+void DiskStore::reserve_pages(HoldingKey key, size_t size, int64_t times) {
+  unplaced_bytes_ += times * pages_for(size);
+  if (size >= kSharesPagesBelowBytes) {
+    reserved_bytes_ += times * pages_for(size);
+    return;
+  }
+  uint64_t& together = bytes_to_share_pages_[key];
+  reserved_bytes_ -= pages_for(together);
+  together += times * size;
+  reserved_bytes_ += pages_for(together);
+}
+
+uint64_t DiskStore::kept_from(Purpose purpose) const {
+  return reserved_bytes_ + (purpose == Purpose::kNewData ? repair_reserve_bytes_ : 0);
+}
+
+uint64_t DiskStore::file_room(Purpose purpose) const {
+  const uint64_t owed = minus(needed_loan(), lent_.free_bytes());
+  return minus(free_map_.free_bytes(), kept_from(purpose) + owed) / kDiskPageBytes * kDiskPageBytes;
+}
+
+// Each purpose has a sixteenth more than the one before it, and votes have it all (R12).
+uint64_t DiskStore::index_share(Purpose purpose) const {
+  const int sixteenths = 16 - (static_cast<int>(Purpose::kVote) - static_cast<int>(purpose));
+  return disk_->index_bytes() / 16 * sixteenths;
+}
+
+uint64_t DiskStore::index_room(Purpose purpose) const {
+  const uint64_t loan = lent_.free_bytes() + minus(free_map_.free_bytes(), kept_from(purpose));
+  return minus(index_share(purpose) + loan / kLentBytesPerIndexByte, sums_.index_bytes);
+}
+
+// After a power cut every session needs a new slot, however full the index was.
+bool DiskStore::has_room_to_revive() const {
+  const uint64_t loan = lent_.free_bytes() + free_map_.free_bytes();
+  return sums_.index_bytes < 2 * (disk_->index_bytes() + loan / kLentBytesPerIndexByte);
+}
+
+// What the index is giving back counts already, or eviction would go on until it has.
+uint64_t DiskStore::free_bytes() const {
+  const uint64_t coming = shrinking_to_ ? minus(lent_.free_bytes(), needed_loan()) : 0;
+  return file_room(Purpose::kNewData) + coming;
+}
+
+uint64_t DiskStore::needed_loan() const {
+  return kLentBytesPerIndexByte * minus(sums_.index_bytes, index_share(Purpose::kNewData));
+}
+
+uint64_t DiskStore::loan_step() const {
+  return pages_for(std::min(disk_->index_bytes() / kLoanStepOneIn, kLargestLoanStepBytes));
+}
+
+void DiskStore::lend_to_index() {
+  loan_of_commit_ = round_up(needed_loan(), loan_step());
+  if (shrinking_to_) shrinking_to_ = std::max(*shrinking_to_, loan_of_commit_);
+  const uint64_t lacking = minus(loan_of_commit_, lent_.free_bytes());
+  for (const Range range : free_map_.take(std::min(lacking, free_map_.free_bytes()))) {
+    lent_.give_back(range);
+    disk_->lend(range.start, range.end - range.start);
+  }
+}
+
+// One step is left, so that an index that wavers does not trade pages with every commit.
+void DiskStore::take_back_from_index() {
+  if (shrinking_to_ || lent_.free_bytes() <= loan_of_commit_ + loan_step()) return;
+  shrinking_to_ = loan_of_commit_;
+  disk_->shrink_index(loan_of_commit_, [this] {
+    const uint64_t kept = std::max(*std::exchange(shrinking_to_, {}), pages_for(needed_loan()));
+    for (const Range range : lent_.take(minus(lent_.free_bytes(), kept))) {
+      free_map_.give_back(range);
+      disk_->take_back(range.start, range.end - range.start);
+    }
+    note_change();
+  });
+}
+
+}  // namespace shardkeep::disk
