@@ -20,6 +20,8 @@ PROGRAM = Path(__file__).parent / "bin" / "shardkeep"
 # Ends the cluster when its standard input closes, which happens even if Python is killed.
 _KEEPER = 'read -r line; "$0" down --dir "$1" && rm -rf "$1"'
 
+_FEWEST_RACKS = {1: 3, 2: 5, 3: 9}  # By tolerance.
+
 
 class LocalCluster:
     """etcd and real nodes, as processes on loopback, for notebooks and tests.
@@ -29,7 +31,8 @@ class LocalCluster:
 
     It is ready when the constructor returns. It is deleted, with its data, at `close`, at the end
     of `with`, or when this process ends. `memory` is each node's, and so is `disk`, without which
-    the nodes keep everything in memory. It needs `etcd` on the PATH.
+    the nodes keep everything in memory. It needs `etcd` on the PATH. Its tolerance is 3 with nine
+    racks or more, 2 with five, and 1 with three.
     """
 
     def __init__(
@@ -40,6 +43,10 @@ class LocalCluster:
         disk: str | int | None = None,
     ):
         flags = [f"--racks={racks}", f"--nodes-per-rack={nodes_per_rack}", f"--memory={memory}"]
+        tolerance = max(
+            (t for t, fewest in _FEWEST_RACKS.items() if int(racks) >= fewest), default=1
+        )
+        flags.append(f"--tolerance={tolerance}")
         if disk is not None:
             flags.append(f"--disk={disk}")
         try:

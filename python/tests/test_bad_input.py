@@ -87,6 +87,14 @@ def test_a_local_cluster_that_cannot_start_says_why():
         shardkeep.LocalCluster(memory="1KiB")
 
 
+@pytest.mark.parametrize("racks, tolerance", [(3, 1), (5, 2)])
+def test_a_local_cluster_of_few_racks_has_the_tolerance_that_they_allow(racks, tolerance):
+    with shardkeep.LocalCluster(racks, memory="8MiB") as cluster, cluster.connect() as client:
+        client.create("s").append(b"state", critical=True)
+        cluster.kill_racks(cluster.racks[:tolerance])
+        assert client.open("s").read(0) == b"state"
+
+
 def test_seeds_that_all_refuse_fail_a_call_before_its_timeout():
     with shardkeep.connect("127.0.0.1:1,127.0.0.1:2", timeout=3600) as client:
         for call in (client.create, client.delete):

@@ -33,6 +33,21 @@ def test_a_signal_stops_a_cluster_with_disks_and_keeps_them(shell, ending):
     assert shell.run("get", "s") == b"state"
 
 
+def test_up_never_advises_to_delete_disks_and_starts_what_is_missing(shell):
+    up = shell.start("up", *WITH_DISKS)
+    assert b"ready" in up.stdout.readline()
+    cluster = shell.record()
+    shell.run("put", "s", "-", stdin=b"state")
+    up.kill()
+    up.wait()
+    refusal = shell.run("up", *WITH_DISKS, code=4)
+    assert "running already" in refusal and "shardkeep down" not in refusal
+    shell.stop_all(cluster["etcd"] + cluster["nodes"][:1], signal.SIGKILL)
+    shell.run("up", "--detach", *WITH_DISKS)
+    assert shell.record()["nodes"][1:] == cluster["nodes"][1:]
+    assert shell.run("get", "s") == b"state"
+
+
 def test_no_command_for_a_copied_folder_touches_the_original(shell):
     original, copy = shell.home / "original", shell.home / "copy"
     store(shell, original, *WITH_DISKS)

@@ -179,6 +179,22 @@ def test_a_bad_configuration_is_named_and_creates_nothing(shell, text, complaint
     assert [path.name for path in shell.home.iterdir()] == ["node.toml"]
 
 
+def test_a_name_that_looks_like_a_number_is_taken_as_it_is_written(shell):
+    cluster = shell.up_small()
+    old = cluster["nodes"][0]
+    shell.stop(old)
+    (shell.home / "node.toml").write_text("\ufeffrack = 1.10\r\n\tzone=0x1F# \u00e9\nname = 1_000")
+    flags = {"dir": "d", "arena": "a", "memory": "2MiB", "cluster-id": cluster["id"]}
+    flags |= {"listen": old["address"], "etcd": cluster["etcd"][0]["address"]}
+    shell.start("node", "--config=node.toml", *(f"--{key}={flags[key]}" for key in flags))
+
+    def joined():
+        return [node for node in shell.status()["nodes"] if node["name"].startswith("1")]
+
+    shell.until(joined)
+    assert [joined()[0][key] for key in ("rack", "zone", "name")] == ["1.10", "0x1F", "1_000"]
+
+
 def test_a_damaged_id_is_not_replaced_silently(shell):
     (shell.home / "d").mkdir()
     (shell.home / "d/node-id").write_text("12ab")

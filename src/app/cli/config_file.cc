@@ -29,7 +29,16 @@ void add_value(CLI::Option& option, const toml::node& value) {
   }
 }
 
-void apply_setting(const std::string& key, const toml::node& value,
+// As a name, 1.10 is not 1.1. Only a key precedes it on its line, so columns are bytes.
+std::string spelling_of(const toml::node& number, const std::string& text) {
+  const toml::source_position begin = number.source().begin;
+  size_t start = 0;
+  for (size_t line = 1; line < begin.line; ++line) start = text.find('\n', start) + 1;
+  start += begin.column - 1;
+  return text.substr(start, text.find_first_of(" \t\r\n#", start) - start);
+}
+
+void apply_setting(const std::string& key, const toml::node& value, const std::string& text,
                    const std::filesystem::path& file, CLI::App& command) {
   CLI::Option* option = command.get_option_no_throw("--" + key);
   if (option == nullptr || key == "config" || key == "help") {
@@ -38,7 +47,11 @@ void apply_setting(const std::string& key, const toml::node& value,
   if (option->count() > 0) return;
   const bool is_path = key == "dir" || key == "disk-dir" || key == "arena" || key == "tls";
   if (is_path && !value.is_string()) throw CLI::ValidationError(key, "give a path, in quotes");
-  if (is_path) {
+  const bool is_name =
+      key == "name" || key == "rack" || key == "zone" || key.starts_with("cluster");
+  if (is_name && value.is_number()) {
+    option->add_result(spelling_of(value, text));
+  } else if (is_path) {
     option->add_result(resolve_path(value.as_string()->get(), file.parent_path()));
   } else {
     add_value(*option, value);
@@ -51,9 +64,10 @@ void apply_keys(const std::string& path, CLI::App& command,
   const auto bad = [&](const toml::source_region& where, std::string_view why) {
     return FatalError(ErrorCode::kInvalid, fmt::format("{}:{}: {}", path, where.begin.line, why));
   };
+  const std::string text = or_throw(read_small_file(path));
   toml::table settings;
   try {
-    settings = toml::parse(or_throw(read_small_file(path)));
+    settings = toml::parse(text);
   } catch (const toml::parse_error& error) {
     throw bad(error.source(), error.description());
   }
@@ -62,7 +76,7 @@ void apply_keys(const std::string& path, CLI::App& command,
     std::ranges::replace(name, '_', '-');
     if (is_left_out("--" + name)) continue;
     try {
-      apply_setting(name, value, path, command);
+      apply_setting(name, value, text, path, command);
     } catch (const CLI::Error& error) {
       throw bad(key.source(), error.what());
     }

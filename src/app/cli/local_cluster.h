@@ -11,6 +11,8 @@
 namespace shardkeep::cli {
 
 struct LocalProcess {
+  bool is_running() const { return !running({command}).empty(); }
+
   std::string name;
   std::string rack;  // Of a node.
   Address address;

@@ -155,7 +155,10 @@ void await(const std::function<bool()>& is_ready, const LocalCluster& cluster,
 }
 
 void spawn_all(std::vector<LocalProcess>& processes) {
-  for (LocalProcess& process : processes) process.pid = spawn(process.command, process.log);
+  for (LocalProcess& process : processes) {
+    if (process.pid == 0 || !process.is_running())
+      process.pid = spawn(process.command, process.log);
+  }
 }
 
 // etcd starts first, because a node that starts before it logs warnings. A cluster that has been
@@ -195,8 +198,16 @@ void launch(LocalCluster& cluster, const UpOptions& options, const StopSignals& 
   fs::rename(dir / kStartingFile, dir / kReadyFile);
 }
 
-// With the flags that it had, which `options` then shows.
+// Starts whatever does not run, with the flags that it had, which `options` then shows.
 void switch_on(LocalCluster& cluster, UpOptions& options, const StopSignals& signals) {
+  if (std::ranges::all_of(cluster.etcd, &LocalProcess::is_running) &&
+      std::ranges::all_of(cluster.nodes, &LocalProcess::is_running)) {
+    throw FatalError(ErrorCode::kExists,
+                     fmt::format("the cluster in {} is running already, at {}: use it as it is, or "
+                                 "choose another --dir",
+                                 options.dir, cluster.seeds_with_id()));
+  }
+  const bool was_off = cluster.is_switched_off();
   fmt::print(stderr, "Starting the cluster in {} from its disks, as it was.\n", options.dir);
   const Command& command = cluster.nodes.front().command;
   const auto flag = std::ranges::find(command, "--tls");
@@ -207,7 +218,7 @@ void switch_on(LocalCluster& cluster, UpOptions& options, const StopSignals& sig
   try {
     start_processes(cluster, std::nullopt, tls_of(options), signals);
   } catch (const FatalError&) {
-    cluster.switch_off();
+    if (was_off) cluster.switch_off();
     throw;
   }
   cluster.save(fs::path(options.dir) / kReadyFile);
@@ -218,7 +229,7 @@ LocalCluster start(UpOptions& options, const StopSignals& signals) {
   or_throw(make_directories(dir));
   const auto locked = lock(dir);
   if (fs::exists(dir / kReadyFile)) {
-    if (auto old = load_at_home(dir / kReadyFile); old.is_switched_off()) {
+    if (auto old = load_at_home(dir / kReadyFile); old.has_disks()) {
       switch_on(old, options, signals);
       return old;
     }

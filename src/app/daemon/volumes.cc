@@ -77,7 +77,9 @@ std::vector<fs::path> listed_points_above(const fs::path& real) {
   while (const mntent* entry = file ? getmntent(file.get()) : nullptr) {
     if (!fs::path(entry->mnt_dir).is_absolute()) continue;
     const fs::path point = without_links(entry->mnt_dir);
-    if (point != "/" && contains(point, real)) points.push_back(point);
+    if (point == "/" || !contains(point, real)) continue;
+    const fs::path source = entry->mnt_fsname;
+    if (!source.is_absolute() || without_links(source) != point) points.push_back(point);
   }
   return points;
 }

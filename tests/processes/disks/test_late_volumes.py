@@ -61,6 +61,13 @@ class Containers(Machines):
         super()._spawn(name, *command)
 
 
+def set_fstab(scratch, text):
+    (scratch / "etc").mkdir()
+    (scratch / "etc/fstab").write_text(text)
+    layers = f"lowerdir={scratch}/etc:/etc"  # Only this test's namespace sees that.
+    subprocess.run(["mount", "-t", "overlay", "-o", layers, "none", "/etc"], check=True)
+
+
 ALL_THERE_AND_WORTH_RETRYING = ({"ok": 3}, {6})
 
 
@@ -83,11 +90,8 @@ def test_a_node_remembers_the_volume_of_its_disk(tmp_path, found):
 def test_a_node_waits_for_the_volume_of_its_identity(tmp_path, is_listed):
     with Machines(tmp_path, "dir") as site:
         if is_listed:
-            (tmp_path / "etc").mkdir()
             (tmp_path / "link").symlink_to(site.point)
-            (tmp_path / "etc/fstab").write_text(f"{site.volume} {tmp_path}/link/ none bind 0 0\n")
-            layers = f"lowerdir={tmp_path}/etc:/etc"  # Only this test's namespace sees that.
-            subprocess.run(["mount", "-t", "overlay", "-o", layers, "none", "/etc"], check=True)
+            set_fstab(tmp_path, f"{site.volume} {tmp_path}/link/ none bind 0 0\n")
         assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
 
 
@@ -112,6 +116,17 @@ def test_a_machine_whose_volume_is_gone_joins_empty(tmp_path, volume):
             site.run("forget", "node-0")
         site.start(0)
         assert rig.outcomes(site, names) == {"ok": 3}
+
+
+def test_a_folder_that_fstab_binds_onto_itself_is_no_missing_volume(tmp_path):
+    folder = tmp_path / "node"
+    folder.mkdir()
+    set_fstab(tmp_path, f"{folder} {folder} none bind,nodev 0 0\n")
+    subprocess.check_call(["mount", "--bind", folder, folder])
+    site = rig.Site(3)
+    site.flags[0]["dir"] = folder
+    with site:
+        assert rig.outcomes(site, rig.fill(site, 1)) == {"ok": 1}
 
 
 def test_a_running_node_writes_nothing_to_a_volume_that_is_mounted_over_its_folder(tmp_path):
