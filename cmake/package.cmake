@@ -8,10 +8,19 @@
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
+# Puts the client into a shared object. The wrapped symbols are explained where they are defined:
+# src/wire/unregistered_messages.cc and src/base/fork_safe_statics.cc.
+function(shardkeep_embed_client target)
+  set(wrapped _ZN6google8protobuf8internal20AddDescriptorsRunnerC1EPKNS1_15DescriptorTableE
+    __cxa_guard_acquire __cxa_guard_release __cxa_guard_abort)
+  list(TRANSFORM wrapped PREPEND LINKER:--wrap=)
+  target_link_libraries(${target} PRIVATE sk_client)
+  target_link_options(${target} PRIVATE LINKER:--exclude-libs,ALL ${wrapped})
+endfunction()
+
 add_library(shardkeep-library SHARED $<TARGET_OBJECTS:sk_client> $<TARGET_OBJECTS:sk_base>)
 add_library(shardkeep::shardkeep ALIAS shardkeep-library)
-target_link_libraries(shardkeep-library PRIVATE sk_client)
-target_link_options(shardkeep-library PRIVATE LINKER:--exclude-libs,ALL)
+shardkeep_embed_client(shardkeep-library)
 target_compile_features(shardkeep-library PUBLIC cxx_std_20)
 target_include_directories(shardkeep-library PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>

@@ -4,8 +4,7 @@ find_package(nanobind CONFIG REQUIRED)
 
 nanobind_add_module(_native NB_SUPPRESS_WARNINGS binding/call.cc binding/module.cc
   binding/output_file.cc)
-target_link_libraries(_native PRIVATE sk_client)
-target_link_options(_native PRIVATE LINKER:--exclude-libs,ALL)
+shardkeep_embed_client(_native)
 
 install(TARGETS _native LIBRARY DESTINATION shardkeep COMPONENT python)
 install(TARGETS shardkeep-program RUNTIME DESTINATION shardkeep/bin COMPONENT python)
@@ -25,8 +24,7 @@ if(SHARDKEEP_ABI3_HEADERS)
   # Debian's pyconfig.h includes another one, from a folder beside its own.
   target_compile_options(_native_abi3 PRIVATE
     -fno-strict-aliasing -idirafter ${SHARDKEEP_ABI3_HEADERS}/..)
-  target_link_libraries(_native_abi3 PRIVATE sk_client)
-  target_link_options(_native_abi3 PRIVATE LINKER:--exclude-libs,ALL)
+  shardkeep_embed_client(_native_abi3)
   add_dependencies(_native _native_abi3)
   install(TARGETS _native_abi3 LIBRARY DESTINATION shardkeep COMPONENT python)
 endif()

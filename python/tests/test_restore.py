@@ -116,7 +116,7 @@ def asks_for_huge_pages(buffer, offset):
 )
 @pytest.mark.parametrize("is_batch", [False, True])
 @pytest.mark.parametrize("is_fresh", [False, True])
-def test_only_fresh_memory_that_is_filled_gets_huge_pages(session, is_batch, is_fresh):
+def test_a_read_leaves_the_flags_of_the_callers_mapping_alone(session, is_batch, is_fresh):
     mib = 1 << 20
     data = os.urandom(6 * mib)
     session.extend(data, block_bytes=mib)
@@ -128,5 +128,5 @@ def test_only_fresh_memory_that_is_filled_gets_huge_pages(session, is_batch, is_
     else:
         session.restore(buffer)
     assert buffer[: len(data)] == data
-    assert asks_for_huge_pages(buffer, 3 * mib) == is_fresh
+    assert not asks_for_huge_pages(buffer, 3 * mib)
     assert not asks_for_huge_pages(buffer, len(data))

@@ -15,8 +15,8 @@ class InlineExecutor final : public Executor {
 }  // namespace
 
 Executor& inline_executor() {
-  static InlineExecutor executor;
-  return executor;
+  static auto* const executor = new InlineExecutor;  // Exit handlers may still use it.
+  return *executor;
 }
 
 }  // namespace shardkeep

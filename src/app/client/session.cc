@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "app/client/engine.h"
-#include "app/client/fresh_memory.h"
 #include "app/client/ready_blocks.h"
 #include "core/session/restore.h"
 
@@ -195,15 +194,6 @@ Error report_hidden(Handle& handle, const std::vector<uint32_t>& blocks) {
           blocks};
 }
 
-void prepare_buffers(const Handle& handle, const std::vector<BlockToRead>& blocks) {
-  const Table& table = handle.log().table();
-  FreshMemory memory;
-  for (const auto& [index, into] : blocks) {
-    const Version* known = index < table.size() ? table.version(index) : nullptr;
-    if (known != nullptr && known->size <= into.size()) memory.will_fill(into.first(known->size));
-  }
-}
-
 }  // namespace
 
 struct BlockStream::Impl {
@@ -354,7 +344,6 @@ Call Session::read_batch_async(std::vector<BlockToRead> blocks, Timeout timeout,
   return launch(
       impl_, "read_batch", timeout, std::move(done),
       [blocks = std::move(blocks)](Handle& handle, Duration limit, auto end) {
-        prepare_buffers(handle, blocks);
         handle.read_batch(blocks, limit, std::move(end));
       },
       count);
@@ -363,7 +352,7 @@ Call Session::read_batch_async(std::vector<BlockToRead> blocks, Timeout timeout,
 Call Session::restore_async(ByteSpan into, RestoreOptions options, Callback<size_t> done) {
   const Timeout timeout = options.timeout;
   const auto restore = std::make_shared<Restore>(
-      into, std::move(options), [](ByteSpan used) { FreshMemory().will_fill(used); });
+      into, std::move(options));
   launch(impl_, "restore", timeout, std::move(done),
          [restore, client = impl_->client](Handle& handle, Duration limit, auto end) {
            restore->start(handle, client->context().runtime.clock, limit, std::move(end));

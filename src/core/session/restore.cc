@@ -93,7 +93,6 @@ Status Restore::lay_out() {
   }
   offsets_ = std::move(offsets);
   match_held(std::move(layout));
-  if (will_fill_) will_fill_(into_.first(offsets_.back()));
   return Ok{};
 }
 

@@ -13,9 +13,7 @@ namespace shardkeep {
 // Its steps keep it alive.
 class Restore : public std::enable_shared_from_this<Restore> {
  public:
-  // `will_fill` is told which part of the buffer the blocks take, before any arrives.
-  Restore(ByteSpan into, RestoreOptions options, std::function<void(ByteSpan)> will_fill = nullptr)
-      : into_(into), options_(std::move(options)), will_fill_(std::move(will_fill)) {}
+  Restore(ByteSpan into, RestoreOptions options) : into_(into), options_(std::move(options)) {}
 
   // `done` must keep the handle alive. The timeout is for each block, and the first block's begins
   // now.
@@ -46,7 +44,6 @@ class Restore : public std::enable_shared_from_this<Restore> {
 
   const ByteSpan into_;
   const RestoreOptions options_;
-  const std::function<void(ByteSpan)> will_fill_;
   Handle* handle_ = nullptr;
   Duration timeout_{};
   Callback<size_t> done_;

@@ -13,14 +13,13 @@ pthread_rwlock_t gate = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP;
 bool is_exiting = false;
 thread_local int nested_uses = 0;
 
-// Exit handlers run in reverse order, so ours runs before the one with which OpenSSL frees its
-// tables. That one cannot be switched off if another library has initialised OpenSSL first.
-void install_handlers() {
+// Exit handlers run in reverse order. Ours is registered as the library is loaded, so it runs after
+// the application's, which may still make calls. OpenSSL must then add none of its own. If another
+// library has already made it do so, that one frees OpenSSL's tables only after ours.
+[[gnu::constructor(102)]] void install_handlers() {
   pthread_atfork([] { pthread_rwlock_wrlock(&gate); }, [] { pthread_rwlock_unlock(&gate); },
                  [] { gate = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP; });
-  pthread_rwlock_rdlock(&gate);
-  OPENSSL_init_ssl(0, nullptr);
-  pthread_rwlock_unlock(&gate);
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   std::atexit([] {
     pthread_rwlock_wrlock(&gate);
     is_exiting = true;
@@ -39,8 +38,6 @@ struct ThreadEnd {
 
 OpenSslUse::OpenSslUse() {
   if (nested_uses++ == 0) {
-    static pthread_once_t once = PTHREAD_ONCE_INIT;
-    pthread_once(&once, install_handlers);
     pthread_rwlock_rdlock(&gate);
     thread_local const ThreadEnd at_end;
   }

@@ -9,6 +9,8 @@
 #include <mutex>
 #include <thread>
 
+#include "io/net/resolver_use.h"
+
 namespace shardkeep::net {
 namespace {
 
@@ -18,6 +20,7 @@ constexpr size_t kMaxLookupThreads = 32;
 using Found = Result<std::vector<Endpoint>>;
 
 Found ask_the_system(const std::string& host) {
+  const ResolverUse use;
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
   if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &list)) {

@@ -21,7 +21,6 @@ def command(*words):
         pytest.param(True, "after", id="control_registered_after_connecting"),
     ],
 )
-@pytest.mark.known_bug("H622", "unavailable")
 def test_an_exit_handler_saves_the_last_block(has_tls, registered, tmp_path):
     program = build("save_at_exit.c", tmp_path)
     cluster, keys = tmp_path / "cluster", tmp_path / "keys"

@@ -15,7 +15,7 @@ import pytest
 import rig
 import shardkeep
 
-OUTCOMES = ["ok", "unavailable", "unavailable, and the child's own lookups hang"]
+OUTCOMES = ["ok", "unavailable", "the call hangs, or the child's own lookups do"]
 
 
 def in_a_child(work):
@@ -29,11 +29,12 @@ def in_a_child(work):
 
 
 def worker(client):
+    signal.signal(signal.SIGALRM, signal.SIG_DFL)
+    signal.alarm(60)
     try:
         client.open("s").read(0)
         return 0
     except shardkeep.Unavailable:
-        signal.signal(signal.SIGALRM, signal.SIG_DFL)
         signal.alarm(2)
         socket.getaddrinfo("localhost", 80)
         return 1
@@ -50,7 +51,6 @@ def application(seeds):
 
 
 @pytest.mark.parametrize("host", ["127.0.0.1", "localhost"], ids=["control-numbers", "names"])
-@pytest.mark.known_bug("H606", "assert set.seen")
 @pytest.mark.takes(60)
 def test_a_forked_child_reaches_the_cluster(host):
     with rig.Site(3) as site:
