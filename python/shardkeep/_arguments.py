@@ -106,9 +106,11 @@ def write_options(
 
 def seeds(value: str | Sequence[str] | None) -> str:
     if isinstance(value, list | tuple):
-        return ",".join(text(seed, "a seed") for seed in value)
+        value = ",".join(text(seed, "a seed") for seed in value)
     if not isinstance(value, str | None):
         raise _wrong_type("seeds", "a str or a list of them", value)
+    if value == "":
+        raise Invalid("seeds is empty: name some nodes, or pass None for those of the environment")
     return text(value or "", "seeds")
 
 

@@ -57,6 +57,13 @@ def test_a_wrong_call_raises_and_harms_nothing(client, session, call):
     assert dict(session.blocks()) == {0: b"kept", 1: b"more"}
 
 
+@pytest.mark.parametrize("seeds", ["", [], [""]])
+def test_empty_seeds_do_not_stand_for_those_of_the_environment(seeds, monkeypatch):
+    monkeypatch.setenv("SHARDKEEP_SEEDS", "127.0.0.1:1")
+    with pytest.raises(Invalid, match="seeds is empty"):
+        shardkeep.connect(seeds)
+
+
 def test_closed_handles_and_clients_say_so(client, session):
     session.append(b"x")
     blocks = session.blocks()

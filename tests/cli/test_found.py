@@ -74,3 +74,10 @@ def test_seeds_with_a_bad_id_or_with_two_are_refused(shell):
     assert "16 hexadecimal" in shell.run("ls", "--seeds=prod@127.0.0.1:1", code=2)
     two = f"--seeds={'1' * 16}@127.0.0.1:1,{'2' * 16}@127.0.0.1:2"
     assert "two clusters" in shell.run("ls", two, code=2)
+
+
+def test_empty_seeds_do_not_stand_for_those_of_the_environment(shell):
+    shell.up_small()
+    shell.run("put", "kept", "-")
+    assert "--seeds: it is empty" in shell.run("rm", "kept", "--seeds", "", code=2)
+    assert shell.run("ls") == b"kept\n"

@@ -1,3 +1,4 @@
+import json
 import os
 import pty
 import re
@@ -153,6 +154,9 @@ def test_a_name_cannot_add_lines_to_a_listing_or_steer_a_terminal(shell):
     assert shell.run("ls").decode() == listed
     assert shell.run("ls", "--long").decode().endswith(listed)
     assert shell.run("ls", name).decode().endswith(listed)
+    usage = shell.run("du", "--sessions", "--json").decode()
+    assert usage.rstrip("\n").isprintable()
+    assert json.loads(usage)["sessions"][0]["name"] == name
 
 
 def test_rm_takes_each_name_as_it_is_and_goes_on_after_one_that_fails(shell):

@@ -50,6 +50,16 @@ TEST_F(Cancel, AWriteTakesOnlyThoseBehindItAlong) {
   EXPECT_EQ(resume().size(), 2);
 }
 
+TEST_F(Cancel, AClosedHandleDescribesNoBlock) {
+  Session session = start();
+  append(session, 100);
+  ASSERT_TRUE(session.list().ok());
+  session.close();
+  EXPECT_THAT(session.list(), FailsWith(ErrorCode::kInvalid));
+  EXPECT_THAT(session.info(0), FailsWith(ErrorCode::kInvalid));
+  EXPECT_THAT(session.find("name"), FailsWith(ErrorCode::kInvalid));
+}
+
 TEST_F(Cancel, ClosingAClientEndsItsCallsAndHandles) {
   Session owner = start();
   Client client = cluster->connect();

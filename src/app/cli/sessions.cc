@@ -5,9 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
-#include <boost/locale/encoding_utf.hpp>
 #include <cstdio>
 #include <deque>
 #include <future>
@@ -17,6 +15,7 @@
 #include "app/cli/escaped.h"
 #include "app/cli/progress.h"
 #include "app/daemon/fatal_error.h"
+#include "io/monitor/json_text.h"
 
 namespace shardkeep::cli {
 namespace {
@@ -123,14 +122,14 @@ void print_usage_as_json(const Usage& usage, UsageBy by) {
   boost::json::array parts;
   for (const auto& [name, bytes, quota_bytes] : usage.parts) {
     boost::json::object part = json_of(bytes, quota_bytes);
-    part["name"] = boost::locale::conv::utf_to_utf<char>(name);  // Without what is not UTF-8.
+    part["name"] = name;
     if (by == UsageBy::kSession) part.erase("quota_bytes");
     parts.emplace_back(std::move(part));
   }
   boost::json::object all = json_of(usage.bytes, usage.quota_bytes);
   all["silent_nodes"] = usage.silent_nodes;
   all[by == UsageBy::kSession ? "sessions" : "tenants"] = std::move(parts);
-  fmt::print("{}\n", boost::json::serialize(all));
+  fmt::print("{}\n", json_text(all));
 }
 
 }  // namespace

@@ -382,6 +382,7 @@ Call Session::await_listing_async(Timeout timeout, Callback<Ok> done) const {
 Status Session::await_listing(Timeout timeout) const {
   Client::Impl& client = *impl_->client;
   if (client.is_inherited()) return inherited_error();
+  if (impl_->is_closed()) return Error{ErrorCode::kInvalid, "the handle is closed"};
   if (client.is_own_thread() && impl_->handle->is_listed()) return Ok{};
   if (client.is_own_thread()) {
     return Error{ErrorCode::kInvalid,
