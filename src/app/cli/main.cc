@@ -115,9 +115,10 @@ const ClientOptions& named(const ClientOptions& cluster) {
 
 CLI::App& add_client_command(CLI::App& app, Invocation& in, const char* name, const char* help) {
   CLI::App& command = *app.add_subcommand(name, help);
-  command.add_option("--seeds", in.client.seeds,
-                     "Any nodes, as ID@host:port,... or without the cluster's id (default: "
-                     "$SHARDKEEP_SEEDS, or else the cluster of a plain `shardkeep up`)")
+  command
+      .add_option("--seeds", in.client.seeds,
+                  "Any nodes, as ID@host:port,... or without the cluster's id (default: "
+                  "$SHARDKEEP_SEEDS, or else the cluster of a plain `shardkeep up`)")
       // No seeds would mean those of the environment, which may be another cluster's.
       ->check([](const std::string& seeds) { return seeds.empty() ? "it is empty" : ""; });
   command.add_option("--cluster", in.client.cluster,

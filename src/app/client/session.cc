@@ -351,8 +351,7 @@ Call Session::read_batch_async(std::vector<BlockToRead> blocks, Timeout timeout,
 
 Call Session::restore_async(ByteSpan into, RestoreOptions options, Callback<size_t> done) {
   const Timeout timeout = options.timeout;
-  const auto restore = std::make_shared<Restore>(
-      into, std::move(options));
+  const auto restore = std::make_shared<Restore>(into, std::move(options));
   launch(impl_, "restore", timeout, std::move(done),
          [restore, client = impl_->client](Handle& handle, Duration limit, auto end) {
            restore->start(handle, client->context().runtime.clock, limit, std::move(end));

@@ -12,7 +12,7 @@ namespace {
 // A call that is older than this is waiting for a name server.
 constexpr std::chrono::seconds kLongestWork{2};
 
-struct Gate {
+struct ResolverGate {
   std::mutex entrance;  // Taken before `mutex`. A fork keeps it until the child exists.
   std::mutex mutex;
   std::condition_variable has_left;
@@ -20,7 +20,7 @@ struct Gate {
   std::chrono::steady_clock::time_point last_start;
 };
 
-Gate* gate = nullptr;  // Never freed, because lookups outlive the exit handlers.
+ResolverGate* gate = nullptr;  // Never freed, because lookups outlive the exit handlers.
 
 void await_running() {
   gate->entrance.lock();
@@ -31,8 +31,9 @@ void await_running() {
 
 // Later than OpenSSL's handlers, so a fork waits here first, and TLS goes on meanwhile.
 [[gnu::constructor(103)]] void install_handlers() {
-  gate = new Gate;
-  pthread_atfork(await_running, [] { gate->entrance.unlock(); }, [] { new (gate) Gate; });
+  gate = new ResolverGate;
+  pthread_atfork(
+      await_running, [] { gate->entrance.unlock(); }, [] { new (gate) ResolverGate; });
 }
 
 }  // namespace
