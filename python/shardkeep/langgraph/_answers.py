@@ -13,6 +13,7 @@ update does not end it. Meanwhile the thread takes any input that is no answer, 
 names a stored question. _delivery.py keeps an answer that is taken from any other question.
 """
 
+import functools
 import re
 import time
 from collections.abc import Iterable, Iterator, Sequence
@@ -23,9 +24,8 @@ from langgraph.checkpoint.serde.base import SerializerProtocol
 from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
 
 from .. import Invalid, Unavailable
-from ._contents import has_moved_on
-from ._log import digest
-from ._thread import BREAKPOINT, NULL_TASK, TOP, Thread
+from ._contents import turns_at
+from ._thread import NULL_TASK, RECEIPT, TOP, Thread
 
 # A live worker stores a question within milliseconds, and a dead one makes the answer wait this long.
 _LONGEST_WAIT_S = 2
@@ -51,7 +51,7 @@ class Answer:
     """What a run was given as `Command(resume=...)`. A bare one names no questions."""
 
     def __init__(self, resume: object, silent_runs: set[str]):
-        self.ids = ids_in(resume)
+        self.value, self.ids = resume, ids_in(resume)
         self.silent_runs = silent_runs  # Those of the same saver with no question to store.
         self._began = time.monotonic()
 
@@ -62,18 +62,7 @@ class Answer:
         return max(_SHORTEST_PAUSE_S, (time.monotonic() - self._began) / 4)
 
 
-Site = list[str]  # The nodes that lead to a question, and its number within its task.
-
-
-class Likeness(NamedTuple):
-    """How to know a question that is asked again under a new id."""
-
-    site: Site | None  # Releases up to 0.3.0 did not store it.
-    value: Any
-    may_be_edited: bool  # The site alone tells, since an update may have changed the value.
-
-
-class _Question(NamedTuple):
+class Question(NamedTuple):
     id: str
     task: str
     place: int
@@ -92,21 +81,50 @@ class Questions:
     def __init__(self, serde: SerializerProtocol, thread: Thread, space: str, start: str | None):
         self._serde, self._thread, self._log, self._space = serde, thread, thread.log, space
         self._start = start if thread.has(space, start) else None
-        self._place = thread.checkpoint(space, self._start).start if self._start else 0
-        self._is_the_head = start == thread.head(space)
+        self.place = thread.checkpoint(space, self._start).start if self._start else 0
+        self.is_the_head = start == thread.head(space)
         self._streams = thread.log.streams.copy()
         self._writes = thread.writes(space, start) if start else []
 
-    def check(self, answer: Answer, writes: list[range]) -> None:
+    @functools.cached_property
+    def records(self) -> list[range]:
+        """The writes that say what an answer is for."""
+        if not self._start:
+            return []
+        return turns_at(self._serde, self._thread, self._space, self._start, self._writes)
+
+    @property
+    def are_inherited(self) -> bool:
+        """If so, an update has made their tasks start again."""
+        return bool(self.records) and self.records != self._writes
+
+    @functools.cached_property
+    def asked(self) -> list[Question]:
+        return list(self._asked_in(self.records))
+
+    @property
+    def latest(self) -> list[Question]:
+        """Of each task, even one that has ended."""
+        return self._waiting(self.asked, [])
+
+    @property
+    def waiting(self) -> list[Question]:
+        return self._waiting(self.asked, self.records)
+
+    def is_of_0_3(self) -> bool:
+        """Whether that release or an earlier one has stored the checkpoint."""
+        return bool(self._start and "asked" not in self._thread.header(self._space, self._start))
+
+    def check(self, answer: Answer) -> None:
         """Raises if the answer could go to another question than its own."""
         streams = {run: at for run, at in self._streams.items() if run not in answer.silent_runs}
-        if answer.ids and self._is_the_head:  # Whoever goes back may answer anew.
+        if answer.ids and self.is_the_head:  # Whoever goes back may answer anew.
             self._check_ids(answer.ids)
         if not streams:
             return
-        if _are_among(answer.ids, asked := list(self._asked_in(writes))):
+        if _are_among(answer.ids, self.asked):
             return
-        if not answer.ids and _are_the_latest(self._waiting(asked, writes), asked, streams):
+        if not answer.ids and _are_the_latest(self.waiting, self.asked, streams):
             return
         if answer.may_wait():
             raise TooEarly("the answer's question has not been stored yet")
@@ -121,56 +139,19 @@ class Questions:
             "with Command(resume={interrupt.id: answer})"
         )
 
-    def check_after_an_update(self, writes: list[range]) -> None:
-        """Raises if a bare answer's question will not be the first that is asked again."""
-        if writes == self._writes or self.likenesses(writes, is_forked=False):
-            return
-        for it in self._waiting(list(self._asked_in(writes)), writes):
-            node, *_ = it.header.get("sites", {}).get(it.id, [None])
-            if not self._thread.head(digest(node)):  # A subgraph that remembers goes on from there.
-                raise Unavailable(
-                    "an update has made the node that asked start again, so the answer was not "
-                    "taken: invoke the graph with None, and answer what it asks"
-                )
-
-    def shown(self, writes: list[range]) -> set[str]:
-        """A stream may show a subgraph's question, and be left before the top graph repeats it."""
-        waiting = self._waiting(list(self._asked_in(writes)), writes)
-        return {it.id for it in waiting if self._space == TOP or it.run in self._log.streamers}
-
-    def likenesses(self, writes: list[range], *, is_forked: bool) -> list[Likeness]:
-        """An update or a fork makes a task start again, without its answers. And a subgraph that
-        was retried, or has no checkpoints, has other ids in each run."""
-        waiting = self._waiting(asked := list(self._asked_in(writes)), writes)
-        headers = {it.start: self._log.header(it) for it in writes}
-        if starts_again := is_forked or writes != self._writes:
-            earlier = [it for at, it in headers.items() if asked and at <= asked[0].place]
-            is_first = len({it.id for it in asked}) == 1 and not any(
-                it.get("answered") for it in earlier
-            )
-            waiting = asked[-1:] * is_first
-        else:  # Only while no later run has been there, which may have answered it.
-            last_run = headers[writes[-1].start].get("run") if writes else None
-            waiting = [it for it in waiting if self._space == TOP and it.run == last_run]
-        return [_likeness(it, starts_again) for it in waiting]
-
-    def asking_runs(self, writes: list[range]) -> set[str | None]:
-        return {it.run for it in self._waiting(list(self._asked_in(writes)), writes)}
-
-    def is_at_a_breakpoint(self, writes: list[range], asking_runs: set[str | None]) -> bool:
-        """Not if the run that stopped there also asked a question, which the answer is for."""
-        headers = [self._log.header(it) for it in writes]
-        if any(it["task"][1] == BREAKPOINT and it["run"] in asking_runs for it in headers):
-            return False
-        of_tasks = [it for it in headers if it["task"][1] != BREAKPOINT]
-        return len(of_tasks) < len(headers) and not has_moved_on(of_tasks)
+    def answers_taken_by(self, run: str) -> list[Any]:
+        """The last one of each of its tasks, in any namespace."""
+        keys, writers = self._log.key_of.copy(), self._log.writers()
+        own = [at for at, key in keys.items() if key.startswith("w ") and writers[at.start] == run]
+        of_tasks = [at for at in self._read_ahead(own) if self._task(at) != NULL_TASK]
+        return [it for at in of_tasks for taken in self._values(at, RESUME) for it in taken[-1:]]
 
     def _check_ids(self, ids: set[str]) -> None:
         """Tells the sender of an old answer that its task has asked another question since."""
         writes, thread = self._writes.copy(), self._thread
         for space in set(thread.spaces()) - {TOP}:
             on_head = thread.writes(space, thread.head(space) or "")
-            writes += on_head if on_head and on_head[-1].start > self._place else ()
+            writes += on_head if on_head and on_head[-1].start > self.place else ()
         asked = list(self._asked_in(writes))
         waiting = self._waiting(asked, writes)
         answered = {it.task for it in waiting if it.id in ids}
@@ -182,7 +163,7 @@ class Questions:
                     "by now: invoke the graph with None to see that question"
                 )
 
-    def _waiting(self, asked: list[_Question], writes: list[range]) -> list[_Question]:
+    def _waiting(self, asked: list[Question], writes: list[range]) -> list[Question]:
         last = {it.task: it.place for it in asked}
         done = {self._task(at) for at in writes if self._channels(at) - WRITES_IDX_MAP.keys()}
         return [it for it in asked if it.place == last[it.task] and it.task not in done]
@@ -204,7 +185,8 @@ class Questions:
         start = self._log.start_of_writer(answer)  # A run stores in any order.
 
         def spends(at: range) -> bool:
-            return self._task(at) != NULL_TASK and bool(self._channels(at) & {INTERRUPT, RESUME})
+            is_a_turn = self._task(at) == RECEIPT or self._channels(at) & {INTERRUPT, RESUME}
+            return self._task(at) != NULL_TASK and bool(is_a_turn)
 
         if any(spends(at) for at in self._writes if at.start >= start):
             return True
@@ -214,17 +196,21 @@ class Questions:
         readable = self._read_ahead(later)
         return readable != later or any(map(spends, readable))
 
-    def _asked_in(self, writes: list[range]) -> Iterator[_Question]:
+    def _asked_in(self, writes: list[range]) -> Iterator[Question]:
         """In the order in which they were stored."""
-        for record in (it for it in writes if INTERRUPT in self._channels(it)):
-            header, blobs = self._log.read(record)
+        for record in writes:
+            header, follows = self._log.header(record), RESUME in self._channels(record)
             where = self._task(record), record.start, header.get("run")
-            for (channel, kind), blob in zip(header["writes"], blobs):
-                value = self._serde.loads_typed((kind, blob)) if channel == INTERRUPT else ()
-                for asked in questions_in(value):
-                    yield _Question(
-                        asked.id, *where, RESUME in self._channels(record), asked.value, header
-                    )
+            for write in self._values(record, INTERRUPT):
+                for asked in questions_in(write):
+                    yield Question(asked.id, *where, follows, asked.value, header)
+
+    def _values(self, record: range, channel: str) -> Iterator[Any]:
+        if channel in self._channels(record):
+            header, blobs = self._log.read(record)
+            for (name, kind), blob in zip(header["writes"], blobs):
+                if name == channel:
+                    yield self._serde.loads_typed((kind, blob))
 
     def _read_ahead(self, writes: list[range]) -> list[range]:
         """Gives those that are not lost."""
@@ -238,18 +224,12 @@ class Questions:
         return {channel for channel, _ in self._log.header(record)["writes"]}
 
 
-def _likeness(question: _Question, starts_again: bool) -> Likeness:
-    site = question.header.get("sites", {}).get(question.id)
-    is_the_nodes_only_task = not question.header.get("sent")
-    return Likeness(site, question.value, bool(site) and starts_again and is_the_nodes_only_task)
-
-
-def _are_among(ids: set[str], asked: Iterable[_Question]) -> bool:
+def _are_among(ids: set[str], asked: Iterable[Question]) -> bool:
     return bool(ids) and ids <= {it.id for it in asked}
 
 
 def _are_the_latest(
-    waiting: list[_Question], asked: list[_Question], streams: dict[str, int]
+    waiting: list[Question], asked: list[Question], streams: dict[str, int]
 ) -> bool:
     """Whether questions wait, and each stream either began before them or has stopped at them."""
     first = {it.id: it.place for it in reversed(asked)}

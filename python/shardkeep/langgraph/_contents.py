@@ -1,6 +1,6 @@
 """Turns LangGraph's checkpoints and writes into a thread's records, and back."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from contextlib import suppress
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -12,9 +12,9 @@ from langgraph.checkpoint.base import (
     DeltaChannelHistory,
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
-from langgraph.checkpoint.serde.types import ERROR, INTERRUPT, RESUME
+from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
 
-from .. import Lost
+from .. import Lost, LostForNow
 from ._fixed_values import FixedValues, Typed
 from ._log import Log, digest
 from ._thread import BREAKPOINT, NULL_TASK, Origin, Thread
@@ -33,7 +33,6 @@ class Loaded(NamedTuple):
     metadata: CheckpointMetadata
     writes: list[tuple[str, str, Any]]
     origin: Origin
-    asked: list[range]  # The writes that say what an answer is for.
 
 
 class _Write(NamedTuple):
@@ -46,6 +45,11 @@ class _Write(NamedTuple):
     kind: str
     record: range
     blob: int
+
+
+def number_of(version: object) -> int:
+    """The part of a channel's version that counts."""
+    return int(str(version or 0).partition(".")[0])
 
 
 def metadata_at(serde: SerializerProtocol, log: Log, record: range) -> Any:
@@ -86,38 +90,39 @@ def _load(serde: SerializerProtocol, log: Log, record: range, writes: Sequence[r
     checkpoint["channel_values"] = dict(zip(header["inline"], small)) | large
     pending = [_decode(serde, it, read) for it in _counted({at: read[at][0] for at in writes})]
     origin = Origin.of(record, header)
-    asked = _asked(log, header, {at: read[at][0] for at in writes})
-    return Loaded(
-        header["namespace"], header["parent"], checkpoint, metadata, pending, origin, asked
-    )
+    return Loaded(header["namespace"], header["parent"], checkpoint, metadata, pending, origin)
 
 
-def _asked(log: Log, header: Any, writes: dict[range, Any]) -> list[range]:
-    """A checkpoint's own writes, or those that it has inherited as an update."""
-    if has_moved_on([*writes.values()]):
-        return [*writes]
-    return [at for it in header.get("asked", ()) if (at := range(*it)) in log.key_of]
-
-
-def _asked_now(thread: Thread, space: str, checkpoint_id: str | None) -> list[range]:
-    """A question fences nobody, so one may have been stored since an update read the thread."""
-    with suppress(Lost):
-        if checkpoint_id and thread.has(space, checkpoint_id):
-            writes = {at: thread.log.header(at) for at in thread.writes(space, checkpoint_id)}
-            return _asked(thread.log, thread.header(space, checkpoint_id), writes)
+def turns_at(
+    serde: SerializerProtocol, thread: Thread, space: str, checkpoint_id: str, writes: list[range]
+) -> list[range]:
+    """A checkpoint's writes. An update has those of the one before, until it has a turn of its own."""
+    log = thread.log
+    if any(_is_a_turn(log.header(at)) for at in writes):
+        return writes
+    header = log.header(record := thread.checkpoint(space, checkpoint_id))
+    if "asked" in header:
+        return [at for it in header["asked"] if (at := range(*it)) in log.key_of]
+    parent = header["parent"]  # An update by 0.3.0 or earlier does not say where they are.
+    if thread.has(space, parent) and metadata_at(serde, log, record).get("source") == "update":
+        with suppress(Lost, LostForNow):
+            for at in (writes := thread.writes(space, parent)):
+                log.header(at)
+            return turns_at(serde, thread, space, parent, writes)
     return []
 
 
-def has_moved_on(writes: Sequence[Any]) -> bool:
-    """Whether, by these headers, a run has stopped, asked, or may have taken an answer."""
-    failed = {it.get("run") for it in writes if ERROR in dict(it["writes"])}
-    for it in writes:
-        task, channels = it["task"][1], dict(it["writes"])
-        if task == BREAKPOINT or INTERRUPT in channels or it.get("answered"):
-            return True
-        if RESUME in channels and (task != NULL_TASK or it.get("run") not in failed):
-            return True
-    return False
+def is_a_receipt(header: Any) -> bool:
+    """Releases up to 0.3.0 stored none, so there any answer counts as one."""
+    return bool(header.get("answered", RESUME in dict(header["writes"])))
+
+
+def _is_a_turn(header: Any) -> bool:
+    return asks(header["task"][1], dict(header["writes"])) or is_a_receipt(header)
+
+
+def asks(task: str, channels: Container[str]) -> bool:
+    return task == BREAKPOINT or INTERRUPT in channels
 
 
 def _decode(
@@ -228,12 +233,16 @@ def store_checkpoint(
         "run": run.id,
         "from_ancestors": sorted(deltas & valueless),
         "valueless": sorted(valueless),
+        "asked": [],
     }
     if run.is_an_update and metadata.get("source") == "fork" and run.origin_read:
         header["origin"] = run.origin_read
-    if run.is_an_update:
-        asked = _asked_now(thread, space, run.id_read if "origin" in header else parent)
-        header["asked"] = [[it.start, it.stop] for it in asked]
+    updated = run.id_read if "origin" in header else parent
+    if run.is_an_update and updated and thread.has(space, updated):
+        # A question fences nobody, so one may have been stored since the update read the thread.
+        with suppress(Lost):
+            turns = turns_at(serde, thread, space, updated, thread.writes(space, updated))
+            header["asked"] = [[it.start, it.stop] for it in turns]
     # It must be safe from the moment that it is the latest. What the head needs is so already.
     if parent != thread.head(space):
         thread.promote(space, thread.needed_ancestors(space, header, all_or_none=True))

@@ -1,4 +1,4 @@
-"""What _loop.py and _delivery.py use of LangGraph beyond its public interface.
+"""What this package uses of LangGraph and LangChain beyond their public interfaces.
 
 Overriding a method that has been renamed raises nothing, and would only turn a check off. So each
 name is looked for in LangGraph's own code when this package is imported.
@@ -10,21 +10,24 @@ from typing import Any
 
 _LOOP = """_first _suppress_interrupt put_writes after_tick submit input config durability
     checkpoint_config checkpoint_pending_writes checkpointer checkpointer_put_writes
-    _checkpointer_put_after_previous status"""
+    _checkpointer_put_after_previous status tick tasks checkpoint manager
+    interrupt_before interrupt_after"""
 _ENTERING = "self stack submit _first _suppress_interrupt"
 _STREAMING = "stream put_writes after_tick"
 
 _NAMES_IN = {
-    "pregel._loop:PregelLoop": _LOOP,
-    "pregel._loop:SyncPregelLoop.__enter__": f"{_ENTERING} get_tuple",
-    "pregel._loop:AsyncPregelLoop.__aenter__": f"{_ENTERING} aget_tuple",
-    "pregel.main:Pregel.stream": f"{_STREAMING} SyncPregelLoop get",
-    "pregel.main:Pregel.astream": f"{_STREAMING} AsyncPregelLoop get_nowait",
-    "pregel.main:Pregel.invoke": "stream",
-    "pregel.main:Pregel.ainvoke": "astream",
-    "pregel._algo:_scratchpad": "resume_map next_id parent_scratchpad get_null_resume",
-    "pregel._algo:prepare_single_task": "CONFIG_KEY_SCRATCHPAD CONFIG_KEY_CHECKPOINT_MAP",
-    "types:interrupt": "CONFIG_KEY_SCRATCHPAD _interrupt_id get_null_resume resume value",
+    "langgraph.pregel._loop:PregelLoop": _LOOP,
+    "langgraph.pregel._loop:SyncPregelLoop.__enter__": f"{_ENTERING} get_tuple",
+    "langgraph.pregel._loop:AsyncPregelLoop.__aenter__": f"{_ENTERING} aget_tuple",
+    "langgraph.pregel.main:Pregel.stream": f"{_STREAMING} SyncPregelLoop get",
+    "langgraph.pregel.main:Pregel.astream": f"{_STREAMING} AsyncPregelLoop get_nowait",
+    "langgraph.pregel.main:Pregel.invoke": "stream",
+    "langgraph.pregel.main:Pregel.ainvoke": "astream",
+    "langgraph.pregel._algo:_scratchpad": "resume_map next_id parent_scratchpad get_null_resume",
+    "langgraph.pregel._algo:prepare_single_task": "CONFIG_KEY_SCRATCHPAD CONFIG_KEY_CHECKPOINT_MAP",
+    "langgraph.types:interrupt": "CONFIG_KEY_SCRATCHPAD _interrupt_id get_null_resume resume value",
+    "langchain_core.tracers.event_stream:_AstreamEventsCallbackHandler": "receive_stream",
+    "langchain_core.tracers.memory_stream:_ReceiveStream.__aiter__": "_queue get",
 }
 
 
@@ -45,7 +48,7 @@ def check() -> None:
 def _names_at(place: str) -> set[str]:
     """In the module's code as it was installed, since tracing libraries wrap these functions."""
     module, _, path = place.partition(":")
-    found = _code_of(f"langgraph.{module}")
+    found = _code_of(module)
     for name in path.split("."):
         found = [it for outer in found for it in _inside(outer) if it.co_name == name]
     return set[str]().union(*map(_names_in, found))

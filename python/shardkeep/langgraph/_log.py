@@ -5,6 +5,7 @@ then the blobs. Its last block's name commits it, so one that was cut short does
 come with the handle, so neither the index nor the test of a version costs a read.
 
     <first block>,<writer>,<"i" if inert> <key>     a record. 0.2.0 wrote "<first block> <key>"
+    <first block>,<writer>,<"i" or not>,<turn> <key> one that asks or answers (_turns.py)
     <first block>,<writer>,<"i" if inert> e <spans> an erasure, such as "e 0:7 ~9:10". "~" spares
     +<block> e <spans>                              more spans of the erasure that follows
     <block>,<writer>,i s opens, or s closes         a stream of that run (_answers.py)
@@ -12,6 +13,7 @@ come with the handle, so neither the index nor the test of a version costs a rea
     copying, copy-<random>                          a copy's first block for a while, and its last
 """
 
+import enum
 import hashlib
 import json
 import secrets
@@ -41,6 +43,11 @@ class UnfinishedCopy(Unavailable):
 
 class Swept(NotFound):
     """The record was erased after this view of the log was taken, so take a new one."""
+
+
+class Turn(enum.Enum):
+    QUESTION = "q"  # Or a stop at a breakpoint.
+    ANSWER = "a"
 
 
 class Version(NamedTuple):
@@ -90,6 +97,9 @@ class Log:
         self.key_of: dict[range, str] = {}  # Of the records that exist, in their order.
         self.streams: dict[str, int] = {}  # Where each began that is neither closed nor replaced.
         self.streamers: set[str] = set()  # Every run that was a stream.
+        self.updates: dict[str, int] = {}  # The place of the last one in each space.
+        self._askers: set[str] = set()
+        self._last_turn_by = ""
         for index, name in enumerate(self._names):
             self._note(index, name)
         self.erased: dict[range, str] = {}  # Their names stay, and so they keep their places.
@@ -106,7 +116,7 @@ class Log:
 
     def _note(self, index: int, name: str) -> None:
         place, _, key = name.partition(" ")
-        first, writer, flag, *_ = *place.split(","), "", ""
+        first, writer, flag, turn, *_ = *place.split(","), "", "", ""
         if name.startswith(_COPY):
             self._copy_name, self.streams = name, {}
         elif key == _ERASED_BY_0_2:
@@ -122,10 +132,26 @@ class Log:
                 self.streams.pop(writer, None)
             else:
                 self.key_of[range(int(first), index + 1)] = key
+                self._note_turn(index, key.split()[1], writer, turn)
                 # An update asks nothing, so a stream that it overtakes still has the latest question.
                 is_a_run = writer and not writer.startswith(UPDATE)
                 if self.streams and is_a_run and key.startswith(_TOP_CHECKPOINT):
                     self.streams = {run: at for run, at in self.streams.items() if run == writer}
+
+    def _note_turn(self, index: int, space: str, writer: str, turn: str) -> None:
+        if writer.startswith(UPDATE):
+            self.updates[space] = index
+        if turn:
+            self._last_turn_by = writer
+        if turn == Turn.QUESTION.value:
+            self._askers.add(writer)
+
+    def last_answerer(self) -> str:
+        """The run whose answer was taken last, unless it or a later one has asked something."""
+        return "" if self._last_turn_by in self._askers else self._last_turn_by
+
+    def has_only_updates(self) -> bool:
+        return all(it.writer.startswith(UPDATE) for it in self._commits)
 
     def _note_erasure(self, names: Sequence[str]) -> None:
         for span in (span for name in names for span in name.split()[2:]):
@@ -172,7 +198,14 @@ class Log:
         return digest(key) in self._erased_keys
 
     def add(
-        self, key: str, header: Any, blobs: Sequence[bytes], writer: str, *, is_inert: bool = False
+        self,
+        key: str,
+        header: Any,
+        blobs: Sequence[bytes],
+        writer: str,
+        *,
+        is_inert: bool = False,
+        turn: Turn | None = None,
     ) -> range:
         """Appends a critical record. An inert one changes nothing that another writer has read."""
         line = json.dumps([header, [len(blob) for blob in blobs]]).encode()
@@ -181,7 +214,7 @@ class Log:
         tail = data[full_blocks * USUAL_BLOCK_BYTES :]
         if full_blocks:
             self.session.extend(data[: -len(tail)], critical=True)
-        name = _name(first, writer, is_inert, key)
+        name = _name(first, writer, is_inert, key, turn)
         self.session.append(tail, critical=True, name=name)
         self.sizes += [USUAL_BLOCK_BYTES] * full_blocks + [len(tail)]
         self._names += [""] * full_blocks + [name]
@@ -351,8 +384,9 @@ class Log:
             ) from error
 
 
-def _name(first: int, writer: str, is_inert: bool, key: str) -> str:
-    return f"{first},{writer},{_INERT * is_inert} {key}"
+def _name(first: int, writer: str, is_inert: bool, key: str, turn: Turn | None = None) -> str:
+    flags = _INERT * is_inert + (f",{turn.value}" if turn else "")
+    return f"{first},{writer},{flags} {key}"
 
 
 def _size(outcome: Any) -> int:

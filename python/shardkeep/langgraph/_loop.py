@@ -18,7 +18,8 @@ from langgraph.checkpoint.serde.types import INTERRUPT
 from langgraph.errors import GraphBubbleUp
 from langgraph.pregel._loop import PregelLoop
 
-from ._delivery import BareAnswer, Targets, with_exact_ids
+from ._contents import number_of
+from ._delivery import BareAnswer, Delivery, with_exact_ids
 from ._fixed_values import FixedValues, copies_of, saves_directly, with_copies
 from ._thread import BREAKPOINT
 
@@ -47,48 +48,27 @@ class Entering(NamedTuple):
         return not (reader and is_langgraph and reader.f_code.co_name in ("invoke", "ainvoke"))
 
 
-class Reader:
-    """How far a stream has been read. Which thread or task asks for a chunk says nothing."""
-
-    def __init__(self, entering: Entering):
-        self.requests = 0
-        self.is_away = False  # It has been given a chunk, and has not asked for the next.
-        chunks = entering.stream.f_locals["stream"]
-        chunks.__class__, chunks.shardkeep_reader = _counted(chunks.__class__), self
-
-
-@functools.cache
-def _counted(base: Any) -> type:
-    name = "get_nowait" if issubclass(base, asyncio.Queue) else "get"
-
-    def get(chunks: Any, *arguments: Any, **options: Any) -> Any:
-        reader: Reader = chunks.shardkeep_reader
-        reader.is_away = False
-        reader.requests += 1
-        chunk = getattr(base, name)(chunks, *arguments, **options)
-        reader.is_away = True
-        return chunk
-
-    return type(base.__name__, (base,), {name: get})
-
-
 class Watch:
     """What one loop has done. It does not keep the loop alive."""
 
-    def __init__(self, loop: Any, serde: SerializerProtocol, namespace: str, targets: Targets):
+    def __init__(self, loop: Any, serde: SerializerProtocol, namespace: str, delivery: Delivery):
         self.stores_at_exit: bool = loop.durability == "exit"
         self.askers: set[str] = set()  # The tasks that have raised an interrupt in this step.
         self.is_left = False  # Its stream has been closed or cancelled.
-        self._serde, self._namespace, self._targets = serde, namespace, targets
+        self._serde, self._namespace, self._delivery = serde, namespace, delivery
         self._checkpoint = FixedValues(serde)
         self._is_direct = saves_directly(loop.checkpointer)
         self._saves: dict[Save, bool] = {}  # Whether each is of a checkpoint.
         self._lacks_a_checkpoint = False
         self._failure: BaseException | None = None
+        self._ran_last: set[str] = set()
         self._answer: BareAnswer | None = None
-        loop.input = with_exact_ids(loop.input)
+        loop.input = with_exact_ids(loop.input, delivery)
         loop.__class__, loop.shardkeep_watch = _watched(loop.__class__), self
         loop.stack.push(self._raise_failure)
+        if not namespace:
+            thread_id = loop.config["configurable"]["thread_id"]
+            loop.stack.push(lambda kind, *_: None if kind else delivery.end(thread_id))
 
     @staticmethod
     def of(loop: Any) -> "Watch | None":
@@ -142,9 +122,23 @@ class Watch:
         save.add_done_callback(self._note_end)
         return save
 
+    def note_checkpoint(self, checkpoint: Any) -> None:
+        if self._namespace in self._delivery.unrecorded:
+            seen = checkpoint["versions_seen"]
+            steps = {node: max(map(number_of, it.values())) for node, it in seen.items() if it}
+            self._ran_last = {node for node, it in steps.items() if it == max(steps.values())}
+
     def note_start(self, loop: Any) -> None:
         if not self._namespace:
-            self._answer = BareAnswer(loop, self._serde, self._targets)
+            self._answer = BareAnswer(loop, self._serde, self._delivery)
+
+    def note_tasks(self, loop: Any) -> None:
+        """0.3.0 did not record its stops, so there the graph's own breakpoints tell."""
+        if self._namespace in self._delivery.unrecorded:
+            due = {it.name for it in loop.tasks.values()}
+            stops = (loop.interrupt_before, due), (loop.interrupt_after, self._ran_last)
+            if any(wanted == "*" or nodes.intersection(wanted) for wanted, nodes in stops):
+                self._delivery.breakpoints.add(self._namespace)
 
     def note_writes(self, task: str, writes: Sequence[tuple[str, Any]]) -> None:
         if any(channel == INTERRUPT for channel, _ in writes):
@@ -154,7 +148,8 @@ class Watch:
 
     def note_end_of_step(self) -> None:
         self.askers = set()
-        self._targets.breakpoints.discard(self._namespace)
+        self._delivery.breakpoints.discard(self._namespace)
+        self._delivery.unrecorded.discard(self._namespace)
         if self._answer:
             self._answer.expire()
 
@@ -180,6 +175,7 @@ def _watched(base: Any) -> type:
             return queue(*arguments)
 
         def _first(self, **options: Any) -> Any:
+            self.shardkeep_watch.note_checkpoint(self.checkpoint)
             updated = super()._first(**options)
             self.shardkeep_watch.note_start(self)
             return updated
@@ -187,6 +183,11 @@ def _watched(base: Any) -> type:
         def put_writes(self, task_id: str, writes: Any, **options: Any) -> None:
             self.shardkeep_watch.note_writes(task_id, writes)
             super().put_writes(task_id, writes, **options)
+
+        def tick(self) -> Any:
+            has_tasks = super().tick()
+            self.shardkeep_watch.note_tasks(self)
+            return has_tasks
 
         def after_tick(self) -> None:
             self.shardkeep_watch.note_end_of_step()

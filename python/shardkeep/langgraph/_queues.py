@@ -5,7 +5,7 @@ was left. Whoever begins at once would read an older state, and give its answer 
 
 Nor may a stream that was left fence the run that follows it. One that is closed or cancelled is
 given up. One whose reader is only away may have been left or not, so it stores nothing unless it is
-read again.
+read again. If that reader has itself begun the next run, the stream also waits for that run's end.
 
 This file only delays or refuses runs, and the rule of _runs.py holds without it.
 """
@@ -27,7 +27,8 @@ from langgraph.types import Command
 
 from .. import Unavailable
 from ._answers import Answer
-from ._loop import Entering, Reader, Watch
+from ._loop import Entering, Watch
+from ._reader import Reader
 from ._runs import Run, namespace_of, runtime_of
 
 _PAUSE_S = 0.002
@@ -58,6 +59,7 @@ class _Queue:
         self.events = None if is_blocking else asyncio.get_running_loop()
         self._top, self._reader = top, reader
         self._requests_when_followed = -1
+        self._successor: _Queue | None = None  # The follower that its own reader has begun.
 
     def questions(self) -> set[str]:
         """The tasks that have raised an interrupt in this run."""
@@ -81,6 +83,7 @@ class _Queue:
     def be_followed(self, later: "_Queue", *, is_blocking: bool) -> Iterator[float]:
         """Goes on until no save that should give way can land after the later run's read."""
         self._requests_when_followed = self._reader.requests if self._reader.is_away else -1
+        self._successor = later if self._reader.is_here() else self._successor
         self.followers = [*(it for it in self.followers if not it.has_ended), later]
         while (self.gives_way() or self.run.is_given_up) and self.under_way:
             if not self._can_go_on(is_blocking):
@@ -90,6 +93,7 @@ class _Queue:
     def gives_way(self) -> bool:
         """Whether its saves have to wait. Gives the run up once it is certain that it was left."""
         is_unread = self._reader.requests == self._requests_when_followed
+        is_unread |= bool(self._successor and not self._successor.has_ended)
         is_in_the_way = any(not (it.has_ended or it.run.has_changed) for it in self.followers)
         if self._top.is_left and (is_unread or is_in_the_way):
             self.run.is_given_up = True
@@ -132,7 +136,7 @@ class Queues:
                     queue.is_heeded |= bool(queue.questions())
             return
         loop = entering.loop
-        watch = Watch.of(loop) or Watch(loop, serde, namespace_of(config), run.targets)
+        watch = Watch.of(loop) or Watch(loop, serde, namespace_of(config), run.delivery)
         if run.version is None and run.runtime:
             own = _Queue(run, watch, Reader(entering), is_blocking=is_blocking)
             is_streaming = entering.is_streaming()

@@ -6,6 +6,7 @@ from typing import Any
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import CheckpointTuple, get_checkpoint_id
 from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.types import RESUME
 
 from . import _contents, _edits
 from ._answers import Questions
@@ -13,7 +14,8 @@ from ._contents import Loaded
 from ._log import Version, digest
 from ._ownership import Hold
 from ._runs import HEAD_WHEN_READ, Run, namespace_of
-from ._thread import Thread
+from ._thread import NULL_TASK, Thread
+from ._turns import Turns
 
 
 class _SparedParent(str):
@@ -40,33 +42,14 @@ def tuple_of(thread_id: Any, loaded: Loaded) -> CheckpointTuple:
     return CheckpointTuple(config, loaded.checkpoint, loaded.metadata, parent, loaded.writes)
 
 
-def _start_of(run: Run, loaded: Loaded | None, questions: Questions) -> Loaded | None:
-    if run.answer:
-        questions.check(run.answer, loaded.asked if loaded else [])
-    if loaded is None:
-        return None
-    if run.answer and not run.answer.ids:
-        questions.check_after_an_update(loaded.asked)
-    return loaded._replace(writes=questions.without_old_answer(loaded.writes, run.answer))
-
-
-def _note_targets(run: Run, loaded: Loaded, questions: Questions, *, is_forked: bool) -> None:
-    run.targets.ids.update(questions.shown(loaded.asked))
-    run.targets.likenesses += questions.likenesses(loaded.asked, is_forked=is_forked)
-    run.targets.asking_runs |= questions.asking_runs(loaded.asked)
-    if questions.is_at_a_breakpoint(loaded.asked, run.targets.asking_runs):
-        run.targets.breakpoints.add(loaded.namespace)
-
-
-def _with_questions(thread: Thread, loaded: Loaded | None) -> Loaded | None:
-    """An update by 0.3.0 or earlier does not say where they are. They may be on its parent."""
-    if not (loaded and loaded.parent and loaded.metadata.get("source") == "update"):
-        return loaded
-    space = digest(loaded.namespace)
-    if loaded.asked or "asked" in thread.header(space, loaded.checkpoint["id"]):
-        return loaded
-    thread.log.read_ahead(writes := thread.writes(space, loaded.parent))
-    return loaded._replace(asked=writes * all(it in thread.log.headers for it in writes))
+def _start_of(run: Run, loaded: Loaded, questions: Questions, turns: Callable[[], Turns]) -> Loaded:
+    writes, answer = questions.without_old_answer(loaded.writes, run.answer), run.answer
+    run.delivery.checkpoint_id = loaded.checkpoint["id"]
+    if answer and answer.ids:
+        turns().address_by_id(run.delivery, answer.ids)
+    elif answer or any(it[:2] == (NULL_TASK, RESUME) for it in writes):
+        turns().address(run.delivery, answer)
+    return loaded._replace(writes=writes)
 
 
 def read(
@@ -88,13 +71,19 @@ def read(
         if not (thread and run.runtime):
             return load
         questions = Questions(serde, thread, space, named or head)
-        return lambda: start(_with_questions(thread, load()) if run.answer else load(), questions)
+        return lambda: start(load(), questions, lambda: Turns(serde, thread, questions))
 
-    def start(loaded: Loaded | None, questions: Questions) -> Loaded | None:
-        loaded = _start_of(run, loaded, questions) if begins else loaded
+    def start(
+        loaded: Loaded | None, questions: Questions, turns: Callable[[], Turns]
+    ) -> Loaded | None:
+        if begins and run.answer:
+            questions.check(run.answer)
+        if begins and loaded:
+            loaded = _start_of(run, loaded, questions, turns)
         # A loop that names its checkpoint then reads the head too, only to compare them.
         if loaded and run.answer and not run.answer.ids and space not in run.spaces_read:
-            _note_targets(run, loaded, questions, is_forked=bool(namespace and named))
+            turns().note_streamed(run.delivery)
+            turns().note_breakpoint(run.delivery, namespace)
         return loaded
 
     with run.doubting():
@@ -107,8 +96,6 @@ def read(
     if loaded is None:
         return None
     run.origin_read, run.id_read = loaded.origin, loaded.checkpoint["id"]
-    if run.answer and run.answer.ids:
-        run.targets.answered_at.add(loaded.checkpoint["id"])
     if view and view.is_stored(space, loaded.parent) and not view.has(space, loaded.parent):
         loaded = loaded._replace(parent=_SparedParent(loaded.parent))
     found = tuple_of(thread_id, loaded)

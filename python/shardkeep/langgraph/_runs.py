@@ -26,7 +26,7 @@ from langgraph.runtime import Runtime
 
 from .. import Error, Fenced, InDoubt, Unavailable
 from ._answers import Answer
-from ._delivery import Targets
+from ._delivery import Delivery
 from ._log import UPDATE, Version, digest
 from ._thread import TOP, Origin, Thread
 
@@ -69,7 +69,7 @@ class Run:
         self.origin_read: Origin | None = None
         self.id_read: str | None = None
         self.answer: Answer | None = None
-        self.targets = Targets()
+        self.delivery = Delivery()
         self.spaces_read: set[str] = set()
         self.is_streaming = False  # Its caller may see a question before it is stored.
         self.is_given_up = False  # Its caller has gone on to another run (_queues.py).

@@ -23,6 +23,7 @@ from langgraph.checkpoint.base import (
     get_checkpoint_metadata,
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.types import ERROR
 
 from .. import Client, Error, Fenced, Full, InDoubt, Invalid, Lost, LostForNow
 from .. import _arguments as check
@@ -31,12 +32,13 @@ from . import _contents, _edits
 from ._answers import TooEarly
 from ._contents import Loaded
 from ._fixed_values import FixedValues, copies_of, new_values, saves_directly, with_copies
-from ._log import UnfinishedCopy, digest
+from ._log import Turn, UnfinishedCopy, digest
 from ._ownership import Hold, Holds
 from ._queues import Queues
 from ._reads import config_of, read, tuple_of
 from ._runs import Run, Runs, namespace_of, runtime_of, stands_for_a_task
-from ._thread import Thread, missing_ancestor
+from ._thread import NULL_TASK, Thread, missing_ancestor
+from ._turns import store_receipt
 from ._workers import IS_A_WORKER, Workers
 
 P = ParamSpec("P")
@@ -196,6 +198,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             if not (thread.has(space, id_) and (has_tried or run.id)):
                 has_tried = not thread.has(space, id_)
                 with run.writing(thread):
+                    store_receipt(thread, run.delivery, run.id, contents[-1].get("run_id"))
                     _contents.store_checkpoint(
                         self.serde, fixed, thread, run, *contents, new_versions
                     )
@@ -233,20 +236,20 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         def store(thread: Thread) -> None:
             run.check_failures(space, channels, is_ahead=not thread.has(space, base))
             kinds, blobs = _contents.serialise(fixed, writes)
-            sites = run.targets.sites_in(writes)
-            run.targets.sent.update(() if "pull" in task_path.partition(",")[0] else sites)
             header = {
                 "task": (task_path, task_id),
                 "writes": kinds,
                 "run": run.id,
                 "run_id": run_id,
-                "answered": base in run.targets.answered_at,
-                "sites": sites,
-                "sent": not run.targets.sent.isdisjoint(sites),
+                "answered": False,
+                **run.delivery.fields_of(writes, task_id, task_path),
             }
             is_inert = run.are_inert(base, channels)
+            turn = Turn.QUESTION if _contents.asks(task_id, channels) else None
             with run.writing(thread, may_show=stands_for_a_task(base, task_id)):
-                thread.add(f"w {space} {base}", header, blobs, run.id, is_inert=is_inert)
+                if task_id != NULL_TASK and channels != [ERROR]:  # Those rest on no answer.
+                    store_receipt(thread, run.delivery, run.id, run_id)
+                thread.add(f"w {space} {base}", header, blobs, run.id, is_inert=is_inert, turn=turn)
             run.has_changed |= not is_inert
 
         try:
@@ -287,8 +290,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
 
     def get_next_version(self, current: str | None, channel: None) -> str:
         """Values are shared by version, so two branches of a thread must never make the same."""
-        number = int(str(current or 0).partition(".")[0])
-        return f"{number + 1:032}.{secrets.token_hex(8)}"
+        return f"{_contents.number_of(current) + 1:032}.{secrets.token_hex(8)}"
 
     async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         run = self._runs.of(config, may_begin=True)

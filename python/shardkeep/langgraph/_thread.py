@@ -19,13 +19,13 @@ from itertools import groupby, islice, takewhile
 from typing import Any, NamedTuple
 
 from .. import Lost, LostForNow, NotFound
-from ._log import Log, digest
+from ._log import Log, Turn, digest
 
 TOP = digest("")
 NULL_TASK = "00000000-0000-0000-0000-000000000000"  # It writes what a run is given as a Command.
-BREAKPOINT = (
-    "breakpoint"  # In place of a task: a record without writes says that a run stopped here.
-)
+# These stand in place of a task, in records without writes (_turns.py).
+BREAKPOINT = "breakpoint"
+RECEIPT = "receipt"
 
 # A walk through ancestors reads this many records ahead for each that it has passed, so its round
 # trips grow with the logarithm of its length.
@@ -91,9 +91,16 @@ class Thread:
             self._critical.setdefault(space, set()).add(record)
 
     def add(
-        self, key: str, header: Any, blobs: Sequence[bytes], writer: str, *, is_inert: bool = False
+        self,
+        key: str,
+        header: Any,
+        blobs: Sequence[bytes],
+        writer: str,
+        *,
+        is_inert: bool = False,
+        turn: Turn | None = None,
     ) -> range:
-        record = self.log.add(key, header, blobs, writer, is_inert=is_inert)
+        record = self.log.add(key, header, blobs, writer, is_inert=is_inert, turn=turn)
         self._note(key, record)
         return record
 

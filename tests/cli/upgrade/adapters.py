@@ -71,6 +71,28 @@ def check_threads(graph):
         assert history(graph, thread) == history(reference, thread), thread
 
 
+def reviews(saver):
+    """Graphs whose question shows the notes, each with its thread and its number of edits."""
+    graph = StateGraph(State).add_node("first", lambda _: None).add_edge(START, "first")
+    graph.add_node("review", lambda it: {"answers": [interrupt(it["notes"])]})
+    graph.add_edge("first", "review")
+    for stop in ({}, {"interrupt_before": ["review"]}, {"interrupt_after": ["first"]}):
+        for edits in range(3):
+            yield graph.compile(saver, **stop), config_of(f"{[*stop]} {edits}"), edits
+
+
+def leave_waiting(saver):
+    for graph, thread, edits in reviews(saver):
+        graph.invoke({"notes": []}, thread)
+        for _ in range(edits):
+            graph.update_state(thread, {"notes": ["edit"]}, "first")
+
+
+def answer_waiting(saver):
+    for graph, thread, _ in reviews(saver):
+        assert graph.invoke(Command(resume="yes"), thread)["answers"] == ["yes"], thread
+
+
 def until(condition):
     deadline = time.monotonic() + 120
     while not (value := condition()):
@@ -104,9 +126,11 @@ def main(step):
     if step == "store":
         for thread, calls in THREADS.items():
             talk(graph, thread, range(calls))
+        leave_waiting(graph.checkpointer)
         assert [serve(text) for text in TEXTS] == [0, 3]
     else:
         check_threads(graph)
+        answer_waiting(graph.checkpointer)
         assert [serve(text + "+") for text in TEXTS * 2] == [6, 6, 7, 7]
 
 

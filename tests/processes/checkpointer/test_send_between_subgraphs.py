@@ -2,8 +2,8 @@
 
 import pytest
 import shardkeep
-from graph_parts import asked, asking, chain, new_thread, routed
-from langgraph.types import Command, Send
+from graph_parts import asked, asked_instead, asking, chain, new_thread, routed
+from langgraph.types import Send
 from shardkeep.langgraph import ShardkeepSaver
 
 
@@ -25,5 +25,4 @@ def test_an_answer_does_not_go_to_another_send_to_a_subgraph(cluster, case):
     graph, thread = builder.compile(ShardkeepSaver(cluster.connect())), new_thread()
     assert asked(graph.invoke({"log": ["look?"]}, thread)) == ["look?"]
     graph.update_state(thread, {"log": ["pay?"]})
-    result = graph.invoke(Command(resume="yes"), thread)
-    assert asked(result) == ["pay?"], result
+    assert asked_instead(graph, "yes", thread) == ["pay?"]

@@ -95,9 +95,9 @@ def test_a_stream_that_is_neither_read_nor_closed_does_not_fence_the_next_run(cl
     assert graph.get_state(thread).values == {"log": ["left", "next", "re next"]}
 
 
-@pytest.mark.known_bug("H738", "ainvoke.* -> Fenced")
-@pytest.mark.parametrize("case", ["kept", "control closed"])
-def test_an_event_stream_that_was_left_does_not_fence_the_next_run(client, case):
+@pytest.mark.parametrize("case", ["kept", "read again", "control closed"])
+@pytest.mark.parametrize("method", ["astream", "astream_events"])
+def test_a_stream_that_was_left_does_not_fence_the_next_run(client, method, case):
     thread, has_begun, has_saved = new_thread(), asyncio.Event(), asyncio.Event()
 
     class Telling(ShardkeepSaver):
@@ -110,19 +110,27 @@ def test_an_event_stream_that_was_left_does_not_fence_the_next_run(client, case)
         get_stream_writer()("working")
         if (word := state["log"][-1]) == "next":
             has_begun.set()
-            with suppress(TimeoutError):  # A cure would hold that save back.
+            with suppress(TimeoutError):  # That save must never come.
                 await asyncio.wait_for(has_saved.wait(), 2)
         await has_begun.wait()
         return {"log": [f"re {word}"]}
 
     async def main():
         options = {"stream_mode": "custom", "durability": "sync"}
-        async for event in (left := graph.astream_events({"log": ["left"]}, thread, **options)):
-            if event["data"].get("chunk") == "working":
+        async for chunk in (left := getattr(graph, method)({"log": ["left"]}, thread, **options)):
+            if "'working'" in repr(chunk):
                 break
-        if case != "kept":
+        if case == "control closed":
             await left.aclose()
+        reading = [asyncio.create_task(read_on(left))] if case == "read again" else []
         await graph.ainvoke({"log": ["next"]}, thread, durability="exit")
+        await asyncio.gather(*reading)
+
+    async def read_on(stream):
+        await has_begun.wait()
+        with suppress(shardkeep.Fenced):
+            async for _ in stream:
+                pass
 
     graph = chain(work=work).compile(Telling(client))
     asyncio.run(main())

@@ -8,7 +8,7 @@ from typing import Annotated, TypedDict
 
 import pytest
 import shardkeep
-from graph_parts import asked, asking, chain, new_thread, routed
+from graph_parts import asked, asked_instead, asking, chain, new_thread, routed
 from langgraph.func import entrypoint, task
 from langgraph.types import Command, Send, interrupt
 from shardkeep.langgraph import ShardkeepSaver, _answers
@@ -69,11 +69,11 @@ def test_an_answer_that_is_repeated_after_an_error_leads_to_the_next_question(
     with pytest.raises(ConnectionError):
         graph.invoke(answer, thread, durability=durability)
     assert asked(asyncio.run(graph.ainvoke(answer, thread, durability=durability))) == ["b"]
-    result = graph.invoke(Command(resume="B"), thread)
     if (shape, durability) == ("after a subgraph", "exit"):
-        assert asked(result) == ["a"]  # LangGraph stores no subgraph that has ended in that mode.
+        # LangGraph stores no subgraph that has ended in that mode.
+        assert asked_instead(graph, "B", thread) == ["a"]
     else:
-        assert result == {"log": ["a=A", "b=B"]}
+        assert graph.invoke(Command(resume="B"), thread) == {"log": ["a=A", "b=B"]}
 
 
 def test_a_repeated_answer_does_not_go_to_an_earlier_question_that_is_asked_again(client):
@@ -92,7 +92,7 @@ def test_a_repeated_answer_does_not_go_to_an_earlier_question_that_is_asked_agai
     failures.append(ConnectionError())
     with pytest.raises(ConnectionError):
         graph.invoke(Command(resume="C"), thread)
-    assert asked(graph.invoke(Command(resume="C"), thread)) == ["b"]
+    assert asked_instead(graph, "C", thread) == ["b"]
 
 
 @pytest.mark.parametrize("stop", ["error", "breakpoint"])
@@ -153,7 +153,7 @@ def test_a_bare_answer_does_not_follow_an_update_to_another_node(client):
     graph, thread = builder.compile(ShardkeepSaver(client)), new_thread()
     graph.invoke({"log": []}, thread)
     graph.update_state(thread, {"log": ["edit"]})
-    assert asked(graph.invoke(Command(resume="A"), thread)) == ["b"]
+    assert asked_instead(graph, "A", thread) == ["b"]
 
 
 @pytest.mark.parametrize("is_nested", [False, True])

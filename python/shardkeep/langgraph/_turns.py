@@ -1,0 +1,151 @@
+"""Finds what a thread waits for, from the records of its turns.
+
+A run records each question, and each stop at a breakpoint. Once a question has taken its answer, the
+run stores a receipt on the top graph's checkpoint, ahead of anything that may rest on that answer.
+So a question without a later receipt still waits, however the runs since have ended.
+"""
+
+from typing import Any
+
+from langgraph._internal._constants import PULL
+from langgraph.checkpoint.serde.base import SerializerProtocol
+
+from .. import Invalid
+from ._addressee import Addressee, Site
+from ._answers import Answer, Question, Questions
+from ._contents import is_a_receipt
+from ._delivery import Delivery, equals_stored, refusal
+from ._log import Turn
+from ._thread import BREAKPOINT, RECEIPT, TOP, Thread
+
+
+def store_receipt(thread: Thread, delivery: Delivery, run: str, run_id: object) -> None:
+    """Does nothing unless one is owed."""
+    if (receipt := delivery.receipt) and thread.has(TOP, delivery.checkpoint_id):
+        header = {"task": ("", RECEIPT), "writes": [], "run": run, "run_id": run_id}
+        header |= receipt | {"answered": True}
+        key = f"w {TOP} {delivery.checkpoint_id}"
+        thread.add(key, header, [], run, is_inert=True, turn=Turn.ANSWER)
+        delivery.receipt = None
+
+
+class Turns:
+    """Those at the checkpoint from which a graph or subgraph begins, or before its updates."""
+
+    def __init__(self, serde: SerializerProtocol, thread: Thread, questions: Questions):
+        self._serde, self._log, self._questions = serde, thread.log, questions
+        self._headers = {it.start: thread.log.header(it) for it in questions.records}
+        self._receipts = {at: it for at, it in self._headers.items() if is_a_receipt(it)}
+
+    def address_by_id(self, delivery: Delivery, ids: set[str]) -> None:
+        sites = {site for it in self._questions.asked if it.id in ids and (site := _site_of(it))}
+        delivery.receipt, delivery.is_due = {"ids": sorted(ids), "taken_at": sorted(sites)}, True
+
+    def address(self, delivery: Delivery, answer: Answer | None) -> None:
+        """For a bare answer: the run's own, or else one that an earlier run has stored.
+
+        Raises if it is certain already that the run's own will not reach its question.
+        """
+        questions = self._questions
+        latest = questions.waiting or questions.asked[-1:] * self._begins_again()
+        unanswered = [it for it in latest if not self._is_answered(it)]
+        shown = [it for it in unanswered if self._was_shown(it)]
+        delivery.ids = {it.id for it in questions.latest if self._was_shown(it)}
+        delivery.addressees = [self._addressee(it) for it in shown]
+        delivery.last_receipt = max(self._receipts, default=-1)
+        if self._receipts and not unanswered:  # Its task may not have stored that answer.
+            delivery.ids.update(it.id for it in _taken_at(self._receipts[delivery.last_receipt]))
+        if not answer:
+            return
+        if unanswered and not shown:
+            raise refusal("the question that waits was asked by a run that was refused")
+        if any(map(_comes_after_another, delivery.addressees)):
+            raise refusal("an update has made the node that asked start again")
+        delivery.is_due = bool(shown) or not self._is_a_repeat(answer)
+
+    def note_streamed(self, delivery: Delivery) -> None:
+        """A stream may show a subgraph's question, and be left before the top graph repeats it."""
+        streamed = [it for it in self._questions.waiting if it.run in self._log.streamers]
+        delivery.ids.update([it.id for it in streamed if self._was_shown(it)])
+
+    def note_breakpoint(self, delivery: Delivery, namespace: str) -> None:
+        """It counts only if no question waits, and no later run's answer has been taken."""
+        if delivery.addressees or self._questions.asked:
+            return
+        stops = {at: it["run"] for at, it in self._headers.items() if it["task"][1] == BREAKPOINT}
+        answerer = self._log.writers().get(delivery.last_receipt) if stops else None
+        has_stopped = any(
+            at > delivery.last_receipt or run == answerer for at, run in stops.items()
+        )
+        # In a thread that has never run, the answer cannot be meant for an earlier question.
+        if has_stopped or self._log.has_only_updates():
+            delivery.breakpoints.add(namespace)
+        elif self._questions.is_of_0_3() and self._questions.place > delivery.last_receipt:
+            delivery.unrecorded.add(namespace)
+
+    def _begins_again(self) -> bool:
+        return self._questions.are_inherited or not self._questions.is_the_head
+
+    def _is_answered(self, question: Question) -> bool:
+        if self._begins_again() and not _is_remembered(_site_of(question)):
+            return False
+        later = [it for at, it in self._receipts.items() if at > question.place]
+        return any(
+            question.id in it["ids"] if "ids" in it else it.get("run") != question.run
+            for it in later
+        )
+
+    def _was_shown(self, question: Question) -> bool:
+        """A task beside the one that asked may have taken the run's answer after all."""
+        answerers = {it.get("run") for it in self._receipts.values()}
+        return not question.header.get("refused") or question.run in answerers
+
+    def _addressee(self, question: Question) -> Addressee:
+        earlier = [it for at, it in self._receipts.items() if at < question.place]
+        of_its_run = [it for it in earlier if it.get("run") == question.run]
+        edited = {it for it, at in self._log.updates.copy().items() if at > question.place}
+        return Addressee(
+            _site_of(question),
+            question.value,
+            question.header.get("sends", ()),
+            answered=[site for it in earlier for site in _taken_at(it)],
+            answered_in_its_run=[site for it in of_its_run for site in _taken_at(it)],
+            edited=edited | {TOP} if self._questions.are_inherited else edited - {TOP},
+        )
+
+    def _is_a_repeat(self, answer: Answer) -> bool:
+        """Whether the thread's last turn was this same answer, as far as its value was stored."""
+        if self._begins_again() or not (run := self._log.last_answerer()):
+            return False
+        taken = self._questions.answers_taken_by(run)
+        if not taken or any(equals_stored(self._serde, answer.value, it) for it in taken):
+            return True
+        if self._receipts:  # The run would go on with the earlier one.
+            raise Invalid(
+                "the question has taken another answer already, which stands: invoke the graph "
+                "with None to go on with that one, or call update_state to be asked again"
+            )
+        return False
+
+
+def _taken_at(receipt: Any) -> list[Site]:
+    return [Site(*it) for it in receipt.get("taken_at", ())]
+
+
+def _site_of(question: Question) -> Site | None:
+    """A record of 0.3.0 gives away only that of the first question of its own node."""
+    if stored := question.header.get("at", {}).get(question.id):
+        return Site(*stored)
+    node = question.header["task"][0].removeprefix(f"~{PULL}, ")
+    return site if (site := Site(f"{node}:{question.task}", 0)).id == question.id else None
+
+
+def _is_remembered(site: Site | None) -> bool:
+    """A subgraph that remembers goes on where it was, whatever becomes of its parent."""
+    return bool(site and ":" not in site.parts[0])
+
+
+def _comes_after_another(it: Addressee) -> bool:
+    if not (it.site and TOP in it.edited) or _is_remembered(it.site):
+        return False
+    return it.site.number > 0 or any(map(it.site.depth_shared_with, it.answered))

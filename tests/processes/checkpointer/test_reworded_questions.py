@@ -1,0 +1,157 @@
+"""A bare answer reaches a question whose id and words both change, or is refused. It is not dropped."""
+
+import asyncio
+import itertools
+
+import pytest
+import shardkeep
+from graph_parts import asked, asked_instead, asking, chain, new_thread, routed
+from langgraph.graph import END
+from langgraph.types import Command, RetryPolicy, Send, interrupt
+from shardkeep.langgraph import ShardkeepSaver
+
+DURABILITIES = pytest.mark.parametrize("durability", ["sync", "async", "exit"])
+# LangGraph itself fails if a subgraph without checkpoints has `durability="sync"`.
+BUT_SYNC = pytest.mark.parametrize("durability", ["async", "exit"])
+AT_ONCE = RetryPolicy(initial_interval=0, jitter=False)
+
+
+@pytest.fixture
+def saver():
+    with shardkeep.LocalCluster(racks=9, memory="32MiB") as cluster:
+        yield ShardkeepSaver(cluster.connect(timeout=60))
+
+
+def reworded(word):
+    calls = itertools.count()
+    return lambda _: {"log": [f"{word}={interrupt([word, next(calls)])}"]}
+
+
+def failing(failures):
+    def node(_):
+        if failures:
+            raise failures.pop()
+
+    return node
+
+
+def retrying(agent):
+    builder = chain(first=lambda _: None).add_edge("first", "agent")
+    return builder.add_node("agent", agent, retry_policy=AT_ONCE)
+
+
+def loop_over(words, model=lambda _: None):
+    tool = chain(model=model, tool=lambda it: asking(words[len(it["log"])])(it))
+    return tool.add_conditional_edges("tool", lambda it: END if it["log"][1:] else "model")
+
+
+@BUT_SYNC
+@pytest.mark.parametrize(
+    "case", ["unstored", "retried", "sent", "after another question", "shown again and edited"]
+)
+def test_a_question_whose_id_and_value_both_change_takes_its_answer(saver, case, durability):
+    failures = [ConnectionError()] * (case == "retried")
+    agent = chain(model=failing(failures), pay=reworded("pay"))
+    agent = agent.compile(None if case == "retried" else False)
+    builder = {
+        "sent": routed(lambda it: [Send("agent", it)], agent=agent),
+        "after another question": chain(all=chain(look=asking("look"), agent=agent).compile()),
+    }.get(case, retrying(agent))
+    graph, thread = builder.compile(saver), new_thread()
+    if asked(graph.invoke({"log": []}, thread, durability=durability)) == ["look"]:
+        graph.invoke(Command(resume="fine"), thread, durability=durability)
+    if "edited" in case:
+        graph.invoke(None, thread, durability=durability)
+        graph.update_state(thread, {"log": ["edit"]})
+    assert "pay=yes" in graph.invoke(Command(resume="yes"), thread, durability=durability)["log"]
+
+
+@BUT_SYNC
+@pytest.mark.parametrize("where", ["before", "after"])
+def test_a_subgraph_without_checkpoints_takes_the_repeat_after_an_error(saver, where, durability):
+    failures = {"before": [], "after": []}
+    before, after = map(failing, failures.values())
+    agent = chain(before=before, pay=reworded("pay"), after=after).compile(False)
+    graph, thread = chain(agent=agent).compile(saver), new_thread()
+    graph.invoke({"log": []}, thread)
+    failures[where].append(ConnectionError())
+    with pytest.raises(ConnectionError):
+        graph.invoke(Command(resume="yes"), thread, durability=durability)
+    assert graph.invoke(Command(resume="yes"), thread) == {"log": ["pay=yes"]}
+
+
+@pytest.mark.parametrize("case", ["loop", "two calls"])
+def test_a_subgraph_without_checkpoints_gives_its_first_question_no_later_answer(saver, case):
+    tool = chain(tool=lambda it: asking(it["log"][0])(it)).compile(False)
+    agent = {
+        "loop": loop_over(["look", "pay"]).compile(False),
+        "two calls": lambda _: tool.invoke({"log": ["look"]}) and tool.invoke({"log": ["pay"]}),
+    }[case]
+    graph, thread = chain(agent=agent).compile(saver), new_thread()
+    graph.invoke({"log": []}, thread)
+    assert asked(graph.invoke(Command(resume="yes"), thread)) == ["pay"]
+    assert asked_instead(graph, "no", thread) == ["look"]
+
+
+def test_an_answer_to_a_retry_does_not_go_to_a_later_question_of_the_first_try(saver):
+    failures = []
+    agent = loop_over(["look", "pay"], failing(failures)).compile()
+    graph, thread = retrying(agent).compile(saver), new_thread()
+    graph.invoke({"log": []}, thread)
+    failures.append(ConnectionError())
+    assert asked(graph.invoke(Command(resume="yes"), thread)) == ["look"]
+    assert asked_instead(graph, "yes", thread) == ["pay"]
+
+
+def test_a_later_question_of_a_subgraph_may_be_edited_there(saver):
+    agent = loop_over(["look", "pay", "pay less"]).compile()
+    graph, thread = chain(agent=agent).compile(saver), new_thread()
+    for given in ({"log": []}, Command(resume="fine")):
+        graph.invoke(given, thread)
+    graph.update_state(graph.get_state(thread).tasks[0].state, {"log": ["edit"]})
+    assert graph.invoke(Command(resume="yes"), thread)["log"][-1] == "pay less=yes"
+
+
+@DURABILITIES
+def test_a_second_answer_that_differs_is_refused_and_runs_nothing(saver, durability):
+    failures, got = [ConnectionError()], []
+    graph = chain(pay=lambda it: got.append(interrupt("pay")) or failing(failures)(it))
+    graph, thread = graph.compile(saver), new_thread()
+    graph.invoke({"log": []}, thread)
+    with pytest.raises(ConnectionError):
+        graph.invoke(Command(resume="yes"), thread, durability=durability)
+    with pytest.raises(shardkeep.Invalid, match="another answer"):
+        graph.invoke(Command(resume="no"), thread)
+    assert got == ["yes"]
+    graph.update_state(thread, None, "__copy__")
+    graph.invoke(Command(resume="no"), thread)
+    assert got == ["yes", "no"]
+
+
+@DURABILITIES
+def test_an_answer_ahead_of_its_question_is_refused(saver, durability):
+    failures = [ConnectionError()]
+    graph = chain(a=asking("a"), b=lambda it: failing(failures)(it) or asking("b")(it))
+    graph, thread = graph.compile(saver), new_thread()
+    graph.invoke({"log": []}, thread)
+    with pytest.raises(ConnectionError):
+        graph.invoke(Command(resume="A"), thread)
+    with pytest.raises(shardkeep.Unavailable, match="another question"):
+        asyncio.run(graph.ainvoke(Command(resume="B"), thread, durability=durability))
+    assert asked_instead(graph, "B", thread) == ["b"]
+    assert graph.invoke(Command(resume="B"), thread) == {"log": ["a=A", "b=B"]}
+
+
+def test_a_thread_that_an_update_has_begun_takes_an_answer_as_a_breakpoint_does(saver):
+    graph, thread = chain(first=lambda _: None, ask=asking("a")).compile(saver), new_thread()
+    graph.update_state(thread, {"log": []}, "first")
+    assert graph.invoke(Command(resume="A"), thread) == {"log": ["a=A"]}
+
+
+@pytest.mark.parametrize("answer", ["A", {"0" * 32: "A"}], ids=["bare", "named"])
+def test_an_answer_that_any_saver_would_drop_is_logged(saver, caplog, answer):
+    graph, thread = chain(ask=asking("a"), last=lambda _: None).compile(saver), new_thread()
+    graph.invoke({"log": []}, thread)
+    graph.update_state(thread, {"log": ["skipped"]}, "ask")
+    assert graph.invoke(Command(resume=answer), thread) == {"log": ["skipped"]}
+    assert "no question of thread" in caplog.text
