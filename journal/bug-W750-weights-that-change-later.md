@@ -16,8 +16,7 @@ with a link that was moved and moved back, and with a download that was removed 
 **The option that lost,** reasoned: taking a reset of vLLM's caches for an update. Operators also reset them for other reasons, and an
 update needs no reset.
 
-**What is left.** Code that changes the weights by a call of another name, and an adapter that is overwritten and loaded again during a
-request.
+[W880](bug-W880-adapters-loaded-again.md) has what this fix missed.
 
 **The cost.** A request with an adapter makes the scheduler list that folder. An adapter that is written after a server's start is not
 shared with other servers, and nor is anything after an update, even to the same weights.

@@ -1,5 +1,6 @@
 """The salts that our connector for vLLM gives to LMCache, with no engine and no server."""
 
+import shutil
 import uuid
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -76,16 +77,46 @@ def test_a_request_that_no_key_can_describe_shares_nothing(engine, fields, is_sh
     assert (ours == theirs) == is_shared
 
 
-def test_an_adapter_that_is_trained_again_gets_other_keys(tmp_path):
-    engine, lora, keys = connector(), LoRARequest("a", 1, str(tmp_path)), []
-    for weights in ("old", "new"):
-        (tmp_path / weights).write_text(weights)
-        (tmp_path / weights).replace(tmp_path / "adapter_model.safetensors")
-        keys += [key_of(engine, lora_request=lora) for _ in range(2)]
-    assert keys[0] == keys[1] != keys[2] == keys[3]
+def train(folder):
+    folder.mkdir(exist_ok=True)
+    (folder / "next").write_text(uuid.uuid4().hex)
+    (folder / "next").replace(folder / "adapter_model.safetensors")
 
 
-@pytest.mark.parametrize("call", ["reload_weights", "update_weights", "compute_weight_checksums"])
+@pytest.mark.parametrize("ids", [(1, 1), (1, 2)], ids=["in place", "unloaded"])
+@pytest.mark.parametrize("case", ["kept", "removed", "tilde", "hub"])
+def test_an_adapter_that_is_trained_again_gets_other_keys(tmp_path, monkeypatch, case, ids):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    engine, folder, earlier, lora = connector(), tmp_path / "adapter", set(), None
+    path = {"tilde": "~/adapter", "hub": "hub/adapter"}.get(case, str(folder))
+    for id_ in ids:
+        train(folder)
+        if case == "kept":  # This request still runs on the old weights.
+            earlier.add(key_of(engine, lora_request=lora))
+        EngineCore.add_lora(Mock(), lora := LoRARequest("a", id_, path))
+        if case == "removed":
+            shutil.rmtree(folder)
+        (key,) = {key_of(engine, lora_request=lora) for _ in range(2)}
+        assert key not in earlier
+        earlier.add(key)
+
+
+def test_an_adapter_that_is_replaced_and_not_loaded_has_no_key_twice(tmp_path, monkeypatch):
+    """A worker that has evicted it reads it again, and tells nobody."""
+    monkeypatch.setattr(lmcache_mp_connector.LMCacheMPConnector, "build_connector_meta", Mock())
+    engine, lora = connector(), LoRARequest("a", 1, str(tmp_path))
+    train(tmp_path)
+    waiting = engine._get_or_create_request_tracker(request_of(lora_request=lora))
+    train(tmp_path)
+    assert key_of(engine, lora_request=lora) != key_of(engine, lora_request=lora)
+    scheduled = [SimpleNamespace(req_id=waiting.request_id, lora_request=lora)]
+    engine.build_connector_meta(SimpleNamespace(scheduled_new_reqs=scheduled))
+    assert waiting.max_offload_tokens == 0
+
+
+@pytest.mark.parametrize(
+    "call", ["reload_weights", "update_weights", "apply_model", "refit", "compute_weight_checksums"]
+)
 def test_an_update_of_the_weights_changes_the_keys_and_ends_the_stores_in_progress(call):
     engine, is_update = connector(), "checksums" not in call
     running = engine._get_or_create_request_tracker(request_of())

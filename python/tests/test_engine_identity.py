@@ -72,12 +72,12 @@ def test_files_beside_the_model_may_come_and_go(start):
 def test_an_adapter_is_shared_only_while_it_stays_in_place(start, script, meanwhile, is_shared):
     source = """
         import logging, subprocess, sys
-        from shardkeep.kvcache._identity import identify_files
+        from shardkeep.kvcache._identity import LoadedFiles
 
         logging.disable()
-        identify_files("site/current")
+        (files := LoadedFiles("site/current")).identify()
         subprocess.run(sys.argv[1], shell=True, check=True)
-        print(identify_files("site/current"))
+        print(files.identify())
     """
     start()
     assert (script(source, meanwhile) == script(source, meanwhile)) == is_shared

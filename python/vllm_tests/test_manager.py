@@ -206,8 +206,15 @@ def test_servers_whose_files_were_written_after_their_start_share_nothing(schedu
 def test_requests_with_equal_hashes_share_only_if_their_adapters_files_are_equal(scheduler):
     """vLLM's hashes have an adapter's name and path, but not its weights."""
     folders = [Path(module.__file__).parent for module in (json, re, json)]
-    adapters = [None, *(SimpleNamespace(lora_path=str(folder)) for folder in folders)]
+    adapters = [None, *(SimpleNamespace(lora_path=str(it), lora_int_id=1) for it in folders)]
     assert [scheduler().turn("abc", lora) for lora in adapters] == [0, 0, 0, 3]
+
+
+def test_a_request_stores_nothing_once_its_adapter_has_been_replaced(scheduler, cluster, tmp_path):
+    server, lora = scheduler(), SimpleNamespace(lora_path=str(tmp_path), lora_int_id=1)
+    server.between_steps = (tmp_path / "adapter_model.safetensors").touch
+    server.turn("abc", lora)
+    assert stored(cluster) == []
 
 
 def test_a_load_that_fails_in_part_keeps_the_chunks_before_the_hole(scheduler, cluster):

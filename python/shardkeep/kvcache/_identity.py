@@ -14,6 +14,7 @@ import stat
 import time
 import uuid
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -32,6 +33,9 @@ _NEAR_LEVELS = 2
 _DOUBT = (
     "shardkeep: %s has changed since this process began, so what the engine has loaded cannot be "
     "identified. Its KV cache is not shared with other servers until this one is restarted"
+)
+_REPLACED = (
+    "shardkeep: %s has changed since it was loaded, so it has no KV cache until its next load"
 )
 
 
@@ -64,27 +68,46 @@ def identify_engine(
     return identity
 
 
-def identify_files(path: str) -> str:
-    """For files that the engine reads at any time, such as a LoRA adapter. It never raises."""
-    try:
-        statuses = (file.stat() for file in sorted(files_of(path)))
-        version = tuple((status.st_ino, status.st_ctime_ns) for status in statuses)
-        samples = _samples_of_version(path, version)
-        is_in_doubt = _is_gone(path) or _has_changed(path, _start_of_process())
-        return _private_name(path, version) if is_in_doubt else samples
-    except (OSError, Error):
+class LoadedFiles:
+    """One load of files that the engine reads while it runs, such as a LoRA adapter.
+
+    Make it just before the load. A name on a hub stands only for its first load in a process.
+    """
+
+    def __init__(self, path: str, *, is_first: bool = True):
+        self._path = os.path.expanduser(path)
+        self._may_share = is_first or os.path.exists(self._path)
+        self._private_name = uuid.uuid4().hex
+        self._versions: set[tuple[int, int]] | None = None  # None once they have been replaced.
+        with suppress(OSError):
+            self._versions = _versions_of(self._path)
+
+    def identify(self) -> str:
+        """It never raises. Once the files are replaced, the engine may have either version."""
+        with suppress(OSError, Error):
+            if self._versions is not None and not _versions_of(self._path) <= self._versions:
+                _logger.warning(_REPLACED, self._path)
+                self._versions = None
+            if self._versions is not None:
+                return self._shared_name() or self._private_name
         return uuid.uuid4().hex
 
+    def _shared_name(self) -> str | None:
+        if not self._may_share:
+            return None
+        samples = self._samples  # Before the test, which so sees a change while they are taken.
+        if _is_gone(self._path) or _has_changed(self._path, _start_of_process()):
+            _logger.warning(_DOUBT, self._path)
+            self._may_share = False
+        return samples if self._may_share else None
 
-@functools.lru_cache(4096)
-def _samples_of_version(path: str, _version: object) -> str:
-    return repr(sorted(samples_of(path).items()))
+    @functools.cached_property
+    def _samples(self) -> str:
+        return repr(sorted(samples_of(self._path).items()))
 
 
-@functools.lru_cache(4096)
-def _private_name(path: str, _version: object) -> str:
-    _logger.warning(_DOUBT, path)
-    return uuid.uuid4().hex
+def _versions_of(path: str) -> set[tuple[int, int]]:
+    return {(status.st_ino, status.st_ctime_ns) for status in map(Path.stat, files_of(path))}
 
 
 def _flatten(name: str, value: Any, ignored: re.Pattern[str]) -> Iterator[tuple[str, object]]:

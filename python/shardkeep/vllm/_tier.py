@@ -48,7 +48,7 @@ class TierBase(SecondaryTierManager):
         self.locality = Locality.REMOTE
         # The adapter of each request that has not begun, as its keys come later.
         self._arrived: dict[str, Any] = {}
-        self._running: set[str] = set()
+        self._running: dict[str, tuple[Any, str]] = {}  # Each one's adapter and variant.
         config = self._offloading_spec.config
         engine = _engine_config()
         _refuse_what_gives_wrong_answers(engine)
@@ -78,18 +78,24 @@ class TierBase(SecondaryTierManager):
 
     def _end_all(self) -> None:
         while self._running:
-            self._store.end(self._running.pop())
+            self._store.end(self._running.popitem()[0])
 
     def _begun(self, req_context: Any) -> str:
         """The request's id. The first call begins the request."""
         request: str = req_context.req_id
         if request in self._arrived:
-            variant = self._weights.variant(self._arrived.pop(request))
+            variant = self._weights.variant(lora := self._arrived.pop(request))
             ends = self._ends_of(req_context).items()
             prompt = {base.get_offload_block_hash(key): end for key, end in ends}
             self._store.begin(request, prompt, variant)
-            self._running.add(request)
+            self._running[request] = lora, variant
         return request
+
+    def _end_if_its_weights_changed(self, request: str) -> None:
+        lora, variant = self._running.get(request, (None, ""))
+        if lora and self._weights.variant(lora) != variant:
+            del self._running[request]
+            self._store.end(request)
 
     def lookup(self, key: bytes, req_context: Any) -> Any:
         return _ANSWERS[self._store.lookup(self._begun(req_context), _key(key))]
@@ -102,7 +108,8 @@ class TierBase(SecondaryTierManager):
         job = job_metadata
         # A key has no position if the request's tokens have been replaced since.
         chunks = [chunk for chunk in _chunks_of(job) if chunk.end]
-        self._store.store(job.job_id, self._begun(job.req_context), chunks)
+        self._end_if_its_weights_changed(request := self._begun(job.req_context))
+        self._store.store(job.job_id, request, chunks)
 
     def get_finished_jobs(self) -> list[Any]:
         return [
@@ -118,7 +125,7 @@ class TierBase(SecondaryTierManager):
 
     def on_request_finished(self, req_context: Any) -> None:
         self._arrived.pop(req_context.req_id, None)
-        self._running.discard(req_context.req_id)
+        self._running.pop(req_context.req_id, None)
         self._store.end(req_context.req_id)
 
     def drain_jobs(self) -> None:

@@ -42,9 +42,18 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
         known = self.request_trackers.get(request.request_id)
         tracker = super()._get_or_create_request_tracker(request)
         if tracker is not known:  # A request that was preempted gets a new one.
+            variant = tracker.shardkeep_variant = self._weights.variant(request.lora_request)
             may_share = self._may_share(request)
-            tracker.cache_salt = self._salt_of(request) if may_share else uuid.uuid4().hex
+            tracker.cache_salt = self._salt_of(request, variant) if may_share else uuid.uuid4().hex
         return tracker
+
+    def build_connector_meta(self, scheduler_output: Any) -> Any:
+        """A request's adapter may have been replaced while it waited, and be read only now."""
+        for request in scheduler_output.scheduled_new_reqs:
+            tracker, lora = self.request_trackers.get(request.req_id), request.lora_request
+            if tracker and lora and self._weights.variant(lora) != tracker.shardkeep_variant:
+                tracker.max_offload_tokens = 0
+        return super().build_connector_meta(scheduler_output)
 
     def _stop_storing(self) -> None:
         for tracker in self.request_trackers.values():
@@ -57,9 +66,9 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
             or request.skip_reading_prefix_cache  # It needs a result for each token of its prompt.
         )
 
-    def _salt_of(self, request: Any) -> str:
+    def _salt_of(self, request: Any, variant: str) -> str:
         lora = request.lora_request
-        weights = self._weights.variant(lora), lora and (lora.lora_name, lora.lora_path)
+        weights = variant, lora and (lora.lora_name, lora.lora_path)
         facts = self._engine, weights, request.cache_salt or ""
         digest = hashlib.sha256(repr(facts).encode())
         if (embeddings := request.prompt_embeds) is not None:
