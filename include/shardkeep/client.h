@@ -91,6 +91,9 @@ class Client {
   // Deletes the sessions that start with `prefix` and whose end is lost for good, so that a resume
   // of them fails with kLost. The timeout applies to each session.
   Result<LostSessions> remove_lost(const std::string& prefix, Timeout timeout = {});
+  // The same, and it calls `on_removed` on the client's thread as each session goes.
+  Result<LostSessions> remove_lost(const std::string& prefix, Timeout timeout,
+                                   std::function<void(const std::string&)> on_removed);
   Call remove_lost_async(const std::string& prefix, Timeout timeout, Callback<LostSessions> done);
 
   // Adds up what all nodes hold of the sessions that this client may use. It needs no etcd.

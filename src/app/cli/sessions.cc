@@ -211,9 +211,12 @@ void run_rm(const ClientOptions& cluster, const std::vector<std::string>& names)
 }
 
 void run_rm_lost(const ClientOptions& cluster, const std::string& prefix) {
-  const LostSessions lost = or_throw(or_throw(Client::connect(cluster)).remove_lost(prefix));
-  for (const std::string& name : lost.removed) fmt::print("{}\n", escaped(name));
-  fail_for(lost.undecided);
+  const auto print = [](const std::string& name) {
+    // Unlike fmt, these do not throw on the client's thread. `main` reports a failed write.
+    std::puts(escaped(name).c_str());
+    std::fflush(stdout);
+  };
+  fail_for(or_throw(or_throw(Client::connect(cluster)).remove_lost(prefix, {}, print)).undecided);
 }
 
 void run_du(const ClientOptions& cluster, const UsageOptions& options, bool json) {

@@ -50,6 +50,26 @@ HandleCallback as_session(const Engine& client, Callback<Session> done) {
   };
 }
 
+Call launch_remove_lost(const Engine& client, const std::string& prefix, Timeout timeout,
+                        Callback<LostSessions> done,
+                        std::function<void(const std::string&)> on_removed) {
+  Callback<LostSessions> shorten = [client, done = or_nothing(std::move(done))](auto lost) {
+    if (lost) {
+      for (std::string& name : lost->removed) name = client->short_name(name);
+      for (auto& [name, why] : lost->undecided) name = client->short_name(name);
+    }
+    done(std::move(lost));
+  };
+  const auto tell = [client, on_removed = std::move(on_removed)](const std::string& name) {
+    if (on_removed) on_removed(client->short_name(name));
+  };
+  return launch(
+      client, "remove_lost", in_doubt(), timeout, std::move(shorten),
+      [tell, prefix = client->prefix() + prefix](Context& context, Duration limit, auto end) {
+        return delete_lost_sessions(context, prefix, limit, std::move(end), tell);
+      });
+}
+
 }  // namespace
 
 Client::Client(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
@@ -136,17 +156,7 @@ Call Client::remove_async(const std::string& name, RemoveOptions options, Callba
 
 Call Client::remove_lost_async(const std::string& prefix, Timeout timeout,
                                Callback<LostSessions> done) {
-  Callback<LostSessions> shorten = [client = impl_, done = or_nothing(std::move(done))](auto lost) {
-    if (lost) {
-      for (std::string& name : lost->removed) name = client->short_name(name);
-      for (auto& [name, why] : lost->undecided) name = client->short_name(name);
-    }
-    done(std::move(lost));
-  };
-  return launch(impl_, "remove_lost", in_doubt(), timeout, std::move(shorten),
-                [prefix = impl_->prefix() + prefix](Context& context, Duration limit, auto end) {
-                  return delete_lost_sessions(context, prefix, limit, std::move(end));
-                });
+  return launch_remove_lost(impl_, prefix, timeout, std::move(done), nullptr);
 }
 
 Call Client::usage_async(UsageOptions options, Callback<Usage> done) {
@@ -166,7 +176,13 @@ Call Client::usage_async(UsageOptions options, Callback<Usage> done) {
 }
 
 Result<LostSessions> Client::remove_lost(const std::string& prefix, Timeout timeout) {
-  return impl_->wait<LostSessions>([&](auto done) { remove_lost_async(prefix, timeout, done); });
+  return remove_lost(prefix, timeout, nullptr);
+}
+
+Result<LostSessions> Client::remove_lost(const std::string& prefix, Timeout timeout,
+                                         std::function<void(const std::string&)> on_removed) {
+  return impl_->wait<LostSessions>(
+      [&](auto done) { launch_remove_lost(impl_, prefix, timeout, done, std::move(on_removed)); });
 }
 
 Result<Usage> Client::usage(UsageOptions options) {

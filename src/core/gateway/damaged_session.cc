@@ -33,9 +33,10 @@ class FenceDamaged : public Operation {
   using Question = std::pair<wire::Member, wire::Request>;
 
   void if_still_damaged(std::function<void()> then) {
-    step_ = manifests_.find_damage(session_, [=, this](const Result<Revision>& damage) {
+    step_ = manifests_.find_damage(session_, [=, this](const auto& damage) {
       if (!damage) return finish(done_, reply_of(Reply::UNAVAILABLE, "etcd does not answer"));
-      *damage == damaged_at_ ? then() : finish(done_, reply_of(Reply::OK));
+      session_ = damage->name;
+      damage->at == damaged_at_ ? then() : finish(done_, reply_of(Reply::OK));
     });
   }
 
@@ -122,7 +123,7 @@ class FenceDamaged : public Operation {
   Peers& peers_;
   Manifests& manifests_;
   const Membership& membership_;
-  const std::string session_;
+  std::string session_;
   const Revision damaged_at_;
   std::function<void(Reply)> done_;
   std::list<wire::Member> silent_;  // Once for each answer that it owes.

@@ -225,10 +225,10 @@ void Gateway::answer_with_departures(Job& job, const ManifestRead& read) {
 }
 
 void Gateway::look_for_damage(Job& job, const Error& otherwise) {
-  const auto on_read = [this, &job, otherwise](const Result<Revision>& damage) {
-    if (!damage || *damage == 0) return answer(job, refusal_for(otherwise));
+  const auto on_read = [this, &job, otherwise](const Result<Manifests::Damage>& damage) {
+    if (!damage || damage->at == 0) return answer(job, refusal_for(otherwise));
     Reply reply = reply_of(Reply::CORRUPT);
-    reply.mutable_remains()->set_damaged_at(*damage);
+    reply.mutable_remains()->set_damaged_at(damage->at);
     answer(job, reply);
   };
   job.step = manifests_.find_damage(job.request.lookup().session(), on_read);
@@ -508,15 +508,19 @@ void Gateway::fence_and_remove(Job& job) {
 // The value is checked first, or a tenant could delete a sound manifest without the usual steps.
 void Gateway::remove_damaged(Job& job) {
   const wire::Delete& remove = job.request.remove();
-  const auto on_erased = [this, &job](const Result<bool>& is_free) {
-    answer(job, is_free ? reply_of(*is_free ? Reply::OK : Reply::CONFLICT)
-                        : refusal_for(is_free.error()));
+  const auto on_erased = [this, &job, &remove](const Result<bool>& is_free) {
+    if (!is_free) return answer(job, refusal_for(is_free.error()));
+    if (!*is_free) return answer(job, reply_of(Reply::CONFLICT));
+    // This removes a link that now leads nowhere.
+    job.step = manifests_.resolve(remove.session(), Consistency::kLogged, [this, &job](auto read) {
+      answer(job, read ? reply_of(Reply::OK) : refusal_for(read.error()));
+    });
   };
   job.step = manifests_.find_damage(remove.session(), [=, this, &job, &remove](const auto& found) {
     if (!found) return answer(job, refusal_for(found.error()));
-    const bool is_meant = *found == remove.damaged_at();
+    const bool is_meant = found->at == remove.damaged_at();
     // No key has a revision below 0, so that only finds out whether the name is free.
-    job.step = manifests_.erase_damaged(remove.session(), is_meant ? *found : -1, on_erased);
+    job.step = manifests_.erase_damaged(found->name, is_meant ? found->at : -1, on_erased);
   });
 }
 

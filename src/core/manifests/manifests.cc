@@ -322,12 +322,19 @@ KvCondition Manifests::is_still_at(std::string_view name, Revision changed_at) {
   return {.key = key_of(name), .revision = changed_at};
 }
 
-Pending Manifests::find_damage(std::string_view name, Callback<Revision> done) {
-  return catalog_.get_even_if_damaged(key_of(name), [done](const Result<Catalog::Item>& item) {
+Pending Manifests::find_damage(std::string_view name, Callback<Damage> done) {
+  const auto step = std::make_shared<Pending>();
+  const auto on_read = [this, name = std::string(name), done, &step = *step](const auto& item) {
     if (!item) return done(item.error());
+    if (const uint64_t id = linked_id(*item); id != 0 && !is_draft_name(name)) {
+      step = find_damage(draft_name(name, id), done);
+      return;
+    }
     const bool is_damaged = parse_any(*item, ErrorCode::kLost).is(ErrorCode::kLost);
-    done(is_damaged ? item->changed_at : 0);
-  });
+    done(Damage{name, is_damaged ? item->changed_at : 0});
+  };
+  *step = catalog_.get_even_if_damaged(key_of(name), on_read);
+  return on_destruction([step] {});
 }
 
 Pending Manifests::erase_damaged(std::string_view name, Revision damaged_at, Callback<bool> done) {

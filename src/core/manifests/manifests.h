@@ -113,9 +113,11 @@ class Manifests {
   // For `only_if`: the manifest's last change is the one of this revision.
   static KvCondition is_still_at(std::string_view name, Revision changed_at);
 
-  // Ends with the revision of a damaged value, or 0. One in a later release's format is not
-  // damaged.
-  [[nodiscard]] Pending find_damage(std::string_view name, Callback<Revision> done);
+  struct Damage {
+    std::string name;  // Under which the manifest is stored: a link leads to that of a draft.
+    Revision at = 0;   // 0 if it is absent, sound, or in a later release's format.
+  };
+  [[nodiscard]] Pending find_damage(std::string_view name, Callback<Damage> done);
   // Deletes the value of that revision, and no later one. Ends with whether the name is free.
   [[nodiscard]] Pending erase_damaged(std::string_view name, Revision damaged_at,
                                       Callback<bool> done);

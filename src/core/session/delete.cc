@@ -166,8 +166,11 @@ class DeleteSession : public MultiStepCall<Ok> {
 class DeleteLost : public Operation {
  public:
   DeleteLost(Context& context, const std::string& prefix, Duration timeout,
-             Callback<LostSessions> done)
-      : context_(context), timeout_(timeout), done_(std::move(done)) {
+             Callback<LostSessions> done, std::function<void(const std::string&)> on_removed)
+      : context_(context),
+        timeout_(timeout),
+        done_(std::move(done)),
+        on_removed_(std::move(on_removed)) {
     listing_ =
         list_sessions(context, prefix, timeout, [this](Result<std::vector<std::string>> names) {
           if (!names) return finish(done_, names.error());
@@ -194,6 +197,7 @@ class DeleteLost : public Operation {
   void take(const std::string& name, const Status& outcome) {
     if (outcome) {
       result_.removed.push_back(name);
+      if (on_removed_) on_removed_(name);
     } else if (!outcome.is(ErrorCode::kExists) && !outcome.is(ErrorCode::kNotFound)) {
       result_.undecided.emplace_back(name, outcome.error());
     }
@@ -204,6 +208,7 @@ class DeleteLost : public Operation {
   Context& context_;
   const Duration timeout_;
   Callback<LostSessions> done_;
+  const std::function<void(const std::string&)> on_removed_;
   std::vector<std::string> left_;
   LostSessions result_;
   Pending listing_;
@@ -213,8 +218,10 @@ class DeleteLost : public Operation {
 }  // namespace
 
 Pending delete_lost_sessions(Context& context, const std::string& prefix, Duration timeout,
-                             Callback<LostSessions> done) {
-  return std::make_unique<DeleteLost>(context, prefix, timeout, std::move(done));
+                             Callback<LostSessions> done,
+                             std::function<void(const std::string&)> on_removed) {
+  return std::make_unique<DeleteLost>(context, prefix, timeout, std::move(done),
+                                      std::move(on_removed));
 }
 
 Pending delete_session(Context& context, const wire::SessionView& view, Duration timeout,

@@ -25,8 +25,9 @@ using HandleCallback = Callback<std::unique_ptr<Handle>>;
 [[nodiscard]] Pending delete_session(Context& context, const std::string& name, Duration timeout,
                                      Callback<Ok> done);
 // Deletes those whose end is lost for good. The timeout is for each session.
-[[nodiscard]] Pending delete_lost_sessions(Context& context, const std::string& prefix,
-                                           Duration timeout, Callback<LostSessions> done);
+[[nodiscard]] Pending delete_lost_sessions(
+    Context& context, const std::string& prefix, Duration timeout, Callback<LostSessions> done,
+    std::function<void(const std::string&)> on_removed = nullptr);
 // Deletes this very session, whatever has its name by then.
 [[nodiscard]] Pending delete_session(Context& context, const wire::SessionView& view,
                                      Duration timeout, Callback<Ok> done);

@@ -9,7 +9,6 @@ from rig import PROGRAM, Site, fill, until
 
 
 @pytest.mark.parametrize("is_interrupted", [True, False], ids=["ctrl_c", "control"])
-@pytest.mark.known_bug("H616", "assert unreported")
 def test_rm_lost_prints_all_that_it_has_deleted(is_interrupted):
     with Site(3, memory="128MiB") as site:
         names = set(fill(site, 3000))
@@ -28,7 +27,6 @@ def test_rm_lost_prints_all_that_it_has_deleted(is_interrupted):
 
 
 @pytest.mark.parametrize("flags", [["--replace"], []], ids=["began_as_a_draft", "control"])
-@pytest.mark.known_bug("H616", "is damaged")
 def test_rm_takes_the_name_that_ls_shows(flags):
     with Site(3) as site:
         site.run("put", "agent", __file__, *flags)
