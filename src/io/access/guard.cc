@@ -59,6 +59,7 @@ class Guard::GuardedService final : public ConnectionService {
       : guard_(guard), is_node_(std::move(is_node)) {}
 
   bool is_anonymous() override { return role() == Role::kAnonymous; }
+  std::string tenant() override { return role() == Role::kTenant ? claims_->tenant : ""; }
 
   Bytes receive_buffer_for(const Request& request, size_t size) override {
     if (guard_.node_.is_for_another(request)) return {};

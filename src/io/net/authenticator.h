@@ -15,6 +15,8 @@ class ConnectionService : public Service {
   // Whether the client has yet to authenticate. Until it does, the server accepts only small
   // requests, and soon closes the connection.
   virtual bool is_anonymous() = 0;
+  // Of a client that has authenticated. It is empty for a node or an administrator.
+  virtual std::string tenant() { return {}; }
 };
 
 class Authenticator {

@@ -124,6 +124,7 @@ bool Connection::deliver_buffered(size_t& frames_left, Time turn_ends) {
     return false;
   }
   if (is_malformed_ && !closed_) reject_frame();
+  if (!closed_) on_read();
   return !closed_;
 }
 

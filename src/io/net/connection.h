@@ -47,6 +47,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual void on_frame_end(const FramePrefix& prefix) = 0;
   // Runs on the loop's thread, as all below do, once frames have ended.
   virtual void after_frames() {}
+  // The reader is about to wait for more bytes.
+  virtual void on_read() {}
   virtual void on_broken(const std::string& why) = 0;
   // Reading pauses while this is false. It is checked again after each write, and by
   // `resume_reading`.

@@ -34,6 +34,8 @@ class FrameReader {
   void received(size_t bytes);
 
   bool is_between_frames() const { return !in_payload_ && begin_ == end_; }
+  // What a long header has added to the buffer.
+  size_t extra_bytes() const { return capacity_ - kReadAheadBytes; }
   FrameKind kind() const { return kind_; }
   const FramePrefix& prefix() const { return prefix_; }
   ByteView header() const { return header_; }  // Valid until the next call of `next`.

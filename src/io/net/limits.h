@@ -86,8 +86,14 @@ inline constexpr size_t kMaxOpenCalls = 65'536;
 inline constexpr size_t kMaxOwedReplies = 8192;
 inline constexpr size_t kMaxQueuedReplyBytes = 64 * kMiB;
 inline constexpr size_t kMaxUnansweredRequestBytes = 64 * kMiB;  // Of heap, once they are parsed.
+// What a tenant's connections may hold together (heap_shares.h), and what all tenants' may. The
+// first fits the largest request beside 100,000 usual ones.
+inline constexpr size_t kMaxHeapOfATenantBytes = 256 * kMiB;
+inline constexpr size_t kMaxHeapOfAllTenantsBytes = 4 * kMaxHeapOfATenantBytes;
+// Beyond those, a connection whose own buffers grow past this is closed.
+inline constexpr size_t kHeapOfAModestConnectionBytes = 32 * kKiB;
 // A connection keeps its last request's memory for the next one, unless it is more than this.
-inline constexpr size_t kMaxKeptRequestBytes = 1 * kMiB;
+inline constexpr size_t kMaxKeptRequestBytes = 16 * kKiB;
 
 // A class of traffic gets its own connection to a peer once it has moved more than this there,
 // for longer than this, without such a pause. Opening a connection costs about as much as moving
@@ -137,6 +143,9 @@ inline constexpr size_t kMaxAnonymousOwedReplies = 64;
 
 // The connections accepted before the loop serves others, so that a burst does not delay reads.
 inline constexpr int kAcceptsPerTurn = 64;
+// A server at its limit of connections closes those of a tenant that were asked to go this long
+// ago.
+inline constexpr Duration kTimeToGoAway = 2s;
 // The pause when a server is at its limit of connections, or has no free descriptor.
 inline constexpr Duration kAcceptRetryDelay = 100ms;
 

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "io/net/address.h"
 #include "io/net/connection.h"
+#include "io/net/heap_shares.h"
 #include "io/net/limits.h"
 #include "io/net/tcp.h"
 #include "io/net/tls_stream.h"
@@ -17,6 +18,9 @@
 
 namespace shardkeep::net {
 namespace {
+
+constexpr const char* kNoHeapLeft =
+    "this tenant's unanswered requests and unread replies take too much of this node's memory";
 
 // A connection's class is not known until its first request, so the handshakes of TCP and TLS are
 // answered in the most urgent one.
@@ -32,10 +36,11 @@ uint8_t first_mark(const ServerOptions& options) {
 class ServerConnection final : public Connection, public boost::intrusive::list_base_hook<> {
  public:
   ServerConnection(boost::asio::io_context& io, Runtime& runtime, Scheduler& scheduler,
-                   const ServerOptions& options, std::function<void(ServerConnection&)> on_used,
-                   std::function<void()> on_gone)
+                   const ServerOptions& options, HeapShares& shares,
+                   std::function<void(ServerConnection&)> on_used, std::function<void()> on_gone)
       : Connection(io, runtime, options.workers, FrameKind::kRequest),
         scheduler_(scheduler),
+        shares_(shares),
         own_service_(options.authenticator
                          ? options.authenticator->admit([this] { return peer_is_node(); })
                          : nullptr),
@@ -46,6 +51,7 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
         mark_(first_mark(options)),
         welcome_(own_service_ == nullptr) {
     if (!welcome_) reader().allow_headers_of(kMaxAnonymousHeaderBytes);
+    if (welcome_) account_ = shares_.account_of("");
     check_idle_later();
   }
 
@@ -53,7 +59,19 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
   void go_away() {
     runtime().counters.add("net.go_aways");
     going_away_ = true;
+    asked_to_go_at_ = runtime().clock.now();
     send(wire::CONTROL, *make_frame(FrameKind::kReply, kGoAwayId, wire::Reply(), {}));
+  }
+
+  // Null unless its client is a tenant.
+  const HeapShares::Account* tenant() const { return own_service_ ? account_.get() : nullptr; }
+
+  // Closes the connection if its client has ignored `go_away`, and returns whether it did.
+  bool dismiss_if_it_lingers() {
+    if (!going_away_ || runtime().clock.now() < asked_to_go_at_ + kTimeToGoAway) return false;
+    runtime().counters.add("net.hoarders_dismissed");
+    fail("dismissed");
+    return true;
   }
 
  private:
@@ -66,10 +84,10 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
         : connection_(std::static_pointer_cast<ServerConnection>(connection.shared_from_this())),
           call_id_(call_id),
           priority_(priority),
-          arrived_(arrived),
-          heap_bytes_(connection.inspection_.heap_bytes) {
+          arrived_(arrived) {
+      heap_.set(connection.account_, connection.inspection_.heap_bytes);
       ++connection.pending_replies_;
-      connection.pending_heap_bytes_ += heap_bytes_;
+      connection.pending_heap_bytes_ += heap_.bytes();
     }
     PendingReply(const PendingReply&) = delete;
     PendingReply& operator=(const PendingReply&) = delete;
@@ -86,16 +104,17 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
     void settle() {
       if (const auto connection = std::exchange(connection_, {}).lock()) {
         --connection->pending_replies_;
-        connection->pending_heap_bytes_ -= heap_bytes_;
+        connection->pending_heap_bytes_ -= heap_.bytes();
         connection->resume_reading();
       }
+      heap_.set(nullptr, 0);
     }
 
     std::weak_ptr<ServerConnection> connection_;
     uint64_t call_id_;
     wire::Priority priority_;
     Time arrived_;
-    size_t heap_bytes_;
+    HeapCharge heap_;  // The service keeps the request even if the connection closes.
   };
 
   struct Waiting {
@@ -116,12 +135,17 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
   void welcome_if_known() {
     if (welcome_ || own_service_->is_anonymous()) return;
     welcome_ = true;
+    if (const std::string name = own_service_->tenant(); !name.empty())
+      account_ = shares_.account_of(name);
     reader().allow_headers_of(kMaxHeaderBytes);
   }
 
   bool on_header(const FramePrefix& prefix, ByteView header) override {
     inspection_ = inspect_request(header);
     if (!inspection_.may_be_parsed) return inspection_.broken_rule != nullptr;
+    lacks_heap_ = account_ && !account_->has_room_for(inspection_.heap_bytes);
+    if (lacks_heap_) return true;
+    request_bytes_ = inspection_.heap_bytes;
     if (!request_.ParseFromArray(header.data(), static_cast<int>(header.size()))) return false;
     if (prefix.payload_bytes == 0) return true;
     payload_ = service_.receive_buffer_for(request_, prefix.payload_bytes);
@@ -133,10 +157,23 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
   }
 
   void on_frame_end(const FramePrefix& prefix) override {
-    if (inspection_.broken_rule != nullptr) {
-      return send_reply(prefix.call_id, wire::CONTROL, arrival(),
-                        reply_of(wire::Reply::INVALID, inspection_.broken_rule), {});
+    const auto refuse = [&](wire::Reply::Status status, const char* why) {
+      payload_ = {};
+      send_reply(prefix.call_id, wire::CONTROL, arrival(), reply_of(status, why), {});
+    };
+    const bool is_large = std::exchange(request_bytes_, 0) > kMaxKeptRequestBytes;
+    if (std::exchange(lacks_heap_, false)) {
+      runtime().counters.add("net.requests_beyond_the_heap");
+      refuse(wire::Reply::UNAVAILABLE, kNoHeapLeft);
+    } else if (inspection_.broken_rule != nullptr) {
+      refuse(wire::Reply::INVALID, inspection_.broken_rule);
+    } else {
+      take_request(prefix);
     }
+    if (is_large) request_ = wire::Request();
+  }
+
+  void take_request(const FramePrefix& prefix) {
     auto pending_reply =
         std::make_shared<PendingReply>(*this, prefix.call_id, request_.priority(), arrival());
     if (!request_.has_hello()) note_class(class_of(request_.priority()));
@@ -147,7 +184,6 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
     } else {
       serve(request_, std::exchange(payload_, {}), std::move(pending_reply));
     }
-    if (inspection_.heap_bytes > kMaxKeptRequestBytes) request_ = wire::Request();
     idle_checks_ = 0;
     welcome_if_known();
     if (welcome_ && !going_away_ && !closed()) on_used_(*this);
@@ -166,7 +202,25 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
     ask_for_turn();
   }
 
-  void on_written() override { ask_for_turn(); }
+  void on_read() override {
+    arriving_bytes_ = reader().extra_bytes() + request_bytes_;
+    count_buffers();
+  }
+
+  void on_written() override {
+    count_buffers();
+    ask_for_turn();
+  }
+
+  // These cannot be refused as a request can, so a connection that takes too much is closed.
+  void count_buffers() {
+    const size_t bytes = arriving_bytes_ + queue().heap_bytes();
+    const bool grows = bytes > std::max(buffers_.bytes(), kHeapOfAModestConnectionBytes);
+    buffers_.set(account_, bytes);
+    if (!grows || !account_ || account_->has_room_for(0) || dismissal_) return;
+    runtime().counters.add("net.hoarders_dismissed");
+    dismissal_ = runtime().clock.after({}, [this] { fail("dismissed"); });
+  }
 
   void ask_for_turn() {
     if (turn_ || waiting_.empty() || closed() || queue().holds(last_piece_)) return;
@@ -223,9 +277,18 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
     frame->payload_owner = std::move(payload.owner);
     const SendQueue::Ticket ticket = send(priority, std::move(*frame));
     if (priority >= wire::RESUME_CRITICAL) last_piece_ = ticket;
+    count_buffers();
   }
 
   Scheduler& scheduler_;
+  HeapShares& shares_;
+  std::shared_ptr<HeapShares::Account>
+      account_;  // Null for a stranger, a node or an administrator.
+  HeapCharge buffers_;
+  size_t request_bytes_ = 0;   // Of one that is parsed, and whose payload has yet to arrive.
+  size_t arriving_bytes_ = 0;  // The same with the reader's, which a worker may have meanwhile.
+  bool lacks_heap_ = false;    // For the request that is arriving.
+  Pending dismissal_;
   std::unique_ptr<ConnectionService> own_service_;
   Service& service_;
   std::function<void(ServerConnection&)> on_used_;
@@ -235,6 +298,7 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
   std::optional<TrafficClass> most_urgent_;
   bool welcome_;
   bool going_away_ = false;
+  Time asked_to_go_at_;
   int idle_checks_ = 0;
   Pending idle_check_;
   Inspection inspection_;
@@ -274,7 +338,8 @@ class RpcServer final : public Listening {
 
   void accept_for_a_turn() {
     for (int i = 0; i < kAcceptsPerTurn; ++i) {
-      if (connections_.size() >= options_.limits.accepted) return wait_for_room();
+      if (connections_.size() >= options_.limits.accepted && !dismiss_a_hoarder())
+        return wait_for_room();
       const int descriptor =
           accept4(socket_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
       if (descriptor >= 0) {
@@ -288,6 +353,24 @@ class RpcServer final : public Listening {
     wait_for_callers();
   }
 
+  // So the tenant with the most connections cannot keep the others out by never closing them.
+  bool dismiss_a_hoarder() {
+    std::map<const HeapShares::Account*, size_t> counts;
+    for (const auto& [number, connection] : connections_) {
+      if (connection->tenant()) ++counts[connection->tenant()];
+    }
+    if (counts.empty()) return false;
+    const auto most =
+        std::ranges::max_element(counts, {}, [](auto& entry) { return entry.second; });
+    int dismissed = 0;
+    for (auto next = connections_.begin();
+         next != connections_.end() && dismissed < kAcceptsPerTurn;) {
+      const std::shared_ptr<ServerConnection> connection = (next++)->second;
+      if (connection->tenant() == most->first && connection->dismiss_if_it_lingers()) ++dismissed;
+    }
+    return dismissed > 0;
+  }
+
   void wait_for_room() {
     runtime_.counters.add("net.accept_pauses");
     retry_ = runtime_.clock.after(kAcceptRetryDelay, [this] { accept_for_a_turn(); });
@@ -296,8 +379,8 @@ class RpcServer final : public Listening {
   void admit(int descriptor) {
     const uint64_t number = ++last_number_;
     auto connection = std::make_shared<ServerConnection>(
-        io_, runtime_, scheduler_, options_, [this](ServerConnection& used) { on_used(used); },
-        [this, number] { drop(number); });
+        io_, runtime_, scheduler_, options_, shares_,
+        [this](ServerConnection& used) { on_used(used); }, [this, number] { drop(number); });
     auto stream = make_tcp_stream(Socket(io_, descriptor), options_.mapped);
     if (options_.tls)
       stream = make_tls_stream(io_, runtime_.counters, std::move(stream), *options_.tls,
@@ -326,6 +409,7 @@ class RpcServer final : public Listening {
   Socket socket_;
   uint16_t port_;
   ServerOptions options_;
+  HeapShares shares_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // Asio calls back even when cancelled.
   std::map<uint64_t, std::shared_ptr<ServerConnection>> connections_;
   // Without those that are going away, and without anonymous ones, so that a flood of those cannot

@@ -3,12 +3,18 @@
 #include <algorithm>
 
 namespace shardkeep::net {
+namespace {
+
+size_t heap_of(const Frame& frame) { return 2 * sizeof frame + frame.head.size(); }
+
+}  // namespace
 
 SendQueue::Ticket SendQueue::push(wire::Priority priority, Frame frame) {
   // A priority from outside may be any number.
   const Ticket ticket{std::min(static_cast<size_t>(priority), lanes_.size() - 1), ++last_number_};
   ++frames_;
   bytes_ += frame.size();
+  heap_bytes_ += heap_of(frame);
   auto& frames = lanes_[ticket.lane].frames;
   frames.emplace_hint(frames.end(), ticket.number, std::move(frame));
   return ticket;
@@ -102,6 +108,7 @@ void SendQueue::move_to_batch(Lane& lane) {
 void SendQueue::uncount(const Frame& frame) {
   --frames_;
   bytes_ -= frame.size();
+  heap_bytes_ -= heap_of(frame);
 }
 
 }  // namespace shardkeep::net

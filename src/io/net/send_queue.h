@@ -50,6 +50,7 @@ class SendQueue {
   bool empty() const { return frames_ == 0; }
   size_t frames() const { return frames_; }
   size_t bytes() const { return bytes_; }
+  size_t heap_bytes() const { return heap_bytes_; }  // Without the payloads, which are only lent.
 
  private:
   struct Lane {
@@ -69,6 +70,7 @@ class SendQueue {
   uint64_t last_number_held_up_ = 0;
   size_t frames_ = 0;
   size_t bytes_ = 0;
+  size_t heap_bytes_ = 0;
 };
 
 }  // namespace shardkeep::net

@@ -1,36 +1,82 @@
-"""What one tenant's connections together may cost a node. This takes up to 2 GiB."""
+"""What one tenant's connections together may cost a node. Without a bound, this takes 2 GiB."""
 
 import contextlib
 import re
 import signal
+import struct
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from test_hostile_tenants import ByHand, SecureRig, field, fixed
+from test_hostile_tenants import ByHand, MiB, SecureRig, field, fixed, parse
+
+LARGE = field(21, field(1, b"mallory/s"), fixed(2, b"12345678"), field(15) * 500_000)
 
 
-@pytest.mark.parametrize("connections", [pytest.param(1, id="control"), 12])
-@pytest.mark.known_bug("S604", "assert peak_mib")
+def prefix(header_bytes, payload_bytes):
+    return b"SK\4\1" + struct.pack("<IIQ", header_bytes, payload_bytes, 1)
+
+
+def is_served(caller):
+    return not parse(caller.ask(field(2)))[1]  # A ping's status is OK.
+
+
+def unanswered_requests(caller):
+    for _ in range(12):
+        caller.send(LARGE)
+    caller.replies.read(1)
+
+
+def unfinished_header(caller):
+    caller.socket.sendall(prefix(4 * MiB, 0) + bytes(4 * MiB - 1))
+
+
+def unfinished_payload(caller):
+    caller.socket.sendall(prefix(len(LARGE), 16 * MiB) + LARGE + bytes(16 * MiB - 1))
+
+
+@pytest.mark.parametrize(
+    ("hoard", "connections"),
+    [
+        pytest.param(unanswered_requests, 1, id="control"),
+        (unanswered_requests, 12),
+        (unfinished_header, 250),
+        (unfinished_payload, 40),
+    ],
+)
 @pytest.mark.takes(30)
-def test_a_tenants_connections_together_take_a_bounded_heap(connections):
+def test_a_tenants_connections_together_take_a_bounded_heap(hoard, connections):
     with SecureRig(26000, racks=3) as rig:
         status = Path(f"/proc/{rig.processes[0].pid}/status")
         token = rig.token("--tenant", "mallory", "--quota", "1MiB")
         callers = [ByHand(rig, 0, token) for _ in range(connections)]
+        other = ByHand(rig, 0, rig.token("--tenant", "acme"))
         rig.processes["etcd"].send_signal(signal.SIGSTOP)  # So the requests stay unanswered.
-        asked = field(1, b"mallory/s") + fixed(2, b"12345678")
-        large = field(21, asked, field(15) * 500_000)
 
         def peak_mib():
             return int(re.search(r"VmHWM:\s*(\d+)", status.read_text())[1]) / 1024
 
         def ask(caller):
             with contextlib.suppress(OSError):  # A node may well hang up.
-                for _ in range(12):
-                    caller.send(large)
-                caller.replies.read(1)
+                hoard(caller)
 
         before = peak_mib()
-        list(ThreadPoolExecutor(connections).map(ask, callers))
+        list(ThreadPoolExecutor(12).map(ask, callers))
         assert peak_mib() - before < 512
+        assert is_served(other)
+
+
+class FewFiles(SecureRig):
+    def _spawn(self, name, *command):
+        super()._spawn(name, *(["prlimit", "--nofile=256"] if name == 0 else []), *command)
+
+
+@pytest.mark.takes(20)
+def test_a_tenant_that_closes_no_connection_keeps_no_other_out():
+    with FewFiles(26000, racks=3) as rig:
+        token = rig.token("--tenant", "mallory")
+        hoard = []
+        with contextlib.suppress(OSError):
+            while len(hoard) < 200:
+                hoard.append(ByHand(rig, 0, token))
+        assert is_served(ByHand(rig, 0, rig.token("--tenant", "acme")))
