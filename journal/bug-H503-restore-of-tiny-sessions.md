@@ -1,16 +1,19 @@
-# H503: a cluster that is full of tiny sessions cannot finish a restore
+# H503: a cluster that was full of tiny sessions could not finish a rollback, or repair a reboot
 
-**Open.** Nothing is lost. The sessions that are left answer *lost for now*, and the command says that the cluster is full.
+**Found by** independent tests of the real programs, by models.
 
-**How it shows.** On three real nodes of 2 MiB that refused further sessions, the command recovered 775 of 5,735 sessions of a few bytes.
-With sessions of about 12 KB it recovered all 184. In the simulator, `salvage` and `rm` worked on those that were left, and all were recovered once
-each rack had a second node.
+**How it showed.** On three real nodes of 2 MiB that refused further sessions, `accept-restore` recovered 775 of 5,735 sessions of a few bytes, and said that the
+cluster was full. After a plain reboot, such sessions did not get their vote back.
 
-**The cause.** A restore ends all votes, so each session needs a new extent, and its old slots stay with their data. The new ones must fit the
-reserves, which are about 6% of an arena. A slot takes some 200 bytes and the session's name. So by reasoning, a full cluster needs sessions that
-have about 3 KB on each of their nodes.
+**Cause.** Each session needs a new extent, and its old slots stay with their data. The new ones had to fit the reserves, which are about 6% of an arena.
 
-**Options** (reasoned, none built). A larger reserve only moves the limit. Voting again in the old slots is what [epochs](epochs.md) forbid. Counting each open slot
-twice against new data would close it, and [the like case after a reboot](bug-H49-full-after-a-reboot.md) too, but a node would hold up to half as many tiny sessions.
+**Fix.** The store adds up the slots that are open and have records, each with 160 bytes for what its successor has in addition. New data leaves that sum free, if it is
+more than the reserve for repair. An empty slot needs nothing, since its roll drops it. So a second rollback fits too.
 
-**Test.** `RollbackInAFullCluster.RecoversTinySessions`.
+**Options that lost** (reasoned). A larger reserve only moves the limit. Voting again in the old slots is what [epochs](epochs.md) forbid. With 96 bytes in place of 160, a
+second rollback recovered 181 of 251 sessions (simulated).
+
+**Cost** (reasoned). None for sessions with over 8 KB on each node. A node holds about half as many of the tiniest. A cluster that an earlier release has filled has no such
+room until sessions are removed or nodes added.
+
+**Tests.** `FullOfTinySessions.*`, `RebootInAFullCluster.OfTinySessionsIsRepairedToo`.

@@ -260,10 +260,17 @@ bool Arena::is_receive_buffer(const Bytes& bytes) const {
          fragments_->pins.at(lent->place.offset()).state == Fragments::Pin::kReceiveBuffer;
 }
 
+// Rolls may take the reserve for repair, and whatever is kept for the table beyond its own reserve.
+uint64_t Arena::kept_from_new_data(uint64_t for_the_table) const {
+  return std::max(for_the_table + repair_reserve_bytes_,
+                  table_reserve_bytes_ + owed_to_rolls_bytes_);
+}
+
 // Twice the reserve, so that the table has room for the entries of fragments that fill holes.
 // New data also stays out of the reserve for repair, which so remains in one piece.
 uint64_t Arena::kept_from_fragments(Purpose purpose) const {
-  return 2 * table_reserve_bytes_ + (purpose == Purpose::kNewData ? repair_reserve_bytes_ : 0);
+  const uint64_t for_the_table = 2 * table_reserve_bytes_;
+  return purpose == Purpose::kNewData ? kept_from_new_data(for_the_table) : for_the_table;
 }
 
 uint64_t Arena::fragment_limit(Purpose purpose) const {
@@ -276,7 +283,7 @@ uint64_t Arena::table_room(uint64_t entry_size, Purpose purpose) const {
   const uint64_t room =
       minus(table_limit(purpose), entry_bytes() + table_.bytes_in_holes_below(entry_size));
   if (purpose != Purpose::kNewData) return room;
-  const uint64_t kept = table_reserve_bytes_ + repair_reserve_bytes_;
+  const uint64_t kept = kept_from_new_data(table_reserve_bytes_);
   return std::min(room, minus(shared_bytes_, entry_bytes() + fragment_bytes() + kept));
 }
 

@@ -68,6 +68,9 @@ class Arena {
   uint64_t lowest_fragment() const;  // Its offset, or else that of the fragments' upper end.
   uint64_t largest_fragment_hole() const;
 
+  // What rolls would add for good if every session had to roll. New data leaves that free.
+  void owe_to_rolls(int64_t more_bytes) { owed_to_rolls_bytes_ += more_bytes; }
+
   uint64_t capacity_bytes() const { return memory_.size(); }
   uint64_t free_bytes(Purpose purpose) const;
   uint64_t largest_free_bytes(Purpose purpose) const;
@@ -80,6 +83,7 @@ class Arena {
   struct Return;
 
   bool is_receive_buffer(const Bytes& bytes) const;
+  uint64_t kept_from_new_data(uint64_t for_the_table) const;
   uint64_t kept_from_fragments(Purpose purpose) const;
   uint64_t fragment_limit(Purpose purpose) const;  // How far the fragments may reach.
   // How many more bytes the table has for entries of this size.
@@ -92,6 +96,7 @@ class Arena {
   uint64_t shared_bytes_;  // Between the label and the end of the last fragment.
   uint64_t table_reserve_bytes_;
   uint64_t repair_reserve_bytes_;
+  uint64_t owed_to_rolls_bytes_ = 0;
   uint64_t searched_up_to_ = 0;
   FreeSpace table_;
   std::shared_ptr<Fragments> fragments_;  // Shared with the owners of what is lent.

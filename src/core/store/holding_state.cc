@@ -70,6 +70,7 @@ void HoldingState::set_vote(const wire::Vote& vote) {
   has_vote_ = true;
   const wire::Mark& mark = vote.mark();
   has_abridged_successor_ = mark.has_successor() && mark.successor().extent().slots().empty();
+  is_open_and_written_ = mark.last_run().end() > 0 && !mark.closed() && !vote.ended();
 }
 
 }  // namespace shardkeep

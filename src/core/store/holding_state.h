@@ -21,6 +21,8 @@ class HoldingState {
   bool has_vote() const { return has_vote_; }
   // Whether the vote's mark names a successor without its slots.
   bool has_abridged_successor() const { return has_abridged_successor_; }
+  // Whether the vote is for an open extent with records, which a roll would not drop.
+  bool is_open_and_written() const { return is_open_and_written_; }
   bool is_its_vote(const wire::Vote& vote) const;
   size_t stored_bytes() const;
 
@@ -42,8 +44,9 @@ class HoldingState {
   std::string rest_;  // A StoredHolding without the fields above or a vote, and then the Vote.
   uint32_t vote_from_ = 0;
   uint16_t bytes_of_fields_above_ = 0;
-  bool has_vote_ = false;
-  bool has_abridged_successor_ = false;
+  bool has_vote_ : 1 = false;
+  bool has_abridged_successor_ : 1 = false;
+  bool is_open_and_written_ : 1 = false;
 };
 
 }  // namespace shardkeep

@@ -19,7 +19,10 @@ class Store::Recovery {
     });
     const bool kept = witness.begin(digest, store_.runtime_.random.id<Incarnation>());
     store_.runtime_.counters.add(kept ? "server.kept_incarnations" : "server.new_incarnations");
-    for (auto& [key, holding] : store_.holdings_) store_.begin_generation(key, holding);
+    for (auto& [key, holding] : store_.holdings_) {
+      store_.begin_generation(key, holding);
+      store_.count_successor(holding, 1);
+    }
     attach_headers();
     attach_fragments();
     for (const Place place : leftovers_) store_.arena_.remove_entry(place);

@@ -18,6 +18,8 @@ wire::StoredEntry entry_of(HoldingKey key) {
 
 // What resumes, touches, truncations and a deletion can make of a vote and its version, at most.
 constexpr size_t kRoomForAVoteBytes = 120;
+// What a slot has beyond the one before it: a lineage, two more cuts, and its notes.
+constexpr size_t kGrowthOfASlotBytes = 160;
 
 // A holding's entry has the size of its largest usual vote from the start. Each new version then
 // fits the hole that another has left, so a full node can take any number of votes (R12).
@@ -125,6 +127,7 @@ bool Store::adopt(HoldingKey key, const wire::StoredHolding& state) {
     holding.state = HoldingState(state);
     holding.entry = *entry;
     holding.created_at = runtime_.clock.now();
+    count_successor(holding, 1);
   }
   begin_generation(key, holding_at(key));
   return true;
@@ -135,6 +138,7 @@ void Store::erase(HoldingKey key) {
   const auto session = sessions_.find(holding.state.session());
   check(session != sessions_.end() && session->second.contains(key),
         "a holding is listed under its session");
+  count_successor(holding, -1);
   // Remove the holding's entry first. After a crash, recovery removes records that have no holding.
   arena_.remove_entry(holding.entry);
   for (auto& [id, record] : holding.records) {
@@ -157,14 +161,23 @@ bool Store::set_vote(HoldingKey key, const wire::Vote& vote) {
     return replace_entry(holding_entry(key, state, holding.version + 1), holding.entry,
                          holding.version, purpose);
   };
+  count_successor(holding, -1);
   // A roll that some slots have accepted must be finished before the session can be used again. If
   // it needed room for that, such rolls could take all there is, and wait for each other for ever.
-  if (!vote.mark().has_successor() || !store(Purpose::kRoll)) {
+  bool is_stored = vote.mark().has_successor() && store(Purpose::kRoll);
+  if (!is_stored) {
     if (vote.mark().has_successor()) abridge_successor(*state.mutable_vote()->mutable_mark());
-    if (!store(Purpose::kVote)) return false;
+    is_stored = store(Purpose::kVote);
   }
-  holding.state.set_vote(vote);
-  return true;
+  if (is_stored) holding.state.set_vote(vote);
+  count_successor(holding, 1);
+  return is_stored;
+}
+
+// One reboot, or a rollback of etcd, gives every session a new slot here beside the old one (R12).
+void Store::count_successor(const Holding& holding, int sign) {
+  if (holding.state.is_open_and_written())
+    arena_.owe_to_rolls(sign * static_cast<int64_t>(holding.entry.size() + kGrowthOfASlotBytes));
 }
 
 bool Store::put(HoldingKey key, const wire::RecordHeader& header, const Bytes& fragment,

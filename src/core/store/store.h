@@ -97,6 +97,8 @@ class Store final : public Storage {
   Holding& holding_at(HoldingKey key) const;
   const HeldRecord* find_record(HoldingKey key, RecordId id) const;
   void begin_generation(HoldingKey key, Holding& holding);
+  // Adds the slot that will follow this one to what the arena owes, or takes it away.
+  void count_successor(const Holding& holding, int sign);
   void note_damage(Holding& holding);
   // Writes the next version of an entry, then removes the one at `place`.
   bool replace_entry(wire::StoredEntry entry, Place& place, uint64_t& version, Purpose purpose);

@@ -173,18 +173,10 @@ TEST_F(RebootInAFullCluster, IsRepairedFromTheReserve) {
   EXPECT_TRUE(is_repaired());
 }
 
-TEST_F(RebootInAFullCluster, OfTinySessionsWaitsForMemoryAndSaysSo) {
+TEST_F(RebootInAFullCluster, OfTinySessionsIsRepairedToo) {
   fill_and_reboot(500);
-  const wire::RepairReport report = status();
-  ASSERT_GT(report.troubles_size(), 0);
-  for (const auto& trouble : report.troubles())
-    EXPECT_THAT(trouble.why(), testing::ContainsRegex("full|add racks or memory"));
+  EXPECT_TRUE(is_repaired());
   for (const auto& [session, texts] : written_) expect_intact(session);
-  for (size_t left = written_.size() / 2; left > 0; --left) {
-    ASSERT_TRUE(ScriptedSession::remove(cluster().client("writer"), written_.begin()->first).ok());
-    written_.erase(written_.begin());
-  }
-  EXPECT_TRUE(within(2min, [&] { return is_repaired(); }));
 }
 
 }  // namespace
