@@ -315,12 +315,7 @@ Node* History::a_calm_node() {
 
 void History::forget_nodes(bool even_if_they_return) {
   for (Node& node : cluster_.nodes()) {
-    const bool is_dead = health_[&node.host()].is_dead;
-    if (!is_dead && (!even_if_they_return || node.is_up())) continue;
-    forget(node);
-    if (is_dead) continue;
-    // What the node still has is given up, and a session that awaits its retracing may need it.
-    for (Session& session : sessions_) session.is_intact = session.must_be_whole = false;
+    if (health_[&node.host()].is_dead || (even_if_they_return && !node.is_up())) forget(node);
   }
 }
 

@@ -43,10 +43,11 @@ class History {
     size_t shortest = 0;  // Less than blocks.size() after a write in doubt.
     bool may_be_deleted = false, end_called_lost = false, recovered = false, end_excused = false,
          end_called_lost_for_good = false;
-    bool knows_only_its_seeds = false;    // Its client has restarted, and has had no answer since.
-    bool is_rolled_back = false;          // It has come from a snapshot, and is not recovered yet.
-    bool must_be_whole = false;           // Its slots have every write for that recovery to find.
-    bool is_intact = false;               // No node has lost anything since the snapshot either.
+    bool knows_only_its_seeds = false;  // Its client has restarted, and has had no answer since.
+    bool is_rolled_back = false;        // It has come from a snapshot, and is not recovered yet.
+    bool must_be_whole = false;         // Its slots have every write for that recovery to find.
+    bool is_intact = false;             // No node has lost anything since the snapshot either.
+    Forgotten forgotten = Forgotten::kNothing;
     bool is_whole_unless_listed = false;  // Its last state before the rollback is known.
     int life = 0;                         // Rises when it expires or is recovered.
     int calls_left = 0;

@@ -71,6 +71,35 @@ Holdings::Holdings(Cluster& cluster, const wire::Manifest& manifest,
   }
 }
 
+Forgotten forgotten_of(Cluster& cluster, const wire::Manifest& manifest) {
+  struct Tally {
+    int width = 0;
+    int voters_left = 0;
+    bool has_lost_a_slot = false;
+  };
+  std::map<uint64_t, Tally> extents;
+  for (const wire::Extent& extent : manifest.extents())
+    extents[extent.id()].width = extent.slots_size();
+  for (Node& node : cluster.nodes()) {
+    if (!check_label(node.memory())) continue;
+    const bool is_forgotten = is_given_up(cluster, node);
+    scan_entries(node.memory(), [&](auto, const wire::StoredEntry& entry) {
+      if (entry.holding().session_id() != manifest.id()) return;
+      Tally& tally = extents[entry.extent()];
+      if (entry.holding().has_lineage()) tally.width = width_of(entry.holding().lineage().code());
+      tally.has_lost_a_slot |= is_forgotten;
+      tally.voters_left += !is_forgotten && entry.holding().incarnation() != 0 ? 1 : 0;
+    });
+  }
+  Forgotten worst = Forgotten::kNothing;
+  for (const auto& [id, tally] : extents) {
+    if (!tally.has_lost_a_slot) continue;
+    worst = std::max(
+        worst, 2 * tally.voters_left > tally.width ? Forgotten::kASlot : Forgotten::kAMajority);
+  }
+  return worst;
+}
+
 int Holdings::Record::margin_of(const std::set<uint32_t>& held, int needed) const {
   const auto racks = std::ranges::count_if(held, [&](auto slot) { return !guests.contains(slot); });
   return static_cast<int>(std::max(racks, std::min<ptrdiff_t>(needed, std::ssize(held)))) - needed;

@@ -29,4 +29,8 @@ struct Holdings {
   int least_spare_votes = 0;  // Of that and its reserved successors.
 };
 
+// What the nodes that an operator has given up take from a session, in any of its extents.
+enum class Forgotten : uint8_t { kNothing, kASlot, kAMajority };
+Forgotten forgotten_of(Cluster& cluster, const wire::Manifest& manifest);
+
 }  // namespace shardkeep::sim::histories

@@ -61,6 +61,7 @@ void History::excuse_the_departed() {
     if (!session.manifest) continue;
     const Holdings held = on_all_nodes(session);
     session.end_excused |= held.least_spare_votes < 0;
+    session.forgotten = std::max(session.forgotten, forgotten_of(cluster_, *session.manifest));
     for (uint32_t i = 0; i < session.blocks.size(); ++i)
       session.blocks[i].excused |= margin_of(held, session, i) < 0;
   }

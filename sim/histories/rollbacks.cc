@@ -97,10 +97,10 @@ void History::find_in_the_snapshot(Session& session) {
   const bool has_not_rolled =
       is_same && open_extent(*before).id() == open_extent(*session.manifest).id();
   session.is_whole_unless_listed = is_same && !session.recovered;
-  session.is_intact = session.is_whole_unless_listed && !session.end_excused &&
-                      !forgets_the_living_ && last_destruction_ < backup_at_;
+  session.is_intact =
+      session.is_whole_unless_listed && !session.end_excused && last_destruction_ < backup_at_;
   session.must_be_whole = session.is_intact || (session.is_whole_unless_listed && has_not_rolled &&
-                                                !session.end_excused && !forgets_the_living_);
+                                                !session.end_excused);
   if (!is_same) {
     reset(session);
     session.may_be_deleted = session.manifest.has_value();
@@ -160,9 +160,11 @@ void History::on_rolled_back_manifest(Session& session, const wire::Manifest& ma
   consider_a_backup();
   if (awaits_recovery(manifest)) return;
   const bool is_undisturbed = last_destruction_ < rolled_back_at_;
+  if (session.forgotten == Forgotten::kAMajority) session.is_intact = session.must_be_whole = false;
   if (session.is_intact && is_undisturbed && manifest.was_cut_short())
     fail("wrong", "{} is listed as cut short, although it is all there", session.name);
-  if (session.is_intact && last_destruction_ < Duration{} && manifest.blocks_not_found() > 0)
+  if (session.is_intact && last_destruction_ < Duration{} &&
+      session.forgotten == Forgotten::kNothing && manifest.blocks_not_found() > 0)
     fail("wrong", "{} is said to lack blocks, although nothing was destroyed", session.name);
   if (session.must_be_whole && is_undisturbed) {
     if (!was_retraced) fail("lost", "{} is given up, although it is all there", session.name);
