@@ -4,6 +4,7 @@
 
 #include "app/client/engine.h"
 #include "app/client/ready_blocks.h"
+#include "core/paxos/roll.h"
 #include "core/session/restore.h"
 
 namespace shardkeep {
@@ -496,7 +497,7 @@ SessionOptions Session::options() const {
 
 std::optional<Recovered> recovery_in(const wire::Manifest& manifest) {
   if (manifest.recoveries() == 0) return std::nullopt;
-  return Recovered{manifest.recoveries(), manifest.recovered_blocks(),
+  return Recovered{manifest.recoveries(), blocks_kept_by_recovery(manifest),
                    !manifest.recoveries_were_exact()};
 }
 

@@ -45,6 +45,26 @@ void apply_revival(wire::Manifest& manifest, const wire::Mark& final_mark, wire:
   *manifest.add_untold() = std::move(witnesses);
 }
 
+// A recovery names a new owner, so its extent seems to come after a resume. It may have gone since.
+uint32_t blocks_kept_by_recovery(const wire::Manifest& manifest) {
+  if (manifest.has_recovered_blocks() || manifest.recoveries_were_exact() ||
+      manifest.retraced_in() != 0)
+    return manifest.recovered_blocks();
+  std::vector<uint32_t> lengths;
+  uint64_t next = 0;
+  uint32_t blocks = 0;  // With which the extent in that position began.
+  for (const wire::Extent& extent : manifest.extents()) {
+    const uint64_t gone = extent.position() - next;
+    if (gone > 1) return 0;
+    if (gone == 1 && next > 0) lengths.push_back(blocks);
+    if (gone == 1) blocks = extent.mark().closed() ? 0 : extent.mark().blocks();
+    if (extent.after_resume()) lengths.push_back(blocks);
+    next = extent.position() + 1;
+    blocks = extent.mark().blocks();
+  }
+  return lengths.empty() ? 0 : std::ranges::min(lengths);
+}
+
 bool seal_reserved(wire::Manifest& manifest, const wire::Roll& roll) {
   const auto& successors = manifest.successors();
   const auto successor = std::ranges::find(successors, roll.successor(), &wire::Extent::id);

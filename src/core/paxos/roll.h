@@ -11,6 +11,10 @@ void apply_roll(wire::Manifest& manifest, const wire::Mark& final_mark, wire::Ex
 // The same, and lists the sealed extent as `untold` (R18).
 void apply_revival(wire::Manifest& manifest, const wire::Mark& final_mark, wire::Extent successor);
 
+// The length that the session's last recovery has kept. If release 0.2.0 made that, and several
+// extents may be its own, this is the least with which one of them may have begun.
+uint32_t blocks_kept_by_recovery(const wire::Manifest& manifest);
+
 // Applies the roll, and returns true, if its extent is still open and its successor is reserved.
 bool seal_reserved(wire::Manifest& manifest, const wire::Roll& roll);
 
