@@ -15,11 +15,4 @@ With two dead it showed too, and is fixed as [L702](bug-L702-votes-beside-dead-r
 
 ## A new machine that takes an address ends the old one's votes
 
-**H703 is open.** Two of three nodes were stopped with their memory. Two new machines got their addresses, and the old ones started at others 20 s later. The session was *lost*. `recover` brought
-back every block, since a replaced node keeps its fragments. It takes new machines at the addresses of half of a session's nodes, before repair has rolled it.
-
-The cure is that only a name replaces a member. But the manual promises that an address does too, `DisplacedMembers.AreNotAwaitedIfNewMachinesHaveTheirAddresses` holds it to that, and procedures that
-follow it would then wait for a `forget`. Nothing that a node can observe tells a reinstalled machine from a borrowed address. A wait before the mark would only move the window. So it needs a decision to change that promise.
-
-The worse form, in which the old nodes go on serving an owner, needs two live machines at one address for most of a session's slots. The simulator cannot arrange that, and it was not tried.
-The test is `BorrowedAddresses.CostNoVotes`.
+It showed, as [H703](bug-H703-borrowed-addresses.md).

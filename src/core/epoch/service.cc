@@ -68,7 +68,8 @@ void RollbackService::read_members(JobRef job) {
     if (!records) return answer(job, refusal_for(records.error()));
     Reply reply;
     for (const wire::Member& member : records->members) {
-      if (!member.departed()) *reply.mutable_members()->add_entries()->mutable_member() = member;
+      if (!is_off_the_list(member))
+        *reply.mutable_members()->add_entries()->mutable_member() = member;
     }
     answer(job, reply);
   });

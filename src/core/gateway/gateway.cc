@@ -556,13 +556,14 @@ wire::SessionView Gateway::view_of(const wire::Manifest& manifest,
   for (const NodeId node : contacts_of(manifest)) {
     const KnownMember* peer = membership_.find(node);
     const bool has_left = changed_at && manifests_.departures().has_left(node, *changed_at);
-    if (!peer && !has_left) continue;
+    const std::string* keeper = peer ? nullptr : manifests_.departures().name_if_it_keeps(node);
+    if (!peer && !has_left && !keeper) continue;
     wire::Contact& contact = *view.add_contacts();
     contact.set_node(raw(node));
     contact.set_departed(has_left);
-    if (const std::string* name = manifests_.departures().name_if_it_keeps(node); name && !peer) {
-      contact.set_keeps_fragments(true);
-      contact.set_name_if_down(*name);
+    if (keeper) {
+      has_left ? contact.set_keeps_fragments(true) : contact.set_presumed_dead(true);
+      contact.set_name_if_down(*keeper);
     }
     if (!peer) continue;
     contact.set_address(peer->member().address());

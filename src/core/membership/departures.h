@@ -21,7 +21,7 @@ class Departures {
   // For a node that a manifest of this revision names. Only records that are no older than the
   // manifest count, since the node may have got its slot after an earlier departure.
   bool has_left(NodeId node, Revision named_at) const;
-  // The name of one that has left, if it would return with its fragments (R11).
+  // The name of one that has left or was displaced, if it would return with its fragments (R11).
   const std::string* name_if_it_keeps(NodeId node) const;
 
   // Whether reading the records again could prove more about these nodes.

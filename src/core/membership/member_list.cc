@@ -29,7 +29,7 @@ bool is_same_run(const wire::Rumour& a, const wire::Rumour& b) {
   return a.registered_at() == b.registered_at() &&
          a.member().incarnation() == b.member().incarnation() &&
          a.member().address() == b.member().address() && a.moved() == b.moved() &&
-         a.member().departed() == b.member().departed();
+         is_off_the_list(a.member()) == is_off_the_list(b.member());
 }
 
 // Both have the same address.
@@ -45,7 +45,7 @@ bool is_well_formed(const wire::Member& member) {
 }
 
 bool keeps_its_fragments(const wire::Member& member, uint64_t epoch) {
-  return member.departed() && !(member.has_given_up_in() && member.given_up_in() == epoch);
+  return is_off_the_list(member) && !(member.has_given_up_in() && member.given_up_in() == epoch);
 }
 
 bool supersedes(const wire::Rumour& a, const wire::Rumour& b) { return rank_of(a) > rank_of(b); }
@@ -144,6 +144,12 @@ const KnownMember* MemberList::find(NodeId node) const {
   return found == by_id_.end() ? nullptr : found->second;
 }
 
+const KnownMember* MemberList::find_displaced(NodeId node) const {
+  const auto found = latest_by_id_.find(node);
+  if (found == latest_by_id_.end() || find(node)) return nullptr;
+  return found->second->member().departed() ? nullptr : found->second;
+}
+
 const KnownMember* MemberList::find_name(const std::string& name) const {
   const auto found = peers_.find(name);
   return found == peers_.end() ? nullptr : &found->second;
@@ -188,15 +194,18 @@ void MemberList::take_over(KnownMember& peer, const wire::Rumour& rumour) {
   // Stewards count on a replaced member's fragments until it is forgotten.
   const bool is_given_up = peer.replaced && rumour.member().has_given_up_in();
   if (find(peer.id()) == &peer) {
-    const bool stays = peer.id() == NodeId{rumour.member().node()} && !rumour.member().departed();
+    const bool stays =
+        peer.id() == NodeId{rumour.member().node()} && !is_off_the_list(rumour.member());
     stays ? unindex(peer) : retire(peer);
   }
   ++members_version_;
   const uint64_t before = peer.member().incarnation();
   if (before != 0 && before != rumour.member().incarnation()) peer.emptied_at = clock_.now();
+  latest_by_id_.erase(peer.id());
   peer.rumour = rumour;
+  latest_by_id_[peer.id()] = &peer;
   peer.rumour.mutable_member()->clear_vacated();  // Only that member needs them.
-  peer.replaced = rumour.member().departed();
+  peer.replaced = is_off_the_list(rumour.member());
   peer.up = false;
   peer.presumed_dead = false;
   if (peer.replaced && is_given_up) on_change_(peer);

@@ -31,8 +31,12 @@ struct KnownMember {
 
 bool is_well_formed(const wire::Member& member);
 
-// Whether it has departed, but would return with its fragments (R11). An operator's word holds only
-// in its own epoch: one from a snapshot may have been carried out, and new data stored since.
+inline bool is_off_the_list(const wire::Member& member) {
+  return member.departed() || member.displaced();
+}
+
+// Whether it is off the list, but would return with its fragments (R11). An operator's word holds
+// only in its own epoch: one from a snapshot may have been carried out, and new data stored since.
 bool keeps_its_fragments(const wire::Member& member, uint64_t epoch);
 bool supersedes(const wire::Rumour& a, const wire::Rumour& b);
 
@@ -52,6 +56,8 @@ class MemberList {
 
   // Pointers stay valid, but a name may pass to another node.
   const KnownMember* find(NodeId node) const;  // Null if unknown or replaced.
+  // Null unless it has only lost its address, and so may return with its votes.
+  const KnownMember* find_displaced(NodeId node) const;
   const KnownMember* find_name(const std::string& name) const;
   const KnownMember* find_address(const Address& address) const;  // The last to register there.
   // The others have lost the address to a member that moved, and may yet start at another.
@@ -91,6 +97,7 @@ class MemberList {
   std::function<void(const KnownMember&)> on_change_;
   std::map<std::string, KnownMember> peers_;
   boost::unordered_flat_map<NodeId, KnownMember*> by_id_;
+  boost::unordered_flat_map<NodeId, const KnownMember*> latest_by_id_;  // Replaced ones too.
   std::unordered_map<Address, std::vector<KnownMember*>> by_address_;
   std::map<uint64_t, const KnownMember*> by_sequence_;
   std::unordered_map<const KnownMember*, Pending> suspicion_timers_;

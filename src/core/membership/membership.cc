@@ -48,7 +48,7 @@ void Membership::hear(const wire::Rumour& rumour) {
   const bool about_us =
       rumour.member().node() == self().node() && rumour.member().name() == self().name();
   if (excludes_us(rumour.member())) excluded_at_ = std::max(excluded_at_, rumour.registered_at());
-  if (about_us && rumour.member().departed()) return register_after(rumour.registered_at());
+  if (about_us && is_off_the_list(rumour.member())) return register_after(rumour.registered_at());
   if (about_us && member_list_.merge_vouches(rumour)) send_updates();
   if (!about_us) {
     if (!member_list_.merge(rumour)) return;
@@ -75,7 +75,8 @@ void Membership::hear(const wire::Rumour& rumour) {
 }
 
 bool Membership::excludes_us(const wire::Member& record) const {
-  return record.name() == self().name() && (record.departed() || record.node() != self().node());
+  return record.name() == self().name() &&
+         (is_off_the_list(record) || record.node() != self().node());
 }
 
 void Membership::register_after(Revision revision) {
@@ -86,8 +87,9 @@ void Membership::before_replacing(const wire::Rumour& record) {
   if (!excludes_us(record.member()) || record.registered_at() <= renewed_for_) return;
   renewed_for_ = record.registered_at();
   excluded_at_ = std::max(excluded_at_, renewed_for_);
-  runtime_.counters.add("membership.renewed");
   const wire::Member& member = record.member();
+  if (member.node() == self().node() && !member.departed()) return;  // It was only displaced.
+  runtime_.counters.add("membership.renewed");
   const bool by_an_operator =
       member.node() == self().node() && !keeps_its_fragments(member, epoch());
   if (renew_) own_.mutable_member()->set_incarnation(raw(renew_(by_an_operator)));
@@ -178,7 +180,7 @@ bool Membership::has_its_address() const {
 
 // That a member was replaced at its address follows only from its successor's record. Once that had
 // moved on, a node that restarts would take the old member for a present one. So the successor
-// marks it as departed, when a poll has just proved whose address it is. If it has moved on before
+// marks it as displaced, when a poll has just proved whose address it is. If it has moved on before
 // etcd took that write, it makes up for it, unless the old member has registered since.
 void Membership::replace_a_predecessor() {
   if (!may_have_predecessor_ || replacing_predecessor_ || !find(NodeId{self().node()})) return;
@@ -186,7 +188,7 @@ void Membership::replace_a_predecessor() {
     const wire::Member& member = known.member();
     const bool is_here = known.replaced && member.address() == self().address();
     const Revision taken_at = vacated_at(member.address());
-    if ((!is_here && known.rumour.registered_at() >= taken_at) || member.departed() ||
+    if ((!is_here && known.rumour.registered_at() >= taken_at) || is_off_the_list(member) ||
         member.node() == self().node() || predecessors_tried_.contains(known.sequence)) {
       continue;
     }
@@ -360,8 +362,9 @@ Pending Membership::mark_departed_if(const wire::Member& member, bool is_replace
       return std::nullopt;  // A new node has taken the name, which has the same effect.
     }
     if (!still_applies(registered)) return std::nullopt;
-    if (registered.departed() && is_replaced) return std::nullopt;
-    registered.set_departed(true);
+    if (is_off_the_list(registered) && is_replaced) return std::nullopt;
+    registered.set_displaced(is_replaced);
+    registered.set_departed(!is_replaced);
     if (!is_replaced) registered.set_given_up_in(epoch);
     // If it returns, it must not pass for a machine that was new at this write.
     registered.set_replaces_before(replaces_before(registered, item.changed_at));

@@ -45,7 +45,7 @@ Pending Admission::ask_etcd(const wire::Admit& who, Callback<bool> done) {
     if (!items) return done(items.error());
     wire::Member record;
     done(record.ParseFromString(items->front().value.value_or("")) && record.node() == node &&
-         !record.departed() && items->back().changed_at < items->front().changed_at);
+         !is_off_the_list(record) && items->back().changed_at < items->front().changed_at);
   };
   return catalog_.get({member_key(who.name()), summons_key(NodeId{who.node()})},
                       Consistency::kLogged, std::move(on_read));

@@ -136,14 +136,20 @@ TEST_F(DisplacedMembers, AreNotAwaitedOnceTheyAreForgotten) {
   EXPECT_TRUE(may_stop());
 }
 
-TEST_F(DisplacedMembers, AreNotAwaitedIfNewMachinesHaveTheirAddresses) {
+TEST_F(DisplacedMembers, AreOffTheListButAwaitedIfNewMachinesHaveTheirAddresses) {
   start(early);
+  Request give_up;
   for (Node* node : late) {
+    wire::Steer& steer = *give_up.mutable_steer();
+    steer.has_forget() ? steer.add_forget_too(node->name()) : steer.set_forget(node->name());
     node->replace_identity();
     node->flags().name = "successor-of-" + node->name();
   }
   start(late);
   EXPECT_EQ(members(), 14);
+  EXPECT_FALSE(may_stop());
+  ASSERT_EQ(ask(s.client("operator"), *early[0], give_up).status(), wire::Reply::OK);
+  s.wait(1min);
   EXPECT_TRUE(may_stop());
 }
 

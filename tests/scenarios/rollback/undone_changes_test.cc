@@ -88,19 +88,6 @@ class RecoveryAfterTheSnapshot : public testing::Test {
     s.wait(1min);
   }
 
-  bool is_forgotten(const Node& node) {
-    const KeySpace& keys = s.etcd().keys();
-    for (const KvEntry& entry : keys.range({"shardkeep/", "shardkeep0"}, keys.revision()).entries) {
-      wire::Stored stored;
-      wire::Member member;
-      if (entry.key.ends_with("/" + node.name()) && stored.ParseFromString(entry.value) &&
-          member.ParseFromString(stored.value())) {
-        return member.departed();
-      }
-    }
-    return false;
-  }
-
   Scenario s{three_racks()};
   std::vector<Node*> first;
   std::vector<Node*> later;
@@ -252,7 +239,7 @@ TEST_F(RecoveryAfterTheSnapshot, ControlNewMachinesMayReplaceMembersLongAfterARo
   go_through_a_rollback(s, s.etcd().keys().revision());
   for (Node* node : later) node->crash();
   add_machines_at_the_later_addresses();
-  for (Node* node : later) EXPECT_TRUE(is_forgotten(*node));
+  for (Node* node : later) EXPECT_TRUE(s.member(node->name())->displaced());
 }
 
 // Most of the session's nodes are down while it is deleted, and its name is used again.

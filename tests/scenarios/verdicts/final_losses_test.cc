@@ -140,7 +140,7 @@ class DisplacedHolders : public FinalLoss {
       fresh.start();
     }
     s.wait(1min);
-    for (Node* node : three) ASSERT_TRUE(s.member(node->name())->departed());
+    for (Node* node : three) ASSERT_TRUE(s.member(node->name())->displaced());
     ASSERT_EQ(read(), "lost_for_now");
   }
 

@@ -28,8 +28,10 @@ const KnownMember* first_able_member(const Membership& membership) {
 }
 
 bool has_a_holder_down(const wire::Manifest& manifest, const Membership& membership) {
-  return names_any(manifest,
-                   [&](NodeId node) { return membership.find(node) && !membership.is_up(node); });
+  return names_any(manifest, [&](NodeId node) {
+    return (membership.find(node) && !membership.is_up(node)) ||
+           membership.member_list().find_displaced(node);
+  });
 }
 
 int votes_of(const wire::Extent& extent, const Membership& membership) {
@@ -41,7 +43,10 @@ int votes_of(const wire::Extent& extent, const Membership& membership) {
 
 bool may_regain_a_majority(const wire::Extent& open, const Membership& membership) {
   const auto may_vote = [&](const wire::Slot& slot) {
-    return voter_of(slot, membership) != nullptr;
+    const KnownMember* displaced =
+        membership.member_list().find_displaced(NodeId{slot.holder().node()});
+    return displaced ? displaced->member().incarnation() == slot.holder().incarnation()
+                     : voter_of(slot, membership) != nullptr;
   };
   return std::ranges::count_if(open.slots(), may_vote) >= majority_of(open);
 }
