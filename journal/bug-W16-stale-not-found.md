@@ -11,7 +11,7 @@ passes through etcd's log, and its condition never holds, so it stores nothing.
 The write was first a put, which a full etcd refuses even if it is not carried out, and the gateway then believed a linearizable
 read. It is now a deletion. A real etcd 3.4.23 under its alarm for lack of space took that, and its log grew by one entry.
 
-**What is left.** Listings of names are still only linearizable.
+**What was left.** Listings of names, which became [W844](bug-W844-stale-listing.md).
 
 **Test.** `StaleEtcd.*`.
 

@@ -526,12 +526,13 @@ void Gateway::remove_damaged(Job& job) {
 
 void Gateway::list_sessions(Job& job) {
   const wire::ListSessions& list = job.request.list_sessions();
-  job.step = manifests_.list(list.prefix(), list.after(), [this, &job](Result<wire::Names> names) {
-    if (!names) return answer(job, refusal_for(names.error()));
-    Reply reply;
-    *reply.mutable_names() = *std::move(names);
-    answer(job, reply);
-  });
+  job.step = manifests_.list(list.prefix(), list.after(), Consistency::kLogged,
+                             [this, &job](Result<wire::Names> names) {
+                               if (!names) return answer(job, refusal_for(names.error()));
+                               Reply reply;
+                               *reply.mutable_names() = *std::move(names);
+                               answer(job, reply);
+                             });
 }
 
 void Gateway::list_members(Job& job) {

@@ -363,9 +363,9 @@ Pending Manifests::swap(std::string name, std::shared_ptr<Attempt> attempt, Cata
                          patience_of_ ? patience_of_(name) : Duration{});
 }
 
-Pending Manifests::list(std::string_view prefix, std::string_view after,
+Pending Manifests::list(std::string_view prefix, std::string_view after, Consistency consistency,
                         Callback<wire::Names> done) {
-  return lister_.list(key_of(prefix), key_of(after), [done](const auto& page) {
+  return lister_.list(key_of(prefix), key_of(after), consistency, [done](const auto& page) {
     if (!page) return done(page.error());
     wire::Names names;
     for (const std::string& key : page->keys)

@@ -131,7 +131,7 @@ class Manifests {
   }
 
   [[nodiscard]] Pending list(std::string_view prefix, std::string_view after,
-                             Callback<wire::Names> done);
+                             Consistency consistency, Callback<wire::Names> done);
 
   // For a caller that is about to change a manifest in the foreground (WritePacer).
   [[nodiscard]] Pending in_turn(std::function<Pending()> begin) {

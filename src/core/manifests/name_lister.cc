@@ -8,7 +8,8 @@ namespace shardkeep {
 
 class NameLister::Listing : public Operation {
  public:
-  Listing(NameLister& lister, std::string prefix, std::string after, Callback<Page> done)
+  Listing(NameLister& lister, std::string prefix, std::string after, Consistency consistency,
+          Callback<Page> done)
       : lister_(lister),
         prefix_(std::move(prefix)),
         after_(std::move(after)),
@@ -17,7 +18,7 @@ class NameLister::Listing : public Operation {
     const auto known = std::ranges::find(lister_.recent_, after_, &Density::last_key);
     if (known != lister_.recent_.end())
       kept_bytes_ = std::min(kept_bytes_, known->shared_bytes + 1);
-    read();
+    read(consistency);
   }
 
  private:
@@ -32,16 +33,17 @@ class NameLister::Listing : public Operation {
     return "";
   }
 
-  void read() {
+  // The catalog takes no read that is older than the first, so later ones need no more.
+  void read(Consistency consistency = Consistency::kLinearizable) {
     const Catalog::Scan scan{.prefix = prefix_,
                              .after = page_.keys.empty() ? after_ : page_.keys.back(),
                              .limit = static_cast<uint32_t>(kNamesPerPage - page_.keys.size()),
                              .keys_only = true,
                              .before = end_of_range()};
-    step_ = lister_.catalog_.scan(scan, Consistency::kLinearizable,
-                                  [this, is_last = scan.before.empty()](auto found) {
-                                    found ? take(*found, is_last) : finish(done_, found.error());
-                                  });
+    step_ =
+        lister_.catalog_.scan(scan, consistency, [this, is_last = scan.before.empty()](auto found) {
+          found ? take(*found, is_last) : finish(done_, found.error());
+        });
   }
 
   void take(Catalog::Page& found, bool is_last) {
@@ -73,8 +75,10 @@ class NameLister::Listing : public Operation {
   Pending step_;
 };
 
-Pending NameLister::list(std::string prefix, std::string after, Callback<Page> done) {
-  return std::make_unique<Listing>(*this, std::move(prefix), std::move(after), std::move(done));
+Pending NameLister::list(std::string prefix, std::string after, Consistency consistency,
+                         Callback<Page> done) {
+  return std::make_unique<Listing>(*this, std::move(prefix), std::move(after), consistency,
+                                   std::move(done));
 }
 
 }  // namespace shardkeep

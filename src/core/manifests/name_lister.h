@@ -20,7 +20,8 @@ class NameLister {
 
   // The next keys after `after` that start with `prefix`. A first page has no key to go by, so it
   // costs etcd a walk over all of them.
-  [[nodiscard]] Pending list(std::string prefix, std::string after, Callback<Page> done);
+  [[nodiscard]] Pending list(std::string prefix, std::string after, Consistency consistency,
+                             Callback<Page> done);
 
  private:
   class Listing;

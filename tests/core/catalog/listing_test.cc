@@ -40,7 +40,8 @@ struct Listing : ClusterTest {
     for (bool has_more = true; has_more;) {
       if (!lister || changes_gateway) lister.emplace(catalog);
       const auto page = await<NameLister::Page>([&](auto done) {
-        return lister->list(prefix, listed.empty() ? "" : listed.back(), done);
+        return lister->list(prefix, listed.empty() ? "" : listed.back(), Consistency::kLogged,
+                            done);
       });
       listed.insert(listed.end(), page->keys.begin(), page->keys.end());
       has_more = page->has_more;

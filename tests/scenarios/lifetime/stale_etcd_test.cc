@@ -14,8 +14,8 @@ KvReply sample_etcd(Scenario& s) {
 
 // catalog.h: "etcd 3.4 can serve a stale 'linearizable' read after a pause". The fake never
 // does, so this answers the held reads in its place, until the call has ended.
-void answer_as_before(Scenario& s, Gate& reads, const KvReply& before,
-                      const Future<ScriptedSession>& call) {
+template <typename T>
+void answer_as_before(Scenario& s, Gate& reads, const KvReply& before, const Future<T>& call) {
   s.world().run_until([&] {
     const std::vector<PacketPtr> held = reads.held();
     reads.drop();
@@ -93,6 +93,25 @@ TEST(StaleEtcd, DoesNotMakeACreateSayThatADeletedSessionExists) {
     const auto created = ScriptedSession::create(s.client("b-" + std::to_string(i)), name_of(i));
     answer_as_before(s, *reads, before, created);
     EXPECT_NE(created.outcome(), "exists");
+  }
+}
+
+TEST(StaleEtcd, HidesNoSessionFromAListing) {
+  Scenario s({.racks = 14, .nodes_per_rack = 4});
+  const KvReply before = sample_etcd(s);
+  const GatePtr reads = s.hold(to(s.etcd().host(0)) & ~etcd_writes());
+  const auto created = ScriptedSession::create(s.client("a"), kName);
+  answer_as_before(s, *reads, before, created);
+  ASSERT_TRUE(created.ok());
+
+  Request request;
+  request.mutable_list_sessions();
+  for (Node& node : s.nodes()) {
+    const Future<wire::Reply> listed(s.world());
+    node.server().handle(
+        request, {}, [done = listed.callback()](const wire::Reply& reply, auto) { done(reply); });
+    answer_as_before(s, *reads, before, listed);
+    EXPECT_THAT((*listed).names().names(), ElementsAre(kName));
   }
 }
 

@@ -104,22 +104,23 @@ void OrphanSweeper::begin_sweep() {
 }
 
 void OrphanSweeper::list_names() {
-  step_ = ctx_.manifests.list("", listed_up_to_, [this](const Result<wire::Names>& page) {
-    if (!page) {
-      ctx_.doubts_etcd = true;
-      return then(is_our_job() ? &OrphanSweeper::list_names : &OrphanSweeper::give_up_sweep,
-                  kOrphanSweepPause);
-    }
-    names_.assign(page->names().begin(), page->names().end());
-    has_more_names_ = page->more() && !names_.empty();
-    // Suspects that this page skips have been deleted.
-    const auto last = has_more_names_ ? suspects_.upper_bound(names_.back()) : suspects_.end();
-    for (auto at = suspects_.upper_bound(listed_up_to_); at != last;) {
-      at = std::ranges::binary_search(names_, at->first) ? std::next(at) : suspects_.erase(at);
-    }
-    if (has_more_names_) listed_up_to_ = names_.back();
-    read_manifests();
-  });
+  step_ = ctx_.manifests.list(
+      "", listed_up_to_, Consistency::kLinearizable, [this](const Result<wire::Names>& page) {
+        if (!page) {
+          ctx_.doubts_etcd = true;
+          return then(is_our_job() ? &OrphanSweeper::list_names : &OrphanSweeper::give_up_sweep,
+                      kOrphanSweepPause);
+        }
+        names_.assign(page->names().begin(), page->names().end());
+        has_more_names_ = page->more() && !names_.empty();
+        // Suspects that this page skips have been deleted.
+        const auto last = has_more_names_ ? suspects_.upper_bound(names_.back()) : suspects_.end();
+        for (auto at = suspects_.upper_bound(listed_up_to_); at != last;) {
+          at = std::ranges::binary_search(names_, at->first) ? std::next(at) : suspects_.erase(at);
+        }
+        if (has_more_names_) listed_up_to_ = names_.back();
+        read_manifests();
+      });
 }
 
 void OrphanSweeper::read_manifests() {
