@@ -12,4 +12,4 @@ lost (reasoned): some session has always been deleted since the snapshot, so eve
 
 **Cost.** Its leftover slots keep a drain from ending until it is removed.
 
-**Test.** `Safeguard.KeepsASessionThatOnlyLateNodesHaveAndRecoversItInTheNextRun`.
+**Test.** `LateNodes.KeepTheSessionForTheNextRun`.

@@ -1,11 +1,16 @@
-# L724: nodes of 0.3.0 free the sessions that the command says are kept
+# L724: nodes of 0.3.0 freed the sessions that the command said were kept
 
 **Found by** an independent test of [the safeguard](rollback-safeguard.md) on the real programs, by a model.
 
-**Open.** etcd was rolled back when one rack of four had been upgraded. The command listed six sessions as kept, and the old nodes freed them within 15 s.
+**How it showed.** etcd was rolled back when one rack of four had been upgraded. The command listed six sessions as kept, and the old nodes freed them within 15 s.
 
-**Cause.** 0.3.0 spares nothing, and its answer to the command cannot be told from a new node's.
+**Cause.** 0.3.0 spares nothing once it has entered the new epoch.
 
-**A cure, not tried.** Nodes say that they can spare, and the command refuses to begin an epoch until all do. The command and the manual now warn, which is no fix.
+**Fix.** It never enters one. The request that begins an epoch has a new number, which 0.3.0 does not know. The epoch's record has etcd's id in a fourth word,
+and another id where 0.3.0 looks for it. Such a node therefore keeps its alarm, and frees nothing. The command waits for it, and says to upgrade it.
 
-**Test.** `test_no_session_is_said_to_be_kept_that_nodes_of_the_last_release_free`, an expected failure.
+**An option that lost** (reasoned). Asking every node for its version first would miss those that are down, or that the snapshot lacks.
+
+**Cost.** `accept-restore` and the nodes must be of the same release. After a rollback, no node can go back to 0.3.0.
+
+**Test.** `test_a_rollback_amid_an_upgrade_frees_no_session_that_the_snapshot_lacks`.

@@ -87,6 +87,12 @@ inline uint64_t epoch_of(const wire::Manifest& manifest) {
 inline bool awaits_recovery(const wire::Manifest& manifest) {
   return open_extent(manifest).epoch() < manifest.retraced_in();
 }
+// Whether no member had anything of the session when it was retraced. Nodes that were late for that
+// may have all of it. So it neither expires nor can be recovered. It is kept until it is deleted,
+// and each run of the command looks again.
+inline bool has_vanished(const wire::Manifest& manifest) {
+  return manifest.retraced_in() != 0 && manifest.vanished_at() == manifest.recoveries();
+}
 
 // Returns null if the manifest has no such extent.
 const wire::Extent* find_extent(const wire::Manifest& manifest, ExtentId id);

@@ -14,6 +14,9 @@ namespace {
 // Of those that only wait for silent members or for room. All others are named.
 constexpr size_t kSessionsExplained = 10;
 
+// They would free the sessions that the snapshot lacks, so they neither begin nor enter an epoch.
+constexpr const char* kUpgradeFirst = "Upgrade any node that still runs 0.3.0";
+
 // Returns how many sessions have lost anything.
 size_t print_losses(const epoch::Acceptance& outcome) {
   std::set<std::string> named;
@@ -46,7 +49,7 @@ void print_later_sessions(const epoch::Acceptance& outcome, bool are_freed) {
   if (outcome.later.empty() || are_freed) return;
   fmt::print(
       "Only a rollback to a newer snapshot can bring those back. To free their space, run this "
-      "command with --free-later-sessions. Nodes that still run 0.3.0 have kept nothing.\n");
+      "command with --free-later-sessions.\n");
 }
 
 void print_outcome(const epoch::Acceptance& outcome, const AcceptFlags& flags) {
@@ -66,8 +69,9 @@ void print_outcome(const epoch::Acceptance& outcome, const AcceptFlags& flags) {
 std::string advice_for(const epoch::Acceptance& outcome) {
   std::string advice = "some sessions are not recovered yet, and nothing of theirs is freed. ";
   if (!outcome.silent_members.empty()) {
-    advice += fmt::format("Start these nodes, or `shardkeep forget` them: {}. ",
-                          fmt::join(outcome.silent_members, ", "));
+    advice += fmt::format(
+        "Start these nodes, or `shardkeep forget` them: {}. {}, since it counts as stopped. ",
+        fmt::join(outcome.silent_members, ", "), kUpgradeFirst);
   }
   if (outcome.awaits_newer_nodes) {
     advice +=
@@ -112,6 +116,8 @@ void run_accept_restore(const ClientOptions& cluster, AcceptFlags flags) {
     loop.stop();
   });
   loop.run();
+  if (result->is(ErrorCode::kUnavailable))
+    throw FatalError(ErrorCode::kUnavailable, result->error().message + ". " + kUpgradeFirst);
   if (!*result) throw FatalError(result->error().code, result->error().message);
   const epoch::Acceptance& outcome = **result;
   if (outcome.epoch == 0) {
@@ -133,7 +139,8 @@ void run_accept_restore(const ClientOptions& cluster, AcceptFlags flags) {
   if (!outcome.later_error.empty()) {
     throw FatalError(ErrorCode::kUnavailable,
                      "the nodes may still keep sessions that are not in the snapshot, since " +
-                         outcome.later_error + ". Run this command again");
+                         outcome.later_error + ". " + kUpgradeFirst +
+                         ", and run this command again");
   }
 }
 

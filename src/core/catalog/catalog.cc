@@ -439,12 +439,14 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done, Duratio
 
   const Revision floor = txn.serializable ? 0 : stamp_.revision;
   auto on_reply = [this, done, floor, only_key, wrote = !txn.writes.empty(),
-                   skip = prefix.size()](Result<KvReply> reply) {
+                   is_a_hint = txn.serializable, skip = prefix.size()](Result<KvReply> reply) {
     // Never pass on kFull for a change, which tells callers that the nodes are full and that the
     // change was not made.
     if (!reply) return done(unavailable(reply.error().message));
     if (const Status trusted = check_reply(*reply, wrote, floor); !trusted)
       return done(trusted.error());
+    // The alarm may have been raised while this was on its way.
+    if (!is_a_hint && !alarm_.empty()) return done(unavailable(alarm_));
     reply->pages.pop_back();
     for (KvPage& page : reply->pages) {
       for (KvEntry& entry : page.entries) entry.key.erase(0, skip);
@@ -517,7 +519,6 @@ Status Catalog::check_reply(const KvReply& reply, bool wrote, Revision floor) {
   if (ours && before >= floor && epoch.number >= stamp_.epoch) {
     stamp_.revision = std::max(stamp_.revision, reply.revision);
     note_pace();
-    if (wrote && !alarm_.empty()) return unavailable(alarm_);
     return Ok{};
   }
   if (wrote) {

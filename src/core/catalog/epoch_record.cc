@@ -26,11 +26,14 @@ uint64_t word_in(const std::string& text, size_t index) {
 EpochRecord epoch_in(const KvPage& id_page) {
   if (id_page.entries.empty()) return {};
   const std::string& value = id_page.entries.front().value;
-  return {word_in(value, 1), word_in(value, 2)};
+  return {word_in(value, 1), word_in(value, value.size() > 3 * kWordBytes ? 3 : 2)};
 }
 
+// Release 0.3.0 has etcd's id in the third word. Its nodes would free the sessions that a snapshot
+// lacks, so they must not enter the epoch. With another id there, they keep their alarm.
 std::string id_value(ClusterId cluster, EpochRecord epoch) {
-  return fmt::format("{:016x} {:016x} {:016x}", raw(cluster), epoch.number, epoch.etcd);
+  return fmt::format("{:016x} {:016x} {:016x} {:016x}", raw(cluster), epoch.number, ~epoch.etcd,
+                     epoch.etcd);
 }
 
 uint64_t epoch_after(uint64_t known, Duration wall_time, Random& random) {

@@ -12,6 +12,8 @@ wire::Holdings::Entry entry_of(HoldingKey key, const HoldingView& holding) {
   entry.set_slot(key.slot);
   entry.set_records(holding.usage().records);
   *entry.mutable_state() = holding.state.parse();
+  if (entry.state().vote().has_lineage())
+    *entry.mutable_state()->mutable_lineage() = entry.state().vote().lineage();
   if (!entry.state().vote().mark().has_successor()) return entry;
   wire::Mark& mark = *entry.mutable_state()->mutable_vote()->mutable_mark();
   mark.mutable_successor()->clear_contacts();

@@ -33,6 +33,15 @@ bool store_with_drops(Storage& store, HoldingKey key, wire::Vote vote, const Ran
   return store.set_vote(key, vote);
 }
 
+// This node's slot of one of the manifest's extents.
+std::optional<HoldingKey> own_slot(const Storage& store, const wire::Manifest& manifest,
+                                   const wire::Extent& extent) {
+  const std::optional<HoldingKey> key = store.holding_from({ExtentId{extent.id()}});
+  if (!key || raw(key->extent) != extent.id()) return std::nullopt;
+  const HoldingState& state = store.find(*key)->state;
+  return state.session_id() == manifest.id() ? key : std::nullopt;
+}
+
 }  // namespace
 
 DropNotes::DropNotes(Peers& peers, Storage& store, ManifestCache& cache,
@@ -42,9 +51,28 @@ DropNotes::DropNotes(Peers& peers, Storage& store, ManifestCache& cache,
       cache_(cache),
       membership_(membership),
       subscription_(cache.on_change([this](const std::string& name) {
+        note_lineages(name);
         note_opening(name);
         hand_over(name);
       })) {}
+
+void DropNotes::note_lineages(const std::string& session) {
+  const ManifestRead* read = cache_.find(session);
+  if (!read || !read->manifest) return;
+  const wire::Manifest& manifest = *read->manifest;
+  for (const wire::Extent& extent : manifest.extents()) {
+    const std::optional<HoldingKey> key = own_slot(store_, manifest, extent);
+    if (!key || extent.position() == 0 || store_.find(*key)->created_at != Time::min()) continue;
+    wire::StoredHolding state = store_.find(*key)->state.parse();
+    if (state.vote().dropped_in() != 0 || state.has_lineage() || state.vote().has_lineage())
+      continue;
+    wire::Agree described;
+    describe_copy(described, manifest, extent);
+    *state.mutable_vote()->mutable_lineage() = described.lineage();
+    store_with_drops(store_, *key, state.vote(),
+                     extent.mark().closed() ? RangeSet() : missing_positions(manifest));
+  }
+}
 
 void DropNotes::note_opening(const std::string& session) {
   const ManifestRead* read = cache_.find(session);
@@ -54,11 +82,10 @@ void DropNotes::note_opening(const std::string& session) {
   const uint64_t sealed_end =
       manifest.extents_size() > 1 ? manifest.extents().rbegin()[1].position() + 1 : 0;
   if (sealed_end == open.position()) return;
-  const std::optional<HoldingKey> key = store_.holding_from({ExtentId{open.id()}});
-  if (!key || raw(key->extent) != open.id()) return;
-  const HoldingState& state = store_.find(*key)->state;
-  wire::Vote vote = state.parse_vote();
-  if (state.session_id() != manifest.id() || vote.has_opening() || vote.dropped_in() != 0) return;
+  const std::optional<HoldingKey> key = own_slot(store_, manifest, open);
+  if (!key) return;
+  wire::Vote vote = store_.find(*key)->state.parse_vote();
+  if (vote.has_opening() || vote.dropped_in() != 0) return;
   vote.mutable_opening()->set_blocks(open.mark().blocks());
   if (manifest.ttl_serial() > 0) *vote.mutable_opening()->mutable_ttl() = ttl_of(manifest, {});
   store_with_drops(store_, *key, std::move(vote), missing_positions(manifest));

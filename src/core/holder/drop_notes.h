@@ -8,6 +8,9 @@
 //
 // An empty extent leaves no stub, and its notes go with it. So a slot of the open extent that sees
 // the extent before it gone notes all gaps by itself, with the length and the time to live.
+//
+// A slot that release 0.2.0 made knows neither its code nor the earlier drops. It notes both when
+// its node first reads the manifest.
 #pragma once
 
 #include <optional>
@@ -28,6 +31,7 @@ class DropNotes {
   void hand_over(const std::string& session);
 
  private:
+  void note_lineages(const std::string& session);
   void note_opening(const std::string& session);
   std::vector<HoldingKey> stubs_to_hand_over(const std::string& session) const;
   void go_on_after(Duration pause);

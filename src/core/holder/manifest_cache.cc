@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "core/holder/sparing.h"
 #include "core/holder/tuning.h"
 #include "core/manifests/share.h"
 #include "wire/extent.h"
@@ -180,6 +181,7 @@ void ManifestCache::note_whether_settled(const std::string& session) {
            state.position() <= open_extent(*read->manifest).position();
   };
   const bool is_settled = read && read->manifest && !unreadable_.contains(session) &&
+                          !has_remains_of_vanished(store_, *read->manifest) &&
                           std::ranges::all_of(store_.sessions().at(session), is_covered);
   is_settled ? void(unsettled_.erase(session)) : void(unsettled_.insert(session));
 }

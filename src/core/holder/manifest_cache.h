@@ -40,7 +40,8 @@ class ManifestCache {
   // Call this whenever the store has taken a slot.
   void on_adoption(const std::string& session) { unsettled_.insert(session); }
   // Has every session that is held here and has no readable manifest, or a slot that is ahead of
-  // its manifest or of a namesake. It may have a few others. An idle session is not among them.
+  // its manifest or of a namesake, or that has vanished (sparing.h). It may have a few others. An
+  // idle session is not among them.
   const std::set<std::string>& unsettled() const { return unsettled_; }
 
   // The latest revision at which the session's manifest is known to have changed, or 0.

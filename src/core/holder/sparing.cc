@@ -1,5 +1,7 @@
 #include "core/holder/sparing.h"
 
+#include <algorithm>
+
 #include "core/catalog/epoch_record.h"
 
 namespace shardkeep {
@@ -27,6 +29,15 @@ std::set<uint64_t> spared_ids(const Storage& store, const std::string& session) 
   }
   std::erase_if(ids, [&](uint64_t id) { return of_this_epoch.contains(id); });
   return ids;
+}
+
+bool has_remains_of_vanished(const Storage& store, const wire::Manifest& manifest) {
+  if (!has_vanished(manifest)) return false;
+  const auto held = store.sessions().find(manifest.name());
+  return held != store.sessions().end() && std::ranges::any_of(held->second, [&](HoldingKey key) {
+           const HoldingView& holding = *store.find(key);
+           return holding.state.session_id() == manifest.id() && holding.last_record();
+         });
 }
 
 }  // namespace shardkeep

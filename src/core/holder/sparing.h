@@ -7,6 +7,7 @@
 #include <string>
 
 #include "core/store/storage.h"
+#include "wire/extent.h"
 
 namespace shardkeep {
 
@@ -16,10 +17,7 @@ void set_sparing(Storage& store, bool spares);
 // that etcd has had them in this epoch.
 std::set<uint64_t> spared_ids(const Storage& store, const std::string& session);
 
-// Whether no member had anything of the session when it was retraced. Nodes that were late for that
-// may have all of it. So it is kept until it is deleted, and each run of the command looks again.
-inline bool has_vanished(const wire::Manifest& manifest) {
-  return manifest.retraced_in() != 0 && manifest.vanished_at() == manifest.recoveries();
-}
+// Whether the session has vanished, and this is a late node that has records of it.
+bool has_remains_of_vanished(const Storage& store, const wire::Manifest& manifest);
 
 }  // namespace shardkeep

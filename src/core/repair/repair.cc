@@ -11,12 +11,14 @@ namespace {
 
 // Nothing repairs such a session, so each reboot of a node without a disk takes fragments for good.
 void add_a_spared_session(const RepairContext& ctx, wire::Safety& safety) {
-  if (!ctx.store.anchor().spares() || ctx.membership.self().has_disk()) return;
+  if (ctx.membership.epoch() == 0 || ctx.membership.self().has_disk()) return;
   for (const std::string& session : ctx.cache.unsettled()) {
     std::set<uint64_t> ids = spared_ids(ctx.store, session);
     const ManifestRead* read = ctx.cache.find(session);
     if (read && read->manifest) ids.erase(read->manifest->id());
-    if (!ids.empty()) return add_spared(session, safety);
+    if (!ids.empty() ||
+        (read && read->manifest && has_remains_of_vanished(ctx.store, *read->manifest)))
+      return add_spared(session, safety);
   }
 }
 
@@ -122,7 +124,7 @@ wire::Safety Repair::judge(const std::string& stopping, Time asked_at) {
   if (ctx_.membership.has_etcd_gone_back() && !ctx_.store.sessions().empty()) {
     add_unchecked(ctx_.store.sessions().begin()->first, safety);
   }
-  if (nodes.contains(ctx_.self())) add_a_spared_session(ctx_, safety);
+  if (stopping.empty() || nodes.contains(ctx_.self())) add_a_spared_session(ctx_, safety);
   safety.set_covers_orphans(orphans_.knows_all());
   if (const auto parity = bulk_notes_.least_parity()) lower_margin(*parity, safety);
   for (const std::string& session : stand_in_.unattended()) add_unchecked(session, safety);

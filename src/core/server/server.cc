@@ -132,7 +132,7 @@ struct Server::Roles {
         collector(client.peers, NodeId{self.node()}, store, cache, manifests, membership,
                   holder.held()),
         repair(client, catalog, membership, manifests, cache, store, settings.repair_batch_records),
-        readiness(runtime, transport, membership) {
+        readiness(runtime, transport, membership, store) {
     holder.vote_only_if([this] { return admission.may_vote(); });
     holder.on_adoption([this](const std::string& session) { cache.on_adoption(session); });
     membership.join(self);
@@ -257,10 +257,12 @@ void Server::renew_incarnation() {
 // learned is from the history that has been undone. The anchor takes the epoch only after the
 // incarnation has changed, so a crash in between repeats this.
 void Server::enter_later_epoch() {
+  const bool ran_before =
+      catalog_.stamp().went_back || (roles_ && roles_->membership.has_registered());
   look_ = nullptr;
   roles_.reset();
   renew_incarnation();
-  set_sparing(*store_, !store_->sessions().empty());
+  set_sparing(*store_, ran_before || !store_->sessions().empty());
   catalog_.enter_later_epoch();
   runtime_.counters.add("server.epochs_entered");
   spdlog::info("entering the epoch that began after a rollback of etcd");

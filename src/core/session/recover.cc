@@ -16,6 +16,10 @@ namespace {
 
 using Kind = Ruling::Kind;
 
+constexpr const char* kVanished =
+    "no member had anything of the session when etcd was rolled back. If a node was late, run "
+    "`shardkeep accept-restore` again, and otherwise `shardkeep rm` the session";
+
 class Recover : public MultiStepCall<Recovery> {
  public:
   Recover(Context& context, const std::string& name, Duration timeout, Callback<Recovery> done)
@@ -36,6 +40,7 @@ class Recover : public MultiStepCall<Recovery> {
   // A session that is not lost is left alone, and so is its owner.
   void look_for_the_end(wire::SessionView view) {
     view_ = std::move(view);
+    if (has_vanished(manifest())) return end(Error{ErrorCode::kLost, kVanished});
     const log_end::Observe action{.for_recovery = true};
     step_ = find_log_end(context_, view_, action, [this](const Result<LogEnd>& found) {
       if (found) return conclude(*found);

@@ -88,15 +88,27 @@ def test_a_snapshot_of_the_last_release_is_followed_through_a_later_power_cut(sh
     assert shell.run("get", "s") == b"abc"
 
 
-@pytest.mark.known_bug("L724", "kept on the nodes")
-def test_no_session_is_said_to_be_kept_that_nodes_of_the_last_release_free(shell):
+@pytest.mark.parametrize("upgraded", [0, 1])
+def test_a_rollback_amid_an_upgrade_frees_no_session_that_the_snapshot_lacks(shell, upgraded):
     shell.program = program_of(LAST)
     cluster = shell.up_small()
     nodes, (member,) = cluster["nodes"], cluster["etcd"]
-    snapshot = take_snapshot(shell, member, "snapshot")
+    older = take_snapshot(shell, member, "older")
     shell.run("put", "later", "-", "--critical", stdin=b"a")
-    shell.until(lambda: shell.status()["ok_to_stop_any"])
-    holder = max(shell.status()["nodes"], key=lambda node: node["memory"]["fragments"])["name"]
-    upgrade(shell, next(node for node in nodes if node["name"] == holder))
-    restore_etcd(shell, member, snapshot, "new")
-    assert b"kept on the nodes" not in shell.run("accept-restore")
+    for node in nodes[:upgraded]:
+        upgrade(shell, node)
+    newer = take_snapshot(shell, member, "newer")
+    restore_etcd(shell, member, older, "older")
+
+    shell.program = program_of(NEW)
+    assert "still runs 0.3.0" in shell.run("accept-restore", "--timeout=15", code=6)
+    shell.stop_all(nodes[upgraded:])
+    for node in nodes:
+        node["command"][0] = program_of(NEW)
+    shell.launch(nodes[upgraded:])
+    shell.until(lambda: shell.start("accept-restore").wait() == 0)
+    assert b"kept on the nodes: later" in shell.run("accept-restore")
+
+    restore_etcd(shell, member, newer, "newer")
+    assert b"Sessions recovered: 1. Lost: 0." in shell.run("accept-restore")
+    assert shell.run("get", "later") == b"a"

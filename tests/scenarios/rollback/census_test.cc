@@ -169,6 +169,25 @@ TEST_F(Census, ListsNoSessionThatWasIdleSinceTwoRecoveries) {
   EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0"));
 }
 
+// Its slots are as release 0.2.0 made them, and the one that the snapshot names has gone.
+TEST_F(Census, FindsAnExtentThatWasMadeWithoutALineage) {
+  const GatePtr old = s.hold(requests(Request::kAgree) & [](const Packet& packet) {
+    wire::Agree& agree = *const_cast<Request&>(*packet.request).mutable_agree();  // NOLINT
+    agree.clear_lineage();
+    agree.clear_past();
+    return false;
+  });
+  roll();
+  back_up();
+  for (const char* text : {"a1", "a2"}) {
+    roll();
+    ASSERT_TRUE(a.append(text).ok());
+  }
+  for (Node& node : s.nodes()) node.crash(), node.start();
+  s.wait(10s);
+  EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0", "a1", "a2"));
+}
+
 // Its slots are as release 0.3.0 made them.
 class CensusWithoutPasts : public Census {
  protected:

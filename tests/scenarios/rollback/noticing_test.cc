@@ -21,6 +21,30 @@ TEST(RolledBackEtcd, IsNoticedByANodeThatHasRebootedUntilItIsAccepted) {
   EXPECT_TRUE(node.is_caught_up());
 }
 
+// Its reads are all on their way before the first reply shows the rollback.
+TEST(RolledBackEtcd, MakesNoNodeThatStartsCarryOutTheSnapshotsForget) {
+  Scenario s;
+  Node& node = s.nodes().back();
+  node.crash();
+  ASSERT_TRUE(forget(s, {&node}));
+  const Revision backup = s.etcd().keys().revision();
+  node.start();
+  s.wait(1min);
+  for (int i = 0; node.server().store().sessions().empty(); ++i)
+    ASSERT_TRUE(ScriptedSession::create(s.client("a"), std::to_string(i)).ok());
+  node.crash();
+  const Revision seen = s.etcd().keys().revision();
+  roll_etcd_back(s, backup);
+  while (s.etcd().keys().revision() <= seen) s.etcd().commit({.writes = {{"another's", "key"}}});
+
+  for (int member = 0; member < s.etcd().size(); ++member) s.etcd().freeze(member);
+  node.start();
+  s.wait(700ms);
+  for (int member = 0; member < s.etcd().size(); ++member) s.etcd().thaw(member);
+  s.wait(1min);
+  EXPECT_THAT(node.server().store().sessions(), testing::Not(testing::IsEmpty()));
+}
+
 TEST(RolledBackEtcd, IsNotRepairedFromUntilItIsAccepted) {
   Scenario s;
   ASSERT_TRUE(s.create("a").append("a0").ok());

@@ -55,6 +55,13 @@ class Safeguard : public testing::Test {
     return count;
   }
 
+  bool may_stop(const std::string& name) {
+    Request request;
+    request.mutable_ok_to_stop()->set_name(name);
+    const wire::Reply reply = ask(s.client("operator"), s.nodes()[1], request);
+    return reply.has_safety() && repair::is_safe(reply.safety());
+  }
+
   void expect_that_nothing_is_freed() {
     const size_t before = records();
     s.wait(30min);
@@ -245,30 +252,88 @@ TEST_F(Safeguard, LetsNoNodeBeStoppedThatSparesASessionInItsMemory) {
   }
 }
 
-TEST_F(Safeguard, KeepsASessionThatOnlyLateNodesHaveAndRecoversItInTheNextRun) {
-  ScriptedSession a = create(kName);
-  append(a, 1);
-  back_up();
-  std::vector<Node*> newer;
-  for (Node* old : s.holders()) {
-    newer.push_back(&s.add_node(old->rack()));
-    s.wait(10s);
-    Request request;
-    request.mutable_steer()->set_drain(old->name());
-    ASSERT_EQ(ask(s.client("operator"), *old, request).status(), wire::Reply::OK);
-    s.wait(2min);
-  }
-  append(a, 2);
-  for (Node* node : newer) node->crash();
+TEST_F(Safeguard, StopsARollingRebootThatGoesByStatusOrReadiness) {
+  append(create(kName), 1);
+  s.add_node("empty");
+  s.wait(1min);
   roll_back();
-  ASSERT_THAT((*accept_rollback(s)).lost, ElementsAre(kName));
-  start_all_that_are_down(s);
+  ASSERT_THAT((*accept_rollback(s)).later, ElementsAre(kName));
+  s.wait(1min);
+  EXPECT_TRUE(std::ranges::all_of(s.nodes(), &Node::is_caught_up));
+  EXPECT_FALSE(may_stop(""));
+  Node& rebooted = s.nodes()[0];
+  power_cycle({&rebooted});
+  s.wait(5min);
+  EXPECT_FALSE(rebooted.is_caught_up());
+  ASSERT_TRUE(accept_rollback(s, {.frees_later_sessions = true}).ok());
+  s.wait(1min);
+  EXPECT_TRUE(rebooted.is_caught_up());
+  EXPECT_TRUE(may_stop(""));
+}
+
+// Drains have moved the session to nodes that the snapshot lacks, and which miss the first run.
+class LateNodes : public Safeguard {
+ protected:
+  void miss_the_first_run(CreateOptions options = {}) {
+    ScriptedSession a = create(kName, options);
+    append(a, 1);
+    back_up();
+    if (options.ttl > 0s) {
+      ASSERT_TRUE(a.set_ttl(0s).ok());
+    }
+    std::vector<Node*> newer;
+    for (Node* old : s.holders()) {
+      newer.push_back(&s.add_node(old->rack()));
+      s.wait(10s);
+      Request request;
+      request.mutable_steer()->set_drain(old->name());
+      ASSERT_EQ(ask(s.client("operator"), *old, request).status(), wire::Reply::OK);
+      s.wait(2min);
+    }
+    append(a, 2);
+    for (Node* node : newer) node->crash();
+    roll_back();
+    ASSERT_THAT((*accept_rollback(s)).lost, ElementsAre(kName));
+    start_all_that_are_down(s);
+  }
+
+  void expect_that_the_next_run_recovers_it() {
+    const epoch::Acceptance again = *accept_rollback(s);
+    EXPECT_THAT(again.lost, IsEmpty());
+    EXPECT_THAT(listed_in(again), IsEmpty());
+    s.wait(10min);
+    EXPECT_THAT(recovered_blocks(s), ElementsAre("0", "1", "2"));
+  }
+};
+
+TEST_F(LateNodes, KeepTheSessionForTheNextRun) {
+  miss_the_first_run();
   expect_that_nothing_is_freed();
-  const epoch::Acceptance again = *accept_rollback(s);
-  EXPECT_THAT(again.lost, IsEmpty());
-  EXPECT_THAT(listed_in(again), IsEmpty());
-  s.wait(10min);
-  EXPECT_THAT(recovered_blocks(s), ElementsAre("0", "1", "2"));
+  expect_that_the_next_run_recovers_it();
+}
+
+TEST_F(LateNodes, KeepItBeyondATimeToLiveThatWasRemovedSinceTheSnapshot) {
+  miss_the_first_run({.ttl = 10min});
+  expect_that_nothing_is_freed();
+  expect_that_the_next_run_recovers_it();
+}
+
+TEST_F(LateNodes, LoseNothingToARecovery) {
+  miss_the_first_run();
+  EXPECT_TRUE(recover(s).wait().is(ErrorCode::kLost));
+  expect_that_nothing_is_freed();
+  expect_that_the_next_run_recovers_it();
+}
+
+TEST_F(LateNodes, MayNotBeStoppedUntilItIsGivenUp) {
+  miss_the_first_run();
+  s.wait(5min);
+  EXPECT_FALSE(may_stop(s.nodes().back().name()));
+  ASSERT_TRUE(ScriptedSession::remove(s.client("b"), kName).ok());
+  ASSERT_TRUE(accept_rollback(s, {.frees_later_sessions = true}).ok());
+  s.wait(5min);
+  EXPECT_TRUE(may_stop(s.nodes().back().name()));
+  EXPECT_EQ(records(), 0);
 }
 
 TEST_F(Safeguard, ListsNoSessionWhoseHeirIsInTheSnapshot) {

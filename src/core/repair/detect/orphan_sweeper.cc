@@ -209,7 +209,9 @@ void OrphanSweeper::on_steward(bool found) {
   const std::optional<Duration> ttl = is_unpublished(manifest()) || manifest().heir() != 0
                                           ? kDraftAbandonedAfter
                                           : time_to_live(manifest());
-  if (!ttl || (suspect().idle_since && ctx_.now() < *suspect().idle_since + *ttl)) {
+  const bool awaits_late_nodes = has_vanished(manifest()) && manifest().heir() == 0;
+  if (!ttl || awaits_late_nodes ||
+      (suspect().idle_since && ctx_.now() < *suspect().idle_since + *ttl)) {
     return examine_next();
   }
   step_ = prove_total_loss(ctx_, read_, [this](bool proven) { on_proof(proven); });

@@ -18,10 +18,12 @@ wire::Safety no_answer_from(const std::string& node) {
 
 }  // namespace
 
-Readiness::Readiness(Runtime runtime, Transport& transport, const Membership& membership)
+Readiness::Readiness(Runtime runtime, Transport& transport, const Membership& membership,
+                     const Storage& store)
     : runtime_(runtime),
       transport_(transport),
       membership_(membership),
+      store_(store),
       held_up_by_(no_answer_from("the other nodes")),
       timer_(runtime_.clock.after(kReadinessPause, [this] { ask(); })) {}
 
@@ -40,6 +42,8 @@ void Readiness::ask() {
 void Readiness::on_answer(const wire::Reply& reply) {
   if (reply.has_safety()) {
     held_up_by_ = reply.safety();
+    // It has lost nothing since the rollback, so its start is no step of a rolling reboot.
+    if (store_.anchor().spares()) held_up_by_->clear_sparing_nodes();
     // The others may agree on a cluster in which this node is down, or has not restarted.
     if (reply.safety().view() != view_of(membership_))
       held_up_by_->add_lagging_nodes(membership_.self().name());

@@ -11,12 +11,14 @@
 #include <vector>
 
 #include "core/membership/membership.h"
+#include "core/store/storage.h"
 
 namespace shardkeep::repair {
 
 class Readiness {
  public:
-  Readiness(Runtime runtime, Transport& transport, const Membership& membership);
+  Readiness(Runtime runtime, Transport& transport, const Membership& membership,
+            const Storage& store);
 
   // The latest refusal, or null once it has been safe. Later failures do not change that.
   const wire::Safety* held_up_by() const { return held_up_by_ ? &*held_up_by_ : nullptr; }
@@ -37,6 +39,7 @@ class Readiness {
   Runtime runtime_;
   Transport& transport_;
   const Membership& membership_;
+  const Storage& store_;
 
   std::optional<wire::Safety> held_up_by_;
   Pending call_;

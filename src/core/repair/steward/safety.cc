@@ -180,6 +180,7 @@ class Survey : public Operation {
       sum.set_unchecked_sessions(sum.unchecked_sessions() + part.unchecked_sessions());
       sum.set_unreachable_sessions(sum.unreachable_sessions() + part.unreachable_sessions());
       sum.set_sessions_on_last_hope(sum.sessions_on_last_hope() + part.sessions_on_last_hope());
+      sum.set_sparing_nodes(sum.sparing_nodes() + part.sparing_nodes());
       if (!part.nodes_with_bad_links().empty() && !is_stopping(i) &&
           sum.nodes_with_bad_links_size() < kMaxNamedInRefusal) {
         sum.add_nodes_with_bad_links(members_[i].name());
@@ -266,7 +267,7 @@ bool is_whole(const wire::Safety& safety) {
 }
 
 bool is_safe(const wire::Safety& safety) {
-  return is_whole(safety) && safety.sessions_on_last_hope() == 0;
+  return is_whole(safety) && safety.sessions_on_last_hope() == 0 && safety.sparing_nodes() == 0;
 }
 
 std::string why_not_safe(const wire::Safety& safety, bool with_names) {
@@ -292,7 +293,7 @@ std::string why_not_safe(const wire::Safety& safety, bool with_names) {
   add_nodes(safety.nodes_with_bad_links(), kBadLinks);
   // Several members may have yet to check the same session, so only its name can count it.
   const uint64_t known = safety.short_sessions() + safety.sessions_on_last_hope();
-  if (known + safety.unchecked_sessions() > 0) {
+  if (known + safety.unchecked_sessions() + safety.sparing_nodes() > 0) {
     const uint64_t named = safety.sessions_size();
     const bool has_more = safety.unchecked_sessions() > 0 && named == kMaxNamedInRefusal;
     lines.push_back(fmt::format("sessions that are not known to be whole: {}{}",
@@ -402,10 +403,11 @@ void add_unchecked(const std::string& session, wire::Safety& safety) {
 }
 
 void add_spared(const std::string& session, wire::Safety& safety) {
-  add_short(session,
-            "a rollback of etcd has left it without repair, and perhaps others: `shardkeep "
-            "accept-restore` names them, and --free-later-sessions gives them up",
-            safety);
+  safety.set_sparing_nodes(1);
+  name_session(session,
+               "a rollback of etcd has left it without repair, and perhaps others: `shardkeep "
+               "accept-restore` names them, and --free-later-sessions or `rm` gives them up",
+               safety);
 }
 
 void add_unread(const std::string& session, wire::Safety& safety) {

@@ -1,0 +1,17 @@
+# L843: a rollback to a snapshot of 0.2.0 did not bring working sessions back
+
+**Found by** an independent test of the real programs, by a model.
+
+**How it showed.** A session compacted between the snapshot and the upgrade. After a rollback it was lost, and since [the safeguard](rollback-safeguard.md) it was held back.
+
+**Cause.** The extent that the snapshot names had gone, and the slots that 0.2.0 made know neither their code nor the drops before them.
+
+**Fix.** Such a slot notes both in its vote when its node reads the manifest after the upgrade. It is then joined like a copy that 0.3.0 made.
+
+**An option that lost** (reasoned). The command could guess the code from the snapshot's. But it could not tell a dropped extent from a lost one.
+
+**What stays.** A session that 0.2.0 also recovered after the snapshot is still held back, with nothing freed. So may one be whose nodes had no room for the note.
+
+**Cost** (reasoned). About 20 bytes in each such slot.
+
+**Test.** `Census.FindsAnExtentThatWasMadeWithoutALineage`.
