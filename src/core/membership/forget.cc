@@ -171,7 +171,8 @@ bool SignsOfLife::may_seem_down() {
       return !entry.second.replaced && entry.second.rumour.accused();
     });
   }
-  return membership_.has_lately_missed_most() || suspects_ * kSummonsFromOneIn > list.size();
+  return membership_.is_off() || membership_.has_lately_missed_most() ||
+         suspects_ * kSummonsFromOneIn > list.size();
 }
 
 }  // namespace shardkeep

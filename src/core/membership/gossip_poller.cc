@@ -40,6 +40,7 @@ bool GossipPoller::is_cut_off() const {
 
 void GossipPoller::tick() {
   ticker_ = runtime_.clock.after(kGossipTick, [this] { tick(); });
+  if (node_.is_off()) return;
   ++ticks_;
   ticks_since_heard_ = std::min(ticks_since_heard_ + 1, kTicksCutOff);
   if (is_cut_off()) peers_.take_blame();
@@ -168,7 +169,7 @@ void GossipPoller::ask(Source& source) {
   source.call = nullptr;
   source.waiting_ticks = 0;
   const KnownMember* peer = member_list_.find(source.node);
-  if (!peer) return;
+  if (!peer || node_.is_off()) return;
   wire::Request request = poll_of(source);
   if (peer->rumour.accused()) *request.mutable_gossip()->mutable_about_you() = peer->rumour;
   source.call = peers_.at(peer->member()).call(request, [this, &source](wire::Reply& reply) {

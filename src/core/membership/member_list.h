@@ -113,6 +113,7 @@ class LocalMember {
  public:
   virtual ~LocalMember() = default;
   virtual const wire::Member& self() const = 0;
+  virtual bool is_off() const = 0;
   virtual wire::Gossip greeting() const = 0;  // The fields that are the same for all sources.
   virtual void hear(const wire::Rumour& rumour) = 0;
   virtual void hear(const wire::ClusterSettings& settings, int64_t revision) = 0;

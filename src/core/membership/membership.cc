@@ -153,6 +153,7 @@ void Membership::announce_self(Revision registered_at, uint64_t epoch, Revision 
 }
 
 void Membership::set_handicap(uint32_t handicap, const std::vector<uint64_t>& missed) {
+  if (is_off()) return;  // A later record would hide from this node that it was taken for down.
   if (handicap == own_.handicap() && std::ranges::equal(missed, own_.missed())) return;
   if (handicap != own_.handicap()) runtime_.counters.add("membership.handicap_changed");
   own_.set_handicap(handicap);

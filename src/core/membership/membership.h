@@ -86,6 +86,10 @@ class Membership : LocalMember {
   [[nodiscard]] Pending forget(const wire::Member& member, Callback<Ok> done,
                                std::optional<Revision> unless_changed_after = {});
 
+  // While that holds, this node polls nobody and refutes nothing, so the others count it as down.
+  void count_as_off_while(std::function<bool()> is_off) { is_off_ = std::move(is_off); }
+  bool is_off() const override { return is_off_ && is_off_(); }
+
   // Tells the others how badly this node is kept from a steward's work, and whom it cannot call.
   void set_handicap(uint32_t handicap, const std::vector<uint64_t>& missed = {});
 
@@ -129,6 +133,7 @@ class Membership : LocalMember {
   Revision excluded_at_ = 0;
   Revision renewed_for_ = 0;
   Renew renew_;
+  std::function<bool()> is_off_;
   Subscribers<const KnownMember&> member_subscribers_;
   Subscribers<> settings_subscribers_;
   Subscribers<> return_subscribers_;

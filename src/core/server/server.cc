@@ -233,6 +233,7 @@ void Server::serve() {
   keep_saving_anchor();
   roles_ = std::make_unique<Roles>(runtime_, transport_, catalog_, *store_, self_, settings_);
   roles_->usage.emplace(runtime_, transport_, roles_->membership, *store_, add_quota_);
+  roles_->membership.count_as_off_while([this] { return is_disk_hung(); });
   // A forget is final: sessions may have been recovered or deleted on the strength of it (R8).
   roles_->membership.on_exclusion([this](bool by_an_operator) {
     if (by_an_operator) roles_->holder.erase_all();  // Blocks may have been called lost (R11).
@@ -410,6 +411,10 @@ bool Server::is_off_for(const wire::Request& request) const {
          !request.has_ok_to_stop() && !request.has_accept_rollback();
 }
 
+bool Server::is_disk_hung() const {
+  return disk_store_ && disk_store_->stalled_for() >= disk::kHungAfter;
+}
+
 void Server::handle(const wire::Request& request, Bytes payload, Responder respond) {
   // Membership refuses such a poll itself, and learns from it that its address is contested.
   if (is_for_another(request) && !(request.has_gossip() && serving())) {
@@ -428,9 +433,7 @@ void Server::handle(const wire::Request& request, Bytes payload, Responder respo
   }
   if (!serving())
     return respond(reply_of(wire::Reply::UNAVAILABLE, "the node is starting or stopping"), {});
-  if (disk_store_ && disk_store_->stalled_for() >= disk::kHungAfter) {
-    return respond(reply_of(wire::Reply::UNREACHABLE, kDiskIsStalled), {});
-  }
+  if (is_disk_hung()) return respond(reply_of(wire::Reply::UNREACHABLE, kDiskIsStalled), {});
   if (request.to_cluster() == 0 &&
       (request.has_ping() || request.has_sum_usage() || Gateway::serves(request))) {
     respond = adding_label(std::move(respond));

@@ -117,6 +117,7 @@ class Server : public Service {
   void save_anchor();
   void enter_later_epoch();
   void renew_incarnation();
+  bool is_disk_hung() const;
   void look_at_etcd();
   bool is_off_for(const wire::Request& request) const;
   const wire::Safety* held_up_by() const;

@@ -11,7 +11,6 @@ from faulty_drive import FaultyDrive
 
 
 @pytest.mark.parametrize("fault", ["control_dead_node", "hanging_disk"])
-@pytest.mark.known_bug("H608", "assert refusals")
 @pytest.mark.takes(100)
 def test_nodes_may_stop_once_repair_has_emptied_a_hanging_disk(fault, tmp_path):
     site = rig.Site(10, memory="16MiB")
