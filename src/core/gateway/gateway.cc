@@ -303,6 +303,7 @@ void Gateway::place(Job& job, wire::Manifest manifest, Revision as_of) {
   }
   placing_.insert(job.number);
   PlacementContext ctx{runtime_, peers_, membership_, fitness_of_, topology_.get()};
+  ctx.slow = &slow_;
   // A probe also asks about the tenant's quota, and a roll that fails for that is dearer than a
   // create.
   const bool rolls_for_a_tenant = job.request.has_slot_limit() && !manifest.extents().empty();

@@ -7,6 +7,7 @@
 
 #include "core/flow/slots.h"
 #include "core/gateway/free_memory_notes.h"
+#include "core/gateway/slow_nodes.h"
 #include "core/manifests/manifests.h"
 #include "core/membership/membership.h"
 #include "core/placement/placement.h"
@@ -93,6 +94,7 @@ class Gateway {
   MakeRoom make_room_;
   TopologyCache topology_;
   FreeMemoryNotes notes_;
+  SlowNodes slow_;
   bool reservation_failed_ = false;
   uint64_t jobs_started_ = 0;
   std::map<uint64_t, Job> jobs_;

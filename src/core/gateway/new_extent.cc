@@ -1,5 +1,8 @@
 #include "core/gateway/new_extent.h"
 
+#include <algorithm>
+#include <bitset>
+
 #include "core/gateway/tuning.h"
 #include "wire/extent.h"
 #include "wire/lineage.h"
@@ -83,12 +86,14 @@ class NewExtent : public Operation {
       wire::Holder& holder = *extent_.add_slots()->mutable_holder();
       holder.set_node(raw(node));
       holder.set_rack(member.rack());
+      known_as_slow_[slot] = ctx_.slow && ctx_.slow->has(node, ctx_.runtime.clock.now());
       request_.mutable_agree()->set_slot(slot);
       calls_[slot] =
           ctx_.peers.at(member).call(request_, [this, slot](wire::Reply& r) { on_reply(slot, r); });
     }
     for (const wire::Holder& absent : found.absent) *extent_.add_slots()->mutable_holder() = absent;
     all_agreed_ = true;
+    most_answered_at_.reset();
     asked_ = ctx_.runtime.clock.now();
     // The search ended with its slowest probe, which shows how long the slowest answer may take
     // now.
@@ -109,6 +114,8 @@ class NewExtent : public Operation {
       constraints_.exclude(NodeId{holder.node()}, reply);
     }
     calls_.erase(slot);
+    if (!most_answered_at_ && calls_.size() <= extent_.code().tolerance())
+      most_answered_at_ = ctx_.runtime.clock.now();
     if (!calls_.empty()) return;
     if (!all_agreed_) return start_round();
     wire::Reply prepared;
@@ -124,19 +131,35 @@ class NewExtent : public Operation {
     }
     bool may_all_be_busy = true;
     for (const auto& [slot, call] : calls_) {
-      const KnownMember* peer = ctx_.membership.find(NodeId{extent_.slots(slot).holder().node()});
+      const KnownMember* peer = ctx_.membership.find(node_of(slot));
       if (peer) ctx_.peers.at(peer->member()).ping();
       may_all_be_busy &=
           peer &&
           !ctx_.peers.at(peer->member()).is_silent_for(kProbeTimeout, ctx_.runtime.clock.now());
     }
-    // No probe has shown how slow the nodes are just now, so those pings take its place.
-    if (ctx_.notes && may_all_be_busy && waited < kMaxProbeTimeout) {
+    if (may_all_be_busy && waited < patience_for_the_busy()) {
       step_ = ctx_.runtime.clock.after(kProbeTimeout, [this] { on_silence(); });
       return;
     }
+    const Time now = ctx_.runtime.clock.now();
+    for (const auto& [slot, call] : calls_) {
+      constraints_.late.insert(node_of(slot));
+      if (ctx_.slow && now - most_answered_at_.value_or(now) >= kSlowToAgreeAfter)
+        ctx_.slow->note(node_of(slot), now);
+    }
     start_round();
   }
+
+  // A node that was known to be slow is here because no other would do. With the notes, no probe
+  // has shown how slow the nodes are just now, so the pings take its place.
+  Duration patience_for_the_busy() const {
+    const bool are_needed = std::ranges::all_of(
+        calls_, [this](const auto& call) { return known_as_slow_[call.first]; });
+    if (are_needed || rounds_ == kMaxPlacementRounds) return kLongestAgreement;
+    return ctx_.notes ? kMaxProbeTimeout : Duration{};
+  }
+
+  NodeId node_of(int slot) const { return NodeId{extent_.slots(slot).holder().node()}; }
 
   void end(wire::Reply reply) {
     step_ = nullptr;
@@ -153,6 +176,8 @@ class NewExtent : public Operation {
   wire::Extent extent_;
   Time round_began_;
   Time asked_;
+  std::bitset<kMaxSlots> known_as_slow_;  // When they were chosen.
+  std::optional<Time> most_answered_at_;
   bool all_agreed_ = false;
   std::map<int, Pending> calls_;  // By slot.
   Pending step_;

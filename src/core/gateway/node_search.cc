@@ -99,6 +99,10 @@ void NodeSearch::step() {
     const bool may_crowd = is_desperate_ || (is_roll() && reply.status() != wire::Reply::FULL &&
                                              !lacks_room_in_other_zones());
     if (may_crowd && !std::exchange(crowds_a_zone_, true)) return step();
+    if (reply.status() == wire::Reply::TOO_FEW_RACKS &&
+        !std::exchange(awaits_all_that_are_up_, true)) {
+      return step();
+    }
     return end({.refusal = std::move(reply)});
   }
 
@@ -113,6 +117,7 @@ void NodeSearch::step() {
     return step_after(std::max(kWaitForSecondChoice, (now() - began_) / 16));
   }
   plan.resize(present);
+  put_poor_racks_last(*code, std::bind_front(&NodeSearch::is_poor, this), plan);
   if (const uint32_t crowding = crowds_a_zone_ ? put_crowding_last(*ctx_.topology, *code, plan) : 0)
     code->set_crowding_slots(crowding + absent.size());
   Outcome outcome{.code = *code, .absent = std::move(absent), .probe_timeout = probe_timeout()};
@@ -133,6 +138,8 @@ std::vector<size_t> NodeSearch::plan_racks(std::span<const Fitness> rack_fitness
                          });
   return choose_racks(*ctx_.topology, rack_fitness, manifest_, code, is_repair ? 0 : kSpareRacks);
 }
+
+bool NodeSearch::is_poor(size_t rack) const { return !free_share_of(rack); }
 
 // Of the node that would be chosen. Nothing if that is not known, or if the node is not a good one.
 std::optional<double> NodeSearch::free_share_of(size_t rack) const {
@@ -195,6 +202,8 @@ Fitness NodeSearch::fitness_of(const Rack& rack, NodeId node) const {
 
   Fitness fitness = ctx_.fitness_of ? ctx_.fitness_of(rack, node) : Fitness::kGood;
   if (!peer->up || constraints_.avoid.contains(node)) fitness = Fitness::kOut;
+  if (ctx_.slow && ctx_.slow->has(node, now())) fitness = Fitness::kOut;
+  if (constraints_.late.contains(node)) fitness = std::max(fitness, Fitness::kPoor);
   // This covers the seconds before the member list shows a failure.
   Peer* met = fitness == Fitness::kOut ? nullptr : ctx_.peers.find(peer->member());
   if (met && met->is_silent_for(probe_timeout(), now()))
@@ -216,10 +225,11 @@ Fitness NodeSearch::fitness_of(size_t rack) const {
     if (found == probes.nodes.end()) return seems_gone ? std::max(known, Fitness::kPoor) : known;
     const Probe& probe = found->second;
     if (probe.state == Probe::State::kHasRoom) return known;
-    if (probe.state != Probe::State::kWaiting ||
-        now() - probe.silent_since >= std::max(patience, probe_timeout())) {
+    const Duration limit = awaits_all_that_are_up_ && ctx_.membership.is_up(node)
+                               ? kSilenceBeforeRefusal
+                               : std::max(patience, probe_timeout());
+    if (probe.state != Probe::State::kWaiting || now() - probe.silent_since >= limit)
       return Fitness::kOut;
-    }
     return is_late(probe) ? std::max(known, Fitness::kPoor) : known;
   });
 }

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "core/gateway/free_memory_notes.h"
+#include "core/gateway/slow_nodes.h"
 #include "core/membership/membership.h"
 #include "core/placement/placement.h"
 
@@ -22,6 +23,7 @@ struct PlacementContext {
   FitnessOf fitness_of;  // May be null.
   std::shared_ptr<const Topology> topology;
   FreeMemoryNotes* notes = nullptr;  // If set, they take the place of probes.
+  SlowNodes* slow = nullptr;
 };
 
 class NodeSearch : public Operation {
@@ -29,6 +31,7 @@ class NodeSearch : public Operation {
   struct Constraints {
     Duration probe_timeout{};  // How long a node may take, at least, before others are preferred.
     std::set<NodeId> avoid;    // Taken only if the extent could not be placed otherwise.
+    std::set<NodeId> late;     // They did not agree in time, so others are preferred.
     std::set<NodeId> full;
     std::string quota_met;  // What one of those said, if it refused for the tenant's quota.
     std::set<NodeId> failed;
@@ -78,6 +81,7 @@ class NodeSearch : public Operation {
   Fitness fitness_of(const Rack& rack, NodeId node) const;
   Fitness fitness_of(size_t rack) const;
   Duration probe_timeout() const;
+  bool is_poor(size_t rack) const;
   bool is_late(const Probe& probe) const;
   void probe_rack(size_t rack);
   void probe(size_t rack, NodeId node);
@@ -106,6 +110,7 @@ class NodeSearch : public Operation {
   std::optional<Time> half_answered_at_;  // Of the first wave.
   bool last_resort_ = false;              // Hints and `avoid` no longer exclude a node.
   bool needs_room_ = true;
+  bool awaits_all_that_are_up_ = false;
   bool takes_drained_nodes_ = false;  // The other racks are too few, even with the full ones.
   int votes_left_ = 0;          // Of the open extent, in a roll, on nodes that are up and not full.
   bool is_desperate_ = false;   // The session needs this roll, and could not lose a zone as it is.

@@ -44,9 +44,18 @@ inline constexpr Duration kUrgentProbeTimeout = 15ms;
 inline constexpr Duration kMaxProbeTimeout = 1s;
 // Only a silence this long makes placement choose a narrower code, which costs more memory.
 inline constexpr Duration kSilenceBeforeNarrowerCode = 500ms;
+// Before it says that racks are too few, it waits this long for nodes that still count as up.
+// Gossip takes less to find that one has failed.
+inline constexpr Duration kSilenceBeforeRefusal = 6s;
 // How long the chosen nodes have to agree to their slots. Placement then starts over with twice the
 // timeout, up to this many rounds in all.
 inline constexpr Duration kFirstAgreementTimeout = 100ms;
 inline constexpr int kMaxPlacementRounds = 5;
+// The last round waits this long for nodes that answer pings, and so does one that cannot do
+// without a slow node. A disk that takes longer counts as hung.
+inline constexpr Duration kLongestAgreement = 30s;
+// A node that was that much later than most is taken only as a last resort, for this long.
+inline constexpr Duration kSlowToAgreeAfter = kSilenceBeforeNarrowerCode;
+inline constexpr Duration kSlowToAgreeFor = 30s;
 
 }  // namespace shardkeep

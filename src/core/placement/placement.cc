@@ -191,6 +191,17 @@ void favour_emptier_racks(const Topology& topology, const wire::Code& code,
   }
 }
 
+// It swaps pairs, so that all other racks keep their slots.
+void put_poor_racks_last(const wire::Code& code, const std::function<bool(size_t)>& is_poor,
+                         std::vector<size_t>& racks) {
+  size_t end = std::min<size_t>(racks.size(), width_of(code) - code.extra_slots());
+  for (size_t slot = 0; slot < end; ++slot) {
+    if (!is_poor(racks[slot])) continue;
+    while (end > slot + 1 && is_poor(racks[end - 1])) --end;
+    std::swap(racks[slot], racks[--end]);
+  }
+}
+
 uint32_t put_crowding_last(const Topology& topology, const wire::Code& code,
                            std::vector<size_t>& racks) {
   std::vector<uint32_t> in_zone(topology.racks().size());

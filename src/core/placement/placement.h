@@ -37,6 +37,11 @@ void favour_emptier_racks(const Topology& topology, const wire::Code& code,
                           std::span<const std::optional<double>> free_share,
                           std::vector<size_t>& racks);
 
+// Changes a result of `choose_racks` so that poor racks have the spare slots, which seldom hold a
+// fragment. The extra slots stay as they are, since zones may rely on them.
+void put_poor_racks_last(const wire::Code& code, const std::function<bool(size_t)>& is_poor,
+                         std::vector<size_t>& racks);
+
 // Gives the last slots, which seldom hold a fragment, to the racks that are beyond their zone's
 // limit.
 // Returns their number.

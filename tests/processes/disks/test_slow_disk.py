@@ -11,7 +11,6 @@ from faulty_drive import FaultyDrive
 
 
 @pytest.mark.parametrize("fault", ["control_frozen_node", "slow_disk"])
-@pytest.mark.known_bug("H601", "assert outcomes.*Unavailable")
 @pytest.mark.takes(45)
 def test_sessions_are_created_beside_one_slow_disk(fault, tmp_path):
     site = rig.Site(14, memory="16MiB")

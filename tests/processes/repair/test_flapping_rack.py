@@ -18,7 +18,6 @@ def rebuilt_bytes(site):
 
 
 @pytest.mark.parametrize("racks", [14, 18], ids=["fourteen_racks", "control_eighteen_racks"])
-@pytest.mark.known_bug("H617", "assert rebuilt_bytes")
 @pytest.mark.takes(50)
 def test_a_further_flap_costs_no_repair(racks):
     with Site(racks) as site:

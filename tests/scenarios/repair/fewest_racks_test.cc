@@ -42,6 +42,19 @@ TEST_F(FewestRacks, GiveVotesToMachinesThatReplaceOthersWhileOneIsDead) {
   expect_intact("s");
 }
 
+TEST_F(FewestRacks, LetASessionLeaveFullNodesWhileOneIsDead) {
+  start(three_racks(/*nodes_per_rack=*/2));
+  ScriptedSession session = fill("s", 1, 0);
+  const std::vector<Node*> old = holders("s");
+  for (Node& node : cluster().nodes()) {
+    if (node.rack() == old[0]->rack()) node.power_off();
+  }
+  run_for(10s);
+  size_t bytes = 0;
+  while (session.append(text_of("more")).ok()) bytes += kBlockBytes;
+  EXPECT_GT(bytes, cluster().shape().arena_bytes);
+}
+
 struct Outage {
   int racks;
   uint32_t tolerance;
