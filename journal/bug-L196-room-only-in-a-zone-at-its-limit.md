@@ -32,7 +32,7 @@ its alarm for crowded sessions. When another zone has room, the steward spreads 
 
 **Tests.** `FullZones.*`. Without the fix, all but the controls fail.
 
-**Limits** (reasoned). A drain of either node of the slot, or forgetting the old one, ends the move even if a block then depends on the zone.
+**Limits** (reasoned). Forgetting the old node ends the move even if a block then depends on the zone. So did a drain, until [L800](bug-L800-drain-ends-a-held-move.md).
 Single slots move only in sealed extents, as before, and `leave_full_nodes` still crowds no zone. So a block in the open extent that lacks a
 fragment may have to wait for the next roll. After the loss of a rack, the extents that it touched are sealed.
 

@@ -52,6 +52,22 @@ class FullZones : public RepairTest, public testing::WithParamInterface<int> {
     }
     return nodes;
   }
+  // The one that has that part in the most moves.
+  Node& drain_a_node_of_a_held_move(const wire::Holder& (wire::Slot::*part)() const) {
+    std::map<NodeId, int> moves;
+    for (const auto& [session, texts] : written_) {
+      const wire::Manifest now = manifest(session);
+      for (const wire::Extent& extent : now.extents()) {
+        for (const wire::Slot& slot : extent.slots())
+          moves[NodeId{(slot.*part)().node()}] += slot.has_incoming();
+      }
+    }
+    Node& most = *std::ranges::max_element(cluster().nodes(), {}, [&](const Node& node) {
+      return node.is_up() ? moves[node.id()] : -1;
+    });
+    steer([&](wire::Steer& s) { s.set_drain(most.name()); });
+    return most;
+  }
   int blocks_that_outlast_the_roomy_zone() {
     std::map<std::pair<ExtentId, RecordId>, std::set<uint32_t>> slots_outside;
     const ArenaSnapshot snapshot(cluster());
@@ -99,6 +115,41 @@ TEST_P(FullZones, MayRestartInTurnWithoutAnyBlockComingToDependOnTheRoomyZone) {
     run_for(20s);
   }
   EXPECT_GE(blocks_read_without_the_roomy_zone(), safe);
+}
+
+TEST_P(FullZones, AreDrainedWithoutAnyBlockComingToDependOnTheRoomyZone) {
+  const int safe = blocks_that_outlast_the_roomy_zone();
+  add_racks_in({kRoomyZone, kRoomyZone});
+  ASSERT_TRUE(regains_its_parity()) << status().DebugString();
+  run_for(2min);
+  drain_a_node_of_a_held_move(&wire::Slot::holder);
+  run_for(5min);
+  EXPECT_GE(blocks_read_without_the_roomy_zone(), safe);
+}
+
+TEST_P(FullZones, LoseNothingWithTheRoomyZoneAfterADrainThere) {
+  const int safe = blocks_that_outlast_the_roomy_zone();
+  add_racks_in({kRoomyZone, kRoomyZone});
+  ASSERT_TRUE(regains_its_parity()) << status().DebugString();
+  run_for(2min);
+  drain_a_node_of_a_held_move(&wire::Slot::incoming);
+  run_for(5min);
+  EXPECT_GE(blocks_read_without_the_roomy_zone(), safe);
+}
+
+TEST_P(FullZones, HoldUpNoDrainOnceOtherZonesHaveRoom) {
+  add_racks_in({kRoomyZone, kRoomyZone});
+  ASSERT_TRUE(regains_its_parity()) << status().DebugString();
+  run_for(2min);
+  const Node& old = drain_a_node_of_a_held_move(&wire::Slot::holder);
+  const Node& young = drain_a_node_of_a_held_move(&wire::Slot::incoming);
+  run_for(1min);
+  add_racks_in({"zone-0", "zone-1", "zone-8", "zone-9"});
+  const auto names_either = [&](const auto& entry) {
+    return names(entry.first, old) || names(entry.first, young);
+  };
+  EXPECT_TRUE(within(10min, [&] { return std::ranges::none_of(written_, names_either); }))
+      << status().DebugString();
 }
 
 TEST_P(FullZones, AreEvenedOutOnceOtherZonesHaveRoom) {

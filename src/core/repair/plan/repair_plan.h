@@ -91,6 +91,7 @@ struct RepairPlan {
   bool unsure = false;       // The member list and a holder's answer, or its silence, disagree.
   // The loss of a crowded zone would lose a block.
   bool is_crowded = false;
+  bool drain_awaits_spreading = false;
   std::set<NodeId> nodes_with_remains;  // Those of the slots in ExtentState::remains.
   std::optional<Time> grace_ends;
   std::string blocked_reason;  // In words, for an operator.

@@ -21,6 +21,9 @@ constexpr const char* kNoRacksToRoll =
 constexpr const char* kNoZones =
     "moving it would put more into one zone than it can lose: add racks to the smaller zones, "
     "bring nodes back, or stop and `shardkeep forget` the nodes of zones that are to go";
+constexpr const char* kNoRoomInOtherZones =
+    "ending its drain would leave blocks that cannot outlast one zone: add racks or memory to the "
+    "other zones, or bring nodes back";
 constexpr const char* kTooManyParked =
     "a slot cannot keep more silent nodes that may have what a block lacks: start them, "
     "`shardkeep forget` those that are gone, or overwrite or truncate the lost blocks";
@@ -185,6 +188,19 @@ class SlotAssigner : Planning {
     return !replacements_for(ctx, scan.manifest, state.extent, slot, worst, 0).empty();
   }
 
+  // A roll would give its slot to a good node that has a spare one now (`put_poor_racks_last`).
+  bool could_become_a_spare(int slot) const {
+    const wire::Code& code = state.extent.code();
+    const auto first_spare = static_cast<int>(code.k() + code.critical_parity());
+    const auto end = static_cast<int>(code.k() + 2 * code.tolerance());
+    if (slot >= first_spare || code.crowding_slots() > 0) return false;
+    for (int spare = first_spare; spare < end; ++spare) {
+      if (ctx.health.fitness_for_repair(state.contents.slots[spare].holder.node) == Fitness::kGood)
+        return true;
+    }
+    return false;
+  }
+
   bool rolls_for(int slot, const NodeInventory& holder) {
     const bool votes = holder.is_listed() &&
                        raw(holder.incarnation) == state.extent.slots(slot).holder().incarnation();
@@ -192,7 +208,8 @@ class SlotAssigner : Planning {
     // Nodes may disagree about who is flapping, and a roll can change the steward. If an empty
     // extent were left for that reason, two stewards could undo each other's rolls without end.
     const bool should = length_of(state.mark) > 0 && ctx.health.is_flapping(holder.node);
-    if (!must && !(should && has_replacement(slot, Fitness::kGood))) return false;
+    if (!must && !(should && (could_become_a_spare(slot) || has_replacement(slot, Fitness::kGood))))
+      return false;
     // The tolerance of racks needs every vote, so a lost one is worth a crowded zone.
     // A drain is not, but it may leave a zone as crowded as it is.
     // A vote is also worth the narrowest code, a drained node, and absent slots.
@@ -293,6 +310,10 @@ class SlotAssigner : Planning {
       note_shortage_of_move(slot, holder, incoming);
       const bool has_all = has_caught_up(slot, holder);
       const bool is_kept = keeps_for_a_zone(slot, holder, incoming);
+      if (is_kept && has_all && is_either_drained(holder, incoming)) {
+        plan.blocked_reason = kNoRoomInOtherZones;
+        plan.drain_awaits_spreading = true;
+      }
       // This move may never end, so the slot's parked nodes cannot wait for that.
       if (is_kept && !may_need_silent_node(slot)) recalls_or_unparks(slot);
       if (is_kept && !holder.is_silent()) return;
@@ -311,14 +332,18 @@ class SlotAssigner : Planning {
     }
   }
 
-  // The end of a move must not free a fragment that lets a block outlast a crowded zone. But a
-  // drain does not wait for that, because the slot could not move on meanwhile. Nor does the recall
-  // of a parked node that a lost block needs.
+  // The end of a move must not free a fragment that lets a block outlast a crowded zone. The slot
+  // cannot move on meanwhile, so a drain waits only if a block would come to depend on the zone.
+  // The recall of a parked node that a lost block needs does not wait at all.
   bool keeps_for_a_zone(int slot, const NodeInventory& holder,
                         const NodeInventory& incoming) const {
     if (state.needs_silent_nodes() && returned_to(slot)) return false;
-    return state.held_back[slot] && !ctx.health.has_departed(holder.node) &&
-           !ctx.health.is_drained(holder.node) && !ctx.health.is_drained(incoming.node);
+    if (is_either_drained(holder, incoming)) return state.saves_from_a_zone[slot];
+    return state.held_back[slot] && !ctx.health.has_departed(holder.node);
+  }
+
+  bool is_either_drained(const NodeInventory& holder, const NodeInventory& incoming) const {
+    return ctx.health.is_drained(holder.node) || ctx.health.is_drained(incoming.node);
   }
 
   // For an incoming holder that is silent, or has no room for the slot.

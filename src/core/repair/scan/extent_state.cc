@@ -98,6 +98,7 @@ void ExtentState::add(const ListedRecord& record) {
   if (live->margin < 0) return add_lost(*live);
   const SlotMask arrived = record.incoming.fragment | (record.holders.fragment & ~moving);
   held_back |= zones.held_back_by(arrived) & (record.holders.fragment | unheard.holders);
+  saves_from_a_zone |= zones.saved_by(arrived, record.holders.fragment);
   most_wanted = std::max(most_wanted, live->wanted);
   if (live->missing() > 0) could_add |= ~live->held & ~guests;
 }

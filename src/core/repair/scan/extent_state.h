@@ -81,6 +81,7 @@ struct ExtentState {
   SlotMask indispensable;           // Drained, and some record needs what it has.
   // Moving, and some block may outlast a crowded zone only with the old holder's fragment.
   SlotMask held_back;
+  SlotMask saves_from_a_zone;  // Those of them without which a block would no longer outlast one.
 
   bool includes(RecordId record) const { return contents.runs.includes(mark, record); }
   // Whether a gap hides the link that would say if the record is in the log. It may be the latest

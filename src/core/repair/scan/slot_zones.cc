@@ -67,6 +67,16 @@ SlotMask SlotZones::held_back_by(SlotMask arrived) const {
   return slots;
 }
 
+SlotMask SlotZones::saved_by(SlotMask arrived, SlotMask on_holders) const {
+  SlotMask slots;
+  for (const ZoneInFlux& zone : in_flux_) {
+    const SlotMask outside = arrived & ~zone.bound_for;
+    const SlotMask kept = zone.from_outside & on_holders & ~outside;
+    if (outside.count() < k_ && (outside | kept).count() >= k_) slots |= kept;
+  }
+  return slots;
+}
+
 const wire::Holder& destination_of(const wire::Slot& slot) {
   return slot.has_incoming() && !slot.reversed() ? slot.incoming() : slot.holder();
 }

@@ -29,6 +29,8 @@ class SlotZones {
   // The moving slots whose old holders could help a block to outlast a crowded zone, if it would
   // not do so on `arrived`, which are the slots that have its fragment at their destination.
   SlotMask held_back_by(SlotMask arrived) const;
+  // Those of them whose old holders have its fragment, if it does outlast the zone with these.
+  SlotMask saved_by(SlotMask arrived, SlotMask on_holders) const;
 
  private:
   // A zone that is crowded, if the slots that have yet to leave it are counted too.

@@ -496,8 +496,9 @@ void RepairPass::find_free_memory() {
 }
 
 void RepairPass::invite_guests() {
-  const bool may_invite = repair_state_.spreading.is_due(ctx_.now()) &&
-                          could_invite_guests(ctx_, scan_->view().manifest());
+  const auto could_help = plan_.drain_awaits_spreading ? could_spread : could_invite_guests;
+  const bool may_invite =
+      repair_state_.spreading.is_due(ctx_.now()) && could_help(ctx_, scan_->view().manifest());
   schedule_.retry(ctx_.now(), ctx_.runtime.random);
   may_invite ? spread([this] { end(); }) : end();
 }
