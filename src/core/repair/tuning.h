@@ -34,6 +34,9 @@ inline constexpr Duration kDepartedNodeRememberedFor = 1h;
 
 // Unreliable nodes (health.cc, repair.cc). Each sudden outage adds 1 to a node's penalty.
 
+// A holder of which the member list has no record was replaced, unless gossip soon brings one.
+inline constexpr Duration kGraceOfAStranger = 10s;
+
 // The penalty decays, so that only outages within minutes of each other add up.
 inline constexpr Duration kPenaltyHalfLife = 5min;
 // From this penalty on, placement prefers other nodes. One outage has that effect for a half-life.
@@ -162,6 +165,10 @@ inline constexpr size_t kMostBytesWithoutHelp = 16 * kMiB;
 // longest one that another node has finished. The factor leaves room for the wait in rebuilder.cc.
 inline constexpr Duration kLeastWaitForTask = 5s;
 inline constexpr int kSlowTaskFactor = 8;
+// Under a cap, both waits grow by the time that it gives so many tasks. Beyond that long, no node
+// is judged.
+inline constexpr size_t kTasksAheadUnderACap = 16 * kTasksAtOnce;
+inline constexpr Duration kLongestAllowanceForACap = 45s;
 // Repair does without a slow node for this long, where it can. Then it tries that node again.
 inline constexpr Duration kSlowFor = 1min;
 // The tasks for slow nodes that one pass keeps until the others are sent. The next plans the rest.
@@ -365,6 +372,9 @@ inline constexpr size_t kMaxAskersOfASurvey = 4096;
 // A node that has started asks again after this pause, which is 8 s among 4,000 members.
 inline constexpr Duration kReadinessPause = 100ms;
 inline constexpr Duration kReadinessPausePerMember = 2ms;
+// It adds this part of the time that it has waited, up to that much.
+inline constexpr int kReadinessPauseOneIn = 16;
+inline constexpr Duration kReadinessPauseGrowsBy = 2s;
 // It waits this long for an answer, which covers the survey under way and its own.
 inline constexpr Duration kReadinessTimeout = 20s;
 

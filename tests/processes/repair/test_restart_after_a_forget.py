@@ -8,7 +8,6 @@ from rig import Site, fill
 
 
 @pytest.mark.parametrize("has_lost_a_rack", [True, False], ids=["forgotten_rack", "control"])
-@pytest.mark.known_bug("H611", "wait for a node that may return|assert is_ready")
 @pytest.mark.takes(60)
 def test_the_next_rack_may_be_stopped_soon_after_a_restart(has_lost_a_rack):
     with Site(12) as site:

@@ -158,8 +158,16 @@ std::optional<Time> Health::down_since(NodeId node) const {
 std::optional<Time> Health::grace_ends(NodeId node, int margin) {
   if (is_shut_in(node)) return shut_in_since_.at(node) + grace_for(margin);
   if (membership_.is_up(node)) return std::nullopt;
-  // A node that is not in the list at all has been replaced, or has only just joined.
-  const Outage& outage = outages_.try_emplace(node, Outage{now(), Cause::kSudden}).first->second;
+  const auto [entry, is_new] = outages_.try_emplace(node, Outage{now(), Cause::kSudden});
+  Outage& outage = entry->second;
+  // It has left before this process began, or has only just joined.
+  if (is_new && has_departed(node)) {
+    const auto is_its_record = [&](const auto& named) { return named.second.id() == node; };
+    const bool has_left = std::ranges::any_of(membership_.member_list().by_name(), is_its_record);
+    if (has_left) outage.cause = Cause::kPermanent;
+  }
+  if (outage.cause == Cause::kSudden && has_departed(node))
+    return outage.since + std::min(grace_for(margin), kGraceOfAStranger);
   if (outage.cause == Cause::kNotKnownYet) return std::nullopt;
   if (membership_.settings().repair().eager()) return outage.since;
   if (outage.cause == Cause::kCleanStop) return outage.since + kGraceAfterCleanStop;
