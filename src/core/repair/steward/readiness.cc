@@ -51,8 +51,10 @@ void Readiness::on_answer(const wire::Reply& reply) {
   call_ = nullptr;
   timer_ = nullptr;
   if (is_safe(*held_up_by_)) return held_up_by_.reset();
-  const Duration pause =
-      kReadinessPause + kReadinessPausePerMember * std::ssize(membership_.member_list());
+  const Duration waited = runtime_.clock.now() - started_;
+  const Duration pause = kReadinessPause +
+                         kReadinessPausePerMember * std::ssize(membership_.member_list()) +
+                         std::min(waited / kReadinessPauseOneIn, kReadinessPauseGrowsBy);
   timer_ = runtime_.clock.after(runtime_.random.around(pause), [this] { ask(); });
 }
 

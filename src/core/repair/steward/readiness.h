@@ -40,6 +40,7 @@ class Readiness {
   Transport& transport_;
   const Membership& membership_;
   const Storage& store_;
+  const Time started_ = runtime_.clock.now();
 
   std::optional<wire::Safety> held_up_by_;
   Pending call_;

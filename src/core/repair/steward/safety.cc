@@ -71,7 +71,7 @@ const char* why_remains_are_short(const SessionRepairState& state) {
 bool has_disks_to_revive(const wire::Extent& open, const Membership& membership) {
   const auto has_no_disk = [&](const wire::Slot& slot) {
     const KnownMember* known = membership.find(NodeId{slot.holder().node()});
-    return !known || !known->member().has_disk();
+    return !is_absent(slot) && (!known || !known->member().has_disk());
   };
   return std::ranges::count_if(open.slots(), has_no_disk) <= open.code().tolerance();
 }
@@ -347,36 +347,43 @@ uint64_t view_of(const Membership& membership) {
   return view;
 }
 
-void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
-                   const SessionRepairState* state, const std::set<NodeId>& stopping,
-                   wire::Safety& safety) {
+OpenVotes open_votes_of(const wire::Manifest& manifest, const Membership& membership) {
   const wire::Extent& open = open_extent(manifest);
-  const int votes = votes_of(open, ctx.membership);
-  if (!state || !state->condition.is_scanned()) return add_unchecked(manifest.name(), safety);
-  const SessionCondition& condition = state->condition;
+  const int votes = votes_of(open, membership);
+  return {.extent = ExtentId{open.id()},
+          .margin = votes - majority_of(open),
+          .bulk_parity = static_cast<int>(open.code().bulk_parity()),
+          .are_all_up = votes == open.slots_size(),
+          .may_make_a_majority =
+              may_regain_a_majority(open, membership) || has_disks_to_revive(open, membership)};
+}
+
+void judge_session(const RepairContext& ctx, const std::string& session, const OpenVotes& open,
+                   const SessionRepairState& state, const std::set<NodeId>& stopping,
+                   wire::Safety& safety) {
+  if (!state.condition.is_scanned()) return add_unchecked(session, safety);
+  const SessionCondition& condition = state.condition;
   const LogEndState end = condition.end();
-  if (end != LogEndState::kKnown && condition.end_sought_in() != ExtentId{open.id()})
-    return add_unchecked(manifest.name(), safety);
+  if (end != LogEndState::kKnown && condition.end_sought_in() != open.extent)
+    return add_unchecked(session, safety);
   if (end == LogEndState::kUnreachable)
     safety.set_unreachable_sessions(safety.unreachable_sessions() + 1);
   if (end == LogEndState::kLost ||
-      (end == LogEndState::kUnreachable && !may_regain_a_majority(open, ctx.membership) &&
-       !has_disks_to_revive(open, ctx.membership))) {
-    return add_short(manifest.name(), why_remains_are_short(*state), safety);
+      (end == LogEndState::kUnreachable && !open.may_make_a_majority)) {
+    return add_short(session, why_remains_are_short(state), safety);
   }
 
   const auto is_stopping = [&](NodeId node) { return stopping.empty() || stopping.contains(node); };
-  if (const char* why = why_short(ctx, condition, votes == open.slots_size())) {
-    add_short(manifest.name(), why, safety);
+  if (const char* why = why_short(ctx, condition, open.are_all_up)) {
+    add_short(session, why, safety);
   } else if (std::ranges::any_of(condition.nodes_with_remains(), is_stopping)) {
     safety.set_sessions_on_last_hope(safety.sessions_on_last_hope() + 1);
-    name_session(manifest.name(), kLastHope, safety);
+    name_session(session, kLastHope, safety);
   }
   if (end == LogEndState::kUnreachable) return;
-  lower_margin(votes - majority_of(open), safety);
+  lower_margin(open.margin, safety);
   // The blocks that it has yet to count may be bulk ones.
-  if (state->schedule.awaits_incremental_pass())
-    lower_margin(static_cast<int>(open.code().bulk_parity()), safety);
+  if (state.schedule.awaits_incremental_pass()) lower_margin(open.bulk_parity, safety);
   for (int margin = 0; margin < kMaxSlots; ++margin) {
     if (condition.blocks().by_margin[margin] > 0)
       return lower_margin(std::min(margin, condition.blocks().header_margin), safety);

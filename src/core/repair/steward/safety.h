@@ -58,9 +58,18 @@ std::set<NodeId> nodes_called(const std::string& name, const Membership& members
 // A digest of the members that are up, and of their incarnations.
 uint64_t view_of(const Membership& membership);
 
-// `state` is null if the steward has yet to take the session on.
-void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
-                   const SessionRepairState* state, const std::set<NodeId>& stopping,
+// All that a verdict needs of an open extent. It holds until the manifest or a member changes.
+struct OpenVotes {
+  ExtentId extent{};
+  int margin = 0;  // The votes beyond a majority.
+  int bulk_parity = 0;
+  bool are_all_up = false;
+  bool may_make_a_majority = false;  // Once nodes return, or by a revival.
+};
+OpenVotes open_votes_of(const wire::Manifest& manifest, const Membership& membership);
+
+void judge_session(const RepairContext& ctx, const std::string& session, const OpenVotes& open,
+                   const SessionRepairState& state, const std::set<NodeId>& stopping,
                    wire::Safety& safety);
 // Objects if the nodes are in more of an extent's racks than every block can do without.
 void judge_racks(const wire::Manifest& manifest, const std::set<NodeId>& stopping,

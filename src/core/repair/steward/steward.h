@@ -12,6 +12,7 @@
 #include "core/repair/detect/loss_notes.h"
 #include "core/repair/steward/pass_queue.h"
 #include "core/repair/steward/repair_pass.h"
+#include "core/repair/steward/safety.h"
 
 namespace shardkeep::repair {
 
@@ -27,7 +28,7 @@ class Steward {
   wire::Reply protect(const wire::Protect& question);
 
   // Adds the sessions that name any of these nodes, or all if there are none (safety.h).
-  void judge(const std::set<NodeId>& stopping, wire::Safety& safety) const;
+  void judge(const std::set<NodeId>& stopping, wire::Safety& safety);
 
   void report(wire::RepairReport& report) const;
   void for_each_session(const std::function<void(const std::string&)>& visit) const;
@@ -41,6 +42,8 @@ class Steward {
     uint32_t recoveries = 0;        // As of that revision.
     Time doubted_at = Time::min();  // Its verdict needs a manifest that was read since.
     std::unique_ptr<RepairPass> pass;
+    // As of the last survey, so that the next need not parse the manifest.
+    std::optional<OpenVotes> votes;
     // The lost blocks, `revision` and the count of changes when the holders were last told of a
     // loss.
     std::tuple<uint32_t, Revision, uint64_t> told;
@@ -71,6 +74,8 @@ class Steward {
   void find_due_sessions();
   void wake_by(Time time);
   void tell_of_loss(const std::string& session, ManagedSession& managed);
+  void judge_one(const std::string& session, ManagedSession& managed,
+                 const std::set<NodeId>& stopping, wire::Safety& safety) const;
   void wake();
   Duration patience_of(std::string_view session) const;
   void start_passes();
@@ -82,6 +87,8 @@ class Steward {
   const Time started_;
   uint64_t epoch_;  // As in wire::Safety.
   size_t members_ = 0;
+  // The view and the member list's version for which the sessions' `votes` hold.
+  std::pair<uint64_t, uint64_t> votes_counted_in_;
   int drained_ = 0;
   uint64_t zones_digest_ = 0;
   Time members_changed_at_ = Time::min();
