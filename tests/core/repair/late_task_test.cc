@@ -15,8 +15,8 @@ class LateTask : public RepairTest {
     leave("s", 0, 1);
     run_for(1min);
     old = holders("s");
-    // Under a cap, a node is not given up for being slow.
-    steer([](wire::Steer& s) { s.set_cap_bytes_per_s(1 << 30); });
+    // Under so low a cap, a node is not given up for being slow.
+    steer([](wire::Steer& s) { s.set_cap_bytes_per_s(4 * kBlockBytes); });
     copy = cluster().network().hold(requests(Request::kRebuild) & [](const Packet& packet) {
       return packet.request->rebuild().sources_size() == 1;
     });

@@ -13,7 +13,7 @@ constexpr int kSessions = 8;
 class CrawlingRepair : public testing::Test {
  protected:
   void start(Shape shape, int blocks, WriteOptions options) {
-    cluster_.emplace(shape);
+    cluster_.emplace(shape, seed_);
     for (int session = 0; session < kSessions; ++session) {
       ScriptedSession owner = create("s" + std::to_string(session));
       for (int i = 0; i < blocks; ++i) ASSERT_TRUE(owner.append(block_, options).ok());
@@ -84,6 +84,7 @@ class CrawlingRepair : public testing::Test {
   }
 
   const std::string block_ = std::string(kMiB, 'b');
+  uint64_t seed_ = 1;
   std::optional<Cluster> cluster_;
 };
 
@@ -99,6 +100,28 @@ TEST_F(CrawlingRepair, ControlBlocksWithNoMarginAreRebuiltOnIdleLinks) {
 // One new holder is slow. The healthy ones must not get their fragments at its pace.
 TEST_F(CrawlingRepair, OneSlowNewHolderDoesNotHoldBackTheOthers) {
   EXPECT_EQ(unreadable_after_three_racks_and_three([](Node& node) { set_link(node, 125'000); }), 0);
+}
+
+TEST_F(CrawlingRepair, NorDoesItUnderAnOperatorsCap) {
+  const auto afflict = [this](Node& node) {
+    wire::Request request;
+    request.mutable_steer()->set_cap_bytes_per_s(10'000'000);
+    ASSERT_EQ(ask(cluster_->client("operator"), node, request).status(), wire::Reply::OK);
+    set_link(node, 125'000);
+  };
+  for (seed_ = 1; seed_ <= 4; ++seed_)
+    EXPECT_EQ(unreadable_after_three_racks_and_three(afflict), 0) << seed_;
+}
+
+TEST_F(CrawlingRepair, ACapMakesNoNodePassForSlow) {
+  start({.racks = 20, .arena_bytes = 64 * kMiB}, 40, {});
+  wire::Request request;
+  request.mutable_steer()->set_cap_bytes_per_s(5'000'000);
+  ASSERT_EQ(ask(cluster_->client("operator"), cluster_->nodes()[5], request).status(),
+            wire::Reply::OK);
+  power_off(0, 2);
+  cluster_->world().run_for(2min);
+  EXPECT_EQ(cluster_->world().count("repair.slow_nodes"), 0);
 }
 
 // A dead node does less harm than a slow one.

@@ -5,6 +5,7 @@
 #include "coding/checksum.h"
 #include "coding/reed_solomon.h"
 #include "core/repair/context/questions.h"
+#include "core/repair/rebuild/repair_tasks.h"
 #include "core/repair/tuning.h"
 #include "wire/batch.h"
 #include "wire/reply.h"
@@ -350,7 +351,8 @@ void Rebuilder::forward_fragment(Job& job, const wire::Rebuild::Site& site) {
 
 // Each of them has to fetch one fragment, where this node has fetched k.
 void Rebuilder::limit_wait_for_others(Job& job) {
-  const Duration wait = std::max(kLeastWaitForFetch, kSlowFetchFactor * (ctx_.now() - job.began));
+  const Duration wait = std::max(kLeastWaitForFetch, kSlowFetchFactor * (ctx_.now() - job.began)) +
+                        allowance_for_the_cap(ctx_, job.rebuild);
   job.deadline = ctx_.runtime.clock.after(std::min(wait, kRebuildWaitTimeout), [this, &job] {
     for (const auto& site : job.rebuild.others()) {
       if (job.offers(site.slot())) job.result.add_slow(site.node());

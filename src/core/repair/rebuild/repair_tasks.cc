@@ -63,6 +63,7 @@ class RunTasks : public Operation {
     NodeId node{};
     Time sent;
     bool is_timed = false;
+    Duration allowance{};
     Pending pending;
   };
 
@@ -95,6 +96,7 @@ class RunTasks : public Operation {
       };
       const Duration timeout = task.request.has_rebuild() ? kRebuildTaskTimeout : kAdoptTimeout;
       calls_[number] = {task.node, ctx_.now(), task.request.rebuild().skips_slow(),
+                        allowance_for_the_cap(ctx_, task.request.rebuild()),
                         ask(ctx_, task.node, task.request, timeout, on_answer)};
     }
     calls_.empty() ? end() : watch_oldest_task();
@@ -139,11 +141,11 @@ class RunTasks : public Operation {
 
   // A task that serves a node of the usual speed leaves the slow ones to a later pass. One that
   // serves only slow nodes takes as long as they need, so that it ends however slow they are, and
-  // they stay slow meanwhile. An operator's cap makes every node wait, so then none is judged.
+  // they stay slow meanwhile. Under a very low cap, no wait shows that a node is slow.
   void spare_slow_holders(RepairTask& task) {
     if (ctx_.health.is_slow(task.node)) return ctx_.health.note_slow(task.node);
     wire::Rebuild& rebuild = *task.request.mutable_rebuild();
-    rebuild.set_skips_slow(ctx_.settings().cap_bytes_per_s() == 0);
+    rebuild.set_skips_slow(allowance_for_the_cap(ctx_, rebuild) <= kLongestAllowanceForACap);
     auto& others = *rebuild.mutable_others();
     for (int i = others.size() - 1; i >= 0; --i) {
       if (!ctx_.health.is_slow(NodeId{others[i].node()})) continue;
@@ -159,8 +161,8 @@ class RunTasks : public Operation {
       return entry.second.is_timed && longest_task_ && !ctx_.health.is_slow(entry.second.node);
     });
     if (oldest == calls_.end()) return;
-    const Time late =
-        oldest->second.sent + std::max(kLeastWaitForTask, kSlowTaskFactor * *longest_task_);
+    const Time late = oldest->second.sent + oldest->second.allowance +
+                      std::max(kLeastWaitForTask, kSlowTaskFactor * *longest_task_);
     timer_ = ctx_.runtime.clock.after(std::max(late - ctx_.now(), Duration{}),
                                       [this, node = oldest->second.node] {
                                         ctx_.health.note_slow(node);
@@ -280,6 +282,12 @@ class RunTasks : public Operation {
 };
 
 }  // namespace
+
+Duration allowance_for_the_cap(const RepairContext& ctx, const wire::Rebuild& rebuild) {
+  const uint64_t cap = ctx.settings().cap_bytes_per_s();
+  if (cap == 0) return {};
+  return 1ms * static_cast<int64_t>(1000 * kTasksAheadUnderACap * bytes_of(rebuild, 1) / cap);
+}
 
 Pending run_tasks(RepairContext& ctx, TaskSource tasks, RepairTaskResults& results,
                   std::function<void(uint64_t)> on_written, std::function<void()> done) {

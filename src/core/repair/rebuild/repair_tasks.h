@@ -23,4 +23,8 @@ struct RepairTaskResults {
                                 std::function<void(uint64_t)> on_written,
                                 std::function<void()> done);
 
+// How much longer the task may take under the operator's cap, before its node
+// counts as slow.
+Duration allowance_for_the_cap(const RepairContext& ctx, const wire::Rebuild& rebuild);
+
 }  // namespace shardkeep::repair
