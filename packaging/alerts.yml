@@ -58,8 +58,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The racks that are up and have room lie in too few zones for new data."}
 
+      # Eviction keeps only a tenth free, so that is healthy while it has idle sessions to take.
       - alert: ShardkeepFillingUp
-        expr: sum(shardkeep_memory_free_bytes) / sum(shardkeep_memory_capacity_bytes) < 0.2
+        expr: >-
+          sum(shardkeep_memory_free_bytes) / sum(shardkeep_memory_capacity_bytes)
+          < (0.2 - 0.15 * (sum(shardkeep_sessions_idle) > bool 0) or vector(0.2))
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "Only {{ $value | humanizePercentage }} of the memory is free."}

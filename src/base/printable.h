@@ -1,17 +1,16 @@
 // Makes arbitrary bytes safe to print.
 #pragma once
 
-#include <algorithm>
 #include <string>
+#include <string_view>
 
 namespace shardkeep {
 
-// Replaces every byte that is not printable ASCII with '?'. A session's name may be any bytes, but
-// JSON and terminals need text.
-inline std::string printable(std::string name) {
-  std::ranges::replace_if(
-      name, [](unsigned char c) { return c < 0x20 || c >= 0x7f; }, '?');
-  return name;
-}
+// The length of the control character or line separator at the start of `text`, or 0.
+size_t control_bytes_at(std::string_view text);
+
+// Replaces those, and every byte that is not UTF-8, with '?'. A session's name may be any bytes,
+// but JSON and terminals need text.
+std::string printable(std::string_view name);
 
 }  // namespace shardkeep

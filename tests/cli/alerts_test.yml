@@ -16,6 +16,25 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "Only 8 racks are up, which is too few for new data."}
 
+  - name: a cluster that eviction keeps healthy is not filling up, until nothing is left to evict
+    interval: 1m
+    input_series:
+      - {series: shardkeep_memory_capacity_bytes, values: 100x90}
+      - {series: shardkeep_memory_free_bytes, values: 10x60 2x30}
+      - {series: shardkeep_sessions_idle, values: 500x30 0x29 500x30}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: ShardkeepFillingUp}
+      - eval_time: 59m
+        alertname: ShardkeepFillingUp
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: Only 10% of the memory is free.}
+      - eval_time: 89m
+        alertname: ShardkeepFillingUp
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: Only 2% of the memory is free.}
+
   - name: blocks without a margin wake nobody if repair is quick
     interval: 1m
     input_series:

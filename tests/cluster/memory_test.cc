@@ -25,6 +25,10 @@ class Memory : public ClusterTest {
     EXPECT_TRUE(eventually([&] { return use().fragments() <= count; }))
         << use().fragments() << " fragments instead of " << count;
   }
+  uint64_t taken_bytes() {
+    const wire::MemoryUse now = use();
+    return used_bytes(now) + now.index_bytes();
+  }
   // An empty node has one entry, for what it knows of the catalog. That entry moves when it
   // changes, and may leave a hole in the index of free space.
   void expect_all_comes_back() {
@@ -50,7 +54,7 @@ TEST_F(Memory, HoldsBlocksOfAnySizeWithLittleWaste) {
     append(session, size);
     bytes += size;
   }
-  EXPECT_TRUE(eventually([&] { return used_bytes(use()) < 1.02 * 1.25 * bytes; }))
+  EXPECT_TRUE(eventually([&] { return taken_bytes() < 1.02 * 1.25 * bytes; }))
       << bytes << " bytes take " << use().DebugString();
 }
 
@@ -134,7 +138,7 @@ TEST_F(LongMemory, StaysNearThatOfAFreshCopyThrough200000Overwrites) {
   Session session = start({.memory_mib = 64});
   for (uint32_t i = 0; i < kBlocks; ++i) append(session, kBlockBytes);
   expect_fragments_fall_to(kBlocks * kBulkFragments);
-  const uint64_t fresh_bytes = used_bytes(use());
+  const uint64_t fresh_bytes = taken_bytes();
 
   Random random(2);
   std::deque<std::future<Status>> writes;
@@ -153,11 +157,11 @@ TEST_F(LongMemory, StaysNearThatOfAFreshCopyThrough200000Overwrites) {
     writes.pop_front();
   }
 
-  EXPECT_TRUE(eventually([&] { return used_bytes(use()) <= 1.1 * fresh_bytes; }));
+  EXPECT_TRUE(eventually([&] { return taken_bytes() <= 1.1 * fresh_bytes; }));
   const size_t manifest_bytes = cluster->manifest("s").ByteSizeLong();
   EXPECT_LT(manifest_bytes, 16'000);
   fmt::print("memory: {:.3f} times a fresh copy's; manifest: {} bytes\n",
-             1.0 * used_bytes(use()) / fresh_bytes, manifest_bytes);
+             1.0 * taken_bytes() / fresh_bytes, manifest_bytes);
   expect_whole(resume());
 }
 

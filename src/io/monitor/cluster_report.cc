@@ -256,8 +256,7 @@ Pending collect_report(Runtime runtime, Transport& transport, const wire::Member
 }
 
 uint64_t used_bytes(const wire::MemoryUse& memory) {
-  const bool is_of_disks = memory.cache_capacity_bytes() > 0;
-  return memory.fragment_bytes() + memory.header_bytes() + (is_of_disks ? 0 : memory.index_bytes());
+  return memory.fragment_bytes() + memory.header_bytes();
 }
 
 int nodes_with_disks(const ClusterReport& cluster) {

@@ -36,6 +36,7 @@ struct ClusterReport {
                                      const wire::Members& members,
                                      std::function<void(ClusterReport)> done);
 
+// Of the capacity, so without the indexes, which are outside the arena.
 uint64_t used_bytes(const wire::MemoryUse& memory);
 
 int nodes_with_disks(const ClusterReport& cluster);
