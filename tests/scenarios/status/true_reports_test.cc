@@ -68,6 +68,30 @@ TEST_F(TrueReports, RepairIsNotIdleWhileSessionsLackVotes) {
   EXPECT_TRUE(within(1min, [&] { return RepairTotals(report()).is_idle(); }));
 }
 
+TEST_F(TrueReports, SessionsThatAwaitTheirRevivalAreLostOnlyIfTooManyDisksAreBlank) {
+  for (const int blank : {1, 2, 3}) {
+    Shape shape = three_racks();
+    shape.disk_bytes = 4 * kMiB;
+    start(shape);
+    for (int i = 0; i < 12; ++i) leave(std::to_string(i), 1, 0);
+    const GatePtr no_revival = cluster().network().hold(requests(Request::kPrepare));
+    for (Node& node : cluster().nodes()) node.power_off();
+    for (int i = 0; i < blank; ++i) cluster().nodes()[i].drive().set_image({});
+    for (Node& node : cluster().nodes()) node.power_on();
+    run_for(2min);
+    EXPECT_EQ(RepairTotals(report()).lost_blocks, blank == 1 ? 0 : 12) << blank;
+  }
+}
+
+TEST_F(TrueReports, NoMoreMemoryIsUsedThanThereIs) {
+  start(three_racks());
+  ScriptedSession session = fill("s", 0, 0);
+  while (session.append("x").ok()) continue;
+  const wire::MemoryUse memory = report().memory;
+  EXPECT_GT(used_bytes(memory), memory.capacity_bytes() / 2);
+  EXPECT_LE(used_bytes(memory) + memory.free_bytes(), memory.capacity_bytes());
+}
+
 TEST_F(TrueReports, TheDrainOfAZoneIsRefusedSinceItWouldMoveNothing) {
   start({.racks = 18, .zones = 9});
   const std::string zone = cluster().nodes()[1].zone();

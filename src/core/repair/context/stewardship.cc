@@ -54,7 +54,7 @@ bool may_regain_a_majority(const wire::Extent& open, const Membership& membershi
 bool awaits_only_its_revival(const wire::Extent& open, const Membership& membership) {
   const auto cannot_testify = [&](const wire::Slot& slot) {
     const KnownMember* known = membership.find(NodeId{slot.holder().node()});
-    return !known || !known->up || !known->member().has_disk();
+    return !is_absent(slot) && (!known || !known->up || !known->member().has_disk());
   };
   return !may_regain_a_majority(open, membership) &&
          std::ranges::count_if(open.slots(), cannot_testify) <= open.code().tolerance();

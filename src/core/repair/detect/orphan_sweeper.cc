@@ -2,6 +2,7 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
+#include "core/paxos/hearing.h"
 #include "core/placement/code.h"
 #include "core/repair/context/questions.h"
 #include "core/repair/context/stewardship.h"
@@ -55,6 +56,10 @@ bool OrphanSweeper::is_our_job() const {
 // Surveys wait for a sweep after a large failure, so that one begins without the usual pause.
 void OrphanSweeper::on_health() {
   const auto is_up = [this](NodeId node) { return ctx_.membership.is_up(node); };
+  for (auto& [session, known] : suspects_) {
+    if (known.may_return && awaits_only_its_revival(open_extent(*known.manifest), ctx_.membership))
+      known.lost_blocks = 0;
+  }
   if (covered_) std::erase_if(covered_->down, is_up);
   if (covering_) return void(std::erase_if(covering_->down, is_up));
   if (is_our_job() && may_have_missed_some()) then(&OrphanSweeper::begin_sweep, {});
@@ -192,18 +197,48 @@ void OrphanSweeper::take_as_suspect() {
 // Asks the expected steward, because that node may not know of the session.
 void OrphanSweeper::find_steward() {
   const std::optional<NodeId> steward = steward_of(manifest(), ctx_.membership);
-  if (!steward) return on_steward(false);
+  if (!steward) return conclude(/*is_lost=*/true);
   wire::Request request;
   request.mutable_alert()->set_session(manifest().name());
-  step_ = ask(ctx_, *steward, request, kOrphanSweepTimeout,
-              [this](const wire::Reply& reply) { on_steward(reply.status() == wire::Reply::OK); });
+  step_ = ask(ctx_, *steward, request, kOrphanSweepTimeout, [this](const wire::Reply& reply) {
+    reply.status() == wire::Reply::OK ? conclude(/*is_lost=*/false) : ask_disks();
+  });
 }
 
-void OrphanSweeper::on_steward(bool found) {
+// A steward that has a blank disk, or is busy, keeps no session from its revival (R18).
+void OrphanSweeper::ask_disks() {
+  if (!awaits_only_its_revival(open_extent(manifest()), ctx_.membership))
+    return conclude(/*is_lost=*/true);
+  const auto may_be_revived = [this](const Testimony& open) {
+    SlotMask witnesses = open.on_disk | open.unchecked;
+    for (int slot = 0; slot < open.slots; ++slot) {
+      const NodeId node{open_extent(manifest()).slots(slot).holder().node()};
+      if (open.silent[slot] && ctx_.membership.is_up(node)) witnesses.set(slot);
+    }
+    return open.suffice_for_revival(witnesses);
+  };
+  const auto is_enough = [may_be_revived](const Testimonies& all) {
+    return all.front().suffice_for_revival(all.front().on_disk) || !may_be_revived(all.front());
+  };
+  step_ = hear_slots(ctx_.client.peers, view_of(ctx_, read_), Asking::kHarmlessly, is_enough,
+                     [this, may_be_revived](const Testimonies& all) {
+                       may_be_revived(all.front()) ? conclude(/*is_lost=*/false) : read_again();
+                     });
+}
+
+// The disks no longer testify if the session has been revived meanwhile.
+void OrphanSweeper::read_again() {
+  step_ =
+      ctx_.manifests.get(manifest().name(), Consistency::kLinearizable, [this](const auto& now) {
+        conclude(/*is_lost=*/!now || now->changed_at == read_.changed_at);
+      });
+}
+
+void OrphanSweeper::conclude(bool is_lost) {
   const wire::Extent& open = open_extent(manifest());
   // The manifest has the length only as of the last roll. Report at least one block, so that the
   // alarm fires.
-  suspect().lost_blocks = found ? 0 : std::max(open.mark().blocks(), 1U);
+  suspect().lost_blocks = is_lost ? std::max(open.mark().blocks(), 1U) : 0;
   suspect().may_return = has_a_holder_down(manifest(), ctx_.membership);
 
   const std::optional<Duration> ttl = is_unpublished(manifest()) || manifest().heir() != 0

@@ -36,7 +36,7 @@ class OrphanSweeper {
     std::shared_ptr<const wire::Manifest> manifest;  // Null if it is damaged.
     SessionId id{};
     Revision changed_at = 0;   // Of the manifest that the rest is about.
-    uint32_t lost_blocks = 0;  // 0 if it has a steward, which reports it.
+    uint32_t lost_blocks = 0;  // 0 if it has a steward, which reports it, or will be revived.
     bool may_return = false;
     std::optional<Time> idle_since;  // When its loss was proven. Nobody can have used it since.
 
@@ -60,7 +60,9 @@ class OrphanSweeper {
   void examine_next();
   void take_as_suspect();
   void find_steward();
-  void on_steward(bool found);
+  void ask_disks();
+  void read_again();
+  void conclude(bool is_lost);
   void on_proof(bool proven);
   void expire();
   void recheck_reported();
