@@ -1,6 +1,6 @@
-# Three suspicions about repair and membership, tried
+# Suspicions about repair and membership, tried
 
-A model's review of `7c022a74` listed them. Each was tried in the simulator, and each showed.
+A model's review of `7c022a74` listed them. They were tried in the simulator.
 
 ## All hints of a recovery are lost
 
@@ -16,3 +16,24 @@ With two dead it showed too, and is fixed as [L702](bug-L702-votes-beside-dead-r
 ## A new machine that takes an address ends the old one's votes
 
 It showed, as [H703](bug-H703-borrowed-addresses.md).
+
+## Repair under a cap, and a drain that ends a held move
+
+Both showed, and are fixed as [H802](bug-H802-slow-node-under-a-cap.md) and [L800](bug-L800-drain-ends-a-held-move.md).
+
+## Those that did not show
+
+Each story ran with 100 seeds. `Restless.*` keeps eight of each.
+
+| Suspicion | What was tried | Result |
+|---|---|---|
+| `ok-to-stop` says yes beside one bad link | Large messages between the steward and another holder were dropped, and every holder was rebooted as soon as that was allowed | It does say yes, and rightly: each time the block had all its fragments. Clients do not use that link |
+| It says yes just as a lost block's holder returns | The holder returned after 0 to 199 s, and was asked about from 0 to 99 ms later. At the first yes, two racks failed | Nothing was lost |
+| A drain never ends under a session that keeps rolling | A session with a window rolled every four writes, with 0 to 15 ms between writes | Each drain ended within a minute |
+| A cluster is not whole long after a partition | One to seven of 9 to 18 racks were cut off for 0 to 199 s, with writes under way | Each was whole within 65 s. The audit's one case stays unexplained |
+
+Three more were only reasoned about.
+
+- **A copy is freed that has just become needed.** Something is always checked last ([freeing](freeing.md#what-remains)). The block was whole at that check, so the fault counts like one just after the freeing.
+- **A roll never ends.** After four passes that rolled, one does the other work, and the session is reported as stuck.
+- **No verdict while repair keeps changing the extent with the gap.** Each change is a step of a move, and a slot moves only after a failure, a drain or a rebalancing. It would take a new one every 3 s, and the read is then told *unavailable*, which is true.
