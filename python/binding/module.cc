@@ -484,9 +484,13 @@ void bind_transfers(nb::module_& module) {
              Call call;
              return call.started(importer->finish_async(call.ending<Session>(to_session)));
            })
-      .def("discard", [](BoundImporter& importer) {
-        Call call;
-        return call.started(importer->discard_async(call.ending<Ok>(to_none)));
+      .def("discard",
+           [](BoundImporter& importer) {
+             Call call;
+             return call.started(importer->discard_async(call.ending<Ok>(to_none)));
+           })
+      .def("close", [](BoundImporter& importer) {
+        if (!importer.is_inherited()) const Importer last = std::move(*importer);
       });
 }
 

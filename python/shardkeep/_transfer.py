@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 import errno
 import inspect
@@ -31,6 +32,24 @@ def _binary(file: Any, method: str) -> Any:
 
 
 @contextlib.contextmanager
+def _closing(file: IO[bytes]) -> Iterator[IO[bytes]]:
+    """Closing waits for a read or write that a cancelled task has left, so the loop must not do it."""
+
+    def close_quietly() -> None:
+        with contextlib.suppress(OSError):
+            file.close()
+
+    close = file.close
+    try:
+        yield file
+    except asyncio.CancelledError:
+        close = threading.Thread(target=close_quietly, daemon=True).start
+        raise
+    finally:
+        close()
+
+
+@contextlib.contextmanager
 def _output(file: File) -> Iterator[tuple[Any, Callable[[], object]]]:
     """Gives the open file, and what to call after the last byte. A regular one is replaced by that."""
     if not isinstance(file, str | os.PathLike):
@@ -52,8 +71,9 @@ def _output(file: File) -> Iterator[tuple[Any, Callable[[], object]]]:
 
     try:
         take(partial(native.open, os.fsencode(file)))
-        # Closing a buffered file waits for a write that such a task has left.
-        with open(native.fileno(), "wb", closefd=False) as output:
+        with needing_descriptors():
+            descriptor = os.dup(native.fileno())  # It may outlast the native one.
+        with _closing(os.fdopen(descriptor, "wb")) as output:
             yield output, commit
     finally:
         with in_use:
@@ -95,7 +115,7 @@ async def read_export(
     taken = 0
     with contextlib.ExitStack() as stack:
         if isinstance(file, str | os.PathLike):
-            file = stack.enter_context(await aside(partial(open, file, "rb")))
+            file = stack.enter_context(_closing(await aside(partial(open, file, "rb"))))
         while chunk := await aside(partial(_binary(file, "read").read, _CHUNK_BYTES)):
             await wait(partial(importer.write, memoryview(chunk)))
             taken += len(chunk)

@@ -163,6 +163,8 @@ class Client(ClientBase):
             except Exception:
                 await _transfer.discard(importer, self._wait)
                 raise
+            finally:
+                importer.close()  # After Ctrl-C or a cancellation this discards, and does not wait.
 
         return Opening(run())
 

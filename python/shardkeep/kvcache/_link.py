@@ -18,6 +18,15 @@ _LATER_THREADS = 4
 _MOST_FOR_LATER = 4096
 
 
+def _cancel_or_await(tasks: Sequence[futures.Future[object]]) -> None:
+    """They use the caller's buffers, so even Ctrl-C has to wait. Each has a deadline."""
+    try:
+        futures.wait([task for task in tasks if not task.cancel()])
+    except BaseException:
+        _cancel_or_await(tasks)
+        raise
+
+
 class Link:
     def __init__(self, client: Client, timeout_s: float, ttl: float | None, evictable: bool):
         self.client, self.timeout_s, self.ttl, self.evictable = client, timeout_s, ttl, evictable
@@ -32,15 +41,17 @@ class Link:
 
         The caller runs those that have found no thread, so a task may itself call this.
         """
-        others = [self._pool.submit(task) for task in tasks[1:]]
+        others: list[futures.Future[object]] = []
         try:
+            others.extend(map(self._pool.submit, tasks[1:]))
             if tasks:
                 tasks[0]()
             for task, future in zip(tasks[1:], others):
                 if future.cancel():
                     task()
         finally:
-            errors = [future.exception() for future in others if not future.cancel()]
+            _cancel_or_await(others)
+        errors = (future.exception() for future in others if not future.cancelled())
         for error in filter(None, errors):
             raise error
 

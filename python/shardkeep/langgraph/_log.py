@@ -353,8 +353,8 @@ class Log:
                 # A write without a name would keep the old one, and "-" is part of no record.
                 name, data, is_committing = source._names[0] or "-", self.session.view(0), True
                 self.session.write(0, data, name=name)
-        except Error as error:
-            is_in_doubt = isinstance(error, InDoubt)
+        except BaseException as error:  # Ctrl-C too leaves a write in doubt.
+            is_in_doubt = isinstance(error, InDoubt) or not isinstance(error, Error)
             may_have_been_read = is_in_doubt and is_committing
             if (is_in_doubt or len(self.session)) and not may_have_been_read:
                 self._discard_copy()
