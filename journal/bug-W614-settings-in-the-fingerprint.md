@@ -19,3 +19,6 @@ share. The lists have run only on a CPU. If a setting differs by machine only on
 
 **Tests.** `test_any_flag_keeps_servers_apart_unless_it_is_harmless`, `test_so_does_any_of_vllms_variables`,
 `test_no_two_models_layouts_or_ranks_share_a_page` and `test_a_variable_keeps_servers_apart_unless_it_is_harmless`.
+
+**`--enforce-eager` stays in the fingerprint.** Release 0.3.0 let such servers share, so we tried taking it out, with the settings that vLLM derives from it. Two real servers on a CPU in bfloat16 then
+loaded each other's chunks. In 5 of 12 prompts the tokens differed from those that the same server gave without the cache. With its own chunks, 0 of 12 did.

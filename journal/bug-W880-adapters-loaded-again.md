@@ -5,14 +5,21 @@ removed after each load, or a path with `~`. Found by an independent test of the
 
 **The cause.** [W750's fix](bug-W750-weights-that-change-later.md) named an adapter by its files at the time of the request. The workers have what was there at the time of the load.
 
-**The fix.** The name now belongs to the load (`LoadedFiles`), which we see by wrapping the engine's `add_lora`. A load is shared only if its files are older than the process. Any other has a random name
-of its own. Once its files are replaced it has no cache at all, because a worker that has evicted an adapter reads it again and tells nobody. For the same reason the tier looks again before each
-store, and the connector for LMCache when a request is first scheduled. A load in place ends the stores in progress. A name on a hub is shared only for its first load in a process.
+The same test found two more holes. One request between an update of the model's weights and the flush of the engine's own caches stored old chunks under the new name, in vLLM and
+in SGLang. And SGLang's `reset_tensors` was not seen as an update, so pages of random weights reached other servers. It also found that uploads beside an unchanged adapter ended its sharing.
 
-W750 had also left out code that changes the weights by a call of another name. That list is now turned round: every call to the workers counts as an update unless it is known to be harmless.
+**The fix.** New names for changed weights had now failed twice, so there are none. Weights that may have changed have no cache until the server is restarted: it neither loads nor stores.
 
-**The option that lost,** reasoned: one more private name for replaced files. The chunks from before and after a silent reload would share it.
+- An adapter's files are hashed before their first load, which we see by wrapping the engine's `add_lora`. So the guesses about moved folders no longer apply to it, and one that arrives late is shared.
+  Its inodes and links are compared at each request and before each store, because a worker that has evicted an adapter reads it again and tells nobody.
+- In vLLM every call to the workers counts as an update unless it is known to be harmless, and so does a sleep that discards the weights.
+- In SGLang, so do a check that resets them and the release of their memory.
 
-**The cost.** No cache for an adapter between the replacement of its files and its next load, and one more listing of its folder for each store. A harmless call of your own to the workers ends a server's sharing.
+**What lost.** A private name for each load was built first, and passed the first three cases. It has the hole of the request before the flush. A new name at each flush too
+would need one more hook in each engine, and would still miss a silent reload.
 
-**Tests.** `test_an_adapter_that_is_trained_again_gets_other_keys`, `test_an_adapter_that_is_replaced_and_not_loaded_has_no_key_twice` and `test_a_request_stores_nothing_once_its_adapter_has_been_replaced`.
+**The cost.** A server that is trained while it runs has only its own caches. So has an adapter that is replaced at the same path, which vLLM advises against anyway. A harmless call of your
+own to the workers ends a server's caching, with a warning.
+
+**Tests.** `test_an_adapter_that_is_trained_again_gets_other_keys` and its neighbours in `test_lmcache_connector.py`, `test_a_request_stores_nothing_once_its_adapter_has_been_replaced`,
+`test_a_server_whose_weights_may_have_changed_neither_loads_nor_stores` and `test_an_adapter_is_shared_only_while_it_stays_in_place`.

@@ -89,16 +89,18 @@ def test_an_adapter_that_is_trained_again_gets_other_keys(tmp_path, monkeypatch,
     monkeypatch.setenv("HOME", str(tmp_path))
     engine, folder, earlier, lora = connector(), tmp_path / "adapter", set(), None
     path = {"tilde": "~/adapter", "hub": "hub/adapter"}.get(case, str(folder))
+    keys = []
     for id_ in ids:
         train(folder)
         if case == "kept":  # This request still runs on the old weights.
             earlier.add(key_of(engine, lora_request=lora))
-        EngineCore.add_lora(Mock(), lora := LoRARequest("a", id_, path))
+        EngineCore.add_lora(Mock(), lora := LoRARequest("a", id_, path, load_inplace=ids == (1, 1)))
         if case == "removed":
             shutil.rmtree(folder)
-        (key,) = {key_of(engine, lora_request=lora) for _ in range(2)}
-        assert key not in earlier
-        earlier.add(key)
+        keys.append({key_of(engine, lora_request=lora) for _ in range(2)})
+        assert earlier.isdisjoint(keys[-1])
+        earlier |= keys[-1]
+    assert list(map(len, keys)) == [1, 2]  # vLLM's own caches may still have the old chunks.
 
 
 def test_an_adapter_that_is_replaced_and_not_loaded_has_no_key_twice(tmp_path, monkeypatch):
@@ -123,6 +125,15 @@ def test_an_update_of_the_weights_changes_the_keys_and_ends_the_stores_in_progre
     EngineCore.collective_rpc(Mock(), call)
     assert running.max_offload_tokens == (0 if is_update else None)
     assert (key_of(engine) != key_of(connector())) == is_update
+    assert (key_of(engine) != key_of(engine)) == is_update
+
+
+@pytest.mark.parametrize("level", [1, 2])
+def test_so_does_a_sleep_that_discards_them(monkeypatch, level):
+    monkeypatch.setattr(EngineCore, "sleep", lambda core, level: None)
+    before = key_of(engine := connector())
+    EngineCore.sleep(None, level)
+    assert (key_of(engine) == before) == (level == 1)
 
 
 def test_a_request_keeps_its_salt_when_it_is_preempted():

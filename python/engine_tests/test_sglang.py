@@ -147,18 +147,33 @@ def test_servers_whose_weights_were_written_after_their_start_share_nothing(star
 
 
 @pytest.mark.parametrize("notes", [{}, {"_weights_invalid_error": None}])
-def test_a_backend_that_is_attached_after_an_update_has_keys_of_its_own(notes):
+def test_a_backend_that_is_attached_after_an_update_knows_of_it(notes):
     model = SimpleNamespace(**notes)
     self = SimpleNamespace(tp_worker=Mock(model_runner=Mock(model=model)))  # noqa: F841
-    assert (_updates._Weights().keys(KEYS) == KEYS) == (not notes)
+    assert _updates._Weights().are_updated == bool(notes)
 
 
-@pytest.mark.parametrize("call", ["begin_weight_update", "end_weight_update"])
-def test_so_has_one_whose_weights_a_trainer_may_have_written_in_place(monkeypatch, call):
-    monkeypatch.setattr(_updates.WeightUpdater, call, lambda updater: "its result")
-    weights = _updates._Weights()
-    assert getattr(_updates.WeightUpdater, call)(None) == "its result"
-    assert weights.keys(KEYS) != KEYS
+@pytest.mark.parametrize(
+    ("owner", "call", "action"),
+    [
+        ("WeightUpdater", "begin_weight_update", None),
+        ("WeightUpdater", "end_weight_update", None),
+        ("weight_updater", "_export_static_state", None),
+        ("ModelRunner", "check_weights", "reset_tensors"),
+        ("ModelRunner", "check_weights", "checksum"),
+    ],
+)
+def test_a_server_whose_weights_may_have_changed_neither_loads_nor_stores(
+    start, monkeypatch, owner, call, action
+):
+    owner, is_harmless = getattr(_updates, owner), action == "checksum"
+    monkeypatch.setattr(owner, call, lambda updater, action: "its result")
+    monkeypatch.setattr("shardkeep.sglang._backend.WEIGHTS", _updates._Weights())
+    (backend := start()).batch_set_v1(KEYS[:1], tokens_of(0, 1), after([]))
+    assert getattr(owner, call)(None, action=action) == "its result"
+    assert backend.batch_exists(KEYS[:1], after([])) == is_harmless
+    assert backend.batch_get_v1(KEYS[:1], tokens_of(0, 1), after([])) == [is_harmless]
+    assert backend.batch_set_v1(KEYS[1:2], tokens_of(0, 1), after(KEYS[:1])) == [is_harmless]
 
 
 def test_a_servers_switch_of_role_deletes_no_page(start):

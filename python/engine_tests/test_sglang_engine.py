@@ -158,5 +158,6 @@ def test_an_engine_whose_weights_were_updated_shares_no_page_with_the_others(
     until_stored(client, 40)
     assert updated.call("update_weights_from_disk", model_path=str(new))[0]
     updated.generate(ours := tokens(2, 40 * PAGE + 1), 1)
+    other.generate(tokens(3, 40 * PAGE + 1), 1)  # Time for a save that should not come.
     until_stored(client, 80)
     assert [updated.cached(theirs), other.cached(ours)] == [0, 0]

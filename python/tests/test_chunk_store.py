@@ -250,6 +250,32 @@ def test_a_pack_whose_end_is_lost_is_replaced(make, own_cluster, wipe):
     assert a.outcomes()["open", "lost"] > 0
 
 
+def test_one_that_another_server_has_just_replaced_stays(engine, monkeypatch):
+    def stale(*arguments, **options):
+        raise shardkeep.Lost("that was the earlier session of this name", [])
+
+    engine().turn("ab")
+    with monkeypatch.context() as patch:
+        patch.setattr(shardkeep.Client, "open", stale)
+        assert engine().find(["a", "ab"]) == []
+    assert engine().turn("ab") == 2
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["forwards", "backwards"])
+def test_a_rival_does_not_hide_a_prompt_that_was_looked_up_in_two_calls(cluster, name, order):
+    keys = [f"key{number}" for number in range(60)]
+    pieces = [memoryview(key.encode().ljust(64)) for key in keys]
+    stores = [ChunkStore(cluster.connect(), prefix=name, timeout=100) for _ in range(3)]
+    first, rival, third = (store.space("model", [64]) for store in stores)
+    first.find(keys[:10])
+    first.save(keys[:10], pieces[:10])
+    for part in [keys[:10], keys[10:]][::order]:
+        first.find(part)
+    rival.find(keys[:40])
+    assert all(rival.save(keys[10:40], pieces[10:40]) + first.save(keys[10:], pieces[10:]))
+    assert all(third.find(keys))
+
+
 def test_a_full_cluster_fails_saves_and_still_serves_loads(make, own_cluster):
     a = make(True, own_cluster, sizes=[1 << 20], evictable=False)
     a.turn("ab")

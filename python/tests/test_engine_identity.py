@@ -65,19 +65,20 @@ def test_files_beside_the_model_may_come_and_go(start):
     ("meanwhile", "is_shared"),
     [
         ("true", True),
+        ("mkdir -p site/v3 other && chmod 750 site .", True),
         ("ln -sfT v2 site/stable && ln -sfT v1 site/stable", False),
         ("rm -f site/current", False),
     ],
 )
 def test_an_adapter_is_shared_only_while_it_stays_in_place(start, script, meanwhile, is_shared):
     source = """
-        import logging, subprocess, sys
+        import logging, subprocess, sys, uuid
         from shardkeep.kvcache._identity import LoadedFiles
 
         logging.disable()
         (files := LoadedFiles("site/current")).identify()
         subprocess.run(sys.argv[1], shell=True, check=True)
-        print(files.identify())
+        print(files.identify() or uuid.uuid4())
     """
     start()
     assert (script(source, meanwhile) == script(source, meanwhile)) == is_shared

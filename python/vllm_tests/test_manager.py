@@ -217,6 +217,20 @@ def test_a_request_stores_nothing_once_its_adapter_has_been_replaced(scheduler, 
     assert stored(cluster) == []
 
 
+def test_a_part_of_a_chunk_does_not_hide_the_answer_behind_it(scheduler):
+    scheduler().turn("abX")
+    server, keys, (*_, tail) = scheduler(), keys_of("abcd"), keys_of("ab?")
+    store = server.store
+
+    def store_an_answer(prompt, request):
+        request._offload_key_positions.update({tail: 40, keys[2]: 48, keys[3]: 64})
+        store([*prompt, tail, *keys[2:]], request)
+
+    server.store = store_an_answer
+    server.turn("ab")
+    assert scheduler().turn("abcde") == 4
+
+
 def test_a_load_that_fails_in_part_keeps_the_chunks_before_the_hole(scheduler, cluster):
     scheduler().turn("abcd")
     faults.lose(cluster, content(keys_of("abc")[-1]))

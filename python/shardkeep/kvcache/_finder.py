@@ -40,8 +40,10 @@ class Finder:
             outcomes.add("open", "not_found")
         except Lost as lost:
             outcomes.add_failure("open", lost)
-            with suppress(NotFound):  # The name would otherwise stay unusable for good.
-                client.delete(name, timeout=seconds_until(deadline))
+            # The name would otherwise stay unusable. It may be another server's new pack by now.
+            _, undecided = client.delete_lost(name, timeout=seconds_until(deadline))
+            if name in undecided:
+                raise undecided[name] from lost
         self.index.remove(head, as_of=began)
         return None
 

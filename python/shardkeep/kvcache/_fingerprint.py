@@ -6,14 +6,14 @@ import hashlib
 import json
 import os
 from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .._errors import Invalid, needing_descriptors
 
-# Hashing all the weights would add minutes to a server's start. Training changes them throughout,
-# so a large file is represented by its size and by evenly spaced samples.
-_SAMPLES = 256
-_SAMPLE_BYTES = 4096
+# Every byte counts, since training may change only a few rows. Parts are hashed side by side.
+_PART_BYTES = 8 << 20
+_THREADS = 16
 _WEIGHTS = {".safetensors", ".bin", ".pt", ".pth"}
 
 
@@ -25,7 +25,7 @@ def fingerprint(model: str, revision: str | None, layout: Mapping[str, object]) 
     must stand for those: an engine that streams them from an object store keeps only the small
     files in its folder. `layout` has the engine's own facts, such as its version and data types.
     """
-    contents = samples_of(model) if os.path.isdir(model) else {}
+    contents = digests_of(model) if os.path.isdir(model) else {}
     if not revision and not any(Path(name).suffix in _WEIGHTS for name in contents):
         raise Invalid(
             f"the model {model!r} is not a folder with weights, so they cannot be identified: set "
@@ -42,15 +42,16 @@ def files_of(path: str) -> list[Path]:
 
 
 @needing_descriptors()
-def samples_of(path: str) -> dict[str, str]:
-    return {file.name: _sample(file) for file in files_of(path)}
+def digests_of(path: str) -> dict[str, str]:
+    with ThreadPoolExecutor(_THREADS, "shardkeep-hash") as pool:
+        return {file.name: _digest(file, pool) for file in files_of(path)}
 
 
-def _sample(path: Path) -> str:
-    size = path.stat().st_size
-    digest = hashlib.sha256(b"%d" % size)
+def _digest(path: Path, pool: ThreadPoolExecutor) -> str:
     with path.open("rb") as file:
-        for offset in range(0, size, max(_SAMPLE_BYTES, size // _SAMPLES)):
-            file.seek(offset)
-            digest.update(file.read(_SAMPLE_BYTES))
-    return digest.hexdigest()
+
+        def of_part(offset: int) -> bytes:
+            return hashlib.sha256(os.pread(file.fileno(), _PART_BYTES, offset)).digest()
+
+        parts = pool.map(of_part, range(0, path.stat().st_size, _PART_BYTES))
+        return hashlib.sha256(b"".join(parts)).hexdigest()

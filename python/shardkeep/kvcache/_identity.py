@@ -5,7 +5,6 @@ from __future__ import annotations
 import dataclasses
 import enum
 import fnmatch
-import functools
 import hashlib
 import logging
 import os
@@ -20,7 +19,7 @@ from types import SimpleNamespace
 from typing import Any
 
 from .._errors import Error
-from ._fingerprint import files_of, fingerprint, samples_of
+from ._fingerprint import digests_of, files_of, fingerprint
 
 _logger = logging.getLogger("shardkeep.kvcache")
 
@@ -34,8 +33,10 @@ _DOUBT = (
     "shardkeep: %s has changed since this process began, so what the engine has loaded cannot be "
     "identified. Its KV cache is not shared with other servers until this one is restarted"
 )
-_REPLACED = (
-    "shardkeep: %s has changed since it was loaded, so it has no KV cache until its next load"
+_REPLACED = "shardkeep: %s may have other weights now, so it has no KV cache: give them a new path"
+_UPDATED = (
+    "shardkeep: the weights may have changed, so this server neither loads nor stores any KV cache "
+    "until it is restarted"
 )
 
 
@@ -54,12 +55,12 @@ def identify_engine(
         for name, value in facts.items()
         if isinstance(value, str) and (os.sep in value or _NAME_OF_A_PATH.search(name))
     }
-    contents = {path: samples_of(path) for path in paths}
+    contents = {path: digests_of(path) for path in paths}
     identity = fingerprint(model, revision, {"settings": facts, "files": contents})
     for name, value in facts.items():  # A setting that we do not know may be a secret.
         digest = hashlib.sha256(repr(value).encode()).hexdigest()[:4]
         _logger.debug("shardkeep: the fingerprint has %s, whose hash is %s", name, digest)
-    # This comes after the samples, so that it also sees a change while they were taken.
+    # This comes after the digests, so that it also sees a change while they were taken.
     began = _start_of_process()
     changed = sorted(path for path in paths if _has_changed(path, began))
     if changed or (os.path.isabs(model) and _is_gone(model)):
@@ -69,45 +70,51 @@ def identify_engine(
 
 
 class LoadedFiles:
-    """One load of files that the engine reads while it runs, such as a LoRA adapter.
+    """Files that the engine may read at any time, such as a LoRA adapter. Make it before the first."""
 
-    Make it just before the load. A name on a hub stands only for its first load in a process.
-    """
-
-    def __init__(self, path: str, *, is_first: bool = True):
+    def __init__(self, path: str):
         self._path = os.path.expanduser(path)
-        self._may_share = is_first or os.path.exists(self._path)
+        self._versions: set[tuple[int, int]] = set()
         self._private_name = uuid.uuid4().hex
-        self._versions: set[tuple[int, int]] | None = None  # None once they have been replaced.
-        with suppress(OSError):
-            self._versions = _versions_of(self._path)
-
-    def identify(self) -> str:
-        """It never raises. Once the files are replaced, the engine may have either version."""
+        self._digests: str | None = None
         with suppress(OSError, Error):
-            if self._versions is not None and not _versions_of(self._path) <= self._versions:
-                _logger.warning(_REPLACED, self._path)
-                self._versions = None
-            if self._versions is not None:
-                return self._shared_name() or self._private_name
-        return uuid.uuid4().hex
+            self._versions = _versions_of(self._path)
+            self._digests = repr(sorted(digests_of(self._path).items()))
 
-    def _shared_name(self) -> str | None:
-        if not self._may_share:
-            return None
-        samples = self._samples  # Before the test, which so sees a change while they are taken.
-        if _is_gone(self._path) or _has_changed(self._path, _start_of_process()):
-            _logger.warning(_DOUBT, self._path)
-            self._may_share = False
-        return samples if self._may_share else None
+    def identify(self) -> str | None:
+        """None from the time that the files are replaced, as the engine may have either version."""
+        with suppress(OSError):
+            if not _versions_of(self._path) <= self._versions:
+                self._doubt()
+            return self._digests and (self._private_name if _is_gone(self._path) else self._digests)
+        return None
 
-    @functools.cached_property
-    def _samples(self) -> str:
-        return repr(sorted(samples_of(self._path).items()))
+    def note_another_load(self) -> None:
+        if not (self.identify() and self._versions):  # A hub may have other weights by now.
+            self._doubt()
+
+    def _doubt(self) -> None:
+        if self._digests:
+            _logger.warning(_REPLACED, self._path)
+        self._digests = None
 
 
 def _versions_of(path: str) -> set[tuple[int, int]]:
-    return {(status.st_ino, status.st_ctime_ns) for status in map(Path.stat, files_of(path))}
+    """Of the files, and of the links on the way to them."""
+    files = files_of(path)
+    links = {link for file in files for link in _links_to(file.absolute())}
+    statuses = [*map(Path.stat, files), *map(Path.lstat, links)]
+    return {(status.st_ino, status.st_ctime_ns) for status in statuses}
+
+
+def _links_to(path: Path) -> Iterator[Path]:
+    for step in filter(Path.is_symlink, (path, *path.parents)):
+        yield step
+        yield from _links_to(step.parent / step.readlink())
+
+
+def warn_of_an_update() -> None:
+    _logger.warning(_UPDATED)
 
 
 def _flatten(name: str, value: Any, ignored: re.Pattern[str]) -> Iterator[tuple[str, object]]:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import threading
+from collections import deque
 from collections.abc import Sequence
 from typing import Generic, TypeVar
 
@@ -12,6 +13,8 @@ from ._pack import Pack
 _MOST_PACKS = 2048
 _MOST_BLOCKS = 1 << 17
 _MOST_NOTES = 1 << 16
+# The two lookups of one sequence have fewer than this many of other sequences between them.
+_NEAR_LOOKUPS = 8
 
 T = TypeVar("T")
 
@@ -47,6 +50,9 @@ class Index:
         self.renewals = Notes[float]()
         #: The heads of the packs of keys that a search has found, and for which there was no room.
         self.overflow = Notes[str]()
+        # For each of the last lookups, the pack at whose end it stopped, and those of its neighbours.
+        self._lookups: deque[tuple[set[str], set[str]]] = deque(maxlen=_NEAR_LOOKUPS)
+        self._beside = Notes[set[str]]()  # The latter, by the lookup's first key.
         self._most_keys = _MOST_BLOCKS // blocks_of_a_chunk
         self._packs: dict[str, Pack] = {}  # By head, in the order of their last use.
         self._lock = threading.Lock()
@@ -91,6 +97,22 @@ class Index:
         with self._lock:
             self._packs.clear()
             self.homes.clear()
+
+    def note_lookup(self, keys: Sequence[str]) -> None:
+        with self._lock:
+            last = self.homes.get(keys[-1]) if keys else None
+            own = {last.head} if last and last.ends_with(keys[-1]) else set[str]()
+            beside = set[str]()
+            for theirs, beside_theirs in self._lookups:
+                beside |= theirs
+                beside_theirs.update(own)
+            self._lookups.append((own, beside))
+            self._beside.update({key: beside for key in keys[:1] if key not in self.homes})
+
+    def heads_beside(self, key: str) -> set[str]:
+        """The packs that a lookup which began with this key may be going on from."""
+        with self._lock:
+            return set(self._beside.get(key) or ())
 
     def way_to(self, key: str | None) -> list[str]:
         """This key and its predecessors, from the earliest at which a search can begin, if any."""

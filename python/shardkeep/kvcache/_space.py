@@ -101,6 +101,7 @@ class Space:
         if before is None:
             noted = zip(keys, ["", *keys], found)
             self._index.predecessors.update({key: other for key, other, has in noted if not has})
+            self._index.note_lookup(keys)
         return found
 
     def load(
@@ -152,6 +153,8 @@ class Space:
         if not keys or not self._link.admits("store", len(keys)):
             return [False] * len(keys)
         leads = self._divide(keys) if before is None else self._leads(keys, before)
+        if before is None:
+            self._refresh_beside([keys[at] for at, lead in leads.items() if not lead], deadline)
         savings, patience = [], _PATIENCE if self._to_post(keys, before) else 1
         for first, end in pairwise([*sorted(leads), len(keys)]):
             its = keys[first:end], blocks[self._layout.span(first, end - first)]
@@ -256,6 +259,14 @@ class Space:
             self._post(due, deadline)
         unknown = [(key, pack) for key, pack in search.starts.items() if key not in pack.signposts]
         self._link.run_later("signpost", [partial(finder.renew_signpost, *its) for its in unknown])
+
+    def _refresh_beside(self, firsts: Sequence[str], deadline: float) -> None:
+        """A sequence may have been looked up in two calls, and a rival have extended the first's pack
+        since. Nobody who follows that pack would come to a new one at the second call's first key."""
+        heads = {head for key in firsts for head in self._index.heads_beside(key)}
+        use = partial(self._finder.use, since=time.monotonic(), deadline=deadline)
+        with self._link.counting_failure("open"):
+            self._link.run_all([partial(use, head) for head in heads])
 
     def _divide(self, keys: Sequence[str]) -> dict[int, Sequence[str]]:
         """Where each sequence starts, with the keys that lead to it."""

@@ -126,9 +126,11 @@ class Stretch:
             self._shared.outcomes.add("open", "not_found")
         except Lost as lost:
             self._shared.outcomes.add_failure("open", lost)
-            with suppress(NotFound):  # The name would otherwise stay unusable for good.
-                timeout = seconds_until(deadline)
-                await self._shared.client.delete(self._name(start), timeout=timeout)
+            # The name would otherwise stay unusable. It may be another server's new branch by now.
+            name, timeout = self._name(start), seconds_until(deadline)
+            _, undecided = await self._shared.client.delete_lost(name, timeout=timeout)
+            if name in undecided:
+                raise undecided[name] from lost
 
     async def _try_a_step(self, missing: Sequence[Chunk], began: float, deadline: float) -> None:
         try:

@@ -12,7 +12,7 @@ from ..kvcache import Space
 from ..kvcache._settings import open_store, values_of_callers
 from ._identity import identify, is_shared_by_ranks, refuse_what_cannot_be_served
 from ._pool import Pool
-from ._updates import keys_of
+from ._updates import WEIGHTS
 
 _OF_SGLANG = "backend_name", "module_path", "class_name", "interface_v1", "file_storage_path"
 # A window or a recurrent state is saved only where a request ended. It is looked for backwards from
@@ -51,13 +51,13 @@ class ShardkeepStorage(HiCacheStorage):
         self, keys: list[str], host_indices: Any, extra_info: Any = None
     ) -> list[bool]:
         pool = self._pools["kv"]
-        return pool.space.load(keys_of(keys), pool.pieces(host_indices), _before(extra_info))
+        return _move(Space.load, pool.space, keys, pool.pieces(host_indices), _before(extra_info))
 
     def batch_set_v1(
         self, keys: list[str], host_indices: Any, extra_info: Any = None
     ) -> list[bool]:
         pool = self._pools["kv"]
-        return pool.space.save(keys_of(keys), pool.pieces(host_indices), _before(extra_info))
+        return _move(Space.save, pool.space, keys, pool.pieces(host_indices), _before(extra_info))
 
     def batch_exists_v2(
         self, keys: list[str], pool_transfers: Sequence[Any] | None = None, extra_info: Any = None
@@ -72,7 +72,7 @@ class ShardkeepStorage(HiCacheStorage):
                 its = set(range(1, self._leading(name, keys[:pages], extra_info) + 1))
             elif transfer.hit_policy == PoolHitPolicy.TRAILING_PAGES:
                 space, window = self._pools[name].windows, len(transfer.keys or ()) or 1
-                its = _ends_of_windows(space, keys_of(keys[: max(lengths, default=0)]), window)
+                its = _ends_of_windows(space, keys[: max(lengths, default=0)], window)
             else:
                 continue  # SGLang can do without the other kind of pool.
             hits[name] = max(its, default=0)
@@ -82,12 +82,12 @@ class ShardkeepStorage(HiCacheStorage):
     def batch_get_v2(self, transfers: Sequence[Any], extra_info: Any = None) -> Any:
         for transfer in transfers:  # SGLang may have left the lookup out.
             if transfer.keys and transfer.hit_policy == PoolHitPolicy.TRAILING_PAGES:
-                chain = [*_before(extra_info), *keys_of(transfer.keys)]
+                chain = [*_before(extra_info), *transfer.keys]
                 _ends_of_windows(self._pools[transfer.name].windows, chain, len(transfer.keys))
-        return self._move(Space.load, transfers, extra_info)
+        return self._transfer(Space.load, transfers, extra_info)
 
     def batch_set_v2(self, transfers: Sequence[Any], extra_info: Any = None) -> Any:
-        return self._move(Space.save, transfers, extra_info)
+        return self._transfer(Space.save, transfers, extra_info)
 
     def clear(self) -> None:
         # SGLang also calls this when one server switches between prefill and decode, by way of a
@@ -104,27 +104,35 @@ class ShardkeepStorage(HiCacheStorage):
     def get(self, *arguments: Any, **options: Any) -> NoReturn:
         raise NotImplementedError('SGLang makes none of its older calls with "interface_v1"')
 
-    def _move(
+    def _transfer(
         self, how: Callable[..., list[bool]], transfers: Sequence[Any], extra_info: Any
     ) -> dict[str, list[bool]]:
         results: dict[str, list[bool]] = {}
         for transfer in transfers:
-            pool, keys = self._pools[transfer.name], keys_of(transfer.keys or [])
+            pool, keys = self._pools[transfer.name], transfer.keys or []
             space = pool.space if transfer.hit_policy == PoolHitPolicy.ALL_PAGES else pool.windows
             pieces = pool.pieces(transfer.host_indices) if keys else []
-            moved = how(space, keys, pieces, _before(extra_info))
+            moved = _move(how, space, keys, pieces, _before(extra_info))
             results.setdefault(transfer.name, []).extend(moved)
         return results
 
     def _leading(self, pool: str, keys: list[str], extra_info: Any) -> int:
-        found = self._pools[pool].space.find(keys_of(keys), _before(extra_info))
+        found = _find(self._pools[pool].space, keys, _before(extra_info))
         return [*found, False].index(False)
 
     batch_get = batch_set = exists = set = get
 
 
 def _before(extra_info: Any) -> list[str]:
-    return keys_of(getattr(extra_info, "prefix_keys", None) or [])
+    return getattr(extra_info, "prefix_keys", None) or []
+
+
+def _find(space: Space, keys: list[str], before: list[str] | None = None) -> list[bool]:
+    return [False] * len(keys) if WEIGHTS.are_updated else space.find(keys, before)
+
+
+def _move(how: Callable[..., list[bool]], space: Space, keys: list[str], *more: Any) -> list[bool]:
+    return [False] * len(keys) if WEIGHTS.are_updated else how(space, keys, *more)
 
 
 def _ends_of_windows(space: Space, keys: list[str], window: int) -> set[int]:
@@ -132,7 +140,7 @@ def _ends_of_windows(space: Space, keys: list[str], window: int) -> set[int]:
     ends = set()
     for end in range(len(keys), 0, -_STEP_PAGES)[: _STEPS + window // _STEP_PAGES]:
         first, in_a_row = max(0, end - _STEP_PAGES), 0
-        for length, is_found in enumerate(space.find(keys[first:]), first + 1):
+        for length, is_found in enumerate(_find(space, keys[first:]), first + 1):
             in_a_row = in_a_row + 1 if is_found else 0
             if in_a_row >= min(window, length):
                 ends.add(length)

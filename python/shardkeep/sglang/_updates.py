@@ -1,50 +1,54 @@
 # mypy: disable-error-code="import-not-found"
-"""Keeps a server's pages to itself once its weights have been updated while it runs.
+"""Tells whether a server's weights may have changed while it runs. It then has no use for the backend.
 
 The fingerprint stands for the weights of the start, and SGLang tells no backend of an update. So the
-methods that every update passes through are wrapped.
+methods that every change passes through are wrapped. The new weights get no keys of their own,
+because SGLang's own caches may outlast the change.
 """
 
 from __future__ import annotations
 
-import secrets
-from collections.abc import Iterator
-from contextlib import contextmanager
+import functools
+from collections.abc import Callable
 from typing import Any
 
-from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
+from sglang.srt.managers.scheduler_components import weight_updater
+from sglang.srt.model_executor.model_runner import ModelRunner
 from sglang.srt.model_executor.model_runner_components.weight_updater import WeightUpdater
 
+from ..kvcache._identity import warn_of_an_update
 from ..kvcache._settings import values_of_callers
+
+_HARMLESS_CHECKS = ("snapshot", "compare", "checksum", "raw_checksum")
 
 
 class _Weights:
     def __init__(self) -> None:
-        self._mark = secrets.token_hex(8) if _were_updated() else ""
-        observe = SchedulerWeightUpdaterManager._observe_weight_load
-
-        @contextmanager
-        def updating(manager: Any, source: str) -> Iterator[None]:
-            with self._changing(), observe(manager, source):
-                yield
-
-        SchedulerWeightUpdaterManager._observe_weight_load = updating
+        self.are_updated = False
+        if _were_updated():
+            self._note_update()
+        self._watch(weight_updater.SchedulerWeightUpdaterManager, "_observe_weight_load")
+        self._watch(weight_updater, "_export_static_state")  # Before their memory is released.
         # Between these two, a trainer may write straight into the weights' memory.
-        for name in ("begin_weight_update", "end_weight_update"):
-            setattr(WeightUpdater, name, self._changing()(getattr(WeightUpdater, name)))
+        self._watch(WeightUpdater, "begin_weight_update")
+        self._watch(WeightUpdater, "end_weight_update")
+        self._watch(ModelRunner, "check_weights")
 
-    @contextmanager
-    def _changing(self) -> Iterator[None]:
-        self._mark = secrets.token_hex(8)  # For the old pages that are still being saved.
-        try:
-            yield
-        finally:  # Even an update that failed may have changed some weights.
-            self._mark = secrets.token_hex(8)
+    def _watch(self, owner: object, name: str) -> None:
+        function: Callable[..., Any] = getattr(owner, name)
 
-    def keys(self, hashes: list[str]) -> list[str]:
-        """The keys under which pages with these hashes are stored."""
-        mark = self._mark
-        return [mark + each[len(mark) :] for each in hashes] if mark else hashes
+        @functools.wraps(function)
+        def watching(*arguments: Any, **options: Any) -> Any:
+            if options.get("action") not in _HARMLESS_CHECKS:
+                self._note_update()
+            return function(*arguments, **options)
+
+        setattr(owner, name, watching)
+
+    def _note_update(self) -> None:
+        if not self.are_updated:
+            warn_of_an_update()
+        self.are_updated = True
 
 
 def _were_updated() -> bool:
@@ -54,4 +58,4 @@ def _were_updated() -> bool:
     return any(hasattr(getattr(each, "model", None), "_weights_invalid_error") for each in runners)
 
 
-keys_of = _Weights().keys
+WEIGHTS = _Weights()

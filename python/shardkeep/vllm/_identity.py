@@ -51,7 +51,7 @@ _HARMLESS = """
 # What vLLM derives from other settings, or notes while it loads and compiles the model.
 _DERIVED = """
     config.quant_config *.static_forward_context *.static_all_moe_layers *.traced_files
-    *parallel_config.world_size
+    *parallel_config.world_size *parallel_config.elastic_ep_max_dp_size
     *compilation_time *.enabled_custom_ops *.disabled_custom_ops *.inductor_compile_config.*_pass
 """
 # These change no compiled code, but they do change what an image or a video becomes.

@@ -50,6 +50,8 @@ class TierBase(SecondaryTierManager):
         self._arrived: dict[str, Any] = {}
         self._running: dict[str, tuple[Any, str]] = {}  # Each one's adapter and variant.
         config = self._offloading_spec.config
+        blocks = config.cache.blocks_per_chunk
+        self._chunk_tokens = {group.tokens_per_block * blocks for group in config.groups}
         engine = _engine_config()
         _refuse_what_gives_wrong_answers(engine)
         layout = _layout(config, self.block_size_bytes)
@@ -74,7 +76,8 @@ class TierBase(SecondaryTierManager):
     def _arrive(self, req_context: Any) -> None:
         """vLLM does not pass the request's adapter on, but its scheduler has the request."""
         adapters = (getattr(each, "lora_request", None) for each in values_of_callers("request"))
-        self._arrived[req_context.req_id] = next(adapters, None)
+        lora = self._arrived[req_context.req_id] = next(adapters, None)
+        self._weights.variant(lora)  # It must see the files before a worker reads them.
 
     def _end_all(self) -> None:
         while self._running:
@@ -86,10 +89,16 @@ class TierBase(SecondaryTierManager):
         if request in self._arrived:
             variant = self._weights.variant(lora := self._arrived.pop(request))
             ends = self._ends_of(req_context).items()
-            prompt = {base.get_offload_block_hash(key): end for key, end in ends}
-            self._store.begin(request, prompt, variant)
-            self._running[request] = lora, variant
+            prompt = {_key(key).prefix: end for key, end in ends if self._is_whole(end)}
+            if variant is not None:
+                self._store.begin(request, prompt, variant)
+                self._running[request] = lora, variant
         return request
+
+    def _is_whole(self, end: int) -> bool:
+        """A hybrid model also has a part of a chunk at the end of each prompt. No later request
+        knows that position, so it would find nothing that is stored behind it."""
+        return end > 0 and any(end % tokens == 0 for tokens in self._chunk_tokens)
 
     def _end_if_its_weights_changed(self, request: str) -> None:
         lora, variant = self._running.get(request, (None, ""))
@@ -107,7 +116,7 @@ class TierBase(SecondaryTierManager):
     def submit_store(self, job_metadata: Any) -> None:
         job = job_metadata
         # A key has no position if the request's tokens have been replaced since.
-        chunks = [chunk for chunk in _chunks_of(job) if chunk.end]
+        chunks = [chunk for chunk in _chunks_of(job) if self._is_whole(chunk.end)]
         self._end_if_its_weights_changed(request := self._begun(job.req_context))
         self._store.store(job.job_id, request, chunks)
 

@@ -5,12 +5,11 @@ from __future__ import annotations
 import functools
 import hashlib
 import re
-import secrets
 import sys
 from collections.abc import Callable
 from typing import Any
 
-from ..kvcache._identity import LoadedFiles
+from ..kvcache._identity import LoadedFiles, warn_of_an_update
 
 # The calls to the workers that leave the weights as they are. Any other may be a trainer's.
 _HARMLESS = re.compile(
@@ -37,38 +36,56 @@ class Weights:
     """vLLM tells no connector of an update, so this wraps the engine's calls to its workers.
 
     `on_update` is called before each. It must keep the requests in progress from storing more.
+    Weights that may have changed get no new name, since vLLM's own caches outlast the change.
     """
 
     def __init__(self, on_update: Callable[[], None]):
         self._on_update = on_update
-        self._mark = ""
-        self._adapters: dict[tuple[int, str], LoadedFiles] = {}  # By id and path.
+        self._are_updated = False
+        self._adapters: dict[str, LoadedFiles] = {}  # By path.
+        self._paths: dict[int, str] = {}  # By id, which is all that the workers go by.
         _before("collective_rpc", self._note_call)
+        _before("sleep", self._note_sleep)
         _before("add_lora", self._note_load)
 
-    def variant(self, lora: Any) -> str:
-        """For a request with this adapter, if any. It is empty for the weights of the start.
+    def variant(self, lora: Any) -> str | None:
+        """For a request with this adapter, if any. With None it must neither load nor store.
 
         A worker may read an adapter again at any step, so ask again before storing what it made.
         """
-        facts = self._mark + (self._files_of(lora).identify() if lora else "")
+        is_anothers = (
+            lora and self._paths.setdefault(lora.lora_int_id, lora.lora_path) != lora.lora_path
+        )
+        if self._are_updated or is_anothers:
+            return None
+        facts = self._files_at(lora.lora_path).identify() if lora else ""
         return facts and hashlib.sha256(facts.encode()).hexdigest()[:24]
 
-    def _files_of(self, lora: Any) -> LoadedFiles:
-        return self._adapters.get((lora.lora_int_id, lora.lora_path)) or self._add(lora)
-
-    def _add(self, lora: Any) -> LoadedFiles:
-        is_first = all(path != lora.lora_path for _, path in self._adapters)
-        files = LoadedFiles(lora.lora_path, is_first=is_first)
-        self._adapters[lora.lora_int_id, lora.lora_path] = files
-        return files
+    def _files_at(self, path: str) -> LoadedFiles:
+        return self._adapters.get(path) or self._adapters.setdefault(path, LoadedFiles(path))
 
     def _note_load(self, lora_request: Any) -> None:
-        if any(id_ == lora_request.lora_int_id for id_, _ in self._adapters):
-            self._on_update()
-        self._add(lora_request)
+        id_, path = lora_request.lora_int_id, lora_request.lora_path
+        if (
+            lora_request.load_inplace or id_ not in self._paths
+        ):  # Each API server asks for the same.
+            if path in self._adapters:
+                self._adapters[path].note_another_load()
+            if id_ in self._paths:
+                self._on_update()
+            self._paths[id_] = path
+        self._files_at(path).identify()
 
     def _note_call(self, method: Any, *arguments: Any, **options: Any) -> None:
         if not _HARMLESS.fullmatch(getattr(method, "__name__", str(method))):
-            self._mark = secrets.token_hex(16)
-            self._on_update()
+            self._note_update()
+
+    def _note_sleep(self, level: int = 1, *arguments: Any, **options: Any) -> None:
+        if level > 1:  # That discards the weights.
+            self._note_update()
+
+    def _note_update(self) -> None:
+        if not self._are_updated:
+            warn_of_an_update()
+        self._are_updated = True
+        self._on_update()

@@ -43,7 +43,9 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
         tracker = super()._get_or_create_request_tracker(request)
         if tracker is not known:  # A request that was preempted gets a new one.
             variant = tracker.shardkeep_variant = self._weights.variant(request.lora_request)
-            may_share = self._may_share(request)
+            if variant is None:
+                tracker.max_offload_tokens = 0
+            may_share = variant is not None and self._may_share(request)
             tracker.cache_salt = self._salt_of(request, variant) if may_share else uuid.uuid4().hex
         return tracker
 
@@ -66,7 +68,7 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
             or request.skip_reading_prefix_cache  # It needs a result for each token of its prompt.
         )
 
-    def _salt_of(self, request: Any, variant: str) -> str:
+    def _salt_of(self, request: Any, variant: str | None) -> str:
         lora = request.lora_request
         weights = variant, lora and (lora.lora_name, lora.lora_path)
         facts = self._engine, weights, request.cache_salt or ""
