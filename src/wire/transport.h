@@ -81,6 +81,8 @@ class Transport {
   // When any part of any reply last came from there, even one to a call that was cancelled. It is
   // Time::min() if that is not known.
   virtual Time last_arrival(const Address& /*from*/) const { return Time::min(); }
+  // When this process last could not dial for lack of a descriptor.
+  virtual Time last_shortage() const { return Time::min(); }
 };
 
 // Sends the reply. Call it once, now or later; it does nothing if the caller has gone.

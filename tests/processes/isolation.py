@@ -31,7 +31,8 @@ def has_namespaces():
 
 def require_namespaces():
     if not has_namespaces():
-        pytest.skip("needs root, to have network and mount namespaces of its own")
+        end = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
+        end("needs root, to have network and mount namespaces of its own")
 
 
 def fork(work):

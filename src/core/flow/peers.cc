@@ -369,6 +369,7 @@ bool Peer::watch(Time now) {
     unheard_ += kWatchTick;
     note_partial_reply(now);
   }
+  if (unreachable_ && peers_.lacks_descriptors()) clear_silence();
   if (now < next_ping_) return true;
   const Duration oldest = ordered_calls_.empty() ? 0s : now - ordered_calls_.front().sent;
   const OrderedCall* lost = find_lost_call(now);

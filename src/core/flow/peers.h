@@ -167,6 +167,10 @@ class Peers {
   // The verdict on this process: most of the peers that it has lately asked are late, so its own
   // link or processor is the likely cause.
   bool blames_itself();
+  // Whether it has lately had no descriptor to dial with. An unreachable peer then proves nothing.
+  bool lacks_descriptors() const {
+    return transport_.last_shortage() > runtime_.clock.now() - flow::kSilenceBeforeLost;
+  }
   // Whether some peer has promptly answered a request that was sent at that time or later.
   bool has_heard_promptly_since(Time time) const { return newest_prompt_ >= time; }
   // Has that verdict hold for a while, on evidence from outside.

@@ -1,5 +1,8 @@
 #include "io/net/dial.h"
 
+#include <sys/socket.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <list>
 #include <vector>
@@ -96,6 +99,13 @@ Pending dial(boost::asio::io_context& io, Runtime& runtime, const Address& to,
              SocketOptions options, Callback<std::unique_ptr<ByteStream>> done, size_t skip) {
   runtime.counters.add("net.dials");
   return std::make_unique<Dial>(io, runtime, to, options, std::move(done), skip);
+}
+
+bool lacks_descriptors() {
+  const int probe = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  if (probe < 0) return errno == EMFILE || errno == ENFILE;
+  close(probe);
+  return false;
 }
 
 }  // namespace shardkeep::net

@@ -14,4 +14,7 @@ namespace shardkeep::net {
                            SocketOptions options, Callback<std::unique_ptr<ByteStream>> done,
                            size_t skip = 0);
 
+// Whether that is why a dial has just failed. The error of a name's lookup would not say so.
+bool lacks_descriptors();
+
 }  // namespace shardkeep::net

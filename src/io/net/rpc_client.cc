@@ -119,6 +119,7 @@ class RpcClient::ClientConnection final : public Connection {
     const auto on_dialled = [this, began = runtime().clock.now()](auto stream) {
       dial_.reset();
       if (!stream) {
+        if (lacks_descriptors()) client_.last_shortage_ = runtime().clock.now();
         client_.refusing_since_.emplace(route_.first, runtime().clock.now());
         return fail(stream.error().message);
       }

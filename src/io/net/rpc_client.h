@@ -32,6 +32,7 @@ class RpcClient final : public Transport {
                     CallBuffers buffers, ReplyHandler on_reply) override;
   void reconnect(const Address& to) override;
   Time last_arrival(const Address& from) const override;
+  Time last_shortage() const override { return last_shortage_; }
 
  private:
   class ClientConnection;
@@ -52,6 +53,7 @@ class RpcClient final : public Transport {
   const DscpMarks dscp_;
   HandshakeGate gate_{runtime_.clock};
   std::map<Address, Time> refusing_since_;
+  Time last_shortage_ = Time::min();
   std::map<Address, size_t> reconnects_;  // Only seeds have any.
   Connections busy_;
   Connections idle_;                           // The one that has been idle longest comes first.

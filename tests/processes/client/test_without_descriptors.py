@@ -4,9 +4,10 @@ import asyncio
 import errno
 import gc
 import inspect
+import os
 import resource
 import tempfile
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import pytest
 import shardkeep
@@ -96,3 +97,30 @@ def test_local_clusters_and_the_kv_store_are_unavailable_without_a_descriptor(
                 call()
         assert cluster.racks == racks
         assert not list(tmp_path.iterdir())
+
+
+@contextmanager
+def one_descriptor_left():
+    limits, taken = resource.getrlimit(resource.RLIMIT_NOFILE), []
+    resource.setrlimit(resource.RLIMIT_NOFILE, (256, limits[1]))
+    try:
+        with suppress(OSError):
+            while True:
+                taken.append(os.dup(2))
+        os.close(taken.pop())
+        yield
+    finally:
+        for descriptor in taken:
+            os.close(descriptor)
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+def test_a_client_that_cannot_dial_does_not_take_the_nodes_for_dead():
+    with shardkeep.LocalCluster(racks=14, memory="16MiB") as cluster:
+        owner = cluster.connect()
+        owner.create("s").append(b"kept")
+        client = shardkeep.connect(cluster.seeds.split(",")[0])
+        assert client.sessions() == ["s"]
+        with pytest.raises(shardkeep.Unavailable, match="descriptor left"), one_descriptor_left():
+            client.resume("s", timeout=15)
+        assert client.resume("s").read(0) == b"kept"

@@ -414,6 +414,7 @@ void CatalogClient::reconnect_if_stuck(Gateway& gateway, Time now) {
 }
 
 std::string CatalogClient::with_last_failure(const std::string& message, Duration span) const {
+  if (peers_.lacks_descriptors()) return message + " (this process has no file descriptor left)";
   const bool is_recent = last_failure_.at >= peers_.runtime().clock.now() - span;
   return is_recent ? message + " (" + last_failure_.why + ")" : message;
 }
