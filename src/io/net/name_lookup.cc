@@ -7,6 +7,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "io/net/resolver_use.h"
@@ -19,8 +20,7 @@ constexpr size_t kMaxLookupThreads = 32;
 
 using Found = Result<std::vector<Endpoint>>;
 
-Found ask_the_system(const std::string& host) {
-  const ResolverUse use;
+Found ask_the_resolver(const std::string& host) {
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
   if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &list)) {
@@ -32,6 +32,16 @@ Found ask_the_system(const std::string& host) {
   }
   freeaddrinfo(list);
   return endpoints;
+}
+
+// The resolver takes a lock once more as its thread ends, so a fork must wait for that too.
+Found ask_the_system(const std::string& host) try {
+  const ResolverUse use;
+  std::optional<Found> found;
+  std::thread([&] { found = ask_the_resolver(host); }).join();
+  return *std::move(found);
+} catch (const std::system_error& error) {
+  return Error{ErrorCode::kUnavailable, error.what()};
 }
 
 // One loop's lookups. Asio makes it at the first use, and shuts it down with the loop.

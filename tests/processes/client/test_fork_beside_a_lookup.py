@@ -14,6 +14,7 @@ import time
 import pytest
 import rig
 import shardkeep
+from native_programs import build, run
 
 OUTCOMES = ["ok", "unavailable", "the call hangs, or the child's own lookups do"]
 
@@ -61,3 +62,8 @@ def test_a_forked_child_reaches_the_cluster(host):
             seen[OUTCOMES[in_a_child(lambda: application(seeds))]] += 1
         print(dict(seen))
         assert set(seen) == {"ok"}, seen
+
+
+def test_a_fork_waits_for_the_end_of_a_lookups_thread(tmp_path):
+    program = build("fork_as_a_lookup_ends.c", tmp_path)
+    assert run(program, SHARDKEEP_SEEDS="localhost:1") == "free"
