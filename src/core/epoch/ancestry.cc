@@ -25,8 +25,11 @@ Ancestry::Ancestry(const wire::Manifest& snapshot, const Traces& traces) {
   for (const Trace* next = newest; next;) next = add_cuts(*next->past, traces);
 
   // An earlier rollback, to another snapshot, may have given up extents of this one.
-  const bool goes_on_from_it = std::ranges::all_of(snapshot.extents(), [this](const auto& extent) {
-    return has(extent.position(), extent.recoveries()) || lacks(extent.position());
+  // Those that release 0.3.0 placed state no count, but such a rollback's are above the snapshot's.
+  const bool goes_on_from_it = std::ranges::all_of(snapshot.extents(), [&](const auto& extent) {
+    const uint32_t count = counts_.lower_bound(extent.position())->second;
+    return lacks(extent.position()) || (extent.has_recoveries() ? count == extent.recoveries()
+                                                                : count <= snapshot.recoveries());
   });
   if (goes_on_from_it) return;
   counts_.clear();

@@ -93,6 +93,9 @@ Retraced retrace(const wire::Manifest& snapshot, const Traces& traces,
   // A session of which nothing is left stays lost. It has most likely been deleted.
   last_extent(manifest).set_epoch(is_anything_left ? 0 : epoch);
   manifest.set_vanished_at(is_anything_left ? 0 : manifest.recoveries());
+  // With a count of its own, a stand-in makes the extent before it a cut. No vote has that end.
+  if (is_anything_left && open_extent(manifest).id() != last.extent.id())
+    last_extent(manifest).set_recoveries(manifest.recoveries());
   const wire::Extent& open = open_extent(manifest);
   const bool is_written = open.id() == last.extent.id() && length_of(last.trace.mark()) > 0;
   wire::Mark end = is_written ? last.trace.mark() : open.mark();

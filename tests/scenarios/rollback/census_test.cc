@@ -1,5 +1,6 @@
 // What the procedure after a rollback of etcd finds on nodes and in extents that the snapshot does
 // not name (R8), and whom it waits for.
+#include "core/epoch/ancestry.h"
 #include "core/epoch/holdings.h"
 #include "tests/scenarios/procedures.h"
 
@@ -242,6 +243,31 @@ TEST_F(CensusWithoutPasts, LeavesThePositionOfARecoverysEmptyExtentToANewerSnaps
   s.etcd().roll_back_to(newer);
   back_up();
   EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0", "b1"));
+}
+
+TEST_F(CensusWithoutPasts, FindsWritesBehindThePositionThatAnEarlierRollbackHasSkipped) {
+  recover_after_a_loss_of_all_votes();
+  until_the_upgrade.reset();
+  ASSERT_THAT(blocks_after_a_rollback(), ElementsAre("a0"));
+  ASSERT_TRUE((*s.resume("b")).append("b1").ok());
+  s.wait(1min);
+  EXPECT_THAT(blocks_after_a_rollback(), ElementsAre("a0", "b1"));
+}
+
+// The second extent is a recovery's of release 0.3.0, to which a rollback has since given a count.
+TEST(Ancestry, GoesOnFromExtentsWithoutACountUnlessARollbackHasReplacedThem) {
+  wire::Manifest snapshot;
+  snapshot.add_extents();
+  snapshot.add_extents()->set_position(1);
+  snapshot.set_recoveries(1);
+  for (const uint32_t count : {1, 900}) {
+    epoch::Trace newest{.id = ExtentId{7}, .position = 3, .past = wire::Past(), .recoveries = 1000};
+    newest.past->add_cuts();
+    wire::Cut& second = *newest.past->add_cuts();
+    second.set_position(1);
+    second.set_recoveries(count);
+    EXPECT_EQ(epoch::Ancestry(snapshot, {{newest.id, newest}}).includes(newest), count == 1);
+  }
 }
 
 // Block 0 was overwritten in that extent, and its first version has been freed.
