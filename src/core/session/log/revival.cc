@@ -27,6 +27,8 @@ class Revival : public Operation {
       return rule_on_revival(all).kind != Kind::kAwait;
     };
     step_ = hear_slots(context_.peers, view_, asking, is_enough, [=, this](const Testimonies& all) {
+      // Silent nodes have returned, so no owner need be fenced.
+      if (all.front().has_majority()) return end(view_);
       const Kind kind = rule_on_revival(all).kind;
       if (kind == Kind::kAwait) return await(all[rule_on_revival(all).extent]);
       if (kind != Kind::kUnproved && asking == Asking::kHarmlessly)
