@@ -108,6 +108,8 @@ plant(ReadinessOverlooksAReservedExtent WaitsForASessionThatNamesTheNodeOnlyInAR
   core/repair/repair.cc [[!read->manifest->successors().empty()]] [[false]])
 plant(ANodeVouchesFromAnOldManifest AllowsNoStopWhileTheStewardCannotReadTheManifest
   core/repair/repair.cc [[  add_sessions_in_doubt(asked_at, safety);]] [[]])
+plant(ANodeVouchesBeforeItHasReadAManifest AStewardThatHasRestartedVouchesForNothingBeforeItHasLooked
+  core/repair/repair.cc [[(!read && may_hide_a_loss(session))]] [[false]])
 plant(AStewardTrustsItsHints IsNotCalledHealthyBeforeTheNewHoldersRebootIsRepaired
   core/repair/steward/steward.cc [[  doubts_.add(session, time);]] [[  std::ignore = session;]])
 plant(AnExtentIsPublishedWithoutItsVotes ACreateThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect
