@@ -26,8 +26,7 @@ so relied on a pack that others pass by.
 each call, which reads etcd and gives up the ownership.
 
 **What is left.** A save behind a missing chunk is true, since the engine would not offer those chunks again. They are found by the keys of
-that call. If another server fills the hole and goes beyond it, the rest is found from the start only after a server that knows the pack has
-used it. More than 16 signposts still follow in the background.
+that call. [L888](bug-L888-a-hole-filled-beyond-its-end.md) is about a hole that is filled beyond its end. More than 16 signposts still follow in the background.
 
 **The cost.** `find` and `save` take one round trip to the nodes of each pack, side by side. A save reads etcd once more, or 16 times for
 keys that no lookup has named. So a save that only extends a pack now needs etcd. A miss with `before` reads it twice.

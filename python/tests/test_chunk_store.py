@@ -276,6 +276,16 @@ def test_a_rival_does_not_hide_a_prompt_that_was_looked_up_in_two_calls(cluster,
     assert all(third.find(keys))
 
 
+def test_chunks_behind_a_hole_are_found_however_far_it_is_filled(cluster, name):
+    keys = [f"key{number}" for number in range(20)]
+    pieces = [memoryview(key.encode().ljust(64)) for key in keys]
+    stores = [ChunkStore(cluster.connect(), prefix=name, timeout=100) for _ in range(3)]
+    first, second, third = (store.space("model", [64]) for store in stores)
+    assert all(first.save(keys[10:], pieces[10:], keys[:10]))
+    assert all(second.save(keys[:12], pieces[:12], []))
+    assert all(third.find(keys, []))
+
+
 def test_a_full_cluster_fails_saves_and_still_serves_loads(make, own_cluster):
     a = make(True, own_cluster, sizes=[1 << 20], evictable=False)
     a.turn("ab")

@@ -43,6 +43,8 @@ class Saving:
         self.homes: dict[str, Pack] = {}
         #: The keys without whose signposts another process would not find those, and their packs.
         self.turns: dict[str, Pack] = {}
+        #: The keys that it has stored behind a missing one, which no way leads to yet.
+        self.behind_a_hole: list[str] = []
         self._head = ""  # Of the pack that was tried last.
 
     def run(self) -> None:
@@ -65,6 +67,8 @@ class Saving:
             return
         previous = self._lead[-1] if self._lead else ""
         pack = search.homes.get(previous)
+        if previous and not pack and not self.behind_a_hole:
+            self.behind_a_hole = list(rest)
         if pack and self._may_extend(pack, previous):
             pack = self._take_over(pack)
         elif pack and rest[0] in pack.places:  # Another thread has added it since the search.

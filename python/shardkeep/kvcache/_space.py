@@ -90,6 +90,7 @@ class Space:
 
     def __init__(self, finder: Finder, any_key: bool):
         self._finder, self._any_key = finder, any_key
+        self._is_sparse = False  # An adapter saves only some chunks, and looks for those itself.
         self._link, self._layout, self._index = finder.link, finder.layout, finder.index
 
     def find(self, keys: Sequence[str], before: Sequence[str] | None = None) -> list[bool]:
@@ -164,6 +165,8 @@ class Space:
         homes = reduce(ior, (saving.homes for saving in savings))
         turns = reduce(ior, (saving.turns for saving in savings))
         to_post = self._to_post(keys, before)  # A predecessor may have turned out to be gone.
+        if before is not None and not self._is_sparse:  # The hole may be filled beyond its end.
+            to_post = [key for saving in savings for key in saving.behind_a_hole]
         others = {key: homes[key] for key in to_post if key in homes and key not in turns}
         for posts in (turns, others):  # There are few turns, so that those are awaited.
             if not self._post(posts, deadline):

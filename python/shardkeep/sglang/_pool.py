@@ -27,6 +27,7 @@ class Pool:
         #: For a pool of which only some pages are saved. Its packs are short, so that a search
         #: backwards soon meets the start of one.
         self.windows = store.space(model, sizes, _WINDOW_PACK_PAGES)
+        self.windows._is_sparse = True
 
     def pieces(self, indices: Any) -> list[memoryview]:
         """The memory of the pages whose tokens have these places in the pool."""
