@@ -25,3 +25,6 @@ story 0, so it now matches ids exactly too.
 
 **The cost.** A bare answer that comes before any question is ignored, and the question is asked. [W736](bug-W736-questions-with-new-ids.md)
 has what this fix got wrong. A record of writes has one more field, `answered`, which older releases ignore.
+
+**Narrow story 2143** differed from the reference before and after this fix, and is no bug. It names an interrupt that has been answered, while the same task waits at its next question. The saver raises the
+documented `Invalid` there, and the reference ignores the id. The story now sends its answer again without that id, and agrees in 24 of 24 runs.

@@ -14,14 +14,15 @@ from langgraph.checkpoint.serde.base import SerializerProtocol
 
 from .. import Error, Exists, Fenced, InDoubt, Lost, LostForNow, Unavailable
 from ._contents import metadata_at
-from ._log import UnfinishedCopy
+from ._log import UnfinishedCopy, Version
 from ._ownership import Handle, Hold
 from ._runs import Run
 from ._thread import Ancestor, Origin, Pruned, Thread, without_value
 
 _COPY_TRIES = 3
 _ERASE_TRIES = 10
-_PAUSE_S = 0.2  # In which a run that has taken the thread over stores something.
+_PAUSE_S = 0.2
+_IDLE_LOOKS = 6  # With that pause, they outlast the longest one of a run in a contest.
 
 _OnErased = Callable[[], None]
 
@@ -133,18 +134,19 @@ def copy(source: Hold, target: Hold) -> None:
 
 
 def _erase(hold: Hold, plan: Callable[[Thread], _Erasure], on_erased: _OnErased) -> None:
-    """It takes turns with a run on the thread, but gives way to an owner that stores nothing: two
-    workers that both erase would only fence each other."""
-    seen = None
+    """A run that takes the thread back frees the rest itself. This gives way to an owner that stores
+    nothing: two workers that both erase would only fence each other."""
+    seen, is_committed = None, False
 
     def erase(handle: Handle, thread: Thread) -> None:
-        nonlocal seen
+        nonlocal seen, is_committed
         seen = thread.log.version
         if erasure := plan(thread):
             for space, head in erasure.next_heads:  # It must be safe once it is the latest.
                 with suppress(Lost):  # A read will report it.
                     thread.promote(space, thread.needed_by(space, head) - erasure.erased)
             thread.log.erase(erasure.erased, set(erasure.spared), is_inert=erasure.is_inert)
+            is_committed = True
             on_erased()
             seen = (thread := handle.view(thread.log.session)).log.version
         if unswept := thread.log.unswept():  # An earlier call may have left some.
@@ -158,9 +160,24 @@ def _erase(hold: Hold, plan: Callable[[Thread], _Erasure], on_erased: _OnErased)
         except (Fenced, InDoubt) as error:
             if isinstance(error, InDoubt):
                 on_erased()
-            time.sleep(_PAUSE_S)
-            if not tries_left or hold.look(lambda it: it and it.log.version) == seen:
+            if not _moves_on(hold, seen):
                 raise
+            if is_committed and not hold.look(lambda it: it and it.log.unswept()):
+                return
+            if not tries_left:
+                raise
+
+
+def _moves_on(hold: Hold, version: Version | None) -> bool:
+    """Whether the new owner stores something. It has time for as long as it is freeing memory."""
+    states: list[tuple[Version, int] | None] = []
+    while not states or states.count(states[-1]) < _IDLE_LOOKS:
+        time.sleep(_PAUSE_S)
+        state = hold.look(lambda it: (it.log.version, len(it.log.unswept())) if it else None)
+        if (state and state[0]) != version:
+            return True
+        states.append(state)
+    return False
 
 
 def _of_history(thread: Thread) -> _Erasure:

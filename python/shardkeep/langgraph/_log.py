@@ -14,11 +14,13 @@ come with the handle, so neither the index nor the test of a version costs a rea
 """
 
 import enum
+import functools
 import hashlib
 import json
 import secrets
 import textwrap
 from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -35,6 +37,7 @@ _COPY = "copy-"
 _ERASED_BY_0_2 = "erased"
 _PLACES_PER_NAME = 200  # In characters. A name has room for 255.
 _BATCH_BYTES = 64 << 20
+_SWEEPERS = 32
 
 
 class UnfinishedCopy(Unavailable):
@@ -335,10 +338,14 @@ class Log:
         used = self._erased_blocks.union(self.streams.values(), *self.key_of)
         return [index for index, size in enumerate(self.sizes) if size and index not in used]
 
-    def sweep(self, blocks: Iterable[int]) -> None:
-        """Empties them, and keeps their names. Records refer to each other by place."""
-        for index in sorted(blocks, reverse=True):
-            self.session.write(index, b"", critical=False)
+    def sweep(self, blocks: Iterable[int], *, at_once: bool = False) -> None:
+        """Empties them, and keeps their names. Records refer to each other by place.
+
+        `at_once` is for erased blocks, whose order does not matter, while a run waits.
+        """
+        empty = functools.partial(self.session.write, data=b"", critical=False)
+        with ThreadPoolExecutor(_SWEEPERS, "shardkeep-saver") as pool:
+            list((pool.map if at_once else map)(empty, sorted(blocks, reverse=True)))
 
     def copy_from(self, source: "Log") -> bool:
         """Fills an empty session with this view of the source, unless that gets swept meanwhile.

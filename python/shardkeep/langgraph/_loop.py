@@ -9,21 +9,25 @@ import asyncio
 import functools
 import inspect
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from types import FrameType
 from typing import Any, NamedTuple
 
 from langgraph.checkpoint.serde.base import SerializerProtocol
-from langgraph.checkpoint.serde.types import INTERRUPT
+from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
 from langgraph.errors import GraphBubbleUp
 from langgraph.pregel._loop import PregelLoop
 
 from ._contents import number_of
 from ._delivery import BareAnswer, Delivery, with_exact_ids
 from ._fixed_values import FixedValues, copies_of, saves_directly, with_copies
-from ._thread import BREAKPOINT
+from ._thread import BREAKPOINT, NULL_TASK
 
 Save = Future[Any] | asyncio.Future[Any]
+
+# A run stores its bare answer before its nodes start. Landing later, it would fence an update that
+# began after they had. Nothing else depends on that, so a slow cluster holds a run up only this long.
+_ANSWER_WAIT_S = 2
 
 
 class Entering(NamedTuple):
@@ -54,6 +58,7 @@ class Watch:
     def __init__(self, loop: Any, serde: SerializerProtocol, namespace: str, delivery: Delivery):
         self.stores_at_exit: bool = loop.durability == "exit"
         self.askers: set[str] = set()  # The tasks that have raised an interrupt in this step.
+        self.answers: list[Any] = []  # The saves of its bare answer that nobody has waited for.
         self.is_left = False  # Its stream has been closed or cancelled.
         self._serde, self._namespace, self._delivery = serde, namespace, delivery
         self._checkpoint = FixedValues(serde)
@@ -119,6 +124,8 @@ class Watch:
         with values.handed_on():
             save = queue(*given)
         self._saves[save] = is_checkpoint
+        if not is_checkpoint and given[2] == NULL_TASK and RESUME in dict(given[1]):
+            self.answers.append(save)
         save.add_done_callback(self._note_end)
         return save
 
@@ -188,6 +195,16 @@ def _watched(base: Any) -> type:
             has_tasks = super().tick()
             self.shardkeep_watch.note_tasks(self)
             return has_tasks
+
+        def match_cached_writes(self) -> Any:
+            if answers := self.shardkeep_watch.answers:
+                wait([answers.pop()], _ANSWER_WAIT_S)
+            return super().match_cached_writes()
+
+        async def amatch_cached_writes(self) -> Any:
+            if answers := self.shardkeep_watch.answers:
+                await asyncio.wait([answers.pop()], timeout=_ANSWER_WAIT_S)
+            return await super().amatch_cached_writes()
 
         def after_tick(self) -> None:
             self.shardkeep_watch.note_end_of_step()

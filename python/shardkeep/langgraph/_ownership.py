@@ -68,13 +68,17 @@ class Handle:
             return self.view(self._client.open(self._name, touch=touch))
         return None
 
-    def own(self, *, create: bool) -> Thread | None:
+    def own(self, *, create: bool, ends_erasures: bool = False) -> Thread | None:
         if not self.is_owner:
             self.drop()
             if session := self._resume(create):
                 self.view(session)
                 self.is_owner = True
                 self.clear_up()
+            # Their caller would get too few writes in between those of a busy run.
+            if ends_erasures and self.thread and (unswept := self.thread.log.unswept()):
+                self.thread.log.sweep(unswept, at_once=True)
+                self.view(self.thread.log.session)
         return self.thread
 
     def clear_up(self) -> None:
@@ -239,7 +243,7 @@ def _write_once(
     # does not disturb the worker that has replaced it.
     if not (handle.is_owner and is_allowed(handle.thread)) and not is_allowed(handle.catch_up()):
         return False
-    thread = handle.own(create=is_allowed(None))
+    thread = handle.own(create=is_allowed(None), ends_erasures=True)
     if not (thread and is_allowed(thread)):
         return False
     if sets_ttl:

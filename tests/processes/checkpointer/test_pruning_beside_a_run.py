@@ -7,6 +7,7 @@ from typing import Annotated, TypedDict
 
 import pytest
 import shardkeep
+from graph_parts import chain
 from langgraph.channels import DeltaChannel
 from langgraph.checkpoint.base import id as ids
 from langgraph.graph import START, StateGraph
@@ -118,3 +119,23 @@ def test_a_dead_workers_writes_without_a_checkpoint_are_pruned_once_another_has_
     graph(ShardkeepSaver(client), "again").invoke(None, THREAD)
     pruning(client)()
     assert not has(last_word)
+
+
+def test_a_prune_ends_beside_a_worker_that_keeps_taking_the_thread_back(client, monkeypatch):
+    write, pruner = shardkeep.Session.write, threading.current_thread()
+
+    def overtaken(*arguments, **options):
+        write(*arguments, **options)
+        if threading.current_thread() is pruner:
+            graph.update_state(THREAD, {"log": ["more"]}, "step")
+
+    def stored():
+        return {it.index for it in client.open("langgraph/t").list() if it.size}
+
+    graph = chain(step=lambda _: {"log": ["step"]}).compile(ShardkeepSaver(client))
+    for _ in range(10):
+        graph.invoke({"log": []}, THREAD)
+    before = stored()
+    monkeypatch.setattr(shardkeep.Session, "write", overtaken)
+    pruning(client)()
+    assert len(before & stored()) == 1

@@ -11,7 +11,7 @@ import shardkeep
 from graph_parts import asked, asked_instead, asking, chain, new_thread, routed
 from langgraph.func import entrypoint, task
 from langgraph.types import Command, Send, interrupt
-from shardkeep.langgraph import ShardkeepSaver, _answers
+from shardkeep.langgraph import ShardkeepSaver, _answers, _loop
 
 
 @pytest.fixture(scope="module")
@@ -181,6 +181,26 @@ def test_a_bare_answer_may_name_the_checkpoint_of_its_subgraph(client):
     graph.invoke({"log": []}, thread := new_thread())
     inside = graph.get_state(thread, subgraphs=True).tasks[0].state.config
     assert graph.invoke(Command(resume="A"), inside) == {"log": ["a=A"]}
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_an_answer_is_stored_before_its_node_starts(client, monkeypatch, is_async):
+    """Otherwise it could fence an update that began later than that node."""
+    events, has_started = [], threading.Event()
+
+    class Slow(ShardkeepSaver):
+        def put_writes(self, config, writes, task_id, task_path=""):
+            if is_the_answer := writes == [("__resume__", "A")]:
+                has_started.wait(0.5)
+            super().put_writes(config, writes, task_id, task_path)
+            events.extend(["stored"] * is_the_answer)
+
+    monkeypatch.setitem(vars(_loop), "_ANSWER_WAIT_S", 120)
+    graph = chain(ask=lambda _: events.append(interrupt("a")) or has_started.set())
+    graph, thread = graph.compile(Slow(client)), new_thread()
+    for given in ({"log": []}, Command(resume="A")):
+        asyncio.run(graph.ainvoke(given, thread)) if is_async else graph.invoke(given, thread)
+    assert events == ["stored", "A"]
 
 
 def shown_by(stream, error):
