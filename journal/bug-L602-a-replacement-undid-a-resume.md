@@ -7,7 +7,7 @@ Found by an independent test of the real programs, by a model.
 **The cause.** etcd decided a replacement, but only the publisher and the steward acted on the heir. And a resume writes nothing to etcd, so nothing
 ordered it against a request that was still on its way.
 
-**The fix** is in [R20](../docs/internals/protocol.md#r20). Resume, open, delete, recover and discard finish a replacement that they find. The publisher
+**The first fix** has since been [replaced](bug-L712-the-mark-decides-a-replacement.md). Resume, open, delete, recover and discard finish a replacement that they find. The publisher
 first leaves a warning in the old session's mark, which every resume reads. Its request names the session that it has warned.
 
 | Option (all reasoned) | Why it lost |
@@ -24,7 +24,7 @@ etcd's majority. `Mark` and `Publish` have a new field each, which 0.3.0 ignores
 A second independent test found three regressions, which are mended. A `discard` left its warning behind, and now takes it back. A short timeout ran out while
 the publisher awaited the verdict on silent slots, so it now takes the gateway's word. And a salvage failed while the old session could not be deleted.
 
-**What is left** is the known issue L712. A session whose majority is silent cannot be warned, and its replacement is promised to take effect once the nodes return. The gateway
+**What was left** is L712. A session whose majority is silent cannot be warned, and its replacement is promised to take effect once the nodes return. The gateway
 checks the silence again, so a request that has waited does no harm. But a resume can still miss that decision if the nodes return between the check and
 etcd's commit, or if its member of etcd is behind for the whole outage. Refusing such a replacement would close this, and would break that promise.
 

@@ -12,8 +12,10 @@ Reading every block lost because it doubles an import's traffic. Asking the stew
 
 The first fix verified nothing, and a second independent test published a lost block with two dead racks and one flipped bit.
 
-**What it cost.** Each publication has the nodes read the draft once, within its timeout. Beyond 1 GiB or 16,384 blocks, only extents in which a block lacks parity
-are verified, so three corrupt fragments of one block go unnoticed there. A loss after the check is a loss
+The second verified only 1 GiB or 16,384 blocks, to stay within the call's timeout, and so still published a larger draft with three corrupt
+fragments of one block. Now all of it is verified, and the timeout begins anew after each such part.
+
+**What it cost.** Each publication has the nodes read the draft once. A loss after the check is a loss
 after the publication, also while that waits for the old session's silent nodes.
 
-**Tests.** The suite `DraftWithoutRacks`.
+**Tests.** The suites `DraftWithoutRacks` and `LargeDraft`.

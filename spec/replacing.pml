@@ -1,115 +1,130 @@
-/* A draft replaces a session, beside a resume, a deletion, a discard and the loss of one of its blocks
- * (R20). The publisher may die at any step, and its request may arrive at any later time. Each atomic
- * step is a transaction in etcd or the choice of a mark. The old session's majority answers throughout.
- * drafts.pml has the rival drafts and the link. */
+/* A draft replaces a session, beside two resumes, a deletion, a discard and the loss of one of its
+ * blocks (R20). The publisher may die at any step, may know only an old tenure because most slots are
+ * silent, and its requests may arrive at any later time. Each atomic step is a transaction in etcd or
+ * the choice of a mark. drafts.pml has the rival drafts and the link. */
 
 #define FREE 0
 #define OLD 1
 #define NEW 2
+#define NONE 9
 
 mtype = { GONE, DRAFT, LIVE };
 mtype stage = DRAFT; /* Of the new session. */
 byte name = OLD;
-bool has_heir;
+byte heir_of = NONE; /* The tenure for which the old session's manifest names the heir. */
 
-bool is_warned, is_closed; /* The old session's mark. */
+byte tenure; /* The old session's mark. */
+bool is_closed;
 bool is_whole = true;
-bool is_requested;
+byte requested_for = NONE, renewed_for = NONE;
 
 /* For the assertions only. */
-bool has_publisher_ended, was_resumed_later, was_incomplete;
+bool has_publisher_ended, was_resumed_later, was_incomplete, is_deleted;
 
-inline decide() {
+inline remove_the_old() {
+  atomic {
+    if :: name == OLD -> name = (heir_of != NONE -> NEW : FREE); heir_of = NONE :: else fi;
+    assert(name != FREE || is_deleted)
+  }
+}
+
+#ifdef BUG_HEIR_OF_ANY_TENURE
+#define is_due true
+#else
+#define is_due tenure == seen
+#endif
+
+inline close_if_due() {
+  atomic { if :: !is_closed && is_due -> assert(!was_resumed_later); is_closed = true :: else fi }
+}
+
+#ifdef BUG_WITHDRAWS_A_RENEWED_HEIR
+#define has_lapsed heir_of != NONE
+#else
+#define has_lapsed heir_of == seen
+#endif
+
+inline settle() {
+  seen = heir_of;
+  if
+  :: seen != NONE ->
+     close_if_due();
+     if
+     :: is_closed -> remove_the_old()
+     :: else -> atomic { if :: has_lapsed -> heir_of = NONE; stage = DRAFT :: else fi }
+     fi
+  :: else
+  fi
+}
+
+#define may_die if :: goto ended :: skip fi
+
+active proctype Publisher() {
+  byte seen;
+  was_incomplete = !is_whole;
+#ifndef BUG_BLOCKS_UNCHECKED
+  if :: !is_whole -> goto ended :: else fi;
+#endif
+  if :: requested_for = tenure :: requested_for = 0 fi;
+  may_die;
+  seen = heir_of;
+  if :: seen == NONE -> goto ended :: else fi;
+  close_if_due();
+  may_die;
+  if :: is_closed -> remove_the_old() :: else -> renewed_for = tenure fi;
+ended:
+  has_publisher_ended = true
+}
+
+active [2] proctype Gateway() {
+end:
+  requested_for != NONE;
   atomic {
     if
-    :: stage == DRAFT && name == OLD ->
-       assert(!was_resumed_later && !was_incomplete);
-       stage = LIVE; has_heir = true
+    :: stage == DRAFT && name == OLD -> assert(!was_incomplete); stage = LIVE; heir_of = requested_for
     :: else
     fi
   }
 }
 
-inline delete_the_old() {
-  is_closed = true;
-  atomic { if :: name == OLD -> name = (has_heir -> NEW : FREE) :: else fi }
+active proctype Renewal() {
+end:
+  renewed_for != NONE;
+  atomic { if :: heir_of == requested_for -> heir_of = renewed_for :: else fi }
 }
 
-inline finish_if_decided() { if :: has_heir -> delete_the_old() :: else fi }
-inline discard() { atomic { if :: stage == DRAFT -> stage = GONE :: else fi } }
-#define may_die if :: goto ended :: skip fi
-
-active proctype Publisher() {
-  was_incomplete = !is_whole;
-#ifndef BUG_BLOCKS_UNCHECKED
-  if :: !is_whole -> goto ended :: else fi;
-#endif
-  may_die;
-#ifndef BUG_NO_WARNING
-  is_warned = true;
-#endif
-  may_die;
-  is_requested = true;
-  may_die;
-  finish_if_decided();
-ended:
-  has_publisher_ended = true
-}
-
-active proctype Gateway() { end: is_requested -> decide() }
-active proctype Steward() { end: has_heir -> delete_the_old() }
+active proctype Steward() { byte seen; end: heir_of != NONE -> settle() }
 active proctype Racks() { is_whole = false }
 
 active proctype Discarder() {
+  byte seen;
   has_publisher_ended;
-  discard();
-  if
-  :: stage == LIVE ->
-#ifndef BUG_DISCARD_LEAVES_THE_OLD
-     finish_if_decided();
+  do
+  :: atomic { stage != LIVE -> stage = GONE }; break
+  :: atomic { stage == LIVE && heir_of == NONE -> assert(name == NEW) }; break
+  :: stage == LIVE && heir_of != NONE ->
+#ifdef BUG_DISCARD_LEAVES_THE_OLD
+     assert(name != OLD);
 #endif
-     assert(name != OLD)
-  :: else
-  fi
+     settle()
+  od
 }
 
-/* Its first manifest may be older than the decision, so it goes by the mark alone. */
-active proctype Resumer() {
-  bool is_later, is_settled;
-  is_later = has_publisher_ended;
-claim:
-  atomic {
-    if
-    :: is_closed -> goto done
-    :: !is_closed && (!is_warned || is_settled) ->
-       is_warned = false; was_resumed_later = is_later;
-       assert(!(is_later && has_heir));
-       goto done
-    :: else
-    fi
-  };
-#ifndef BUG_RESUME_ONLY_LOOKS
-  if :: is_whole -> decide() :: else -> discard() fi;
-#endif
-  finish_if_decided();
-  is_settled = true;
-  goto claim;
-done:
-  skip
+/* Its manifest may be older than the heir, so it does nothing but claim the mark. */
+active [2] proctype Resumer() {
+  atomic { if :: !is_closed -> tenure++; was_resumed_later = has_publisher_ended :: else fi }
 }
 
 active proctype Deleter() {
-  bool was_decided;
-  byte holder;
-  was_decided = has_heir;
+  bool was_due;
+  byte seen;
+  was_due = heir_of == tenure && tenure == 2;
 #ifndef BUG_DELETION_IGNORES_THE_HEIR
-  finish_if_decided();
+  settle();
 #endif
-  holder = name;
   if
-  :: holder == OLD -> delete_the_old()
-  :: holder == NEW -> atomic { stage = GONE; name = FREE }
-  :: else
+  :: name == OLD -> atomic { is_deleted = true; is_closed = true }; remove_the_old()
+  :: atomic { name == NEW -> is_deleted = true; stage = GONE; name = FREE }
   fi;
-  assert(!was_decided || name == FREE)
+  assert(!was_due || name == FREE)
 }

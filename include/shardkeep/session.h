@@ -124,7 +124,8 @@ class Session {
   // Gives a draft its name, once the writes before this call are acknowledged. Others find either
   // what had the name before, or all of the draft. The handle goes on as the session's owner. A
   // draft with a block that cannot be read is refused with that loss. After kExists, or kLost for a
-  // block, the draft is discarded. After kInDoubt, call it again or call `discard`.
+  // block, the draft is discarded. After kInDoubt, call it again or call `discard`. The timeout
+  // begins anew after each GiB, or 16,384 blocks, that have been checked.
   Status publish(PublishOptions options = {});
   Call publish_async(PublishOptions options, Callback<Ok> done);
   // Deletes a draft, which then can never be published. Fails with kInvalid if it has been, and

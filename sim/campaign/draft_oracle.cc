@@ -10,11 +10,19 @@ DraftOracle::DraftOracle(Cluster& cluster, Verdict& verdict)
 }
 
 void DraftOracle::on_manifest(const wire::Manifest& manifest) {
-  if (manifest.extents().empty()) return;  // A link.
+  if (manifest.extents().empty()) return on_link(manifest.heir());
   Fate& fate = fates_[manifest.id()];
-  if (manifest.stage() == wire::Manifest::PUBLISHED)
-    fate.decided_at = std::min(fate.decided_at, now());
+  const bool is_published = manifest.stage() == wire::Manifest::PUBLISHED;
+  fate.decided_at = is_published ? std::min(fate.decided_at, now()) : kNotYet;
+  if (fate.got_the_name && !is_published) verdict_.violation("a session became a draft again");
   fate.heir = manifest.heir();
+  check_decisions();
+}
+
+// A deletion ends a resumed session by right, whoever then gets the name.
+void DraftOracle::on_link(uint64_t draft) {
+  fates_[draft].got_the_name = true;
+  for (auto& [id, fate] : fates_) fate.was_replaced |= fate.heir == draft && deletions_ == 0;
   check_decisions();
 }
 
@@ -38,8 +46,7 @@ void DraftOracle::on_publisher_ended(uint64_t draft) {
 }
 
 void DraftOracle::on_called_published(uint64_t draft) {
-  if (fates_[draft].decided_at == kNotYet)
-    verdict_.violation("a draft was falsely called published");
+  if (!fates_[draft].got_the_name) verdict_.violation("a draft was falsely called published");
   fates_[draft].called_published_at = now();
 }
 
@@ -54,11 +61,22 @@ void DraftOracle::on_found(uint64_t session, bool is_a_resume, Duration began) {
   if (fate.heir != 0 && fates_[fate.heir].called_published_at < began) {
     verdict_.violation("a session was found after its heir had been called published");
   }
+  if (began > deletion_ended_at_)
+    found_since_a_deletion_at_ = std::min(found_since_a_deletion_at_, now());
   if (is_a_resume) fate.resumed_at = std::max(fate.resumed_at, began);
   check_decisions();
 }
 
-void DraftOracle::on_deleted(Duration began) {
+void DraftOracle::on_not_found(Duration began) {
+  if (deletions_ == 0 && found_since_a_deletion_at_ < began)
+    verdict_.violation("a name is free, although nobody has deleted its session");
+}
+
+void DraftOracle::on_deletion_ended(bool succeeded, Duration began) {
+  --deletions_;
+  deletion_ended_at_ = now();
+  found_since_a_deletion_at_ = kNotYet;
+  if (!succeeded) return;
   for (auto& [id, fate] : fates_) {
     if (fate.decided_at < began) fate.deleted_at = std::min(fate.deleted_at, now());
   }
@@ -66,7 +84,7 @@ void DraftOracle::on_deleted(Duration began) {
 
 void DraftOracle::check_decisions() {
   for (const auto& [id, fate] : fates_) {
-    if (fate.heir != 0 && fates_.at(fate.heir).publisher_ended_at < fate.resumed_at) {
+    if (fate.was_replaced && fates_.at(fate.heir).publisher_ended_at < fate.resumed_at) {
       verdict_.violation("a replacement undoes a resume that began after its call had ended");
     }
     if (fate.decided_at == kNotYet) continue;

@@ -19,7 +19,9 @@ class DraftOracle {
   void on_called_published(uint64_t draft);
   void on_refused(uint64_t draft);
   void on_found(uint64_t session, bool is_a_resume, Duration began);
-  void on_deleted(Duration began);
+  void on_not_found(Duration began);
+  void on_deleting() { ++deletions_; }
+  void on_deletion_ended(bool succeeded, Duration began);
 
  private:
   static constexpr Duration kNotYet = Duration::max();
@@ -30,17 +32,23 @@ class DraftOracle {
     Duration decided_at = kNotYet;
     Duration called_published_at = kNotYet;
     Duration deleted_at = kNotYet;
+    bool got_the_name = false;
+    bool was_replaced = false;
     bool was_refused = false;
     bool lacked_a_block = false;
   };
 
   void on_manifest(const wire::Manifest& manifest);
+  void on_link(uint64_t draft);
   void check_decisions();
   Duration now() const { return cluster_.world().now(); }
 
   Cluster& cluster_;
   Verdict& verdict_;
   std::map<uint64_t, Fate> fates_;
+  int deletions_ = 0;  // In progress.
+  Duration deletion_ended_at_{};
+  Duration found_since_a_deletion_at_ = kNotYet;
 };
 
 }  // namespace shardkeep::sim

@@ -74,6 +74,10 @@ class DraftRun {
       keep_for_a_while(cluster_.network().hold(requests(Request::kManifestChanged)));
     if (chance(random_, 0.3))
       keep_for_a_while(cluster_.network().hold(requests(Request::kPublish) & from(client.host())));
+    if (chance(random_, 0.3)) {
+      keep_for_a_while(cluster_.network().hold(requests(Request::kPromise) &
+                                               ~from(cluster_.client("user").host())));
+    }
     for (int member = 0; member < cluster_.etcd().size(); ++member) {
       if (chance(random_, 0.3)) keep_for_a_while(cluster_.etcd().hold_back_copy(member));
     }
@@ -112,6 +116,7 @@ class DraftRun {
     Client& client = cluster_.client("user");
     const Duration began = world().now();
     const auto on_handle = [this, began](const Result<HandlePtr>& found) {
+      if (found.is(ErrorCode::kNotFound)) oracle_.on_not_found(began);
       if (!found) return say("resume or open", found.error());
       Handle& handle = **found;
       const uint64_t id = handle.log().manifest().id();
@@ -121,9 +126,10 @@ class DraftRun {
     };
     if (chance(random_, 0.6)) return client.resume(kContestedName, kScriptTimeout, on_handle);
     if (chance(random_, 0.6)) return client.open(kContestedName, {}, kScriptTimeout, on_handle);
+    oracle_.on_deleting();
     client.remove(kContestedName, {}, kScriptTimeout, [this, began](const Status& outcome) {
       say("remove", outcome);
-      if (outcome) oracle_.on_deleted(began);
+      oracle_.on_deletion_ended(outcome.ok(), began);
     });
   }
 

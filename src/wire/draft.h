@@ -18,6 +18,16 @@ inline bool is_unpublished(const wire::Manifest& manifest) {
   return manifest.stage() == wire::Manifest::DRAFT || manifest.stage() == wire::Manifest::REFUSED;
 }
 
+inline uint64_t tenure_of(const wire::Mark& mark) {
+  return mark.has_tenure() ? mark.tenure() : mark.ballot();
+}
+
+// Whether the session's heir may replace it at this mark.
+inline bool is_heir_due(const wire::Manifest& manifest, const wire::Mark& mark) {
+  return manifest.heir() != 0 &&
+         (!manifest.has_heir_of_tenure() || manifest.heir_of_tenure() == tenure_of(mark));
+}
+
 // Whether a new session's name and stage agree.
 bool may_be_created(const wire::Manifest& manifest);
 

@@ -533,12 +533,14 @@ plant(CompactionChangesVersions campaign core/session/records/table.cc
   [[header.block().version()}]] [[0}]])
 
 # R20
-plant(AResumeIgnoresAWarning BreakNoPromiseOfAReplacement core/session/sessions.cc
-  [[!handle_->is_read_only() &&]] [[false &&]])
+plant(AnHeirOutlastsAResume BreakNoPromiseOfAReplacement core/session/log/proposer.cc
+  [[!deletion->for_the_heir ||]] [[true ||]])
+plant(ALapsedReplacementDeletesALostSession IsSparedEvenIfItsEndIsLost core/session/delete.cc
+  [[on_lapsed_ && has_lapsed]] [[false && has_lapsed]])
 plant(ADeletionIgnoresAnHeir BreakNoPromiseOfAReplacement core/session/delete.cc
   [[reply.view().manifest().heir() == 0 ?]] [[reply.has_view() ?]])
 plant(ADiscardLeavesTheReplacedSession HasTakenEffectOnceADiscardCallsTheDraftPublished
-  core/session/replacement.cc [[ see_it_named();]] [[ refuse();]])
+  core/session/replacement.cc [[ see_it_named(reply.view().revision());]] [[ refuse();]])
 plant(ADraftWithALostBlockIsPublished BreakNoPromiseOfAReplacement core/session/read/wholeness.cc
   [[version.size == 0 ||]] [[true ||]])
 plant(AReplacedSessionLeavesItsNameFree ReplacesOneSessionAfterAnotherAndLeavesNothingOnceItIsDeleted

@@ -9,6 +9,7 @@
 #include "core/epoch/tuning.h"
 #include "core/holder/sparing.h"
 #include "core/session/multi_step_call.h"
+#include "core/session/replacement.h"
 #include "core/session/sessions.h"
 #include "wire/draft.h"
 #include "wire/packed.h"
@@ -38,8 +39,15 @@ class EraseCall : public MultiStepCall<wire::SessionView> {
   EraseCall(Context& context, const wire::Manifest& manifest, Duration timeout,
             Callback<wire::SessionView> done)
       : MultiStepCall(context, timeout, std::move(done)) {
-    step_ = context.catalog_client.erase(manifest, ExtentId{open_extent(manifest).id()},
-                                         [this](auto left) { end(std::move(left)); });
+    const auto on_left = [this](auto left) { end(std::move(left)); };
+    if (has_vanished(manifest)) {
+      step_ = context.catalog_client.erase(manifest, ExtentId{open_extent(manifest).id()}, on_left);
+      return;
+    }
+    step_ = settle_replacement(context, manifest, [=, this](const Status& settled) {
+      if (!settled) return end(settled.error());
+      step_ = context_.catalog_client.reload(manifest, Freshness::kLogged, on_left);
+    });
   }
 };
 
@@ -270,8 +278,8 @@ class Procedure : public Operation {
     needs_a_word ? hold_back(name, shown) : recover(name, shown);
   }
 
-  // The snapshot has decided it (R20), so the name is the heir's, and so is what the operator is
-  // told of it. The deletion needs no mark, because the epoch has ended all votes.
+  // Unless the session has been resumed since (R20), the name is the heir's, and so is what the
+  // operator is told of it. Otherwise the next round recovers it.
   void finish_replacement(const std::string& name, const wire::Manifest& manifest) {
     const auto on_erased = [this, name](const Result<wire::SessionView>& left) {
       if (left.is(ErrorCode::kNotFound)) return settle(name);

@@ -189,7 +189,6 @@ void Gateway::start(Job& job) {
     case Request::kCopyTtl:
       return copy_ttl(job);
     case Request::kPublish:
-      if (job.request.publish().target().is_silent()) return publish_if_silent(job);
       return job.request.publish().discards() ? discard(job) : publish(job);
     case Request::kDrop:
       return drop(job);
@@ -436,23 +435,8 @@ void Gateway::copy_ttl(Job& job) {
                                });
 }
 
-// The request may have waited until the target's nodes were back, and a resume would find no
-// warning.
-void Gateway::publish_if_silent(Job& job) {
-  const auto on_read = [this, &job](const Result<NameRead>& read) {
-    if (!read) return answer(job, refusal_for(read.error()));
-    if (!read->manifest) return publish(job);
-    job.slots = std::make_unique<Slots>(peers_, view_of(*read->manifest, read->changed_at));
-    job.step = peek_round(*job.slots, [this, &job](const Tally& tally) {
-      if (tally.outcome != Tally::Outcome::kMajority || tally.highest.closed()) return publish(job);
-      answer(job, reply_of(Reply::CONFLICT));
-    });
-  };
-  job.step = manifests_.resolve(public_name(job.request.publish().session()), Consistency::kLogged,
-                                on_read);
-}
-
 void Gateway::publish(Job& job) {
+  job.has_read_surely |= job.request.publish().has_lapse();
   job.step = manifests_.publish(job.request.publish(), [this, &job](const auto& holder) {
     if (holder.is(ErrorCode::kExists)) return answer(job, reply_of(Reply::EXISTS));
     if (holder.is(ErrorCode::kFenced)) return answer(job, reply_of(Reply::CONFLICT));
@@ -486,6 +470,7 @@ void Gateway::remove(Job& job) {
   const wire::Delete& remove = job.request.remove();
   const auto edit = [&remove](const wire::Manifest& manifest) {
     if (remove.closed_extent() != open_extent(manifest).id()) return EditAction::kLeave;
+    if (remove.for_an_heir() && manifest.heir() == 0) return EditAction::kLeave;
     return remove.expiry() ? EditAction::kExpire : EditAction::kDelete;
   };
   const auto on_outcome = [this, &job, &remove](const Result<ManifestOutcome>& outcome) {

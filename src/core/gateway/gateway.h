@@ -69,7 +69,6 @@ class Gateway {
   void create(Job& job);
   void seal(Job& job);
   void copy_ttl(Job& job);
-  void publish_if_silent(Job& job);
   void publish(Job& job);
   void discard(Job& job);
   void drop(Job& job);

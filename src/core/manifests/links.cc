@@ -6,6 +6,11 @@
 #include "wire/draft.h"
 
 namespace shardkeep {
+namespace {
+
+Error too_many_races() { return {ErrorCode::kUnavailable, "lost too many races for the name"}; }
+
+}  // namespace
 
 class Manifests::Resolving : public Operation {
  public:
@@ -82,7 +87,7 @@ class Manifests::Publishing : public Operation {
       if (must_go) manifests_.announce(holder->name(), *read, nodes_of(*holder));
       if (must_go || (holder && holder->id() == id())) return finish(done_, read);
       if (++tries_ <= kMaxSwapTries) return decide(*read);
-      finish(done_, Error{ErrorCode::kUnavailable, "lost too many races for the name"});
+      finish(done_, too_many_races());
     });
   }
 
@@ -103,6 +108,8 @@ class Manifests::Publishing : public Operation {
     } else if (request_.replaces()) {
       wire::Manifest doomed = *holder;
       doomed.set_heir(id());
+      doomed.clear_heir_of_tenure();
+      if (request_.has_target()) doomed.set_heir_of_tenure(request_.target().tenure());
       const Result<KvWrite> write = rewrite(doomed);
       if (!write) return finish(done_, write.error());
       writes.push_back(*write);
@@ -135,12 +142,86 @@ class Manifests::Publishing : public Operation {
   Pending step_;
 };
 
+// A tenure that has ended never comes back, so the request may arrive at any time.
+class Manifests::Lapsing : public Operation {
+ public:
+  Lapsing(Manifests& manifests, wire::Publish request, Callback<ManifestRead> done)
+      : manifests_(manifests), request_(std::move(request)), done_(std::move(done)) {
+    look();
+  }
+
+ private:
+  bool has_lapsed(const wire::Manifest& holder) const {
+    return holder.heir() == request_.session_id() && holder.has_heir_of_tenure() &&
+           holder.heir_of_tenure() == request_.lapse().ended_tenure();
+  }
+
+  void look() {
+    const auto on_holder = [this](const Result<NameRead>& read) {
+      if (!read) return finish(done_, read.error());
+      if (!read->manifest) return finish(done_, Error{ErrorCode::kNotFound, ""});
+      if (!has_lapsed(*read->manifest)) return finish(done_, read);
+      if (++tries_ > kMaxSwapTries) return finish(done_, too_many_races());
+      holder_ = *read;
+      request_.lapse().has_renewed_for() ? change_the_holder() : read_the_heir();
+    };
+    step_ = manifests_.resolve(public_name(request_.session()), Consistency::kLogged, on_holder);
+  }
+
+  void read_the_heir() {
+    const auto name = draft_name(public_name(request_.session()), request_.session_id());
+    step_ = manifests_.get(name, Consistency::kLogged, [this](const Result<ManifestRead>& read) {
+      if (!read) return finish(done_, read.error());
+      if (!read->manifest) return change_the_holder();
+      const auto draft = std::make_shared<wire::Manifest>(*read->manifest);
+      draft->set_stage(wire::Manifest::DRAFT);
+      const Result<KvWrite> write = rewrite(*draft);
+      if (!write) return finish(done_, write.error());
+      change_the_holder(draft, {is_still_at(draft->name(), read->changed_at)}, {*write});
+    });
+  }
+
+  void change_the_holder(const std::shared_ptr<const wire::Manifest>& draft = nullptr,
+                         std::vector<KvCondition> only_if = {}, std::vector<KvWrite> writes = {}) {
+    const auto edit = [this](wire::Manifest& holder) {
+      if (!has_lapsed(holder)) return EditAction::kLeave;
+      if (request_.lapse().has_renewed_for()) {
+        holder.set_heir_of_tenure(request_.lapse().renewed_for());
+      } else {
+        holder.clear_heir();
+        holder.clear_heir_of_tenure();
+      }
+      return EditAction::kSwap;
+    };
+    const auto on_outcome = [this, draft](const Result<ManifestOutcome>& outcome) {
+      if (!outcome) return finish(done_, outcome.error());
+      if (draft && outcome->applied && !outcome->was_resent) {
+        ManifestRead written = outcome->now;
+        written.manifest = draft;
+        manifests_.announce(draft->name(), written, nodes_of(*draft));
+      }
+      look();
+    };
+    step_ =
+        manifests_.update(holder_.manifest->name(), SessionId{holder_.manifest->id()}, edit,
+                          Urgency::kForeground, on_outcome, std::move(only_if), std::move(writes));
+  }
+
+  Manifests& manifests_;
+  const wire::Publish request_;
+  Callback<ManifestRead> done_;
+  ManifestRead holder_;
+  int tries_ = 0;
+  Pending step_;
+};
+
 Pending Manifests::resolve(std::string_view name, Consistency consistency,
                            Callback<NameRead> done) {
   return std::make_unique<Resolving>(*this, name, consistency, std::move(done));
 }
 
 Pending Manifests::publish(const wire::Publish& request, Callback<ManifestRead> done) {
+  if (request.has_lapse()) return std::make_unique<Lapsing>(*this, request, std::move(done));
   return std::make_unique<Publishing>(*this, request, std::move(done));
 }
 

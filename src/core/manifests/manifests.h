@@ -146,6 +146,7 @@ class Manifests {
   struct Attempt;
   class Resolving;
   class Publishing;
+  class Lapsing;
   class Updating;
   Result<ManifestRead> read_of(const Catalog::Item& item) const;
   static Result<KvWrite> rewrite(const wire::Manifest& manifest);

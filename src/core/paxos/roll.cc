@@ -4,6 +4,7 @@
 
 #include "core/paxos/mark.h"
 #include "core/paxos/ttl.h"
+#include "wire/draft.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
@@ -20,9 +21,10 @@ void apply_roll(wire::Manifest& manifest, const wire::Mark& final_mark, wire::Ex
   if (final_mark.compacting().end() > 0) {
     *successor.mutable_mark()->mutable_compacting() = final_mark.compacting();
   }
-  successor.mutable_mark()->set_replacer(final_mark.replacer());
+  if (tenure_of(final_mark) != tenure_of(successor.mark()))
+    successor.mutable_mark()->set_tenure(tenure_of(final_mark));
   *open.mutable_mark() = final_mark;
-  open.mutable_mark()->clear_replacer();
+  open.mutable_mark()->clear_tenure();
   open.mutable_mark()->clear_compacting();
   open.mutable_mark()->clear_entrance();
   open.mutable_mark()->clear_ttl();

@@ -2,6 +2,7 @@
 // afterwards (R6). If no mark can be chosen, the slots' votes are ended first, and etcd decides
 // (R8).
 #include "core/paxos/hearing.h"
+#include "core/paxos/mark.h"
 #include "core/session/log/log_end.h"
 #include "core/session/multi_step_call.h"
 #include "core/session/replacement.h"
@@ -32,9 +33,10 @@ class DeleteSession : public MultiStepCall<Ok> {
     });
   }
 
-  DeleteSession(Context& context, const wire::SessionView& view, Duration timeout,
-                Callback<Ok> done)
-      : MultiStepCall(context, timeout, std::move(done)) {
+  DeleteSession(Context& context, const wire::SessionView& view,
+                std::function<void(uint64_t)> on_lapsed, Callback<Ok> done)
+      : MultiStepCall(context, kReplacementPatience, std::move(done)),
+        on_lapsed_(std::move(on_lapsed)) {
     close(view);
   }
 
@@ -62,7 +64,9 @@ class DeleteSession : public MultiStepCall<Ok> {
   void close(wire::SessionView view) {
     view_ = std::move(view);
     if (is_only_for_a_loss_) return prove_loss();
-    step_ = find_log_end(context_, view_, log_end::Delete{}, [this](const Result<LogEnd>& left) {
+    const log_end::Delete action{.for_the_heir = on_lapsed_ != nullptr};
+    step_ = find_log_end(context_, view_, action, [this](const Result<LogEnd>& left) {
+      if (left && on_lapsed_) return finish(on_lapsed_, left->mark.tenure());
       if (left) return end(Error{ErrorCode::kUnavailable, "the node gave an unexpected answer"});
       may_take_effect_ |= left.is(ErrorCode::kInDoubt);
       if (!left.is_loss() && !left.is(ErrorCode::kInDoubt)) return conclude(left.error());
@@ -88,7 +92,7 @@ class DeleteSession : public MultiStepCall<Ok> {
     };
     step_ = hear_slots(context_.peers, view_, Asking::kHarmlessly, is_enough, [=, this](auto& all) {
       if (all.front().has_majority() && !is_stuck) return try_again();
-      if (is_enough(all)) return end_votes();
+      if (is_enough(all)) return unless_lapsed(all, [this] { end_votes(); });
       Error error = awaited_error(view_, all[rule_on_deletion(all).extent]);
       if (may_take_effect_)
         error = {ErrorCode::kInDoubt, "it may yet be deleted: " + error.message};
@@ -104,10 +108,28 @@ class DeleteSession : public MultiStepCall<Ok> {
     step_ = hear_slots(context_.peers, view_, Asking::kToEndVotes, are_fenced, [this](auto& all) {
       if (!are_fenced(all)) return try_again();
       // An owner may have rolled to a successor that was reserved before the votes ended.
-      read_again([this, fenced = std::ssize(all) - 1] {
-        manifest().successors_size() == fenced ? erase() : look_for_proof(/*is_stuck=*/true);
+      read_again([this, all] {
+        if (manifest().successors_size() != std::ssize(all) - 1)
+          return look_for_proof(/*is_stuck=*/true);
+        unless_lapsed(all, [this] { erase(); });
       });
     });
+  }
+
+  // No mark can be chosen any more, but a recovery may yet bring a later owner's writes back.
+  void unless_lapsed(const Testimonies& all, const std::function<void()>& go_on) {
+    const uint64_t first = tenure_of(open_extent(manifest()).mark());
+    // Ballots rise only within an extent, so the tenure that it has inherited ranks lowest.
+    const auto rank = [first](uint64_t tenure) { return std::pair(tenure != first, tenure); };
+    uint64_t tenure = tenure_of(all.front().highest);
+    for (const Testimony& extent : all) {
+      if (length_of(extent.highest) > 0) tenure = tenure_of(extent.highest);
+    }
+    const bool has_lapsed =
+        manifest().heir() == 0 ||
+        (manifest().has_heir_of_tenure() && rank(tenure) > rank(manifest().heir_of_tenure()));
+    if (on_lapsed_ && has_lapsed) return finish(on_lapsed_, tenure);
+    go_on();
   }
 
   void erase() {
@@ -160,7 +182,8 @@ class DeleteSession : public MultiStepCall<Ok> {
 
   wire::SessionView view_;
   const bool is_only_for_a_loss_ = false;
-  bool may_take_effect_ = false;  // Some slot may hold its mark, or have ended its vote.
+  std::function<void(uint64_t)> on_lapsed_;  // Set if it deletes only for the heir.
+  bool may_take_effect_ = false;             // Some slot may hold its mark, or have ended its vote.
 };
 
 class DeleteLost : public Operation {
@@ -224,9 +247,9 @@ Pending delete_lost_sessions(Context& context, const std::string& prefix, Durati
                                       std::move(on_removed));
 }
 
-Pending delete_session(Context& context, const wire::SessionView& view, Duration timeout,
-                       Callback<Ok> done) {
-  return std::make_unique<DeleteSession>(context, view, timeout, std::move(done));
+Pending delete_for_the_heir(Context& context, const wire::SessionView& view,
+                            std::function<void(uint64_t)> on_lapsed, Callback<Ok> done) {
+  return std::make_unique<DeleteSession>(context, view, std::move(on_lapsed), std::move(done));
 }
 
 Pending delete_session(Context& context, const std::string& name, Duration timeout,

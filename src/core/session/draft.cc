@@ -45,33 +45,26 @@ class KeepAlive : public Operation {
   Pending touch_;
 };
 
-bool are_most_slots_down(const wire::SessionView& view) {
-  const wire::Extent& open = open_extent(view.manifest());
-  const auto is_up = [&](const wire::Slot& slot) {
-    return may_be_alive(view, NodeId{slot.holder().node()});
-  };
-  return std::ranges::count_if(open.slots(), is_up) < majority_of(open);
-}
-
 class Publish : public Operation {
  public:
   // The check is a use, so no expiry that is under way takes the session (R12).
   Publish(Context& context, const wire::SessionView& draft, bool replaces, Duration timeout,
-          std::function<void()> on_sent, Callback<Ok> done)
+          std::function<void()> on_progress, std::function<void()> on_sent, Callback<Ok> done)
       : context_(context),
         draft_(draft.manifest()),
         timeout_(timeout),
         on_sent_(std::move(on_sent)),
         done_(std::move(done)) {
-    step_ = check_wholeness(context, draft, [this, replaces](const auto& whole) {
+    const auto on_checked = [this, replaces](const auto& whole) {
       if (whole.is(ErrorCode::kNotFound)) return finish(done_, fenced_by(whole.error()));
       if (whole.is(ErrorCode::kLost)) return give_up(incomplete(whole.error()));
       if (whole.is_loss()) return finish(done_, incomplete(whole.error()));
       if (!whole) return finish(done_, whole.error());
       if (whole->manifest().recoveries() != draft_.recoveries())
         return finish(done_, recovered_error());
-      replaces ? find_target(Freshness::kWritable) : ask(publication_of(draft_));
-    });
+      replaces ? find_target() : ask(publication_of(draft_));
+    };
+    step_ = check_wholeness(context, draft, std::move(on_progress), on_checked);
   }
 
  private:
@@ -80,59 +73,74 @@ class Publish : public Operation {
     return loss;
   }
 
-  // A warning holds up resumes until etcd takes a write, so the first read proves that it does.
-  void find_target(Freshness freshness = Freshness::kLinearizable) {
+  void find_target() {
     const std::string name(public_name(draft_.name()));
-    step_ = context_.catalog_client.lookup(name, freshness, [this](const auto& holder) {
-      if (holder.is(ErrorCode::kNotFound)) return ask(replacement_of({}, draft_));
-      holder ? replace(*holder) : finish(done_, holder.error());
-    });
+    step_ =
+        context_.catalog_client.lookup(name, Freshness::kLinearizable, [this](const auto& holder) {
+          if (holder.is(ErrorCode::kNotFound)) return ask_to_replace({}, 0);
+          holder ? replace(*holder) : finish(done_, holder.error());
+        });
   }
 
   // An heir may be a rival's draft, which is then replaced in its turn.
   void replace(const wire::SessionView& holder) {
     if (holder.manifest().id() == draft_.id()) return finish(done_, Ok{});
     on_sent_();
-    if (holder.manifest().heir() == 0) return warn(holder);
-    const bool is_heir = holder.manifest().heir() == draft_.id();
-    step_ = delete_session(context_, holder, timeout_, [this, is_heir](const Status& deleted) {
-      deleted && !is_heir ? find_target() : finish(done_, deleted);
+    if (holder.manifest().heir() == 0) return read_the_tenure(holder);
+    if (holder.manifest().heir() == draft_.id()) return inherit(holder);
+    step_ = settle_replacement(context_, holder.manifest(), [this](const Status& settled) {
+      settled ? find_target() : finish(done_, settled);
     });
   }
 
-  // The verdict on silent slots takes seconds, so the gateway's word for it is tried first.
-  void warn(const wire::SessionView& holder) {
-    if (are_most_slots_down(holder) && !std::exchange(has_presumed_silence_, true)) {
-      return ask_to_replace(holder.manifest(), /*is_silent=*/true);
-    }
-    const log_end::Warn action{.draft = draft_.id(), .settled = settled_rival_};
-    step_ = find_log_end(context_, holder, action, [this, holder](const Result<LogEnd>& end) {
+  // A tenure that is too old only makes the replacement lapse, so the latest that is known will do.
+  void read_the_tenure(const wire::SessionView& holder) {
+    const auto go_on = [this, holder](const Result<LogEnd>& end) {
+      const Pending finished = std::move(patience_);
       if (end.is(ErrorCode::kNotFound)) return find_target();
-      if (!end && !end.is_loss()) return finish(done_, end.error());
-      if (end && end->mark.replacer() != draft_.id()) return settle_rival(*end);
-      ask_to_replace((end ? end->view : holder).manifest(), end.is(ErrorCode::kLostForNow));
+      if (end) return ask_to_replace(end->view.manifest(), tenure_of(end->mark));
+      ask_to_replace(holder.manifest(), tenure_of(open_extent(holder.manifest()).mark()));
+    };
+    step_ = find_log_end(context_, holder, log_end::Salvage{}, go_on);
+    patience_ = context_.runtime.clock.after(timeout_ / 2, [go_on] {
+      go_on(Error{ErrorCode::kUnavailable, "its slots are silent"});
     });
   }
 
-  void ask_to_replace(const wire::Manifest& target, bool is_silent) {
-    wire::Request request = replacement_of(target, draft_);
-    request.mutable_publish()->mutable_target()->set_is_silent(is_silent);
+  // An empty manifest stands for a free name.
+  void ask_to_replace(const wire::Manifest& session, uint64_t tenure) {
+    wire::Request request = publication_of(draft_);
+    request.mutable_publish()->set_replaces(true);
+    wire::Publish::Target& target = *request.mutable_publish()->mutable_target();
+    target.set_session_id(session.id());
+    target.set_recoveries(session.recoveries());
+    target.set_tenure(tenure);
     ask(std::move(request));
   }
 
-  void settle_rival(const LogEnd& end) {
-    step_ = settle_replacement(context_, end.view.manifest(), end.mark.replacer(),
-                               [this](const Result<uint64_t>& settled) {
-                                 if (!settled) return finish(done_, settled.error());
-                                 settled_rival_ = *settled;
-                                 find_target();
-                               });
+  // A resume that has come first has met this call, and so may be undone.
+  void inherit(const wire::SessionView& holder) {
+    const auto renew = [this, lapse = lapse_in(holder.manifest())](uint64_t tenure) {
+      wire::Request request = lapse;
+      request.mutable_publish()->mutable_lapse()->set_renewed_for(tenure);
+      step_ = context_.catalog_client.ask(std::move(request), [this](const wire::Reply& reply) {
+        if (reply.status() == wire::Reply::NOT_FOUND) return find_target();
+        reply.has_view() ? replace(reply.view()) : finish(done_, error_of(reply));
+      });
+    };
+    step_ = delete_for_the_heir(context_, holder, renew, [this](const Status& deleted) {
+      is_its_target_gone_ = deleted.ok();
+      deleted ? find_target() : finish(done_, deleted);
+    });
   }
 
   void ask(wire::Request request) {
     on_sent_();
     step_ = context_.catalog_client.ask(std::move(request), [this](const wire::Reply& reply) {
       if (reply.status() == wire::Reply::CONFLICT) return find_target();
+      // It has been replaced or deleted in its turn.
+      if (reply.status() == wire::Reply::NOT_FOUND && is_its_target_gone_)
+        return finish(done_, Ok{});
       if (reply.status() == wire::Reply::EXISTS) {
         return give_up({ErrorCode::kExists, "a session of that name exists"});
       }
@@ -157,8 +165,8 @@ class Publish : public Operation {
   const Duration timeout_;
   const std::function<void()> on_sent_;
   Callback<Ok> done_;
-  uint64_t settled_rival_ = 0;
-  bool has_presumed_silence_ = false;
+  bool is_its_target_gone_ = false;
+  Pending patience_;
   Pending step_;
 };
 
@@ -169,9 +177,10 @@ Pending keep_draft_alive(Context& context, const Log& log, uint64_t coming_ttl_m
 }
 
 Pending publish_draft(Context& context, const wire::SessionView& draft, bool replaces,
-                      Duration timeout, std::function<void()> on_sent, Callback<Ok> done) {
-  return std::make_unique<Publish>(context, draft, replaces, timeout, std::move(on_sent),
-                                   std::move(done));
+                      Duration timeout, std::function<void()> on_progress,
+                      std::function<void()> on_sent, Callback<Ok> done) {
+  return std::make_unique<Publish>(context, draft, replaces, timeout, std::move(on_progress),
+                                   std::move(on_sent), std::move(done));
 }
 
 }  // namespace shardkeep

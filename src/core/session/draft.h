@@ -14,9 +14,9 @@ namespace shardkeep {
 
 // `on_sent` runs once the publication may take effect. From then on, only kExists is definite. A
 // draft with a block that cannot be read is not published. After kExists or kLost it has been
-// discarded.
+// discarded. `on_progress` is that of check_wholeness.
 [[nodiscard]] Pending publish_draft(Context& context, const wire::SessionView& draft, bool replaces,
-                                    Duration timeout, std::function<void()> on_sent,
-                                    Callback<Ok> done);
+                                    Duration timeout, std::function<void()> on_progress,
+                                    std::function<void()> on_sent, Callback<Ok> done);
 
 }  // namespace shardkeep

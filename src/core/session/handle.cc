@@ -151,10 +151,15 @@ void Handle::run(Duration timeout, Callback<T> done, Start start) {
   };
   Call& call = calls_[id];
   call.fail = end;
-  call.deadline = context_.runtime.clock.after(timeout, [end] {
-    end(Error{ErrorCode::kUnavailable, "too few of the session's nodes answered in time"});
-  });
+  set_deadline(id, timeout);
   call.work = start(end);
+}
+
+void Handle::set_deadline(uint64_t id, Duration timeout) {
+  Call& call = calls_.at(id);
+  call.deadline = context_.runtime.clock.after(timeout, [fail = call.fail] {
+    fail(Error{ErrorCode::kUnavailable, "too few of the session's nodes answered in time"});
+  });
 }
 
 void Handle::change(Change change, Duration timeout, Callback<uint32_t> done) {
@@ -236,6 +241,7 @@ void Handle::publish(Change barrier, bool replaces, Duration timeout, Callback<O
     done(
         Error{ErrorCode::kInDoubt, "the session may yet get its name: " + outcome.error().message});
   };
+  const uint64_t call = next_id_;
   run<Ok>(timeout, conclude, [&](auto end) {
     const auto on_outcome = [this, end, is_sent](const Status& outcome) {
       if (outcome) keeping_draft_ = nullptr;
@@ -250,12 +256,8 @@ void Handle::publish(Change barrier, bool replaces, Duration timeout, Callback<O
       if (!written) return end(written.error());
       if (has_got_its_name_) return end(Ok{});
       *weak.lock() = publish_draft(
-          context_, log_.view(), replaces, timeout,
-          [this, is_sent, replaces] {
-            *is_sent = true;
-            may_have_warned_ |= replaces;
-          },
-          on_outcome);
+          context_, log_.view(), replaces, timeout, [=, this] { set_deadline(call, timeout); },
+          [is_sent] { *is_sent = true; }, on_outcome);
     });
     return on_destruction([step] {});
   });
@@ -268,27 +270,21 @@ void Handle::discard(Duration timeout, Callback<Ok> done) {
   if (has_got_its_name_) return outbox_.post(std::move(done), published_error());
   const auto is_published = std::make_shared<bool>(false);
   const auto conclude = [is_published, done = std::move(done)](const Status& outcome) {
-    if (!*is_published || outcome.is(ErrorCode::kInvalid)) return done(outcome);
+    if (outcome || !*is_published || outcome.is(ErrorCode::kInvalid)) return done(outcome);
     done(Error{ErrorCode::kInDoubt,
-               "it is too late to discard the draft, which will get its name once the old session "
+               "it is too late to discard the draft, which may get its name once the old session "
                "can be deleted: " +
                    outcome.error().message});
   };
   run<Ok>(timeout, conclude, [&](auto end) {
     keeping_draft_ = nullptr;
-    const auto step = std::make_shared<Pending>();
-    const Time due = context_.runtime.clock.now() + timeout;
-    const auto on_outcome = [this, end, due, &step = *step](const Status& outcome) {
+    const auto on_outcome = [this, end](const Status& outcome) {
       if (outcome) on_discarded();
       has_got_its_name_ |= outcome.is(ErrorCode::kInvalid);
-      if (!outcome || !may_have_warned_) return end(outcome);
-      const Duration patience =
-          std::clamp((due - context_.runtime.clock.now()) / 2, Duration{}, kWithdrawalPatience);
-      step = withdraw_warning(context_, log_.manifest(), patience, [end] { end(Ok{}); });
+      end(outcome);
     };
-    *step = discard_draft(context_, log_.manifest(), on_outcome,
-                          [is_published] { *is_published = true; });
-    return on_destruction([step] {});
+    return discard_draft(context_, log_.manifest(), on_outcome,
+                         [is_published] { *is_published = true; });
   });
 }
 

@@ -95,6 +95,7 @@ class Handle {
   Pending finish_listing(Callback<Ok> done);
   void on_listing_ended(const Status& outcome);
   void on_discarded();
+  void set_deadline(uint64_t id, Duration timeout);
   Pending confirm(Callback<Ok> done);
 
   Context& context_;
@@ -113,7 +114,6 @@ class Handle {
   Pending listing_watch_;
   Pending keeping_draft_;
   bool has_got_its_name_ = false;  // As a draft.
-  bool may_have_warned_ = false;   // The session that it was to replace.
   Pending lending_log_;
   Pending confirming_gaps_;  // For the calls that answer from the log alone.
   std::map<StreamId, std::unique_ptr<Stream>> streams_;

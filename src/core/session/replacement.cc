@@ -1,6 +1,5 @@
 #include "core/session/replacement.h"
 
-#include "core/session/read/wholeness.h"
 #include "core/session/sessions.h"
 #include "core/session/tuning.h"
 #include "wire/draft.h"
@@ -8,21 +7,82 @@
 namespace shardkeep {
 namespace {
 
-// The caller has not asked for this deletion, so nothing of its own is in doubt if it fails.
-Pending finish_replacement(Context& context, const wire::SessionView& replaced, Callback<Ok> done) {
-  context.runtime.counters.add("drafts.replacements_met");
-  return delete_session(context, replaced, kReplacementPatience, [done](const Status& deleted) {
-    if (deleted) return done(deleted);
-    done(Error{deleted.is(ErrorCode::kInDoubt) ? ErrorCode::kLostForNow : deleted.error().code,
-               "the session is being replaced, and the old one cannot be deleted yet: " +
-                   deleted.error().message});
-  });
-}
+class SettleReplacement : public Operation {
+ public:
+  SettleReplacement(Context& context, wire::Manifest session, WithoutEtcd without_etcd,
+                    Callback<Ok> done)
+      : context_(context),
+        session_(std::move(session)),
+        without_etcd_(without_etcd),
+        done_(std::move(done)) {
+    context.runtime.counters.add("drafts.replacements_met");
+    look();
+  }
+
+ private:
+  // A session that is closed leaves the name useless until etcd has removed it.
+  void look() {
+    await_etcd();
+    step_ =
+        context_.catalog_client.reload(session_, Freshness::kWritable, [this](const auto& view) {
+          patience_ = nullptr;
+          if (!view) return end(view.is(ErrorCode::kNotFound) ? Status(Ok{}) : view.error());
+          session_ = view->manifest();
+          session_.heir() == 0 ? end(Ok{}) : close(*view);
+        });
+  }
+
+  // The caller has not asked for this deletion, so nothing of its own is in doubt if it fails.
+  void close(const wire::SessionView& view) {
+    const auto on_lapsed = [this](uint64_t) {
+      step_ = context_.runtime.clock.after(kLapseWaitsForThePublisher, [this] { withdraw(); });
+    };
+    step_ = delete_for_the_heir(context_, view, on_lapsed, [this](const Status& deleted) {
+      if (deleted) return end(deleted);
+      end(Error{deleted.is(ErrorCode::kInDoubt) ? ErrorCode::kLostForNow : deleted.error().code,
+                "the session is being replaced, and the old one cannot be deleted yet: " +
+                    deleted.error().message});
+    });
+  }
+
+  void withdraw() {
+    context_.runtime.counters.add("drafts.lapses_met");
+    await_etcd();
+    step_ = context_.catalog_client.ask(lapse_in(session_), [this](const wire::Reply& reply) {
+      const bool is_done = reply.has_view() || reply.status() == wire::Reply::NOT_FOUND;
+      end(is_done ? Status(Ok{}) : error_of(reply));
+    });
+  }
+
+  void await_etcd() {
+    if (without_etcd_ == WithoutEtcd::kWaits) return;
+    patience_ = context_.runtime.clock.after(kOpeningWaitsForEtcd, [this] {
+      end(Error{ErrorCode::kUnavailable, "etcd takes no writes"});
+    });
+  }
+
+  void end(Status outcome) {
+    step_ = nullptr;
+    patience_ = nullptr;
+    finish(done_, std::move(outcome));
+  }
+
+  Context& context_;
+  wire::Manifest session_;
+  const WithoutEtcd without_etcd_;
+  Callback<Ok> done_;
+  Pending patience_;
+  Pending step_;
+};
 
 class LookUp : public Operation {
  public:
-  LookUp(Context& context, std::string name, Freshness freshness, Callback<wire::SessionView> done)
-      : context_(context), name_(std::move(name)), done_(std::move(done)) {
+  LookUp(Context& context, std::string name, Freshness freshness, WithoutEtcd without_etcd,
+         Callback<wire::SessionView> done)
+      : context_(context),
+        name_(std::move(name)),
+        without_etcd_(without_etcd),
+        done_(std::move(done)) {
     look(freshness);
   }
 
@@ -31,14 +91,23 @@ class LookUp : public Operation {
     step_ =
         context_.catalog_client.lookup(name_, freshness, [this](Result<wire::SessionView> view) {
           if (!view || view->manifest().heir() == 0) return finish(done_, std::move(view));
-          step_ = finish_replacement(context_, *view, [this](const Status& finished) {
-            finished ? look(Freshness::kLinearizable) : finish(done_, finished.error());
-          });
+          settle(*view);
         });
+  }
+
+  void settle(const wire::SessionView& view) {
+    const auto on_outcome = [this, view](const Status& settled) {
+      if (settled) return look(Freshness::kLinearizable);
+      if (without_etcd_ == WithoutEtcd::kGoesOn && settled.is(ErrorCode::kUnavailable))
+        return finish(done_, view);
+      finish(done_, settled.error());
+    };
+    step_ = settle_replacement(context_, view.manifest(), on_outcome, without_etcd_);
   }
 
   Context& context_;
   const std::string name_;
+  const WithoutEtcd without_etcd_;
   Callback<wire::SessionView> done_;
   Pending step_;
 };
@@ -47,134 +116,63 @@ class Discard : public Operation {
  public:
   Discard(Context& context, const wire::Manifest& draft, Callback<Ok> done,
           std::function<void()> on_published)
-      : context_(context), publication_(publication_of(draft)), done_(std::move(done)) {
-    wire::Request request = publication_;
-    request.mutable_publish()->set_discards(true);
-    step_ = context.catalog_client.ask(
-        std::move(request),
-        [this, on_published = std::move(on_published)](const wire::Reply& reply) {
-          if (reply.status() == wire::Reply::NOT_FOUND) return finish(done_, Ok{});
-          if (!reply.has_view()) return finish(done_, error_of(reply));
-          on_published();
-          see_it_named();
-        });
+      : context_(context),
+        request_(publication_of(draft)),
+        on_published_(std::move(on_published)),
+        done_(std::move(done)) {
+    request_.mutable_publish()->set_discards(true);
+    ask();
   }
 
  private:
-  // For a draft that is published, the request only tells who has the name.
-  void see_it_named() {
-    step_ = context_.catalog_client.ask(publication_, [this](const wire::Reply& reply) {
-      if (reply.status() == wire::Reply::NOT_FOUND) return refuse();
+  void ask() {
+    step_ = context_.catalog_client.ask(request_, [this](const wire::Reply& reply) {
+      if (reply.status() == wire::Reply::NOT_FOUND) return finish(done_, Ok{});
       if (!reply.has_view()) return finish(done_, error_of(reply));
-      if (reply.view().manifest().id() == publication_.publish().session_id()) return refuse();
-      step_ = finish_replacement(context_, reply.view(), [this](const Status& finished) {
-        finished ? refuse() : finish(done_, finished);
-      });
+      if (reply.view().revision() == was_no_heir_at_) return refuse();
+      on_published_();
+      see_it_named(reply.view().revision());
     });
+  }
+
+  // An heir either gets the name, or becomes a draft again.
+  void see_it_named(int64_t revision) {
+    const auto on_holder = [this, revision](const Result<wire::SessionView>& holder) {
+      const uint64_t id = request_.publish().session_id();
+      if (!holder && !holder.is(ErrorCode::kNotFound)) return finish(done_, holder.error());
+      if (holder && holder->manifest().id() == id) return refuse();
+      if (!holder || holder->manifest().heir() != id) {
+        was_no_heir_at_ = revision;
+        return ask();
+      }
+      step_ = settle_replacement(context_, holder->manifest(), [this](const Status& settled) {
+        settled ? ask() : finish(done_, settled);
+      });
+    };
+    step_ = context_.catalog_client.lookup(std::string(public_name(request_.publish().session())),
+                                           Freshness::kLogged, on_holder);
   }
 
   void refuse() { finish(done_, published_error()); }
 
   Context& context_;
-  const wire::Request publication_;
+  wire::Request request_;
+  const std::function<void()> on_published_;
   Callback<Ok> done_;
-  Pending step_;
-};
-
-class SettleReplacement : public Operation {
- public:
-  SettleReplacement(Context& context, wire::Manifest session, uint64_t draft_id,
-                    Callback<uint64_t> done)
-      : context_(context), session_(std::move(session)), done_(std::move(done)) {
-    context.runtime.counters.add("drafts.warnings_met");
-    draft_.set_name(draft_name(public_name(session_.name()), draft_id));
-    draft_.set_id(draft_id);
-    step_ = context.catalog_client.reload(
-        draft_, Freshness::kLinearizable, [this](const Result<wire::SessionView>& draft) {
-          if (!draft) return end(draft.error());
-          draft->manifest().stage() == wire::Manifest::DRAFT ? check_draft(*draft) : discard();
-        });
-  }
-
- private:
-  // A recovery may have cut the draft short.
-  void check_draft(const wire::SessionView& draft) {
-    step_ = check_wholeness(context_, draft, [this](const Result<wire::SessionView>& whole) {
-      if (!whole && !whole.is_loss() && !whole.is(ErrorCode::kFenced)) return end(whole.error());
-      whole && whole->manifest().recoveries() == 0 ? publish() : discard();
-    });
-  }
-
-  void publish() {
-    step_ = context_.catalog_client.ask(
-        replacement_of(session_, draft_), [this](const wire::Reply& reply) {
-          if (reply.has_view() || reply.status() == wire::Reply::CONFLICT) {
-            return finish(done_, uint64_t{0});
-          }
-          reply.status() == wire::Reply::EXISTS ? discard() : end(error_of(reply));
-        });
-  }
-
-  void discard() {
-    step_ = discard_draft(context_, draft_, [this](const Status& gone) {
-      gone || gone.is(ErrorCode::kInvalid) ? finish(done_, draft_.id()) : end(gone.error());
-    });
-  }
-
-  void end(const Error& error) {
-    error.code == ErrorCode::kNotFound ? finish(done_, draft_.id()) : finish(done_, error);
-  }
-
-  Context& context_;
-  const wire::Manifest session_;
-  wire::Manifest draft_;  // Only its name and its id.
-  Callback<uint64_t> done_;
-  Pending step_;
-};
-
-class Withdraw : public Operation {
- public:
-  Withdraw(Context& context, const wire::Manifest& draft, Duration patience,
-           std::function<void()> done)
-      : done_(std::move(done)),
-        deadline_(context.runtime.clock.after(patience, [this] { end(); })) {
-    const auto on_holder = [this, &context,
-                            id = draft.id()](const Result<wire::SessionView>& holder) {
-      if (!holder || holder->manifest().heir() != 0) return end();
-      step_ = find_log_end(context, *holder, log_end::Warn{.settled = id},
-                           [this](const auto&) { end(); });
-    };
-    step_ = context.catalog_client.lookup(std::string(public_name(draft.name())),
-                                          Freshness::kLinearizable, on_holder);
-  }
-
- private:
-  void end() {
-    step_ = nullptr;
-    deadline_ = nullptr;
-    finish(done_);
-  }
-
-  std::function<void()> done_;
-  Pending deadline_;
+  int64_t was_no_heir_at_ = 0;  // A revision of the draft's manifest.
   Pending step_;
 };
 
 }  // namespace
 
-Pending withdraw_warning(Context& context, const wire::Manifest& draft, Duration patience,
-                         std::function<void()> done) {
-  return std::make_unique<Withdraw>(context, draft, patience, std::move(done));
-}
-
 Pending look_up_past_replacements(Context& context, const std::string& name, Freshness freshness,
-                                  Callback<wire::SessionView> done) {
-  return std::make_unique<LookUp>(context, name, freshness, std::move(done));
+                                  Callback<wire::SessionView> done, WithoutEtcd without_etcd) {
+  return std::make_unique<LookUp>(context, name, freshness, without_etcd, std::move(done));
 }
 
-Pending settle_replacement(Context& context, const wire::Manifest& session, uint64_t draft_id,
-                           Callback<uint64_t> done) {
-  return std::make_unique<SettleReplacement>(context, session, draft_id, std::move(done));
+Pending settle_replacement(Context& context, const wire::Manifest& session, Callback<Ok> done,
+                           WithoutEtcd without_etcd) {
+  return std::make_unique<SettleReplacement>(context, session, without_etcd, std::move(done));
 }
 
 wire::Request publication_of(const wire::Manifest& draft) {
@@ -184,11 +182,12 @@ wire::Request publication_of(const wire::Manifest& draft) {
   return request;
 }
 
-wire::Request replacement_of(const wire::Manifest& session, const wire::Manifest& draft) {
-  wire::Request request = publication_of(draft);
-  request.mutable_publish()->set_replaces(true);
-  request.mutable_publish()->mutable_target()->set_session_id(session.id());
-  request.mutable_publish()->mutable_target()->set_recoveries(session.recoveries());
+wire::Request lapse_in(const wire::Manifest& session) {
+  wire::Request request;
+  wire::Publish& publish = *request.mutable_publish();
+  publish.set_session(draft_name(public_name(session.name()), session.heir()));
+  publish.set_session_id(session.heir());
+  publish.mutable_lapse()->set_ended_tenure(session.heir_of_tenure());
   return request;
 }
 

@@ -121,7 +121,8 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
       touches_first_ ? touch(*view) : start(*view);
     };
     step_ = salvages() ? context_.catalog_client.lookup(name_, freshness, on_view)
-                       : look_up_past_replacements(context_, name_, freshness, on_view);
+                       : look_up_past_replacements(context_, name_, freshness, on_view,
+                                                   WithoutEtcd::kGoesOn);
   }
 
   // For a salvage. An end that is lost can take no touch, and is what the salvage is for.
@@ -134,27 +135,8 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
   void start(const wire::SessionView& view) {
     handle_ = std::make_unique<Handle>(context_);
     step_ = handle_->start(view, action_, headers_, [this](const Status& status) {
-      if (!status) return fail(status.error());
-      if (salvages()) return end(std::move(handle_));
-      const bool is_warned = !handle_->is_read_only() && handle_->log().mark().replacer() != 0;
-      if (!is_warned && handle_->log().manifest().heir() == 0) return end(std::move(handle_));
-      step_ = context_.runtime.clock.after({}, [this] { give_way_to_a_replacement(); });
+      status ? end(std::move(handle_)) : fail(status.error());
     });
-  }
-
-  // It would otherwise take effect after the resume, and undo the new owner's writes (R20).
-  void give_way_to_a_replacement() {
-    const std::unique_ptr<Handle> handle = std::move(handle_);
-    const Log& log = handle->log();
-    if (log.manifest().heir() != 0) return look_up(Freshness::kLinearizable);
-    on_timeout_.message =
-        "a replacement of the session could not be settled in time, which needs etcd";
-    step_ = settle_replacement(context_, log.manifest(), log.mark().replacer(),
-                               [this](const Result<uint64_t>& settled) {
-                                 if (!settled) return end(settled.error());
-                                 std::get<log_end::Claim>(action_).settled = *settled;
-                                 look_up(Freshness::kLinearizable);
-                               });
   }
 
   // If the manifest was that of a deleted session, there may be a new one of that name.
@@ -163,7 +145,7 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
   }
 
   const std::string name_;
-  log_end::Action action_;
+  const log_end::Action action_;
   const Headers headers_;
   const bool touches_first_;
   std::unique_ptr<Handle> handle_;

@@ -163,12 +163,16 @@ inline constexpr Duration kProtectionAskedAgainAfter = 2s;
 // A call that finishes another's replacement gives up after this long, if its own timeout is
 // longer.
 inline constexpr Duration kReplacementPatience = 1h;
-// A larger draft could not be verified within a call's usual timeout. Nodes then verify only the
-// extents in which a block lacks parity.
-inline constexpr uint64_t kMostBytesVerifiedInADraft = uint64_t{1} << 30;
-inline constexpr uint32_t kMostBlocksVerifiedInADraft = 16384;
-// A discard tries this long to take its warning back. Otherwise the next resume does.
-inline constexpr Duration kWithdrawalPatience = 2s;
+// A publication's timeout begins anew whenever the nodes have verified so much of its draft. A
+// small block counts as this large, for the sake of its header.
+inline constexpr uint64_t kBytesVerifiedPerTimeout = uint64_t{1} << 30;
+inline constexpr uint64_t kLeastWeightOfABlockBytes = uint64_t{64} << 10;
+// Whoever finds that a replacement has lapsed gives a live publisher this long to renew it. Resumes
+// in quick succession would otherwise starve it.
+inline constexpr Duration kLapseWaitsForThePublisher = 500ms;
+// A resume or an open that finds an heir goes on with the old session if etcd takes no write for
+// this long.
+inline constexpr Duration kOpeningWaitsForEtcd = 2s;
 // How often a draft's owner shows that it is still there. Several touches in a row may fail before
 // a steward gives the draft up.
 inline constexpr Duration kDraftTouchPeriod = 10s;

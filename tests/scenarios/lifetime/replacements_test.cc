@@ -1,8 +1,7 @@
 // Replacements whose publisher is cut short, and drafts that are no longer whole (R20).
-#include "core/session/tuning.h"
 #include "core/store/format.h"
-#include "tests/bugs/known_bug.h"
 #include "tests/scenarios/lifetime/drafts.h"
+#include "tests/scenarios/rollback.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -53,6 +52,20 @@ TEST_P(DeadPublisher, NorIfTheOldOwnerHasRolledMeanwhile) {
   EXPECT_THAT((*s.open("reader")).blocks(), testing::Contains("more"));
 }
 
+TEST_P(DeadPublisher, MakesNoResumeNeedEtcdsMajority) {
+  beside_the_request([&] {
+    stale_copies.clear();
+    s.wait(100ms);
+    s.etcd().hold_election(2min);
+    const Future<ScriptedSession> next = s.resume("next");
+    ASSERT_EQ(next.outcome(), "ok");
+    ASSERT_TRUE((*next).append("more").ok());
+    s.wait(2min);
+  });
+  EXPECT_THAT((*s.open("reader")).blocks(), testing::Contains("more"));
+  EXPECT_EQ(keys_in_etcd(s), 1);
+}
+
 TEST_P(DeadPublisher, DoesNotUndoADeletion) {
   beside_the_request([&] { ASSERT_TRUE(ScriptedSession::remove(s.client("b"), kName).ok()); });
   EXPECT_EQ(seen(s), "not_found");
@@ -65,6 +78,67 @@ TEST_P(DeadPublisher, DoesNotReplaceALaterSessionOfTheName) {
 
 INSTANTIATE_TEST_SUITE_P(Replacement, DeadPublisher, testing::Bool(),
                          [](const auto& info) { return info.param ? "decided" : "waiting"; });
+
+// The request arrives after a resume, and nobody gets to withdraw the heir.
+class ResumedTarget : public DeadPublisher {
+ protected:
+  void SetUp() override {
+    DeadPublisher::SetUp();
+    stale_copies.clear();
+    ASSERT_TRUE((*s.resume("next")).append("more").ok());
+    deliver_the_request();
+    ASSERT_NE(s.manifest(kName)->heir(), 0);
+  }
+};
+
+TEST_F(ResumedTarget, IsSparedEvenIfItsEndIsLost) {
+  const uint64_t id = s.manifest(kName)->id();
+  std::vector<Node*> holders = s.holders();
+  holders.resize(8);
+  power_cycle(holders);
+  no_hints.reset();
+  s.wait(10s);
+  EXPECT_EQ(seen(s), "lost");
+  const ScriptedSession rest = *ScriptedSession::open(s.client("b"), kName, {.salvage = true});
+  EXPECT_EQ(rest.handle().log().manifest().id(), id);
+}
+
+TEST_F(ResumedTarget, IsSparedByARollbackToASnapshotThatHasTheHeir) {
+  const Revision snapshot = s.etcd().keys().revision();
+  no_hints.reset();
+  go_through_a_rollback(s, snapshot);
+  EXPECT_THAT((*s.open("reader")).blocks(), ElementsAre("old", "old", "more"));
+}
+
+TEST(Replacement, IsNotStarvedByResumesWithoutAPause) {
+  Scenario s;
+  old_session(s);
+  const ScriptedSession draft = draft_of(s, "new");
+  std::function<void()> resume = [&] {
+    s.client("b").resume(kName, kScriptTimeout, [&](const auto&) { resume(); });
+  };
+  resume();
+  EXPECT_EQ(publish(s, draft).outcome(), "ok");
+  s.client("b").crash();
+  EXPECT_EQ(seen(s), "new");
+}
+
+TEST(Replacement, KeepsADraftThatIsLostForNowDuringAResume) {
+  Scenario s;
+  old_session(s);
+  ScriptedSession draft = draft_of(s, "new", {.critical_first = 0, .critical_last = 0});
+  GatePtr lost = s.hold(requests(Request::kPublish));
+  ASSERT_EQ(publish(s, draft).outcome(), "in_doubt");
+  lost->drop();
+  lost.reset();
+  std::vector<Node*> down = holders_of(s, draft.handle().log().manifest().extents(0));
+  down.resize(3);
+  for (Node* node : down) node->crash();
+  ASSERT_TRUE(s.resume("b").ok());
+  for (Node* node : down) node->start();
+  s.wait(2s);
+  EXPECT_EQ(publish(s, draft).outcome(), "ok");
+}
 
 TEST(Replacement, HasTakenEffectOnceADiscardCallsTheDraftPublished) {
   Scenario s;
@@ -125,7 +199,6 @@ TEST_F(SilentTarget, CanBeSalvagedUntilItsNodesReturnAndIsThenReplaced) {
 }
 
 TEST_F(SilentTarget, IsNotResumedThroughAMemberOfEtcdThatLacksTheDecision) {
-  KNOWN_BUG_MAY_PASS("L712", "more");
   const GatePtr no_hints = s.hold(requests(Request::kManifestChanged));
   std::vector<Pending> stale_copies = s.freeze_copies_of_the_manifest();
   publish_in_doubt();
@@ -137,6 +210,17 @@ TEST_F(SilentTarget, IsNotResumedThroughAMemberOfEtcdThatLacksTheDecision) {
   slow_steward.reset();
   s.wait(5min);
   EXPECT_THAT((*s.open("reader")).blocks(), testing::Contains("more"));
+}
+
+void corrupt_three_slots(Scenario& s, const wire::Extent& extent) {
+  std::vector<Node*> nodes = holders_of(s, extent);
+  nodes.resize(3);
+  for (Node* node : nodes) {
+    scan_entries(node->memory(), [&](auto, const wire::StoredEntry& entry) {
+      if (entry.extent() == extent.id() && entry.fragment().size() > 0)
+        node->memory()[entry.fragment().offset()] ^= std::byte{1};
+    });
+  }
 }
 
 class DraftWithoutRacks : public testing::TestWithParam<int> {
@@ -177,13 +261,7 @@ TEST_P(DraftWithoutRacks, IsPublishedOnlyOnceEveryBlockCanBeRead) {
 }
 
 TEST_P(DraftWithoutRacks, ReplacesNothingIfTooManyFragmentsAreCorrupt) {
-  const uint64_t extent = draft.handle().log().manifest().extents(0).id();
-  for (Node* node : holders(3)) {
-    scan_entries(node->memory(), [&](auto, const wire::StoredEntry& entry) {
-      if (entry.extent() == extent && entry.fragment().size() > 0)
-        node->memory()[entry.fragment().offset()] ^= std::byte{1};
-    });
-  }
+  corrupt_three_slots(s, draft.handle().log().manifest().extents(0));
   EXPECT_EQ(publish(s, draft).outcome(), "lost");
   EXPECT_THAT(owner.blocks(), ElementsAre("old"));
 }
@@ -194,13 +272,22 @@ TEST(LargeDraft, IsPublishedWithoutTwoRacksAndNotWithoutThree) {
   for (const size_t racks : {2, 3}) {
     Scenario s({.racks = 14, .arena_bytes = 16 * kMiB});
     ScriptedSession draft = s.create("new", {.critical_last = 0, .draft = true});
-    for (uint32_t block = 0; block < kMostBlocksVerifiedInADraft; ++block) draft.append("new");
+    for (uint32_t block = 0; block < 16384; ++block) draft.append("new");
     ASSERT_TRUE(draft.append("new").ok());
     std::vector<Node*> nodes = holders_of(s, draft.handle().log().manifest().extents(0));
     nodes.resize(racks);
     power_cycle(nodes);
     EXPECT_EQ(publish(s, draft).outcome(), racks == 2 ? "ok" : "lost");
   }
+}
+
+TEST(LargeDraft, IsNotPublishedWithTooManyCorruptFragments) {
+  Scenario s({.racks = 14, .arena_bytes = 16 * kMiB});
+  ScriptedSession draft = s.create("new", {.critical_last = 0, .draft = true});
+  for (uint32_t block = 0; block < 16384; ++block) draft.append("new");
+  ASSERT_TRUE(draft.append("new").ok());
+  corrupt_three_slots(s, draft.handle().log().manifest().extents(0));
+  EXPECT_EQ(publish(s, draft).outcome(), "lost");
 }
 
 }  // namespace

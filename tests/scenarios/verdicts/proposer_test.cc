@@ -92,11 +92,13 @@ TEST(Proposer, WritesTheHighestMarkUnderItsBallotAndChangesItOnlyIfItIsOpen) {
     if (sequel == wire::Mark::kSuccessor) *expected.mutable_successor() = successor;
     if (sequel == wire::Mark::kDeletion) expected.set_deletion(true);
     expected.set_closed(sequel != wire::Mark::SEQUEL_NOT_SET);
+    if (!is<Claim>(action)) expected.set_tenure(raw(kOwners));
     EXPECT_EQ(proposer.after_promises(promises, {}).mark.DebugString(), expected.DebugString());
 
     promises.highest.set_closed(true);
     promises.highest.mutable_successor()->mutable_extent()->set_id(8);
     expected = promises.highest;
+    expected.set_tenure(raw(kOwners));
     expected.set_ballot(raw(ballot));
     EXPECT_EQ(proposer.after_promises(promises, {}).mark.DebugString(), expected.DebugString());
   }

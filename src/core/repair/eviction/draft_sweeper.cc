@@ -3,7 +3,7 @@
 #include "core/paxos/rounds.h"
 #include "core/repair/context/stewardship.h"
 #include "core/repair/tuning.h"
-#include "core/session/sessions.h"
+#include "core/session/replacement.h"
 #include "wire/draft.h"
 
 namespace shardkeep::repair {
@@ -45,8 +45,9 @@ void DraftSweeper::visit(const std::string& session) {
   Watch& watch = watched_[session];
   if (manifest.heir() != 0) {
     ctx_.runtime.counters.add("drafts.replacements_taken_on");
-    watch.step =
-        delete_session(ctx_.client, view_of(ctx_, *read), kDraftVisitPeriod, [](const Status&) {});
+    watch.step = settle_replacement(ctx_.client, manifest, [this, session](const Status& settled) {
+      if (settled) ctx_.cache.refresh({session});
+    });
     return;
   }
   if (!may_regain_a_majority(open_extent(manifest), ctx_.membership)) return give_up(session);

@@ -1,5 +1,5 @@
 // Finishes what the owners of drafts have left undone (R20). A session's steward deletes it if it
-// is a draft that nobody touches any more, or if it has an heir.
+// is a draft that nobody touches any more, and settles its replacement if it has an heir.
 #pragma once
 
 #include <map>

@@ -497,6 +497,7 @@ Pending CatalogClient::erase(const wire::Manifest& manifest, ExtentId closed,
   request.mutable_remove()->set_session_id(manifest.id());
   request.mutable_remove()->set_closed_extent(raw(closed));
   request.mutable_remove()->set_expiry(is_expiry);
+  request.mutable_remove()->set_for_an_heir(manifest.heir() != 0);
   return ask(std::move(request), [is_expiry, done = std::move(done)](wire::Reply& reply) {
     if (reply.has_view()) return done(std::move(*reply.mutable_view()));
     const bool is_gone =

@@ -2,6 +2,7 @@
 
 #include "core/paxos/mark.h"
 #include "core/paxos/ttl.h"
+#include "wire/draft.h"
 
 namespace shardkeep {
 namespace log_end {
@@ -22,17 +23,15 @@ void change(wire::Mark& mark, const Action& action, const Tally& promises,
   if (const auto* claim = std::get_if<Claim>(&action)) {
     mark.set_owner(raw(claim->handle));
     mark.clear_compacting();
-    if (mark.replacer() == claim->settled) mark.clear_replacer();
-  }
-  const auto* warn = std::get_if<Warn>(&action);
-  if (warn && (mark.replacer() == 0 || mark.replacer() == warn->settled)) {
-    mark.set_replacer(warn->draft);
+    mark.clear_tenure();
   }
   const auto* retake = std::get_if<Retake>(&action);
   if (retake && retake->ttl_ms) change_ttl(manifest, mark, *retake->ttl_ms);
   if (const auto* roll = std::get_if<Roll>(&action)) *mark.mutable_successor() = roll->successor;
   const auto* unused = std::get_if<DeleteIfUnused>(&action);
-  if (is<Delete>(action) || (unused && !is_spared(*unused, promises))) {
+  const auto* deletion = std::get_if<Delete>(&action);
+  if ((deletion && (!deletion->for_the_heir || is_heir_due(manifest, mark))) ||
+      (unused && !is_spared(*unused, promises))) {
     mark.set_deletion(true);
     mark.set_expiry(unused && unused->is_expiry);
   }
@@ -58,6 +57,7 @@ Move Proposer::after_promises(const Tally& tally, const wire::Manifest& manifest
   if (tally.outcome != Outcome::kMajority) return after_failure(tally);
   wire::Mark mark = tally.highest;
   if (is_deposed_by(*action_, mark)) return {Move::kFenced};
+  mark.set_tenure(tenure_of(mark));
   if (!mark.closed()) change(mark, *action_, tally, manifest);
   mark.set_ballot(raw(promised_));
   return {Move::kWrite, mark};
@@ -74,7 +74,7 @@ Move Proposer::after_failure(const Tally& tally) {
   if (tally.outcome != Outcome::kRefused) return {Move::kNoMajority};
   const auto* retake = std::get_if<Retake>(action_);
   if (retake && deposes(tally.highest, retake->handle, own_)) return {Move::kFenced};
-  if (is<Delete, Warn>(*action_) && cannot_be_outbid(tally.promised)) return {Move::kCannotOutbid};
+  if (is<Delete>(*action_) && cannot_be_outbid(tally.promised)) return {Move::kCannotOutbid};
   if (is<Observe, Touch, Salvage>(*action_)) return outlast(tally.promised);
   promised_ = std::max(promised_, tally.promised);
   return {refusals_++ % 2 == 0 ? Move::kTakeBallot : Move::kTakeBallotLater};

@@ -29,16 +29,9 @@ struct Retake {
   Ballot ballot{};                      // The one under which it has been writing.
   std::optional<uint64_t> ttl_ms = {};  // A time to live, which goes into the mark (R12).
 };
-// Makes `handle` the owner.
+// Makes `handle` the owner, and begins a new tenure (R20).
 struct Claim {
   HandleId handle{};
-  uint64_t settled = 0;  // A draft that can no longer replace the session. Its warning goes.
-};
-// As Settle, and the mark warns that this draft may replace the session, unless it already warns of
-// another than `settled` (R20). It ends with kLost if a slot has a ballot that cannot be outbid.
-struct Warn {
-  uint64_t draft = 0;
-  uint64_t settled = 0;
 };
 // Closes the view's open extent, and ends as soon as it knows a later one. The result's mark is
 // then the one with which that extent started.
@@ -48,7 +41,9 @@ struct Roll {
 };
 // Closes the open extent for good and removes the session from etcd. Success is kNotFound. It ends
 // with kLost if a slot has a ballot that cannot be outbid.
-struct Delete {};
+struct Delete {
+  bool for_the_heir = false;  // It spares the session unless its heir is due (R20).
+};
 // As Delete, but it spares a session that has been written or resumed since `mark`, which is of the
 // view's open extent, or touched within `untouched_for`.
 struct DeleteIfUnused {
@@ -57,8 +52,8 @@ struct DeleteIfUnused {
   bool is_expiry = false;
 };
 
-using Action = std::variant<Observe, Touch, Salvage, Settle, Retake, Claim, Warn, Roll, Delete,
-                            DeleteIfUnused>;
+using Action =
+    std::variant<Observe, Touch, Salvage, Settle, Retake, Claim, Roll, Delete, DeleteIfUnused>;
 
 template <typename... Actions>
 bool is(const Action& action) {

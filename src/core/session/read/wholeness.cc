@@ -7,35 +7,23 @@
 namespace shardkeep {
 namespace {
 
-// The evidence gets dearer only while a block is in doubt: outlines, then headers whose fragments
-// the nodes have verified, then a read.
+// The nodes verify their fragments as they list them. A block that is then still in doubt is read.
 class CheckWholeness : public Operation {
  public:
-  CheckWholeness(Context& context, const wire::SessionView& view, Callback<wire::SessionView> done)
-      : context_(context), done_(std::move(done)) {
+  CheckWholeness(Context& context, const wire::SessionView& view, std::function<void()> on_progress,
+                 Callback<wire::SessionView> done)
+      : context_(context), on_progress_(std::move(on_progress)), done_(std::move(done)) {
     step_ = catch_up(context, log_, lister_, view, log_end::Touch{}, Headers::kAll,
-                     [this](const Status& found) { found ? begin() : end(found.error()); });
+                     [this](const Status& found) { found ? list() : end(found.error()); });
   }
 
  private:
-  enum class Detail : uint8_t { kOutlines, kHeaders };
-  using Listing = std::tuple<ExtentId, Source, Detail>;
+  using Listing = std::tuple<ExtentId, Source>;
 
-  void begin() {
-    uint64_t bytes = 0;
-    log_.table().for_each_version([&](const Version& version) { bytes += version.size; });
-    is_large_ =
-        bytes > kMostBytesVerifiedInADraft || log_.table().size() > kMostBlocksVerifiedInADraft;
-    list(is_large_ ? Detail::kOutlines : Detail::kHeaders);
-  }
-
-  // An outline may show a corrupt fragment, or an abandoned record of the same number. So outlines
-  // count only if they show the block's parity too.
   bool is_readable(const Version& version, const wire::Code& code) const {
     const auto verified = verified_.find(version.place);
-    if (verified != verified_.end() && verified->second.count() >= code.k()) return true;
-    const auto outlined = static_cast<int>(log_.known_holders(version).count());
-    return version.size == 0 || (is_large_ && outlined >= bulk_spread(code).least);
+    return version.size == 0 ||
+           (verified != verified_.end() && verified->second.count() >= code.k());
   }
 
   bool are_all_readable() {
@@ -53,13 +41,13 @@ class CheckWholeness : public Operation {
     return true;
   }
 
-  void list(Detail detail) {
+  void list() {
     if (are_all_readable()) return end(log_.view());
-    detail_ = detail;
+    is_reading_ = false;
     for (const wire::Extent& extent : log_.manifest().extents()) {
       if (!has_a_block_in_doubt(extent)) continue;
       for (const Source& source : sources_to_ask(log_.view(), extent, WhomToAsk::kHolders)) {
-        const Listing listing{ExtentId{extent.id()}, source, detail};
+        const Listing listing{ExtentId{extent.id()}, source};
         if (!listings_.contains(listing) && !listed_.contains(listing)) ask(listing, 0);
       }
     }
@@ -78,15 +66,13 @@ class CheckWholeness : public Operation {
   }
 
   void ask(const Listing& listing, uint32_t from) {
-    const auto& [extent, source, detail] = listing;
+    const auto& [extent, source] = listing;
     wire::Request request;
     wire::List& list = *request.mutable_list();
     list.mutable_slot()->set_extent(raw(extent));
     list.mutable_slot()->set_slot(source.slot);
     list.set_from(from);
-    list.set_verify(detail == Detail::kHeaders);
-    if (detail == Detail::kOutlines)
-      list.set_outline_beyond(context_.limits.headers_without_outline);
+    list.set_verify(true);
     listings_[listing] =
         context_.peers.at(source.address, source.node)
             .call(request, [=, this](const wire::Reply& reply) { on_reply(listing, from, reply); });
@@ -96,36 +82,41 @@ class CheckWholeness : public Operation {
     const auto finished = listings_.extract(listing);
     if (reply.status() == wire::Reply::OK) {
       log_.learn(std::get<ExtentId>(listing), std::get<Source>(listing).slot, reply.listing());
-      if (std::get<Detail>(listing) == Detail::kHeaders) note_verified(listing, reply.listing());
+      note_verified(listing, reply.listing());
       reply.listing().next() > from ? ask(listing, reply.listing().next())
                                     : void(listed_.insert(listing));
     }
-    if (detail_) are_all_readable() ? end(log_.view()) : await_listings();
+    if (!is_reading_) are_all_readable() ? end(log_.view()) : await_listings();
   }
 
   void note_verified(const Listing& listing, const wire::Listing& page) {
+    const auto& [id, source] = listing;
+    const wire::Extent* extent = find_extent(log_.manifest(), id);
     for (const wire::Listing::Entry& entry : page.entries()) {
       const Version* version = log_.table().version(entry.header().block().index());
-      if (entry.held() && version && version->extent == std::get<ExtentId>(listing) &&
-          version->record() == id_of(entry.header())) {
-        verified_[version->place].set(std::get<Source>(listing).slot);
+      if (extent && entry.held() && version && version->extent == id &&
+          version->record() == id_of(entry.header()) &&
+          verified_[version->place].set(source.slot).count() == extent->code().k()) {
+        progress_bytes_ += std::max<uint64_t>(version->size, kLeastWeightOfABlockBytes);
       }
     }
+    if (progress_bytes_ < kBytesVerifiedPerTimeout) return;
+    progress_bytes_ = 0;
+    on_progress_();
   }
 
   void await_listings() {
     const Duration patience = listings_.empty() ? Duration{} : context_.peers.silence_timeout();
-    step_ = context_.runtime.clock.after(
-        patience, [this] { detail_ == Detail::kOutlines ? list(Detail::kHeaders) : read(); });
+    step_ = context_.runtime.clock.after(patience, [this] { read(); });
   }
 
   // Only a read gives a verdict (R11). It also finds the holders that repair has named meanwhile.
   void read() {
-    detail_.reset();
+    is_reading_ = true;
     step_ = reader_.read({.index = next_}, [this](const Result<Block>& block) {
       if (!block && next_ < log_.table().size()) return end(block.error());
       ++next_;
-      list(Detail::kOutlines);
+      list();
     });
   }
 
@@ -136,6 +127,7 @@ class CheckWholeness : public Operation {
   }
 
   Context& context_;
+  const std::function<void()> on_progress_;
   Callback<wire::SessionView> done_;
   Log log_;
   HeaderLister lister_{context_, log_};
@@ -143,20 +135,20 @@ class CheckWholeness : public Operation {
                    return catch_up(context_, log_, lister_, log_.view(), log_end::Observe{},
                                    Headers::kAll, std::move(confirmed));
                  }};
-  uint32_t next_ = 0;             // The blocks below it are readable.
-  std::optional<Detail> detail_;  // None during a read.
+  uint32_t next_ = 0;  // The blocks below it are readable.
+  bool is_reading_ = false;
   std::map<Listing, Pending> listings_;
   std::set<Listing> listed_;
   std::map<LogPlace, SlotMask> verified_;
-  bool is_large_ = false;
+  uint64_t progress_bytes_ = 0;  // Since it was last reported.
   Pending step_;
 };
 
 }  // namespace
 
 Pending check_wholeness(Context& context, const wire::SessionView& view,
-                        Callback<wire::SessionView> done) {
-  return std::make_unique<CheckWholeness>(context, view, std::move(done));
+                        std::function<void()> on_progress, Callback<wire::SessionView> done) {
+  return std::make_unique<CheckWholeness>(context, view, std::move(on_progress), std::move(done));
 }
 
 }  // namespace shardkeep
