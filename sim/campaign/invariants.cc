@@ -299,12 +299,17 @@ void Oracle::check_lost_block(const Call& call, uint32_t index, bool is_final) {
   const auto handle = call.tracked ? call.tracked->handle.lock() : nullptr;
   const Version* version = handle ? handle->log().certain_version(index) : nullptr;
   // A stream speaks of an earlier version, which a gap may have hidden until it was replaced.
-  if (call.is_a_stream && !is_final && version && !only_write_seen(call, index)) version = nullptr;
+  const auto fragments_out = [&](const Version& of) {
+    return ledger.fragments_out(of.extent, of.record(), call.client.host(), call.since);
+  };
+  const auto first = call.first_versions.find(index);
+  const bool has_changed =
+      call.is_a_stream && !is_final && version && !only_write_seen(call, index);
+  if (has_changed && first == call.first_versions.end()) version = nullptr;
   // Behind a gap, what is lost is some header, and nobody knows which racks had that.
   const int out =
-      version
-          ? ledger.fragments_out(version->extent, version->record(), call.client.host(), call.since)
-          : static_cast<int>(ledger.without_fragments(call.client.host(), call.since).size());
+      version ? std::max(fragments_out(*version), has_changed ? fragments_out(first->second) : 0)
+              : static_cast<int>(ledger.without_fragments(call.client.host(), call.since).size());
   require(out > ctx_.tolerance(critical), call,
           fmt::format("{} block {} is lost, with only {} of its racks out",
                       critical ? "critical" : "bulk", index, out));

@@ -218,6 +218,10 @@ void Oracle::stream(const TrackedHandlePtr& tracked, Blocks which, bool skip_los
   const CallPtr call = begin(*tracked->client, tracked, model_.begin_read(),
                              fmt::format("stream by handle {}", tracked->number));
   call->is_a_stream = true;
+  const Log& log = tracked->handle.lock()->log();
+  for (uint32_t index = 0; tracked->owns && index < log.table().size(); ++index) {
+    if (const Version* version = log.certain_version(index)) call->first_versions[index] = *version;
+  }
   const StreamId id = tracked->handle.lock()->open_stream(which, {.skip_lost = skip_lost});
   const CallNumber owed = tracked->owns ? tracked->last_acknowledged : UINT32_MAX;
   pull(call, std::make_shared<Streaming>(Streaming{id, which, timeout, std::move(then), owed}));

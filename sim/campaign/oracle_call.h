@@ -32,6 +32,7 @@ class Oracle::Call {
   const CallNumber number;
   const Duration since;
   bool is_a_stream = false;
+  std::map<uint32_t, Version> first_versions;  // Of an owner's stream, unless a gap hid them.
 
  private:
   void count(std::string_view outcome);

@@ -128,9 +128,14 @@ void History::judge_error(Session& session, const char* call, const Error& error
                                                         what.find("full") != std::string::npos))))
     return;
   if (writes && std::ssize(calm_racks(since)) < fewest_racks(cluster_.settings())) return;
-  // A write may need a roll, and that a majority of etcd, which two isolations can take away.
+  // With too few calm slots a write needs a roll, and that a majority of etcd.
   Etcd& etcd = cluster_.etcd();
-  if (writes && !is_lost && !is_calm(etcd.host(1), since) && !is_calm(etcd.host(2), since)) return;
+  const wire::Extent& open = open_extent(*session.manifest);
+  const bool needs_a_roll = std::cmp_less(held.least_spare_votes + majority_of(open),
+                                          open.code().k() + open.code().tolerance());
+  if (writes && !is_lost && needs_a_roll && !is_calm(etcd.host(1), since) &&
+      !is_calm(etcd.host(2), since))
+    return;
   fail(is_lost ? "lost" : "hang", "{}, after {} ms", what, (now() - began) / 1ms);
 }
 
