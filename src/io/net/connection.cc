@@ -133,11 +133,12 @@ size_t Connection::read_once() {
   const Transfer got = stream_->read({room.data(), room.size()});
   reader_.received(got.bytes);
   uncounted_bytes_ += got.bytes;
-  has_read_ = has_read_ || got.bytes > 0;
+  read_bytes_ += got.bytes;
   read_error_ = got.error;
   is_drained_ = got.bytes < size_of({room.data(), room.size()});
   const auto stamp = stream_->last_arrival();
-  if (std::exchange(last_stamp_, stamp) != stamp || got.bytes > 0) {
+  if (std::exchange(last_stamp_, stamp) != stamp ||
+      (got.bytes > 0 && read_bytes_ >= kPrefixBytes)) {
     last_read_ = runtime_.clock.now();
   }
   return got.bytes;
@@ -165,7 +166,7 @@ void Connection::count_received() {
 // The handshakes stay on the loop, and are over once bytes have come. A background connection must
 // keep to the turns that it is given.
 bool Connection::lend_reader() {
-  if (workers_ == nullptr || !has_read_ || is_background_) return false;
+  if (workers_ == nullptr || read_bytes_ == 0 || is_background_) return false;
   if (!workers_->would_watch(bytes_for_a_worker())) return false;
   const bool waits = std::exchange(is_drained_, false) && !stream_->holds_input();
   watch_ = workers_->watch({.socket = stream_->lend_socket(),

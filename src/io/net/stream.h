@@ -43,7 +43,8 @@ class ByteStream {
   virtual void when_readable(std::function<void()> ready) = 0;
   virtual void when_writable(std::function<void()> ready) = 0;
 
-  // When the last bytes that were read reached this host, if the kernel has said.
+  // When the last bytes that were read reached this host, if the kernel has said. Fewer than a
+  // frame's prefix do not count: they are too few to be refused, and may be any program's greeting.
   virtual std::optional<std::chrono::system_clock::time_point> last_arrival() const {
     return std::nullopt;
   }

@@ -10,6 +10,7 @@
 #include <cstring>
 #include <system_error>
 
+#include "io/net/frame.h"
 #include "io/net/limits.h"
 
 namespace shardkeep::net {
@@ -114,7 +115,8 @@ class TcpStream final : public ByteStream {
                    .msg_control = control.data(),
                    .msg_controllen = control.size()};
     const ssize_t bytes = recvmsg(descriptor_, &message, 0);
-    if (bytes > 0) last_arrival_ = time_stamp_in(message);
+    if (bytes > 0) read_bytes_ += bytes;
+    if (bytes > 0 && read_bytes_ >= kPrefixBytes) last_arrival_ = time_stamp_in(message);
     return bytes == 0 ? Transfer{.error = ECONNRESET} : outcome(bytes);
   }
 
@@ -187,6 +189,7 @@ class TcpStream final : public ByteStream {
   Socket socket_;
   const int descriptor_ = socket_.native_handle();
   MappedFile mapped_;
+  uint64_t read_bytes_ = 0;
   std::optional<std::chrono::system_clock::time_point> last_arrival_;
 };
 

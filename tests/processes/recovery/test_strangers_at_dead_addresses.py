@@ -34,7 +34,6 @@ def stranger(address, greeting):
 
 @pytest.mark.parametrize("greeting", GREETINGS)
 @pytest.mark.takes(70)
-@pytest.mark.known_bug("H512", "session.read.* -> Unavailable")
 def test_a_stranger_does_not_keep_a_read_from_its_verdict(greeting):
     with Site() as site:
         session = site.connect(60).create("s", critical_last=0)
