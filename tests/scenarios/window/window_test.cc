@@ -70,6 +70,16 @@ TEST_F(TruncatedWindow, UsesSpareSlotsInPlaceOfTwoThatAreOut) {
   EXPECT_THAT(racks_of(s, a), ElementsAre(kBulk, Ge(kFull - 1), Ge(kFull - 1)));
 }
 
+TEST_F(TruncatedWindow, WaitsForRacksThatAreOutForSomeSeconds) {
+  std::vector<Node*> down = s.holders();
+  down.erase(down.begin(), down.begin() + 10);
+  for (Node* node : down) node->crash();
+  const auto cut = truncation(a, 3);
+  s.wait(4s);
+  for (Node* node : down) node->start();
+  EXPECT_EQ(*cut, "protected");
+}
+
 // The steward wants to roll the session away from that node, and is waiting for etcd.
 TEST_F(TruncatedWindow, NeedsNoEtcdAlthoughAHolderHasRestarted) {
   Node& holder = *s.holders()[3];

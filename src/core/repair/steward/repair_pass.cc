@@ -282,13 +282,16 @@ void RepairPass::judge_window() {
   if (state == WindowState::kProtected && !knew_all_notices_)
     return repair_state_.window.withhold();
   const char* obstacle = nullptr;
+  bool may_pass = false;
   if (ctx_.settings().paused()) {
     obstacle = "repair is paused";
   } else if (!plan_.has_work || schedule_.has_setback()) {
     obstacle = "too few of the session's nodes answer and have room";
+    may_pass = plan_.unsure || plan_.grace_ends || !scan_->missed_live_holders().empty() ||
+               has_a_holder_down(scan_->view().manifest(), ctx_.membership);
   }
   const LogPlace end{open_extent(scan_->view().manifest()).position(), length_of(scan_->mark())};
-  repair_state_.window.judge({end, changes_, state, obstacle});
+  repair_state_.window.judge({end, changes_, state, obstacle, may_pass});
 }
 
 std::optional<Time> RepairPass::expiry() const {

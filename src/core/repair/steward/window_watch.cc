@@ -46,7 +46,11 @@ wire::Reply WindowWatch::answer(LogPlace end, uint64_t changes) const {
     if (verdict_->state == WindowState::kOnlyLost) {
       return reply_of(wire::Reply::REFUSED, "some of its blocks cannot be read");
     }
-    if (verdict_->obstacle) return reply_of(wire::Reply::REFUSED, verdict_->obstacle);
+    if (verdict_->obstacle) {
+      wire::Reply reply = reply_of(wire::Reply::REFUSED, verdict_->obstacle);
+      reply.set_partial(verdict_->may_pass);
+      return reply;
+    }
   }
   wire::Reply reply = reply_of(wire::Reply::UNAVAILABLE, "repair is still at work on it");
   reply.set_partial(true);

@@ -20,6 +20,7 @@ class WindowWatch {
     uint64_t changes = 0;  // As in SessionCondition, at that time.
     WindowState state = WindowState::kShort;
     const char* obstacle = nullptr;  // Why the pass adds no parity now, if it does not.
+    bool may_pass = false;           // Silent holders may be the cause, so a truncation waits on.
   };
 
   // Returns whether the question needs a new pass.
