@@ -28,6 +28,19 @@ def test_a_session_goes_through_a_pipe_with_its_names_classes_and_options(shell)
     assert shell.run("ls") == b"copy\njob\n"
 
 
+def test_a_replacement_keeps_a_time_to_live_that_was_set_during_its_upload(shell):
+    shell.up_small()
+    shell.run("put", "job", "-", "--ttl", 3600, stdin=b"old")
+    put = shell.start("put", "job", "-", "--replace", "--block-size", 1, stdin=subprocess.PIPE)
+    put.stdin.write(b"n" * 5000)
+    put.stdin.flush()
+    shell.until(lambda: shell.status()["memory"]["fragments"] > 1000)
+    shell.run("options", "job", "--ttl", 86400)
+    options = shell.run("options", "job")
+    put.communicate(timeout=200)
+    assert put.returncode == 0 and shell.run("options", "job") == options
+
+
 def test_a_replacement_shows_only_once_it_is_whole_and_a_failed_one_changes_nothing(shell):
     shell.up_small()
     shell.run("put", "job", "-", "--replace", "--ttl", 3600, stdin=b"old")

@@ -187,11 +187,20 @@ CreateOptions options_of_a_replacement(Client& client, const std::string& name,
           .draft = true};
 }
 
+// A time to live that was lifted during the upload must not come back, and delete the new session.
+Status follow_ttl(Client& client, const std::string& name, Session& draft) {
+  const auto old = client.open(name);
+  if (!old || old->options().ttl == draft.options().ttl) return Ok{};
+  return draft.set_ttl(old->options().ttl);
+}
+
 void replace_with_file(Client& client, const std::string& name, const Input& input,
                        const PutOptions& options) {
   auto draft = client.create(name, options_of_a_replacement(client, name, options));
-  const auto bytes =
-      draft ? upload(input.stream.get(), input.bytes, *draft, options) : draft.error();
+  auto bytes = draft ? upload(input.stream.get(), input.bytes, *draft, options) : draft.error();
+  if (bytes && !options.ttl) {
+    if (const Status same = follow_ttl(client, name, *draft); !same) bytes = same.error();
+  }
   const Status published = bytes ? draft->publish({.replace = true}) : bytes.error();
   if (!published) {
     if (draft) std::ignore = draft->discard();  // Otherwise its steward does.

@@ -217,6 +217,7 @@ void Handle::set_ttl(std::chrono::milliseconds ttl, Duration timeout, Callback<O
   const auto is_proposed = std::make_shared<bool>(false);
   const auto conclude = [is_proposed, done = std::move(done)](const Status& outcome) {
     if (outcome || !*is_proposed) return done(outcome);
+    if (outcome.error().expired) return done(fenced_by(outcome.error()));
     done(Error{ErrorCode::kInDoubt,
                "the time to live may or may not change, which needs etcd and "
                "the session's nodes: " +
@@ -355,6 +356,10 @@ void Handle::next(StreamId stream, Duration timeout, Callback<std::optional<Bloc
   }
   found->second->withdraw_ready_blocks();
   if (writer_ && writer_->owner().fenced()) found->second->fail(*writer_->owner().fenced());
+  // An empty copy would pass for the session, and could take the place of a good one.
+  if (const auto loss = log_.loss_of_its_end(); loss && log_.table().size() == 0) {
+    found->second->fail({*loss, "the nodes that answer have nothing left of the session"});
+  }
   found->second->begin(writer_ && may_be_behind_readers(writer_->owner(), log_));
   awaiting_[stream] = next_id_;
   run(timeout, std::move(done), [&](auto end) { return found->second->next(timeout / 4, end); });

@@ -177,12 +177,14 @@ class FindLogEnd : public Operation {
 
   // A revival begins at the extent that etcd has as the open one, so a roll is sealed first.
   void try_to_revive(const wire::SessionView& latest, bool has_given_up) {
-    const auto on_outcome = [this, has_given_up](Result<wire::SessionView> view) {
+    const auto on_outcome = [this, has_given_up, began = now()](Result<wire::SessionView> view) {
       if (view && view->revision() > view_.revision()) return move_to(*std::move(view));
       if (view.is(ErrorCode::kNotFound) || view.is(ErrorCode::kDenied)) return end(view.error());
       is_beyond_revival_ = view.is(ErrorCode::kLost);
-      const bool is_overdue = (has_given_up && view.is(ErrorCode::kLostForNow)) ||
-                              now() - last_answered_ >= kRevivalPatience;
+      // An attempt that was slow and then failed once is no sign of missing nodes.
+      const bool is_overdue =
+          (has_given_up && view.is(ErrorCode::kLostForNow)) ||
+          (view.is(ErrorCode::kLostForNow) ? now() : began) - last_answered_ >= kRevivalPatience;
       if (!view && !is_beyond_revival_ && is_overdue)
         return end(Error{ErrorCode::kLostForNow, kUnrevivedEnd + view.error().message});
       after_backoff([this] { begin(); });
@@ -252,7 +254,10 @@ class FindLogEnd : public Operation {
   // the real roll is sealed after all, the mark with which the extent started has the right one.
   void end_salvage_at(wire::Mark mark) {
     if (length_of(mark) == 0) mark.set_blocks(slots_->extent().mark().blocks());
-    end(LogEnd{view_, mark});
+    const bool is_final = slots_->has_lost_its_majority() && !slots_->may_be_revived() &&
+                          view_.manifest().successors().empty() &&
+                          !awaits_recovery(view_.manifest());
+    end(LogEnd{view_, mark, is_final ? ErrorCode::kLost : ErrorCode::kLostForNow});
   }
 
   // The first write after a revival must not be exposed to a second one (R18).

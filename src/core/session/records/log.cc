@@ -37,6 +37,7 @@ std::vector<Version> Log::advance(const LogEnd& end) {
     if (passed && extent.mark().closed() && !find_extent(manifest(), id)) dropped.push_back(id);
   }
   view_ = end.view;
+  loss_of_its_end_ = end.loss;
   sources_.clear();
   table_.set_window(window_of(manifest()));
   if (newest_view_.revision() > view_.revision()) update_holders(wire::SessionView(newest_view_));

@@ -16,6 +16,8 @@ namespace shardkeep {
 struct LogEnd {
   wire::SessionView view;
   wire::Mark mark;  // Of the view's open extent. A majority have accepted it.
+  // Except in a salvage that has found no majority. This is then the verdict on the real end.
+  std::optional<ErrorCode> loss = {};
 };
 
 // The records of one extent whose headers are missing.
@@ -65,6 +67,7 @@ class Log {
   // A salvaged log stays as it was found, whatever extents the manifest gains or loses later.
   void freeze() { is_frozen_ = true; }
   bool is_frozen() const { return is_frozen_; }
+  std::optional<ErrorCode> loss_of_its_end() const { return loss_of_its_end_; }
 
   // See GatherRoute. Only a read-only handle has one, because only those can be many.
   void set_shuffle(uint64_t shuffle) { shuffle_ = shuffle; }
@@ -150,6 +153,7 @@ class Log {
   wire::SessionView newest_view_;  // Kept so that an older view never brings old holders back.
   size_t manifest_bytes_ = 0;
   bool is_frozen_ = false;
+  std::optional<ErrorCode> loss_of_its_end_;
   uint64_t shuffle_ = 0;
   wire::Mark mark_;
   Table table_;
