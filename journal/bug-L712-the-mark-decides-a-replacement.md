@@ -2,7 +2,7 @@
 
 **How it showed.** Most nodes of a session were silent, and a `publish(replace=True)` ended in doubt. They returned, a worker resumed the session through a
 member of etcd that was behind, and its acknowledged appends vanished. Found by a model, which read the fix of [L602](bug-L602-a-replacement-undid-a-resume.md)
-and wrote the story for the simulator.
+and wrote the story for the simulator. An independent test of the real programs, by a model, got the same from a healthy session through a gateway that was cut off from its nodes.
 
 **The cause.** etcd decided a replacement, and the mark decides a resume. L602's fix joined the two by a warning in the mark, which silent slots cannot take. That warning
 had also caused three regressions, made some resumes need etcd's majority against a promise, and let a resume discard a live publisher's draft that was only *lost for now*.

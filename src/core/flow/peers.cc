@@ -229,6 +229,9 @@ void Peer::on_reply(const wire::Reply& reply, Time sent) {
   const Time now = peers_.runtime_.clock.now();
   unreachable_ = reply.status() == wire::Reply::UNREACHABLE;
   was_turned_away_ = unreachable_ && reply.arrived_ns() != 0;
+  const bool is_refusal = unreachable_ && now - sent < kVouchAfter;
+  refuses_since_ = is_refusal ? std::optional(refuses_since_.value_or(now)) : std::nullopt;
+  if (is_refusal) refused_at_ = now;
   if (unreachable_) return begin_waiting(now);
   if (reply.sent_ns() != 0) {
     inbound_.add(time_of(reply.arrived_ns()) - time_of(reply.sent_ns()), now);
@@ -327,6 +330,22 @@ bool Peer::has_failed(Time since, Time now) {
   }
   const bool is_known = ignored_while_others_answered_ >= kSilenceBeforeLost;
   return now - since >= (is_known ? kPingPeriod : kSilenceBeforeLost);
+}
+
+// TCP backs off for as long as a jam has lasted, so that silence says nothing of the peer.
+bool Peer::is_long_unheard() const {
+  return unheard_ >= kSilenceInAnyCase &&
+         peers_.jammed_at_ <= peers_.runtime_.clock.now() - kPatienceInAJam;
+}
+
+bool Peer::keeps_refusing(Time now) const {
+  return refuses_since_ && refused_at_ - *refuses_since_ >= kSilenceBeforeLost &&
+         now - refused_at_ < kSilenceBeforeLost;
+}
+
+bool Peer::is_worth_waiting_for(Time since, bool is_believed_alive) {
+  return !has_failed(since, peers_.runtime_.clock.now()) ||
+         (is_believed_alive && !is_long_unheard());
 }
 
 void Peer::suspect_slow(wire::Priority priority, Time since) {

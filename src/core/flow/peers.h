@@ -61,7 +61,11 @@ class Peer {
   // Whether a caller that has needed it since `since` has waited enough, if others agree (R11).
   bool has_failed(Time since, Time now);
   // Whether it has owed an answer, and sent no byte, for so long that they need not agree.
-  bool is_long_unheard() const { return unheard_ >= flow::kSilenceInAnyCase; }
+  bool is_long_unheard() const;
+  // Whether every call has failed at once for seconds, as no flooded link could make it.
+  bool keeps_refusing(Time now) const;
+  // Whether this process has a reason of its own to wait on, or the others believe it alive.
+  bool is_worth_waiting_for(Time since, bool is_believed_alive);
 
   // For how long it has owed us an answer without giving any.
   Duration silence(Time now) const { return waiting_since_ ? now - *waiting_since_ : Duration{}; }
@@ -112,6 +116,8 @@ class Peer {
   int prompt_calls_ = 0;
   std::optional<Time> waiting_since_;
   std::optional<Time> probed_at_;  // Of the first probe since it was last heard.
+  std::optional<Time> refuses_since_;
+  Time refused_at_ = Time::min();
   Time last_heard_ = Time::min();
   Time last_arrival_ = Time::min();
   Time next_vouch_ = Time::min();

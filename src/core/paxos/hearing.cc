@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "base/check.h"
+#include "core/flow/patient_call.h"
 #include "core/paxos/mark.h"
 
 namespace shardkeep {
@@ -17,16 +18,15 @@ class Hearing : public Operation {
           std::function<void(const Testimonies&)> done)
       : asking_(asking), is_enough_(std::move(is_enough)), done_(std::move(done)) {
     check(!view.has_unsealed(), "a hearing begins at the extent that etcd has as the open one");
-    ask(slots_.emplace_back(peers, view));
+    ask(view, slots_.emplace_back(peers, view));
     for (const wire::Extent& successor : view.manifest().successors()) {
-      ask(slots_.emplace_back(peers, view, successor));
+      ask(view, slots_.emplace_back(peers, view, successor));
     }
-    const Duration patience = awaited_ > 0 ? flow::kSilenceBeforeLost : Duration{};
-    timer_ = peers.runtime().clock.after(patience, [this] { end(); });
+    if (awaited_ == 0) timer_ = peers.runtime().clock.after({}, [this] { end(); });
   }
 
  private:
-  void ask(Slots& slots) {
+  void ask(const wire::SessionView& view, Slots& slots) {
     const size_t index = all_.size();
     Testimony& testimony = all_.emplace_back(
         Testimony{.extent = slots.extent().id(),
@@ -47,8 +47,10 @@ class Hearing : public Operation {
                                        : request.mutable_peek()->mutable_slot()) =
           slot_ref(slots.extent(), slot);
       ++awaited_;
-      calls_.push_back(slots.peer(slot).call(
-          request, [=, this](const wire::Reply& reply) { on_reply(index, slot, reply); }));
+      const NodeId node{slots.extent().slots(slot).holder().node()};
+      calls_.push_back(
+          ask_patiently(slots.peers(), view, node, request,
+                        [=, this](const wire::Reply& reply) { on_reply(index, slot, reply); }));
     }
   }
 

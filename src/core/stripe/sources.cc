@@ -37,8 +37,8 @@ bool still_sends(const wire::SessionView& view, NodeId node) {
 bool may_still_answer(Peers& peers, const wire::SessionView& view, const Source& source,
                       Time since) {
   Peer& peer = peers.at(source.address, source.node);
-  return !peer.has_failed(since, peers.runtime().clock.now()) || still_sends(view, source.node) ||
-         (may_be_alive(view, source.node) && !peer.is_long_unheard());
+  return peer.is_worth_waiting_for(since, may_be_alive(view, source.node)) ||
+         (still_sends(view, source.node) && !peer.keeps_refusing(peers.runtime().clock.now()));
 }
 
 bool lacks_the_fragment(const wire::Reply& reply) {

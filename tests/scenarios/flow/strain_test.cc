@@ -121,6 +121,20 @@ TEST_F(Strain, AClientOnAJammedMachineGivesUpNoHolder) {
   for (const auto& write : writes) ASSERT_EQ(write.outcome(), "ok");
 }
 
+// It doubles its pause each time, so that may last as long again as the jam has.
+TEST_F(Strain, NorAHolderWhoseConnectionComesBackLongAfterTheJam) {
+  GatePtr unlucky = s.hold(from(hosts_of(holders_of(s, "s0"), 0, 6)) & to(client.host()));
+  starve(client.host(), 0.02);
+  reads.push_back(sessions[0].read(0));
+  work_for(kFault);
+  starve(client.host(), 20);
+  work_for(kFault);
+  unlucky = nullptr;
+  s.wait(10s);
+  for (const auto& read : reads) ASSERT_EQ(read.outcome(), "ok");
+  for (const auto& write : writes) ASSERT_EQ(write.outcome(), "ok");
+}
+
 TEST_F(Strain, NodesThatAreShortOfProcessorTimeAreSeldomLeftAndNeverRepaired) {
   for (Node& node : s.nodes()) starve(node.host(), 0.02);
   expect_little_more_work_during_the_fault();

@@ -302,6 +302,14 @@ TEST_F(LiarAboutADeadHolder, DelaysAVerdictOnlyToTenSecondsAfterItsLastLie) {
   EXPECT_EQ(read.outcome(), "lost_for_now");
 }
 
+TEST_F(LiarAboutADeadHolder, DelaysNoVerdictIfItsMachineRefusesConnections) {
+  holders[2]->crash();
+  const Future<std::string> read = a.read(0);
+  lie_for(11s);
+  ASSERT_TRUE(read.is_ready());
+  EXPECT_EQ(read.outcome(), "lost_for_now");
+}
+
 TEST_F(LiarAboutADeadHolder, DelaysNoVerdictOnceTheHolderHasBeenSuspectedForTwoMinutes) {
   holders[2]->power_off();
   lie_for(135s);

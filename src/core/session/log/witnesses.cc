@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "core/flow/patient_call.h"
 #include "core/session/tuning.h"
 #include "wire/extent.h"
 #include "wire/reply.h"
@@ -26,7 +27,10 @@ class Telling : public Operation {
       }
     }
     const Duration patience = are_told() ? Duration{} : flow::kSilenceBeforeLost;
-    timer_ = peers_.runtime().clock.after(patience, [this] { end(); });
+    timer_ = peers_.runtime().clock.after(patience, [this] {
+      is_overdue_ = true;
+      if (are_told() || awaited_ == 0) end();
+    });
   }
 
  private:
@@ -39,17 +43,19 @@ class Telling : public Operation {
     end.set_recoveries(view_.manifest().recoveries());
     const NodeId node{witnesses.nodes(slot)};
     const auto on_reply = [=, this](const wire::Reply& reply) { note(extent, slot, reply); };
-    calls_[{extent, slot}] = peers_.at(address_of(view_, node), node).call(request, on_reply);
+    ++awaited_;
+    calls_[{extent, slot}] = ask_patiently(peers_, view_, node, request, on_reply);
   }
 
   void note(int extent, int slot, const wire::Reply& reply) {
-    if (reply.status() != wire::Reply::OK && !says_gone(reply)) {
+    --awaited_;
+    if (reply.status() == wire::Reply::OK || says_gone(reply)) {
+      --missing_[extent];
+    } else if (!is_overdue_) {
       calls_[{extent, slot}] =
           peers_.runtime().clock.after(10 * kCreateRetryDelay, [=, this] { tell(extent, slot); });
-      return;
     }
-    --missing_[extent];
-    if (are_told()) end();
+    if (are_told() || (is_overdue_ && awaited_ == 0)) end();
   }
 
   bool are_told() const {
@@ -70,6 +76,8 @@ class Telling : public Operation {
   Callback<Ok> done_;
   std::vector<int64_t> missing_;  // Answers, for each extent.
   std::map<std::pair<int, int>, Pending> calls_;
+  int awaited_ = 0;
+  bool is_overdue_ = false;  // Nodes that refuse are not asked again.
   Pending timer_;
 };
 

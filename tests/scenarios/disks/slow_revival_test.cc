@@ -1,5 +1,4 @@
 // After a power cut, nodes that are short of processor time answer a revival late.
-#include "tests/bugs/known_bug.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -19,7 +18,6 @@ std::string resume_while_answers_wait_for(Duration delay) {
 }
 
 TEST(SlowRevival, WaitsForNodesThatAreOnlySlow) {
-  KNOWN_BUG("H767", "lost_for_now");
   EXPECT_EQ(resume_while_answers_wait_for(kScriptTimeout - 3s), "ok");
 }
 
