@@ -1,7 +1,7 @@
 # H820: a client that had been jammed called healthy holders silent
 
 **How it showed.** In one [run of an overload](bug-H70-H71-overload.md) a call ended as *lost for now*, and the promise was weakened to allow that. A model then wrote the story for the
-simulator: a jam of 10 s, after which six connections stay quiet for another 10 s, as TCP's doubled pauses can make them.
+simulator: a jam of 13 s, after which six connections stay quiet for another 13 s, as TCP's doubled pauses can make them.
 
 **The cause.** A holder was given up 3 s after the jam, or after 19 s of it, although all other nodes heard it.
 

@@ -536,7 +536,7 @@ plant(CompactionChangesVersions campaign core/session/records/table.cc
 plant(AnHeirOutlastsAResume BreakNoPromiseOfAReplacement core/session/log/proposer.cc
   [[!deletion->for_the_heir ||]] [[true ||]])
 plant(ALapsedReplacementDeletesALostSession IsSparedEvenIfItsEndIsLost core/session/delete.cc
-  [[on_lapsed_ && has_lapsed]] [[false && has_lapsed]])
+  [[on_lapsed_ && !is_heir_due]] [[false && !is_heir_due]])
 plant(ADeletionIgnoresAnHeir BreakNoPromiseOfAReplacement core/session/delete.cc
   [[reply.view().manifest().heir() == 0 ?]] [[reply.has_view() ?]])
 plant(ADiscardLeavesTheReplacedSession HasTakenEffectOnceADiscardCallsTheDraftPublished

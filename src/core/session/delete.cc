@@ -66,7 +66,7 @@ class DeleteSession : public MultiStepCall<Ok> {
     if (is_only_for_a_loss_) return prove_loss();
     const log_end::Delete action{.for_the_heir = on_lapsed_ != nullptr};
     step_ = find_log_end(context_, view_, action, [this](const Result<LogEnd>& left) {
-      if (left && on_lapsed_) return finish(on_lapsed_, left->mark.tenure());
+      if (left && on_lapsed_) return finish(on_lapsed_, tenure_of(left->mark));
       if (left) return end(Error{ErrorCode::kUnavailable, "the node gave an unexpected answer"});
       may_take_effect_ |= left.is(ErrorCode::kInDoubt);
       if (!left.is_loss() && !left.is(ErrorCode::kInDoubt)) return conclude(left.error());
@@ -90,9 +90,13 @@ class DeleteSession : public MultiStepCall<Ok> {
     const auto is_enough = [](const Testimonies& all) {
       return rule_on_deletion(all).kind == Ruling::Kind::kDelete;
     };
-    step_ = hear_slots(context_.peers, view_, Asking::kHarmlessly, is_enough, [=, this](auto& all) {
+    // Any one slot may be the last that remembers a resume.
+    const auto may_stop = [=, this](const Testimonies& all) {
+      return !on_lapsed_ && is_enough(all);
+    };
+    step_ = hear_slots(context_.peers, view_, Asking::kHarmlessly, may_stop, [=, this](auto& all) {
       if (all.front().has_majority() && !is_stuck) return try_again();
-      if (is_enough(all)) return unless_lapsed(all, [this] { end_votes(); });
+      if (is_enough(all)) return end_votes_unless_lapsed(all);
       Error error = awaited_error(view_, all[rule_on_deletion(all).extent]);
       if (may_take_effect_)
         error = {ErrorCode::kInDoubt, "it may yet be deleted: " + error.message};
@@ -108,28 +112,21 @@ class DeleteSession : public MultiStepCall<Ok> {
     step_ = hear_slots(context_.peers, view_, Asking::kToEndVotes, are_fenced, [this](auto& all) {
       if (!are_fenced(all)) return try_again();
       // An owner may have rolled to a successor that was reserved before the votes ended.
-      read_again([this, all] {
-        if (manifest().successors_size() != std::ssize(all) - 1)
-          return look_for_proof(/*is_stuck=*/true);
-        unless_lapsed(all, [this] { erase(); });
+      read_again([this, fenced = std::ssize(all) - 1] {
+        manifest().successors_size() == fenced ? erase() : look_for_proof(/*is_stuck=*/true);
       });
     });
   }
 
   // No mark can be chosen any more, but a recovery may yet bring a later owner's writes back.
-  void unless_lapsed(const Testimonies& all, const std::function<void()>& go_on) {
-    const uint64_t first = tenure_of(open_extent(manifest()).mark());
-    // Ballots rise only within an extent, so the tenure that it has inherited ranks lowest.
-    const auto rank = [first](uint64_t tenure) { return std::pair(tenure != first, tenure); };
-    uint64_t tenure = tenure_of(all.front().highest);
+  void end_votes_unless_lapsed(const Testimonies& all) {
+    const wire::Mark* latest = &all.front().highest;
     for (const Testimony& extent : all) {
-      if (length_of(extent.highest) > 0) tenure = tenure_of(extent.highest);
+      if (length_of(extent.highest) > 0) latest = &extent.highest;
     }
-    const bool has_lapsed =
-        manifest().heir() == 0 ||
-        (manifest().has_heir_of_tenure() && rank(tenure) > rank(manifest().heir_of_tenure()));
-    if (on_lapsed_ && has_lapsed) return finish(on_lapsed_, tenure);
-    go_on();
+    if (on_lapsed_ && !is_heir_due(manifest(), *latest))
+      return finish(on_lapsed_, tenure_of(*latest));
+    end_votes();
   }
 
   void erase() {

@@ -126,9 +126,9 @@ TEST_F(Strain, NorAHolderWhoseConnectionComesBackLongAfterTheJam) {
   GatePtr unlucky = s.hold(from(hosts_of(holders_of(s, "s0"), 0, 6)) & to(client.host()));
   starve(client.host(), 0.02);
   reads.push_back(sessions[0].read(0));
-  work_for(kFault);
+  work_for(13s);
   starve(client.host(), 20);
-  work_for(kFault);
+  work_for(13s);
   unlucky = nullptr;
   s.wait(10s);
   for (const auto& read : reads) ASSERT_EQ(read.outcome(), "ok");
