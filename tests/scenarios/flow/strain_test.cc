@@ -123,9 +123,11 @@ TEST_F(Strain, AClientOnAJammedMachineGivesUpNoHolder) {
 
 // It doubles its pause each time, so that may last as long again as the jam has.
 TEST_F(Strain, NorAHolderWhoseConnectionComesBackLongAfterTheJam) {
-  GatePtr unlucky = s.hold(from(hosts_of(holders_of(s, "s0"), 0, 6)) & to(client.host()));
+  ScriptedSession idle = *ScriptedSession::create(client, "idle");
+  ASSERT_TRUE(idle.append(block).ok());
+  GatePtr unlucky = s.hold(from(hosts_of(holders_of(s, "idle"), 0, 6)) & to(client.host()));
   starve(client.host(), 0.02);
-  reads.push_back(sessions[0].read(0));
+  reads.push_back(idle.read(0));
   work_for(13s);
   starve(client.host(), 20);
   work_for(13s);
