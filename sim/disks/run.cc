@@ -5,6 +5,7 @@
 #include <list>
 
 #include "core/store/storage.h"
+#include "sim/disks/passers_by.h"
 #include "sim/disks/user.h"
 #include "sim/world/random.h"
 
@@ -13,7 +14,13 @@ namespace {
 
 using wire::Request;
 
-Shape draw_shape(Random random) {
+// A busy cluster gains small disks while it works, forgets nodes, and has sessions expire and be
+// evicted.
+enum class Life : uint8_t { kPlain, kBusy };
+constexpr size_t kBusyDiskBytes = kMiB;
+constexpr uint64_t kBusyOneIn = 4;
+
+Shape draw_shape(Random random, Life life) {
   Shape shape;
   const int tolerance = one_of(random, {1, 1, 2, 3});
   const int k = tolerance == 3 ? one_of(random, {3, 8}) : between(random, 1, 4);
@@ -24,14 +31,14 @@ Shape draw_shape(Random random) {
   shape.limits.sparse_extents = one_of(random, {1, 8});
   shape.limits.dead_record_slack = one_of(random, {2, 1024});
   shape.arena_bytes = one_of(random, {64, 64, 512}) * kKiB;
-  shape.disk_bytes = 64 * kMiB;
+  shape.disk_bytes = life == Life::kBusy ? 0 : 64 * kMiB;
   return shape;
 }
 
 class Run {
  public:
-  Run(uint64_t seed, std::ostream* trace)
-      : stage_{Random(~seed), Cluster(draw_shape(Random(seed)), seed)} {
+  Run(uint64_t seed, Life life, std::ostream* trace)
+      : stage_{Random(~seed), Cluster(draw_shape(Random(seed), life), seed)} {
     world_.trace().write_to(trace);
     world_.defer_jobs();
     const wire::ClusterSettings settings = cluster_.settings();
@@ -41,8 +48,14 @@ class Run {
         chance(random_, 0.5) ? std::max(1, static_cast<int>(settings.tolerance()) - 1) : 0;
     for (Node& node : cluster_.nodes()) nodes_.push_back(&node);
     fragile_ = some_of(random_, nodes_, stage_.fragile_disks);
-    const Duration slowest = one_of<Duration>(random_, {1ms, 10ms, 200ms});
-    for (Node* node : nodes_) node->drive().set_latency(spread(random_, slowest / 10, slowest));
+    stage_.is_mixed = life == Life::kBusy;
+    if (life == Life::kBusy) {
+      stage_.largest_block =
+          std::min<int>(stage_.largest_block, 3000 * static_cast<int>(settings.max_k()));
+      passers_by_.emplace(stage_);
+    } else {
+      draw_latencies();
+    }
   }
 
   RunResult run() {
@@ -54,16 +67,24 @@ class Run {
     cluster_.network().tap([this](const Packet& packet) { strike_at(packet); });
     for (int i = between(random_, 1, 4); i > 0; --i)
       users_.emplace_back(stage_, fmt::format("s{}", i)).work();
+    if (passers_by_) passers_by_->work();
+    if (stage_.is_mixed) gain_disks();
     for (int i = between(random_, 3, 25); i > 0 && is_sound(); --i) {
       world_.run_for(spread(random_, 100ms, 20s));
+      if (passers_by_ && !fragile_.empty() && chance(random_, 0.2)) forget_a_node();
       inject();
     }
     trigger_ = Request::BODY_NOT_SET;
     world_.run_until([this] { return faults_ == 0; }, 1h);
     stage_.is_working = false;
+    if (passers_by_ && is_sound()) {
+      world_.run_for(1min);
+      passers_by_->check_that_all_leave();
+    }
     check_that_all_revive();
     if (is_sound() && chance(random_, 0.3)) lose_disks();
     if (is_sound()) check_that_all_is_freed();
+    if (world_.count("disk.false_entries") > 0) stage_.fail("wrong: an index contradicts itself");
 
     RunResult result{stage_.violation};
     for (const auto& [name, value] : world_.counters().values())
@@ -74,6 +95,36 @@ class Run {
 
  private:
   bool is_sound() const { return stage_.violation.empty(); }
+
+  void draw_latencies() {
+    const Duration slowest = one_of<Duration>(random_, {1ms, 10ms, 200ms});
+    for (Node* node : nodes_) node->drive().set_latency(spread(random_, slowest / 10, slowest));
+  }
+
+  // Until the last has one, the cluster promises only what memory does.
+  void gain_disks() {
+    for (Node* node : some_of(random_, nodes_, nodes_.size())) {
+      world_.run_for(spread(random_, 10ms, 10s));
+      if (chance(random_, 0.1)) isolate(spread(random_, 10ms, 20s));
+      node->crash();
+      world_.run_for(spread(random_, 1ms, 5s));
+      node->add_disk(kBusyDiskBytes);
+      node->start();
+    }
+    stage_.is_mixed = false;
+    draw_latencies();
+  }
+
+  // It returns, and must then erase its disk. The power may fail while it does.
+  void forget_a_node() {
+    Node& node = *one_of(random_, fragile_);
+    if (!down_.insert(&node).second) return;
+    world_.trace().say("FAULT {} is to be forgotten", node.name());
+    chance(random_, 0.5) ? node.crash() : node.power_off();
+    if (forget(cluster_, {&node})) world_.counters().add("sim.forgotten_with_disks");
+    down_.erase(&node);
+    take_down(node, spread(random_, 10ms, 20s), [] {});
+  }
 
   void inject() {
     Node& node = *one_of(random_, nodes_);
@@ -228,8 +279,9 @@ class Run {
       ScriptedSession::remove(cluster_.client("last"), user.name()).ok();
     const auto is_empty = [this](Node* node) {
       const wire::MemoryUse use = node->server().store().memory_use();
-      const double share = static_cast<double>(use.free_bytes() + kDiskPageBytes) /
-                           static_cast<double>(cluster_.shape().disk_bytes);
+      const double share =
+          static_cast<double>(use.free_bytes() + kDiskPageBytes) /
+          static_cast<double>(passers_by_ ? kBusyDiskBytes : cluster_.shape().disk_bytes);
       return use.headers() + use.fragment_bytes() == 0 &&
              share >= 1 - cluster_.shape().server.repair_reserve;
     };
@@ -242,6 +294,7 @@ class Run {
   Cluster& cluster_ = stage_.cluster;
   World& world_ = cluster_.world();
   std::deque<User> users_;
+  std::optional<PassersBy> passers_by_;
   std::vector<Node*> nodes_;
   std::vector<Node*> fragile_;
   std::set<Node*> down_;
@@ -254,6 +307,12 @@ class Run {
 
 }  // namespace
 
-RunResult run_seed(uint64_t seed, std::ostream* trace) { return Run(seed, trace).run(); }
+RunResult run_seed(uint64_t seed, std::ostream* trace) {
+  RunResult plain = Run(seed, Life::kPlain, trace).run();
+  if (!plain.violation.empty() || seed % kBusyOneIn != 0) return plain;
+  RunResult busy = Run(seed, Life::kBusy, trace).run();
+  for (const auto& [name, value] : plain.counters) busy.counters[name] += value;
+  return busy;
+}
 
 }  // namespace shardkeep::sim::disks

@@ -121,6 +121,7 @@ void User::write_pipeline() {
   const int writes = one_of(stage_.random, {1, 1, 2, 6});
   const auto left = std::make_shared<int>(writes);
   Texts state = states_.front();
+  const bool was_mixed = stage_.is_mixed;
   for (int i = 0; i < writes; ++i) {
     const Change change = draw_change(state);
     owner_.lock()->change(change, kScriptTimeout, [=, this](const Result<uint32_t>& index) {
@@ -129,7 +130,7 @@ void User::write_pipeline() {
         // A truncation may be answered after later writes, since it waits for the window's parity.
         if (i >= newest_acknowledged_) states_.front() = state;
         newest_acknowledged_ = std::max(newest_acknowledged_, i);
-        if (i == writes - 1) check_disks(owner_.lock()->log(), change, *index);
+        if (i == writes - 1 && !was_mixed) check_disks(owner_.lock()->log(), change, *index);
       } else {
         judge(index.error(), "a write");
         if (index.is(ErrorCode::kInDoubt)) states_.push_back(state);

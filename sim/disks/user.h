@@ -16,6 +16,7 @@ struct Stage {
   Cluster cluster;
   int largest_block = 0;
   int fragile_disks = 0;  // So many may lose what they have. No block's class allows fewer.
+  bool is_mixed = false;  // Some nodes have no disk yet.
   bool is_working = true;
   std::string violation = {};
 };

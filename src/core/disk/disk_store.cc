@@ -1,6 +1,5 @@
 #include "core/disk/disk_store.h"
 
-#include "base/check.h"
 #include "core/disk/tuning.h"
 #include "shardkeep/types.h"
 #include "wire/extent.h"
@@ -8,10 +7,14 @@
 namespace shardkeep::disk {
 
 void DiskStore::Sums::add(const Record& record, int64_t times) {
-  records += times;
-  fragments += record.has_fragment ? times : 0;
-  file_bytes += times * record.file_bytes();
-  index_bytes += times * record.index_bytes();
+  add(Sums{1, record.has_fragment ? 1U : 0U, record.file_bytes(), record.index_bytes()}, times);
+}
+
+void DiskStore::Sums::add(const Sums& other, int64_t times) {
+  records += times * other.records;
+  fragments += times * other.fragments;
+  file_bytes += times * other.file_bytes;
+  index_bytes += times * other.index_bytes;
 }
 
 RecordInfo DiskStore::Holding::info_of(const std::pair<RecordId, Record>& entry) const {
@@ -229,19 +232,31 @@ DiskStore::Records& DiskStore::records_of(HoldingKey key) {
   holding.place_in_loaded = loaded_.insert(loaded_.end(), &holding);
   if (holding.sums.records == 0) return records;
   runtime_.counters.add("disk.holdings_loaded");
-  check(holding.sums.records <= disk_->index_bytes(), "a holding's records fit the index");
-  records.reserve(holding.sums.records);
+  records.reserve(std::min<uint64_t>(holding.sums.records, kMaxExtentRecords));
+  Sums found;
   disk_->scan(records_prefix(key), [&](std::string_view entry, std::string_view value) {
-    records.emplace_hint(records.end(), record_in(entry), Record::parse(value));
+    Record record = Record::parse(value);
+    if (record.size > disk_->file_bytes()) record = {.header = std::move(record.header)};
+    records.emplace_hint(records.end(), record_in(entry), std::move(record));
   });
-  check(records.size() == holding.sums.records, "the disk's index has all of a commit or none");
   for (const auto& [id, record] : records) {
-    check(record.size <= disk_->file_bytes(), "a fragment fits its disk");
+    found.add(record, +1);
     holding.loaded_bytes += record.header_bytes();
   }
+  if (found != holding.sums) correct_sums(holding, found);
   loaded_bytes_ += holding.loaded_bytes;
   unload_records_soon();
   return records;
+}
+
+// Bad memory can put a false entry behind a good checksum. The records that are there count, and
+// repair replaces the others, as it does a damaged header.
+void DiskStore::correct_sums(Holding& holding, const Sums& found) {
+  runtime_.counters.add("disk.false_entries");
+  sums_.add(holding.sums, -1);
+  sums_.add(holding.sums = found, +1);
+  note_damage(holding.key);
+  note_change_of_vote(holding.key);
 }
 
 Record* DiskStore::find_record(const FragmentName& name) {

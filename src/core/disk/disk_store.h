@@ -109,7 +109,9 @@ class DiskStore final : public Storage {
  private:
   using Records = boost::container::flat_map<RecordId, Record>;
   struct Sums {
+    bool operator==(const Sums&) const = default;
     void add(const Record& record, int64_t times);
+    void add(const Sums& other, int64_t times);
 
     uint64_t records = 0;
     uint64_t fragments = 0;
@@ -140,6 +142,7 @@ class DiskStore final : public Storage {
 
   Holding& add_holding(HoldingKey key, const wire::StoredHolding& state);
   Records& records_of(HoldingKey key);
+  void correct_sums(Holding& holding, const Sums& found);
   Record* find_record(const FragmentName& name);
   void count(HoldingKey key, const Record& record, int64_t times);
   void release_fragment(const FragmentName& name, Record& record);

@@ -205,6 +205,7 @@ void DiskStore::end_load(Load& load, bool has_read_all) {
     if (unreadable_.erase(name) > 0) {
       note_damage(name.holding);  // Its steward must look again.
       try_unreadable_after(name, {});
+      if (unreadable_.empty()) read_failed_at_ = Time::min();
     }
     if (!passes_or_goes(name, bytes)) return true;
     if (!Cache::is_a_buffer(bytes)) return false;  // It is the scrubber's.

@@ -90,10 +90,7 @@ void DiskStore::read_holdings() {
     holding.sums = {stored.records(), stored.fragments(), stored.file_bytes(),
                     stored.index_bytes()};
     holding.last_in_index = id_of(stored.last_record());
-    sums_.records += stored.records();
-    sums_.fragments += stored.fragments();
-    sums_.file_bytes += stored.file_bytes();
-    sums_.index_bytes += stored.index_bytes();
+    sums_.add(holding.sums, +1);
   });
 }
 

@@ -87,7 +87,8 @@ void DiskStore::lend_to_index() {
 
 // One step is left, so that an index that wavers does not trade pages with every commit.
 void DiskStore::take_back_from_index() {
-  if (shrinking_to_ || lent_.free_bytes() <= loan_of_commit_ + loan_step()) return;
+  const uint64_t spare = sums_.index_bytes > index_share(Purpose::kNewData) / 2 ? loan_step() : 0;
+  if (shrinking_to_ || lent_.free_bytes() <= loan_of_commit_ + spare) return;
   shrinking_to_ = loan_of_commit_;
   disk_->shrink_index(loan_of_commit_, [this] {
     const uint64_t kept = std::max(*std::exchange(shrinking_to_, {}), pages_for(needed_loan()));

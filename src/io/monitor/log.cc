@@ -5,9 +5,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include <boost/json/serialize.hpp>
-#include <boost/locale/encoding_utf.hpp>
-
+#include "io/monitor/json_text.h"
 #include "io/monitor/limits.h"
 
 namespace shardkeep {
@@ -17,10 +15,7 @@ class QuotedMessage : public spdlog::custom_flag_formatter {
  public:
   void format(const spdlog::details::log_msg& entry, const std::tm& /*time*/,
               spdlog::memory_buf_t& line) override {
-    // A message may quote a path, a name or a damaged file, and JSON must be UTF-8.
-    const auto text =
-        boost::locale::conv::utf_to_utf<char>(entry.payload.begin(), entry.payload.end());
-    line.append(boost::json::serialize(boost::json::string_view(text)));
+    line.append(json_text(boost::json::string_view(entry.payload.data(), entry.payload.size())));
   }
   std::unique_ptr<custom_flag_formatter> clone() const override {
     return std::make_unique<QuotedMessage>();

@@ -56,6 +56,7 @@ TEST_F(ReadErrors, OnAllDisksProveNoLossAndCostNoBlockOnceTheyPass) {
   fail_all_reads(false);
   s_.wait(1min);
   EXPECT_EQ(blocks_counted_as_lost(), 0) << "although nobody has read them since";
+  for (Node& node : s_.nodes()) EXPECT_THAT(node.server().report().alarms(), ElementsAre());
   EXPECT_EQ(reader.blocks(), texts_);
 }
 
@@ -134,6 +135,21 @@ TEST_F(ReadErrors, AreNotNeededToLearnThatTheFileWasCutShort) {
   EXPECT_EQ(node.server().store().memory_use().fragments(), 1);
   s_.wait(1min);
   EXPECT_EQ(node.server().store().memory_use().fragments(), 2);
+}
+
+TEST_F(ReadErrors, AreNotNeededToRepairARecordThatTheIndexHasLost) {
+  Node& node = *s_.holders()[0];
+  s_.wait(10s);
+  node.crash();
+  DiskImage image = node.drive().image();
+  image.index.erase(image.index.lower_bound("R"));
+  node.drive().set_image(image);
+  node.start();
+  s_.wait(3min);
+  EXPECT_EQ(node.server().store().memory_use().fragments(), 2);
+  empty_the_caches();
+  EXPECT_EQ((*s_.resume("b")).blocks(), texts_);
+  EXPECT_EQ(s_.world().count("disk.false_entries"), 1);
 }
 
 TEST_F(ReadErrors, ThatStayAreRepairedLikeDamage) {
