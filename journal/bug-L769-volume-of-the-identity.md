@@ -15,6 +15,9 @@ that path and of its `dir` in etcd. Another node with the same name and `dir`, b
 arena and exits as *unavailable*. The check is part of the compare-and-swap that would replace the member. The note for `disk_dir` has
 the same path now, and a running node raises its alarm if something is mounted over its folder.
 
+An independent test of this fix, by a model, found two flaws, which are mended. With `disk_dir` on a drive that *was* mounted, the new id met
+the old disk first, and the node exited for good, with the advice to empty it. And a folder that had been copied whole to a drive of its own was refused.
+
 | Option that lost | Why |
 |---|---|
 | Never replace a member with a disk unless it is forgotten | It covers more, but machines whose drives are blank at each boot would need an operator each time |

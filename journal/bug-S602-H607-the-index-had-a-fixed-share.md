@@ -14,6 +14,11 @@ page is lent only once its release is committed, like one that is written. It co
 files are too large without. Tiny fragments always go into the index, where they cost less than a page, and fragments reserve the pages that
 they will share. A quota charges each entry at least what it would borrow, and counts again early enough to see padding.
 
+An independent test of this fix, by a model, filled the cluster within a quota in another way. It wrote a block of 5 bytes together with one
+of 3,000, and truncated the second away. The first then kept a page that nobody paid for. A slot now counts such remainders of its pages, for
+quotas and gauges: `test_a_tenant_pays_for_the_pages_that_its_tiny_blocks_are_left_in`. Those that 0.3.0 has left are not counted. Moving the
+survivor would free the page too, but needs a read and a second commit for each release.
+
 | Option that lost | Why |
 |---|---|
 | Charge a quota 21 times for each byte in the index | It mends S602 alone, and makes quotas as wrong as the disks were |

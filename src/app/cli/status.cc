@@ -122,9 +122,11 @@ std::string troubles_of(const RepairTotals& totals) {
   for (const auto& trouble : worst) {
     const std::string session = printable(trouble.session());
     if (trouble.lost_blocks() > 0) {
-      text += fmt::format("LOST    {}: {} blocks{}\n", session, trouble.lost_blocks(),
-                          trouble.may_return() ? ", unless nodes that are down return with them"
-                                               : ", and none of its nodes is down");
+      text += fmt::format(
+          "LOST    {}: {} blocks{}\n", session, trouble.lost_blocks(),
+          trouble.may_return()
+              ? ", unless nodes that are down return with them, or disks read them again"
+              : ", and none of its nodes is down");
     }
     if (!trouble.why().empty()) text += fmt::format("STUCK   {}: {}\n", session, trouble.why());
   }

@@ -15,6 +15,7 @@
 #include "app/daemon/volumes.h"
 #include "app/daemon/witness_segment.h"
 #include "base/hash.h"
+#include "core/disk/disk_store.h"
 #include "core/server/server.h"
 #include "core/store/storage.h"
 #include "io/access/guard.h"
@@ -81,6 +82,7 @@ class Node {
                        fmt::format("{} (the folder is {}, and the arena {})", same.error().message,
                                    config_.dir, config_.arena));
     }
+    is_arena_new_ = access(config_.arena.c_str(), F_OK) != 0;
     return {config_.arena, config_.memory_bytes};
   }
 
@@ -139,16 +141,28 @@ class Node {
     return disk;
   }
 
+  // This id may have been drawn beneath a mount point, and the real node may need the memory.
+  void give_up_first_start(const Error& error) const {
+    if (is_arena_new_) unlink(config_.arena.c_str());
+    if (!error.message.starts_with(disk::kOfAnotherNode)) return;
+    throw FatalError(
+        ErrorCode::kUnavailable,
+        fmt::format("{0}: {1}, and {2} is new: mount its volume. If that is gone for good, empty "
+                    "{0}, which gives up the fragments in it",
+                    config_.disk_dir, disk::kOfAnotherNode, config_.dir));
+  }
+
   std::unique_ptr<Server> open_server() {
     const Incarnation last = witness().incarnation();
     const bool has_disk = config_.disk_bytes > 0;
     auto disk = has_disk ? open_disk() : nullptr;
     disk_ = disk.get();
-    auto server =
-        or_throw_about(has_disk ? config_.arena + " and " + config_.disk_dir : config_.arena,
-                       Server::open(loop_.runtime(), loop_.transport(), etcd_.for_the_server(),
-                                    config_.server_settings(), identity(), identity_file_,
-                                    arena_.memory(), witness(), std::move(disk)));
+    auto opened = Server::open(loop_.runtime(), loop_.transport(), etcd_.for_the_server(),
+                               config_.server_settings(), identity(), identity_file_,
+                               arena_.memory(), witness(), std::move(disk));
+    if (!opened && identity_file_.record().is_blank()) give_up_first_start(opened.error());
+    auto server = or_throw_about(
+        has_disk ? config_.arena + " and " + config_.disk_dir : config_.arena, std::move(opened));
     if (has_disk) {
       spdlog::info("the disk in {} has {} MiB, and parts of {} sessions", config_.disk_dir,
                    config_.disk_bytes / kMiB, server->store().sessions().size());
@@ -233,6 +247,7 @@ class Node {
   // its.
   const std::string place_ = config_.disk_bytes > 0 ? place_on_volume(config_.dir) : "";
   IdentityFile identity_file_;
+  bool is_arena_new_ = false;
   ArenaFile arena_;
   Result<WitnessSegment> segment_;
   Witness witness_of_this_run_;  // Used only if there is no segment.

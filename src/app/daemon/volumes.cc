@@ -108,14 +108,20 @@ std::string place_on_volume(const fs::path& folder) {
 
 void require_its_volume(const fs::path& file, const fs::path& note) {
   const std::string folder = plain_path(file.parent_path());
-  if (const std::string noted = noted_in(note);
-      noted.starts_with(folder + "\n") && noted != note_for(folder)) {
+  const std::string noted = noted_in(note);
+  const std::string place = place_on_volume(folder);
+  std::error_code error;
+  const bool exists = fs::exists(file, error);
+  // A volume that is missing makes the place longer, and a drive of its own makes it shorter.
+  const bool has_moved =
+      exists && !place.empty() && (place == "/" || noted.ends_with(place + "\n"));
+  if (noted.starts_with(folder + "\n") && noted != note_for(folder) && !has_moved) {
     throw FatalError(ErrorCode::kUnavailable,
                      fmt::format("{} belongs on a volume which is not mounted: mount it, or delete "
                                  "{} if it has moved or gone for good",
                                  folder, note.string()));
   }
-  if (std::error_code error; fs::exists(file, error)) return;
+  if (exists) return;
   const fs::path real = without_links(folder);
   const std::vector<Mount> mounts = mounts_above(real);
   for (const fs::path& point : listed_points_above(real)) {

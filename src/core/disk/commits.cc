@@ -39,7 +39,7 @@ void DiskStore::begin_commit() {
   std::vector<DiskPiece> pieces = place_fragments();
   lend_to_index();
   // Only now, because the index on the disk names these ranges until this commit has ended.
-  for (const Range range : std::exchange(released_, {})) free_map_.give_back(range);
+  free_released_ranges();
 
   const uint64_t token = runtime_.random.next();
   if (witness_) witness_->prepare(label_.token() ^ token);
@@ -129,6 +129,7 @@ void DiskStore::write_entries() {
     stored.set_fragments(holding.sums.fragments);
     stored.set_file_bytes(holding.sums.file_bytes);
     stored.set_index_bytes(holding.sums.index_bytes);
+    stored.set_stranded_bytes(holding.stranded_bytes);
     if (const auto last = holding.last_record()) *stored.mutable_last_record() = record_ref(*last);
     value = stored.SerializeAsString();
   }

@@ -91,6 +91,7 @@ void DiskStore::erase(HoldingKey key) {
   for (auto& [id, record] : records_of(key)) release_record({key, id}, record);
   const Holding& holding = holdings_.at(key);
   sums_.index_bytes -= holding.state_bytes();
+  stranded_bytes_ -= holding.stranded_bytes;
   const auto session = sessions_.find(holding.state.session());
   session->second.erase(key);
   if (session->second.empty()) sessions_.erase(session);
@@ -211,7 +212,7 @@ void DiskStore::release_fragment(const FragmentName& name, Record& record) {
   loads_.erase(name);  // Such a read may find another fragment in its place.
   cache_.erase(name);
   unreadable_.erase(name);
-  released_.insert(released_.end(), record.ranges.begin(), record.ranges.end());
+  for (const Range range : record.ranges) released_[name.holding].push_back(range);
   if (record.is_in_index) changes_[bytes_key(name)] = std::nullopt;
   count(name.holding, record, -1);
   record = {.header = std::move(record.header)};
@@ -285,7 +286,7 @@ wire::MemoryUse DiskStore::memory_use() const {
   wire::MemoryUse use;
   use.set_capacity_bytes(disk_->file_bytes() + disk_->index_bytes());
   use.set_free_bytes(free_bytes());
-  use.set_fragment_bytes(sums_.file_bytes);
+  use.set_fragment_bytes(sums_.file_bytes + stranded_bytes_);
   use.set_header_bytes(std::min(sums_.index_bytes, index_share(Purpose::kNewData)) + needed_loan());
   use.set_index_bytes(kHeapOfAHoldingBytes * holdings_.size() + 2 * loaded_bytes_ +
                       kHeapOfAnEntryBytes * (cache_.fragments() + free_map_.holes()));

@@ -16,6 +16,8 @@
 
 namespace shardkeep::disk {
 
+inline constexpr std::string_view kOfAnotherNode = "the disk belongs to another node";
+
 // The fragments that one request needs from the disk.
 struct Visit {
   wire::Priority priority = wire::CONTROL;
@@ -129,6 +131,7 @@ class DiskStore final : public Storage {
     DiskStore* store = nullptr;
     HoldingKey key;
     Sums sums;
+    uint64_t stranded_bytes = 0;     // As in wire::DiskHolding.
     std::optional<Records> records;  // None while they are only in the index.
     uint64_t loaded_bytes = 0;
     Time used_at;
@@ -161,6 +164,7 @@ class DiskStore final : public Storage {
   bool has_room_to_revive() const;
   uint64_t needed_loan() const;
   uint64_t loan_step() const;
+  void free_released_ranges();
   void lend_to_index();
   void take_back_from_index();
 
@@ -210,6 +214,7 @@ class DiskStore final : public Storage {
   std::set<std::string> damaged_;
   uint64_t generations_ = 0;
   Sums sums_;  // Its `index_bytes` include the holdings' states.
+  uint64_t stranded_bytes_ = 0;
   FreeMap free_map_;
   FreeMap lent_;                 // The pages whose space the index has.
   uint64_t loan_of_commit_ = 0;  // What the latest one needs.
@@ -221,7 +226,7 @@ class DiskStore final : public Storage {
   uint64_t unplaced_bytes_ = 0;  // Each counts as whole pages, which also bounds their number.
   std::map<HoldingKey, uint64_t> bytes_to_share_pages_;
   uint64_t reserved_bytes_ = 0;  // The pages that they will take.
-  std::vector<Range> released_;
+  std::map<HoldingKey, std::vector<Range>> released_;
   std::set<FragmentName> changed_records_;
   IndexChanges changes_;
 

@@ -13,7 +13,7 @@ namespace {
 
 Error unusable(std::string_view why) {
   return {ErrorCode::kInvalid,
-          fmt::format("the disk {}. Give this node its own folder, or empty this one, which gives "
+          fmt::format("{}. Give this node its own folder, or empty this one, which gives "
                       "up the fragments in it",
                       why)};
 }
@@ -64,11 +64,12 @@ Status DiskStore::read_label(const ArenaOwner& owner) {
   bool is_sound = true;
   disk_->scan(kLabelKey, [&](auto /*key*/, auto value) { is_sound = parse(value, label_); });
   if (!is_sound || label_.version() != kFormatVersion) {
-    return unusable("has a format that this release does not know");
+    return unusable("the disk has a format that this release does not know");
   }
-  if (label_.node() != raw(owner.node)) return unusable("belongs to another node");
-  if (label_.cluster() != owner.cluster) return unusable("belongs to another cluster");
-  if (label_.file_bytes() > disk_->file_bytes()) return unusable("was larger, and cannot shrink");
+  if (label_.node() != raw(owner.node)) return unusable(kOfAnotherNode);
+  if (label_.cluster() != owner.cluster) return unusable("the disk belongs to another cluster");
+  if (label_.file_bytes() > disk_->file_bytes())
+    return unusable("the disk was larger, and cannot shrink");
   return Ok{};
 }
 
@@ -90,7 +91,9 @@ void DiskStore::read_holdings() {
     holding.sums = {stored.records(), stored.fragments(), stored.file_bytes(),
                     stored.index_bytes()};
     holding.last_in_index = id_of(stored.last_record());
+    holding.stranded_bytes = stored.stranded_bytes();
     sums_.add(holding.sums, +1);
+    stranded_bytes_ += holding.stranded_bytes;
   });
 }
 

@@ -19,8 +19,8 @@ uint64_t minus(uint64_t a, uint64_t b) { return a - std::min(a, b); }
 HoldingView::Usage DiskStore::Holding::usage() const {
   const uint64_t in_index = state_bytes() + sums.index_bytes;
   const uint64_t added = kHoldingChargeBytes + kRecordChargeBytes * sums.records;
-  return {sums.records,
-          sums.file_bytes + std::max(in_index, minus(kLentBytesPerIndexByte * in_index, added))};
+  return {sums.records, sums.file_bytes + stranded_bytes +
+                            std::max(in_index, minus(kLentBytesPerIndexByte * in_index, added))};
 }
 
 void DiskStore::reserve_pages(HoldingKey key, size_t size, int64_t times) {
@@ -73,6 +73,24 @@ uint64_t DiskStore::needed_loan() const {
 
 uint64_t DiskStore::loan_step() const {
   return pages_for(std::min(disk_->index_bytes() / kLoanStepOneIn, kLargestLoanStepBytes));
+}
+
+// All fragments of a page are of one holding, which pays for all of it until the last has gone.
+void DiskStore::free_released_ranges() {
+  for (const auto& [key, ranges] : std::exchange(released_, {})) {
+    const uint64_t free_before = free_map_.free_bytes();
+    uint64_t released = 0;
+    for (const Range range : ranges) {
+      free_map_.give_back(range);
+      released += range.end - range.start;
+    }
+    const auto found = holdings_.find(key);
+    if (found == holdings_.end()) continue;
+    uint64_t& stranded = found->second.stranded_bytes;
+    stranded_bytes_ -= stranded;
+    stranded = minus(stranded + released, free_map_.free_bytes() - free_before);
+    stranded_bytes_ += stranded;
+  }
 }
 
 void DiskStore::lend_to_index() {

@@ -80,6 +80,7 @@ void Quotas::credit(const std::string& tenant, HoldingKey key, const std::functi
   free();
   const uint64_t freed = before - std::min(before, charged());
   account.held_bytes -= std::min(account.held_bytes, freed);
+  account.unseen_bytes += freed;
   account.overdraft -= std::min(account.overdraft, freed);
 }
 
@@ -147,8 +148,7 @@ bool Quotas::fits(const Claims& claims, uint64_t bytes, uint64_t slack_bytes) {
         account.held_bytes + account.arriving_bytes + unlisted_bytes + unseen_bytes + bytes;
     return total - std::min(total, slack_bytes) <= share_of(claims.quota_bytes);
   };
-  // On a disk, padding or the index can take as much again as was admitted.
-  recount_if_due(claims.tenant, !within(account.admitted_bytes));
+  recount_if_due(claims.tenant, !within(account.unseen_bytes));
   if (within()) return true;
   store_.unlisted().reclaim(claims.prefix());  // No write is refused for a reader's sake (R13).
   unlisted_bytes = store_.unlisted().with_prefix(claims.prefix());

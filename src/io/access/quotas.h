@@ -58,11 +58,13 @@ class Quotas {
   struct Account {
     void admit(uint64_t bytes) {
       held_bytes += bytes;
-      admitted_bytes += bytes;
+      unseen_bytes += bytes;
     }
 
     uint64_t held_bytes = 0;
-    uint64_t admitted_bytes = 0;  // Since the last count.
+    // By how much that may have become too low since the last count. On a disk, padding or the
+    // index can take as much again as was admitted, and what is released may stay within a page.
+    uint64_t unseen_bytes = 0;
     uint64_t arriving_bytes = 0;
     uint64_t overdraft = 0;  // Truncations beyond the share, less what has been freed since.
     uint64_t slots = 0;

@@ -118,6 +118,26 @@ def test_a_machine_whose_volume_is_gone_joins_empty(tmp_path, volume):
         assert rig.outcomes(site, names) == {"ok": 3}
 
 
+def test_a_node_that_finds_its_disk_but_not_its_identity_tries_again(tmp_path):
+    site = Machines(tmp_path, "dir")
+    for i in site.racks:
+        site.flags[i]["disk-dir"] = tmp_path / f"disk-{i}"
+    with site:
+        assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
+
+
+def test_a_folder_may_be_copied_to_a_drive_of_its_own(tmp_path):
+    with Machines(tmp_path, "dir") as site:
+        rig.fill(site, 3)
+        site.stop(0)
+        folder = site.point / "node-0"
+        subprocess.check_call(["cp", "-a", folder, tmp_path / "copy"])
+        subprocess.check_call(["mount", "-t", "tmpfs", "larger", folder])
+        subprocess.check_call(["cp", "-aT", tmp_path / "copy", folder])
+        site.start(0)
+        assert "parts of 3 sessions" in site.log(0)
+
+
 def test_a_folder_that_fstab_binds_onto_itself_is_no_missing_volume(tmp_path):
     folder = tmp_path / "node"
     folder.mkdir()

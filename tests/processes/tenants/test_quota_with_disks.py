@@ -12,9 +12,11 @@ from test_hostile_tenants import SecureRig
 
 
 class WithDisks(SecureRig):
+    disk = "400MiB"
+
     def _spawn(self, name, *command):
         if name != "etcd":
-            command += ("--disk=400MiB",)
+            command += (f"--disk={self.disk}",)
         super()._spawn(name, *command)
 
 
@@ -37,3 +39,20 @@ def test_a_tenant_with_a_small_quota_leaves_room_for_another(has_disks, batch):
                 session.append_batch(batch, critical=True)
         older.append(bytes(1 << 20))
         other.create("newer").append(b"x")
+
+
+class WithSmallDisks(WithDisks):
+    disk = "32MiB"
+
+
+@pytest.mark.takes(30)
+def test_a_tenant_pays_for_the_pages_that_its_tiny_blocks_are_left_in():
+    with WithSmallDisks(26000, 3, "16MiB") as site:
+        client = site.connect(site.token("--tenant", "acme", "--quota", "24MiB"))
+        session = client.create("s")
+        with pytest.raises(shardkeep.Full):
+            for _ in range(20_000):
+                session.append_batch([b"event", bytes(3000)], critical=True)
+                session.truncate(len(session) - 1)
+        other = site.connect(site.token("--tenant", "other", "--quota", "24MiB"))
+        other.create("s").append(bytes(1 << 20))

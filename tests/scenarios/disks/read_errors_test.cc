@@ -91,6 +91,10 @@ TEST_F(ReadErrors, AllowNoStopOfANodeWithAFragmentOfABlockThatTheyHide) {
   ASSERT_FALSE((*s_.resume("b")).read(1).ok());
   s_.wait(10min);
   ASSERT_GT(blocks_counted_as_lost(), 0);
+  for (Node& node : s_.nodes()) {
+    const wire::RepairReport report = node.server().report().repair();
+    for (const auto& trouble : report.troubles()) EXPECT_TRUE(trouble.may_return());
+  }
   const auto may_stop = [&](int slot) {
     Request request;
     request.mutable_ok_to_stop()->set_name(holders[slot]->name());

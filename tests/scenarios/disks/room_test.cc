@@ -25,6 +25,12 @@ Texts append_until_full(ScriptedSession& session, size_t bytes) {
   return append_up_to(SIZE_MAX, session, bytes);
 }
 
+uint64_t charged_on(const Storage& store) {
+  uint64_t bytes = 0;
+  for (const HoldingKey key : store.sessions().at(kName)) bytes += charge_for(*store.find(key));
+  return bytes;
+}
+
 ScriptedSession after_a_power_cut(Scenario& s) {
   std::vector<Node*> all;
   for (Node& node : s.nodes()) all.push_back(&node);
@@ -59,10 +65,27 @@ TEST(DiskRoom, ThatASessionTakesIsNoMoreThanItIsCharged) {
     const Storage& store = s.holders()[0]->server().store();
     const uint64_t room = store.free_bytes();
     append_until_full(a, bytes);
-    uint64_t charged = 0;
-    for (const HoldingKey key : store.sessions().at(kName)) charged += charge_for(*store.find(key));
-    EXPECT_GE(charged, room - store.free_bytes()) << "with blocks of " << bytes;
+    EXPECT_GE(charged_on(store), room - store.free_bytes()) << "with blocks of " << bytes;
   }
+}
+
+TEST(DiskRoom, ThatATinyBlockKeepsFromOthersIsChargedToIt) {
+  Scenario s({.racks = 14, .disk_bytes = kDiskBytes});
+  ScriptedSession a = s.create("a");
+  Node& node = *s.holders()[0];
+  node.drive().set_latency(100ms);
+  const uint64_t room = node.server().store().free_bytes();
+  for (uint32_t blocks = 2; blocks < 100; blocks += 2) {
+    for (const size_t bytes : {1, 1, 24'000}) a.append(std::string(bytes, 'x'), kCritical);
+    s.wait(1s);
+    ASSERT_TRUE(a.truncate(blocks).ok());
+  }
+  s.wait(10s);
+  node.crash();
+  node.start();
+  const Storage& store = node.server().store();
+  EXPECT_GE(charged_on(store), room - store.free_bytes());
+  EXPECT_EQ(store.memory_use().fragment_bytes(), room - store.free_bytes());
 }
 
 class DiskHolds : public testing::Test {

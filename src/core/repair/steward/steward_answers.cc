@@ -81,8 +81,9 @@ void Steward::report(wire::RepairReport& report) const {
     trouble.set_lost_blocks(lost);
     trouble.set_why(condition.obstacle());
     const ManifestRead* read = ctx_.cache.find(session);
-    trouble.set_may_return(read && read->manifest &&
-                           has_a_holder_down(*read->manifest, ctx_.membership));
+    trouble.set_may_return(
+        !condition.nodes_with_remains().empty() ||
+        (read && read->manifest && has_a_holder_down(*read->manifest, ctx_.membership)));
   }
   for (const auto& [margin, blocks] : by_margin) {
     auto& entry = *report.add_margins();
