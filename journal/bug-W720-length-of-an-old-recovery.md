@@ -7,7 +7,7 @@
 **Cause.** 0.2.0 stored only the count of recoveries, and the absent length read as 0.
 
 **Fix.** A recovery names a new owner, so its extent is among those that seem to follow a resume, or those that have gone. A handle shows the length with which
-those began. A length of 0 is now stored like any other.
+those began. A true 0 cannot be told from an absent number, and is found in the same way.
 
 **Why the rest cannot be fixed.** Take a session that is recovered with one block, and then resumed, written and rolled. Take another that is resumed and rolled
 with one block, and then written and recovered. Their manifests have the same shape and count, and the answers differ. The handle then shows the least

@@ -49,7 +49,7 @@ void apply_revival(wire::Manifest& manifest, const wire::Mark& final_mark, wire:
 
 // A recovery names a new owner, so its extent seems to come after a resume. It may have gone since.
 uint32_t blocks_kept_by_recovery(const wire::Manifest& manifest) {
-  if (manifest.has_recovered_blocks() || manifest.recoveries_were_exact() ||
+  if (manifest.recovered_blocks() > 0 || manifest.recoveries_were_exact() ||
       manifest.retraced_in() != 0)
     return manifest.recovered_blocks();
   std::vector<uint32_t> lengths;

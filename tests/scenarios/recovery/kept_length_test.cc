@@ -42,9 +42,9 @@ TEST_F(KeptLength, IsNeverTooHighIfSeveralRollsMayBeTheRecovery) {
   EXPECT_EQ(blocks_kept_by_recovery(manifest), 0);
 }
 
-TEST_F(KeptLength, IsAStoredZero) {
-  roll(1, 5);
-  manifest.set_recovered_blocks(0);
+TEST_F(KeptLength, StaysZeroIfTheRecoveryHasKeptNothing) {
+  roll(1, 0);
+  roll(2, 5);
   EXPECT_EQ(blocks_kept_by_recovery(manifest), 0);
 }
 
