@@ -39,6 +39,8 @@ No check was loosened to remove one.
   traceback and no failed assertion. Both had just been stopped by the audit, and wrote nothing afterwards. That suggests a signal from
   outside, but the audit kept no exit code, and the kernel's log had been overwritten. It now records the code and a traceback. None died
   in the runs above, nor in four more rounds of each of the two scenes. Those of `tools/audit` paused a client 347 times.
+  A later try on a machine with a load of about 80 paused six Python clients 2,304 times, for 5 ms to 8 s, often together with up to five nodes. They wrote, fenced each other, restored and cancelled
+  reads from threads and an event loop. None died. That try did not look for the calls without a verdict.
 - A truncation with no rival returned as unprotected after 1.2 s, just after two racks had died. By the code, its steward refuses as soon as repair
   has a setback. The guarantees had said that it waits for 10 s. The page was changed, and the code was not.
 - The control: on drives that ignore most flushes, both checkers reported missing writes. The owner's also caught 19 of 19 doctored records.

@@ -31,6 +31,14 @@ class Site(NamedTuple):
         return self.path.split("|")
 
     @property
+    def task(self) -> str:
+        return self.path.rpartition(":")[2]
+
+    @property
+    def tasks(self) -> list[str]:
+        return [it.partition(":")[2] for it in self.parts]
+
+    @property
     def calls(self) -> list[str]:
         return [it.partition(":")[0] for it in self.parts]
 
@@ -43,30 +51,44 @@ class Site(NamedTuple):
         return len(list(takewhile(lambda it: it[0] == it[1], zip(self.parts, other.parts))))
 
 
+def taken_at(receipt: Any) -> list[Site]:
+    return [Site(*it) for it in receipt.get("taken_at", ())]
+
+
 class Addressee(NamedTuple):
     """A question that has been shown, and waits."""
 
     site: Site | None  # Releases up to 0.3.0 did not store it.
     value: Any
     sends: Sequence[str]  # The tasks on its path that a Send has started.
+    retried: Sequence[str]  # And those that were past their first try.
+    has_twins: bool  # Another call of a subgraph has asked at the same nodes in its run.
     answered: Sequence[Site]  # Where answers were taken before it, in this step of the top graph.
     answered_in_its_run: Sequence[Site]
     edited: set[str]  # The spaces that have been updated since.
 
-    def is_asked_at(self, site: Site, is_sent: bool, asks: Callable[[Any], bool]) -> bool:
+    def is_asked_at(
+        self, site: Site, is_sent: bool, retried: set[str], asks: Callable[[Any], bool]
+    ) -> bool:
         """Where the site leaves a doubt, the value decides."""
         if not (own := self.site):
             return asks(self.value)
         depth = own.depth_shared_with(site)
         if not own.is_like(site) or not (depth or TOP in self.edited):
             return False
+        # Only a retry moves a question to another call. Calls may also run side by side.
+        is_moved = own.calls != site.calls
+        if is_moved and self.has_twins:
+            return False
+        if is_moved and retried.union(self.retried).isdisjoint(own.tasks + site.tasks):
+            return asks(self.value)
         # A loop or a second call asks at the same site. Without checkpoints it begins with each run.
-        has_checkpoints = self.edited or own.calls != site.calls
+        has_checkpoints = self.edited or is_moved
         earlier = self.answered if has_checkpoints else self.answered_in_its_run
         # A graph that is updated keeps its earlier steps, and starts only the task again.
         afresh = depth + (digest("|".join(own.parts[:depth])) in self.edited)
         recurs = any(own.is_like(it) and own.depth_shared_with(it) >= afresh for it in earlier)
         # An update may have put another Send in its place.
-        was_sent = any(it.partition(":")[2] in self.sends for it in own.parts[depth:])
+        was_sent = any(it in self.sends for it in own.tasks[depth:])
         is_in_doubt = recurs or (self.edited and (is_sent or was_sent))
         return not is_in_doubt or asks(self.value)

@@ -24,6 +24,7 @@ from langgraph.checkpoint.serde.base import SerializerProtocol
 from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
 
 from .. import Invalid, Unavailable
+from ._addressee import taken_at
 from ._contents import turns_at
 from ._thread import NULL_TASK, RECEIPT, TOP, Thread
 
@@ -140,11 +141,18 @@ class Questions:
         )
 
     def answers_taken_by(self, run: str) -> list[Any]:
-        """The last one of each of its tasks, in any namespace."""
+        """Those on its receipts that their tasks have stored, in any namespace."""
         keys, writers = self._log.key_of.copy(), self._log.writers()
         own = [at for at, key in keys.items() if key.startswith("w ") and writers[at.start] == run]
-        of_tasks = [at for at in self._read_ahead(own) if self._task(at) != NULL_TASK]
-        return [it for at in of_tasks for taken in self._values(at, RESUME) for it in taken[-1:]]
+        own = self._read_ahead(own)
+        numbers = {it.task: it.number for at in own for it in taken_at(self._log.header(at))}
+        return [
+            taken[number]
+            for at in own
+            if (number := numbers.get(self._task(at))) is not None
+            for taken in self._values(at, RESUME)
+            if len(taken) > number
+        ]
 
     def _check_ids(self, ids: set[str]) -> None:
         """Tells the sender of an old answer that its task has asked another question since."""

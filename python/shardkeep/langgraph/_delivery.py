@@ -61,6 +61,9 @@ class Delivery:
         self.checkpoint_id = ""  # Where the run began, in the top graph.
         self.receipt: dict[str, Any] | None = None  # Until it is stored.
         self.sites: dict[str, Site] = {}  # Of the run's own questions, by id.
+        self.retried: set[str] = (
+            set()
+        )  # The tasks that have called a subgraph after their first try.
         self._sends: set[str] = set()
 
     @property
@@ -75,8 +78,17 @@ class Delivery:
             return {}
         if PULL not in path.partition(",")[0]:
             self._sends.add(task)
-        tasks = {part.partition(":")[2] for it in sites.values() for part in it.parts}
-        return {"at": sites, "sends": sorted(tasks & self._sends), "refused": self.is_refused}
+        tasks = {task for it in sites.values() for task in it.tasks}
+        return {
+            "at": sites,
+            "sends": sorted(tasks & self._sends),
+            "retried": sorted(tasks & self.retried),
+            "twinned": [id_ for id_, it in sites.items() if self._has_twins(it)],
+            "refused": self.is_refused,
+        }
+
+    def _has_twins(self, site: Site) -> bool:
+        return any(it.calls != site.calls and it.is_like(site) for it in self.sites.copy().values())
 
     def end(self, thread_id: str) -> None:
         """The run has ended without an error."""
@@ -146,7 +158,10 @@ class BareAnswer:
         return (
             site.id in delivery.ids
             or any(not it or site.path.startswith(f"{it}|") for it in delivery.breakpoints.copy())
-            or any(it.is_asked_at(site, is_sent, self._asks) for it in delivery.addressees)
+            or any(
+                it.is_asked_at(site, is_sent, delivery.retried, self._asks)
+                for it in delivery.addressees
+            )
         )
 
     def _asks(self, stored: Any) -> bool:

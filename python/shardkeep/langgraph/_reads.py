@@ -13,7 +13,7 @@ from ._answers import Questions
 from ._contents import Loaded
 from ._log import Version, digest
 from ._ownership import Hold
-from ._runs import HEAD_WHEN_READ, Run, namespace_of
+from ._runs import HEAD_WHEN_READ, Run, namespace_of, runtime_of
 from ._thread import NULL_TASK, Thread
 from ._turns import Turns
 
@@ -60,6 +60,8 @@ def read(
     space, begins = digest(namespace), run.runtime and is_first
     if begins and not run.answer:
         hold.keep_alive()  # The run may store nothing until its end.
+    if (around := getattr(runtime_of(config), "execution_info", None)) and around.node_attempt > 1:
+        run.delivery.retried.add(around.task_id)
     version, head, view = Version(), None, None
     is_a_walk = isinstance(named, _SparedParent) and not run.id
 

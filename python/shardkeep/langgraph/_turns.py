@@ -5,13 +5,11 @@ run stores a receipt on the top graph's checkpoint, ahead of anything that may r
 So a question without a later receipt still waits, however the runs since have ended.
 """
 
-from typing import Any
-
 from langgraph._internal._constants import PULL
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
 from .. import Invalid
-from ._addressee import Addressee, Site
+from ._addressee import Addressee, Site, taken_at
 from ._answers import Answer, Question, Questions
 from ._contents import is_a_receipt
 from ._delivery import Delivery, equals_stored, refusal
@@ -54,7 +52,7 @@ class Turns:
         delivery.addressees = [self._addressee(it) for it in shown]
         delivery.last_receipt = max(self._receipts, default=-1)
         if self._receipts and not unanswered:  # Its task may not have stored that answer.
-            delivery.ids.update(it.id for it in _taken_at(self._receipts[delivery.last_receipt]))
+            delivery.ids.update(it.id for it in taken_at(self._receipts[delivery.last_receipt]))
         if not answer:
             return
         if unanswered and not shown:
@@ -66,7 +64,8 @@ class Turns:
     def note_streamed(self, delivery: Delivery) -> None:
         """A stream may show a subgraph's question, and be left before the top graph repeats it."""
         streamed = [it for it in self._questions.waiting if it.run in self._log.streamers]
-        delivery.ids.update([it.id for it in streamed if self._was_shown(it)])
+        waiting = [it for it in streamed if it.place > delivery.last_receipt]
+        delivery.ids.update([it.id for it in waiting if self._was_shown(it)])
 
     def note_breakpoint(self, delivery: Delivery, namespace: str) -> None:
         """It counts only if no question waits, and no later run's answer has been taken."""
@@ -108,8 +107,10 @@ class Turns:
             _site_of(question),
             question.value,
             question.header.get("sends", ()),
-            answered=[site for it in earlier for site in _taken_at(it)],
-            answered_in_its_run=[site for it in of_its_run for site in _taken_at(it)],
+            question.header.get("retried", ()),
+            has_twins=question.id in question.header.get("twinned", ()),
+            answered=[site for it in earlier for site in taken_at(it)],
+            answered_in_its_run=[site for it in of_its_run for site in taken_at(it)],
             edited=edited | {TOP} if self._questions.are_inherited else edited - {TOP},
         )
 
@@ -126,10 +127,6 @@ class Turns:
                 "with None to go on with that one, or call update_state to be asked again"
             )
         return False
-
-
-def _taken_at(receipt: Any) -> list[Site]:
-    return [Site(*it) for it in receipt.get("taken_at", ())]
 
 
 def _site_of(question: Question) -> Site | None:

@@ -6,6 +6,7 @@ import itertools
 import pytest
 import shardkeep
 from graph_parts import asked, asked_instead, asking, chain, new_thread, routed
+from langgraph.errors import GraphInterrupt
 from langgraph.graph import END
 from langgraph.types import Command, RetryPolicy, Send, interrupt
 from shardkeep.langgraph import ShardkeepSaver
@@ -101,6 +102,76 @@ def test_an_answer_to_a_retry_does_not_go_to_a_later_question_of_the_first_try(s
     failures.append(ConnectionError())
     assert asked(graph.invoke(Command(resume="yes"), thread)) == ["look"]
     assert asked_instead(graph, "yes", thread) == ["pay"]
+
+
+@pytest.mark.parametrize("other", ["has asked too", "has not got that far"])
+def test_an_answer_does_not_go_to_another_call_of_a_subgraph_beside_its_own(saver, other):
+    """Like ToolNode, the node shows the first call's question. The next time the second is faster."""
+    got, runs = [], itertools.count()
+
+    async def tools(_):
+        is_first_run, has_begun, has_asked = not next(runs), asyncio.Event(), asyncio.Event()
+
+        async def approve(state):
+            has_begun.set()
+            if (word := state["log"][0]) == ("pay" if is_first_run else "look"):
+                await has_asked.wait()
+            has_asked.set()
+            if (word, is_first_run, other) == ("pay", True, "has not got that far"):
+                raise ConnectionError
+            got.append((word, interrupt(word)))
+
+        agent = chain(approve=approve).compile()
+        look = asyncio.create_task(agent.ainvoke({"log": ["look"]}))
+        await has_begun.wait()
+        await asyncio.gather(agent.ainvoke({"log": ["pay"]}), return_exceptions=True)
+        await look
+
+    graph, thread = chain(tools=tools).compile(saver), new_thread()
+    assert asked(asyncio.run(graph.ainvoke({"log": []}, thread))) == ["look"]
+    asyncio.run(graph.ainvoke(Command(resume="yes"), thread))
+    assert got == [("look", "yes")]
+
+
+@pytest.mark.known_bug("W889", "assert got ==")
+@pytest.mark.parametrize("case", ["swapped", "control"])
+def test_nor_to_another_call_of_interrupt_beside_its_own(saver, case):
+    """As in ToolNode, both tools run, and the node shows the question of the one that is listed first."""
+    got = []
+
+    def tools(_):
+        questions = {}
+        for word in ("pay", "look") if case == "swapped" else ("look", "pay"):
+            try:
+                got.append((word, interrupt(word)))
+            except GraphInterrupt as question:
+                questions[word] = question
+        raise questions[min(questions)]
+
+    graph, thread = chain(tools=tools).compile(saver), new_thread()
+    assert asked(graph.invoke({"log": []}, thread)) == ["look"]
+    graph.invoke(Command(resume="yes"), thread)
+    assert got == [("look", "yes")]
+
+
+def test_a_streamed_question_that_was_answered_takes_no_later_answer(saver):
+    """With this durability, LangGraph does not store that the subgraph has ended."""
+    pay = chain(pay=asking("pay")).compile()
+    graph = chain(order=lambda it: pay.invoke(it) and asking("mail")(it))
+    graph, thread = graph.compile(saver), new_thread()
+    for given in ({"log": []}, Command(resume="no")):
+        list(graph.stream(given, thread, durability="exit"))
+    assert asked_instead(graph, "yes", thread) == ["pay"]
+
+
+def test_an_answer_that_its_schema_has_rejected_may_be_corrected(saver):
+    graph = chain(form=lambda _: {"log": [interrupt(it, response_schema=int) for it in "ab"]})
+    graph, thread = graph.compile(saver), new_thread()
+    for given in ({"log": []}, Command(resume=1)):
+        graph.invoke(given, thread)
+    with pytest.raises(ValueError, match="valid integer"):
+        graph.invoke(Command(resume="two"), thread)
+    assert graph.invoke(Command(resume=2), thread) == {"log": [1, 2]}
 
 
 def test_a_later_question_of_a_subgraph_may_be_edited_there(saver):
