@@ -205,7 +205,7 @@ plant(SlotsThatWereFreedAfterTheReadCountAsGone IsNotLostForSlotsThatWereFreedAf
 plant(ASlotVotesAfterItHasTestified CannotCompleteAMajorityAfterTheyHaveTestified
   core/holder/holder.cc [[vote.set_ended(true);]] [[]])
 plant(ADeletionWithoutAMarkFencesNobody FencesAnOwnerInASuccessorThatEtcdHasOnlyReserved
-  core/session/delete.cc [[return end_votes();]] [[return erase();]])
+  core/session/delete.cc [[return end_votes_unless_lapsed(all);]] [[return erase();]])
 plant(ARecoveryDoesNotWaitForSilentSlots DecidesARecovery core/paxos/testimony.cc
   [[if ((open.silent | open.unchecked).any()) return {Kind::kAwait, 0};]] [[]])
 plant(AForgottenNodeKeepsItsVotes JoinAgainButNeverVoteInTheirOldSlots core/membership/membership.cc
@@ -292,7 +292,7 @@ plant(AForgottenNodeKeepsItsFragments ForgottenNodesThatStartAgainBringNothingBa
 plant(AReadForgetsWhoSaidNo AReadDoesNotWaitAnewForAHolderThatDiesAfterSayingNo
   core/session/read/reader.cc [[.lacking = &lacking_,]] [[]])
 plant(OnlyGossipEndsAWait AHolderThatOnlyThisClientCannotReachIsGivenUpAfterTenSeconds
-  core/stripe/sources.cc [[!peer.is_long_unheard()]] [[true]])
+  core/flow/peers.cc [[!is_long_unheard()]] [[true]])
 plant(ABrokenConnectionHidesTheOthersBytes HasNotFailedWhileAnotherOfItsConnectionsBringsBytes
   core/flow/peers.cc [[if (was_turned_away_ ||]] [[if (unreachable_ ||]])
 plant(ASlowFormerHolderIsGivenUp KeepsABlockFromBeingLostForNowWhileSomebodyGetsItsBytes
@@ -309,7 +309,7 @@ plant(AVouchCountsForNothing AHolderThatAnswersOnlyAnotherClientIsGivenItsTenSec
 plant(OnlySuspectsAreVouchedFor AClientWaitsJustAsLongForAHolderThatNobodySuspects
   core/membership/member_list.cc [[return peer.vouched_at <= now - kQuietVouchPeriod &&]] [[return false &&]])
 plant(AHolderThatSendsToOthersIsGivenUp IsNotToldOfALossWhileTheHolderSendsToOthers
-  core/stripe/sources.cc [[|| still_sends(view, source.node)]] [[]])
+  core/stripe/sources.cc [[(still_sends(view, source.node) &&]] [[(false &&]])
 plant(AReadLeavesTheQueueOfASlowHolder KeepsItsPlaceInAQueueThatIsShorterThanItsTimeout
   core/session/read/reader.cc [[return is_awaited(node);]] [[return false && is_awaited(node);]])
 plant(VouchingNeedsTheBudget AClientWhoseBudgetIsSpentStillVouches
@@ -547,3 +547,7 @@ plant(AReplacedSessionLeavesItsNameFree ReplacesOneSessionAfterAnotherAndLeavesN
   core/manifests/manifests.cc [[if (manifest.heir() == 0) return change;]] [[if (manifest.id() != 0) return change;]])
 plant(APublishedDraftIsDiscarded HasTakenEffectOnceADiscardCallsTheDraftPublished core/manifests/links.cc
   [[is_unpublished(manifest) ?]] [[manifest.id() != 0 ?]])
+
+# R11, after a jam
+plant(AJamCountsAsAHoldersSilence NorAHolderWhoseConnectionComesBackLongAfterTheJam core/flow/peers.cc
+  [[clock.now() - kPatienceInAJam;]] [[clock.now();]])
