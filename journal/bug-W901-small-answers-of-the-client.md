@@ -8,4 +8,5 @@
 | `du --json` printed U+009B, which steers a terminal | Boost escapes only what JSON demands | `json_text` also escapes the other control characters and line separators | `test_a_name_cannot_add_lines_to_a_listing_or_steer_a_terminal` |
 | C++'s `list`, `info` and `find` succeeded on a closed handle | They skip the handle's queue once it has all headers | They look first | `Cancel.AClosedHandleDescribesNoBlock` |
 
-**Cost.** A program that passed empty seeds on purpose must leave them out.
+**Cost.** A program that passed empty seeds on purpose must leave them out. The lab's load generator crashed on the refusal of `list`,
+which it called once a closed handle's last write had failed. It now looks at the result (`test_owners_are_closed_in_the_middle_of_their_writes`).

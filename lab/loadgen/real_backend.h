@@ -78,7 +78,7 @@ struct OpenSession {
 // For the answer to a resume: what there is to read.
 boost::json::object describe(const Session& session);
 
-// As `list`, but a block that is lost together with its header counts as empty.
+// As `list`, but a block counts as empty if its header is lost, or if the handle is closed.
 std::vector<BlockInfo> blocks_of(const Session& session);
 
 }  // namespace shardkeep::load

@@ -41,6 +41,10 @@ def test_sessions_resume_through_a_storm(tmp_path):
     assert_the_ledger_agrees_with_the_first_look(tmp_path / "run")
 
 
+def test_owners_are_closed_in_the_middle_of_their_writes(tmp_path):
+    assert run("handover.toml", tmp_path, "--quick")["crashes"] == {}
+
+
 def test_nothing_is_lost_as_nodes_come_back_in_every_state(tmp_path):
     report = run("restarts.toml", tmp_path)
     assert report["blocks_degraded_at_end"] == 0
