@@ -19,6 +19,9 @@ of 3,000, and truncated the second away. The first then kept a page that nobody 
 quotas and gauges: `test_a_tenant_pays_for_the_pages_that_its_tiny_blocks_are_left_in`. Those that 0.3.0 has left are not counted. Moving the
 survivor would free the page too, but needs a read and a second commit for each release.
 
+That test also found an older bug **(H868).** After a power cut, the slots of revivals overfilled the index of a full disk, and truncations were refused.
+Their reserve now lies beyond that of revivals: `DiskRoom.IsLeftForATruncationAfterRevivalsHaveOverfilledTheIndex`.
+
 | Option that lost | Why |
 |---|---|
 | Charge a quota 21 times for each byte in the index | It mends S602 alone, and makes quotas as wrong as the disks were |

@@ -22,3 +22,5 @@ fragments, and to discard the index would let one bug erase all disks. The pages
 The campaign with disks had no `forget`, expiry, eviction or mixed cluster. Every fourth seed now runs a second cluster with all four, so the
 first runs are what they were. In 200 seeds, 57 nodes were forgotten, 254 sessions expired and 148 were evicted. While the cluster is mixed it
 meets only restarts and partitions, since it promises no more than memory does.
+
+Of 1,200 more seeds, two said *lost* within the tolerance. Both had three racks, and an extent with a slot whose node was absent when it opened.

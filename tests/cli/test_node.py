@@ -159,6 +159,8 @@ def test_a_node_from_a_config_file_joins_and_keeps_its_incarnation_over_a_clean_
         ('dir = "d"', "--rack"),
         ('rack = "r"', "--dir"),
         ("rack = ", "node.toml:1"),
+        ('\ufeffrack = 1.10\r\ndir = "d"', 'write "1.10" or "1.1"'),
+        (GOOD + "\tzone=0x1F# hex", 'write "0x1F" or "31"'),
         (GOOD + "memroy = 1", "node.toml:4: memroy"),
         (GOOD + 'memory = "lots"', "--memory"),
         (GOOD + "memory = 100", "--memory"),
@@ -179,20 +181,22 @@ def test_a_bad_configuration_is_named_and_creates_nothing(shell, text, complaint
     assert [path.name for path in shell.home.iterdir()] == ["node.toml"]
 
 
-def test_a_name_that_looks_like_a_number_is_taken_as_it_is_written(shell):
+def test_a_node_keeps_the_names_that_numbers_in_its_file_gave_it(shell):
     cluster = shell.up_small()
     old = cluster["nodes"][0]
     shell.stop(old)
-    (shell.home / "node.toml").write_text("\ufeffrack = 1.10\r\n\tzone=0x1F# \u00e9\nname = 1_000")
     flags = {"dir": "d", "arena": "a", "memory": "2MiB", "cluster-id": cluster["id"]}
     flags |= {"listen": old["address"], "etcd": cluster["etcd"][0]["address"]}
-    shell.start("node", "--config=node.toml", *(f"--{key}={flags[key]}" for key in flags))
 
-    def joined():
-        return [node for node in shell.status()["nodes"] if node["name"].startswith("1")]
+    def racks_in(zone):
+        return [node["rack"] for node in shell.status()["nodes"] if node["zone"] == zone]
 
-    shell.until(joined)
-    assert [joined()[0][key] for key in ("rack", "zone", "name")] == ["1.10", "0x1F", "1_000"]
+    for text, zone in [("rack = 1.1\nzone = 7", "7"), ("rack = 1.10\nzone = 2.0", "2")]:
+        (shell.home / "node.toml").write_text(text)
+        node = shell.start("node", "--config=node.toml", *(f"--{k}={flags[k]}" for k in flags))
+        shell.until(lambda zone=zone: racks_in(zone) == ["1.1"])
+        node.terminate()
+        assert node.wait(60) == 0
 
 
 def test_a_damaged_id_is_not_replaced_silently(shell):

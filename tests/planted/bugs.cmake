@@ -48,7 +48,7 @@ plant(ARunMixesVersions campaign core/session/read/stream.cc [[(!end || certain-
 plant(ARunOfABatchIsNotConfirmed OfABatchAreNotServedToADeposedOwner core/session/read/batch_read.cc
   [[confirmed_ |= status.ok();]] [[confirmed_ |= status.ok() || true;]])
 plant(ADroppedExtentIsNotHeld OutlastTheDropOfTheirExtents core/holder/held_fragments.cc
-  [[return session && session->holds_any(]] [[return false && session->holds_any(]])
+  [[session && session->holds_any({position, 0}]] [[false && session->holds_any({position, 0}]])
 plant(AStreamForgetsThatABlockWasHidden IsLostForNowToAStreamThatBeganBefore core/session/read/snapshot.cc
   [[hidden_ = log.hidden_blocks();]] [[]])
 plant(ASlowReadHoldsNothing LetASlowReaderReadABlockThatIsOverwrittenAllTheTime core/session/read/reader.cc

@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <functional>
+#include <optional>
 
 #include "app/cli/commands.h"
 #include "app/cli/paths.h"
@@ -29,7 +30,7 @@ void add_value(CLI::Option& option, const toml::node& value) {
   }
 }
 
-// As a name, 1.10 is not 1.1. Only a key precedes it on its line, so columns are bytes.
+// Only a key precedes it on its line, so columns are bytes.
 std::string spelling_of(const toml::node& number, const std::string& text) {
   const toml::source_position begin = number.source().begin;
   size_t start = 0;
@@ -38,7 +39,27 @@ std::string spelling_of(const toml::node& number, const std::string& text) {
   return text.substr(start, text.find_first_of(" \t\r\n#", start) - start);
 }
 
-void apply_setting(const std::string& key, const toml::node& value, const std::string& text,
+// Empty, unless a name is written as a number that reads otherwise, as 1.10 reads as 1.1.
+std::string doubt_about(const std::string& key, const toml::node& value, const std::string& text,
+                        const CLI::App& command) {
+  if (!value.is_number() || (key != "name" && key != "rack" && key != "zone" && key != "cluster"))
+    return "";
+  const std::string written = spelling_of(value, text);
+  const auto read = command.get_option("--" + key)->as<std::string>();
+  if (read == written) return "";
+  return fmt::format(R"({0} = {1} is a number, and means "{2}": write "{1}" or "{2}", in quotes)",
+                     key, written, read);
+}
+
+// A node that has joined keeps the names under which it did.
+bool is_a_new_node(const CLI::App& command) {
+  const CLI::Option* dir = command.get_option_no_throw("--dir");
+  std::error_code unreadable;
+  return dir != nullptr &&
+         !std::filesystem::exists(dir->as<std::string>() + "/node-id", unreadable);
+}
+
+void apply_setting(const std::string& key, const toml::node& value,
                    const std::filesystem::path& file, CLI::App& command) {
   CLI::Option* option = command.get_option_no_throw("--" + key);
   if (option == nullptr || key == "config" || key == "help") {
@@ -47,11 +68,7 @@ void apply_setting(const std::string& key, const toml::node& value, const std::s
   if (option->count() > 0) return;
   const bool is_path = key == "dir" || key == "disk-dir" || key == "arena" || key == "tls";
   if (is_path && !value.is_string()) throw CLI::ValidationError(key, "give a path, in quotes");
-  const bool is_name =
-      key == "name" || key == "rack" || key == "zone" || key.starts_with("cluster");
-  if (is_name && value.is_number()) {
-    option->add_result(spelling_of(value, text));
-  } else if (is_path) {
+  if (is_path) {
     option->add_result(resolve_path(value.as_string()->get(), file.parent_path()));
   } else {
     add_value(*option, value);
@@ -71,16 +88,22 @@ void apply_keys(const std::string& path, CLI::App& command,
   } catch (const toml::parse_error& error) {
     throw bad(error.source(), error.description());
   }
+  std::optional<FatalError> doubt;
   for (const auto& [key, value] : settings) {
     std::string name(key.str());
     std::ranges::replace(name, '_', '-');
     if (is_left_out("--" + name)) continue;
     try {
-      apply_setting(name, value, text, path, command);
+      const CLI::Option* flag = command.get_option_no_throw("--" + name);
+      const bool is_overridden = flag != nullptr && flag->count() > 0;
+      apply_setting(name, value, path, command);
+      const std::string why = is_overridden ? "" : doubt_about(name, value, text, command);
+      if (!why.empty()) doubt = bad(key.source(), why);
     } catch (const CLI::Error& error) {
       throw bad(key.source(), error.what());
     }
   }
+  if (doubt && is_a_new_node(command)) throw FatalError(*doubt);
 }
 
 }  // namespace

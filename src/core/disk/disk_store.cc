@@ -63,7 +63,8 @@ std::optional<HoldingKey> DiskStore::holding_from(HoldingKey key) const {
 
 bool DiskStore::adopt(HoldingKey key, const wire::StoredHolding& state) {
   if (!holdings_.contains(key)) {
-    const bool revives = state.lineage().by_recovery() && has_room_to_revive();
+    const bool revives =
+        state.lineage().by_recovery() && sums_.index_bytes < index_limit_of_revivals();
     if (!revives && index_room(Purpose::kRoll) == 0) return false;
     add_holding(key, state).created_at = runtime_.clock.now();
     note_change_of_vote(key);

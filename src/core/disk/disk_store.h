@@ -161,7 +161,7 @@ class DiskStore final : public Storage {
   uint64_t file_room(Purpose purpose) const;
   uint64_t index_share(Purpose purpose) const;
   uint64_t index_room(Purpose purpose) const;
-  bool has_room_to_revive() const;
+  uint64_t index_limit_of_revivals() const;
   uint64_t needed_loan() const;
   uint64_t loan_step() const;
   void free_released_ranges();

@@ -80,6 +80,11 @@ void DiskStore::read_holdings() {
   };
   read(kHolePrefix, free_map_);
   read(kLentPrefix, lent_);
+  // A crash, or a copy of the folder, may have left those pages their space.
+  disk_->scan(kLentPrefix, [this](auto key, auto value) {
+    const auto [start, end] = hole_in(key, value);
+    if (start < end) disk_->lend(start, end - start);
+  });
   free_map_.give_back({label_.file_bytes(), disk_->file_bytes()});
   label_.set_file_bytes(disk_->file_bytes());
 

@@ -88,6 +88,17 @@ TEST(DiskRoom, ThatATinyBlockKeepsFromOthersIsChargedToIt) {
   EXPECT_EQ(store.memory_use().fragment_bytes(), room - store.free_bytes());
 }
 
+TEST(DiskRoom, IsLeftForATruncationAfterRevivalsHaveOverfilledTheIndex) {
+  Scenario s({.racks = 9, .disk_bytes = kDiskBytes / 2});
+  ScriptedSession a = s.create("a");
+  for (int i = 0; i < 150; ++i) {
+    const std::string name = std::to_string(i) + std::string(200, 'n');
+    ASSERT_TRUE((*ScriptedSession::create(s.client("b"), name)).append("x").ok());
+  }
+  append_until_full(a, 10'000);
+  EXPECT_EQ(after_a_power_cut(s).truncate(1).outcome(), "ok");
+}
+
 class DiskHolds : public testing::Test {
  protected:
   // Returns how many blocks a stream gives that began before the change.
