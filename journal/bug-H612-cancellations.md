@@ -8,8 +8,8 @@
 
 Reading every other handler in the package found three more.
 
-- Cancelling an import or export whose pipe had stalled blocked the event loop, which waited to close the file. Another thread now does that.
-- Ctrl-C in `copy_thread` left a target that raised `Unavailable` until it was deleted. It is now emptied, as after an error.
+- Cancelling an import or export whose pipe had stalled blocked the event loop, which waited to close the file. Another thread now does that, and opens a pipe too.
+- Ctrl-C in `copy_thread` left a target that raised `Unavailable` until it was deleted. It is now emptied, as after an error, or completed if its last write had begun.
 - Ctrl-C in a call of `ChunkStore` could return while its other threads still used the caller's buffers. It now waits for them, at most until their deadline.
 
 **Tests.** `test_cancelled_import.py`.

@@ -25,9 +25,10 @@ Records of 0.3.0 have neither paths nor stops. A node's own first question is re
 | Refuse an answer whose step asks nothing | Programs go on from breakpoints and skipped nodes that way with every saver. It is logged |
 | Put the answer's value into the receipt | It would bypass a subclass that redacts what is stored ([W737](bug-W737-serialised-before-a-subclass.md)). The task's own record has it, and where that was not stored an answer counts as a repeat |
 
-**What it first got wrong.** An independent attempt to break it found three things. Calls of subgraphs that run side by side, as under `ToolNode`, differ only in their count, just as a retry does, and the
+**What it first got wrong.** An independent attempt to break it found more. Calls of subgraphs that run side by side, as under `ToolNode`, differ only in their count, just as a retry does, and the
 wrong one took the answer. So a question now moves to another call only with a retry on record or an equal value, and never if its run asked at the same nodes in two calls. And an answer that its schema
-had rejected could not be corrected, because the task's previous answer was taken for it. And a subgraph's question that a stream had shown still counted as waiting after its receipt.
+had rejected could not be corrected, because the task's previous answer was taken for it. And a subgraph's question that a stream had shown still counted as waiting after its receipt, or after a replay.
+A breakpoint did not reach into a subgraph that remembers. An older hole was that a node's event shows a question before the loop knows it: such a stream now stays open if it is left there.
 
 **The cost.** One more append for each answered run. Programs whose answer was ignored now get an error. Behind a `Send`, an edited question must be shown again before it is answered. So must
 a reworded question that 0.3.0 left inside a subgraph, and one behind a breakpoint that was given only to a call of 0.3.0.

@@ -5,7 +5,7 @@ Found by an independent test of the real programs, by a model.
 
 **The cause.** Key 10 looked like the start of a prompt, so it began a pack of its own. Whoever follows the first pack leaves it at 12, and finds nothing there.
 
-**The fix.** A lookup remembers the packs at whose ends its neighbours stopped. A save that would begin a sequence first refreshes those, and so goes on behind the rival's chunks. By reasoning, a cure
+**The fix.** A lookup remembers the last keys of its neighbours. Remembering their packs missed a prompt that was wholly new. A save that would begin a sequence first refreshes the packs that end there, and so goes on behind the rival's chunks. By reasoning, a cure
 in the search lost: every miss would need a listing for each key of the last pack.
 
 **What is left.** The calls do not say that they belong together. With eight lookups of other prompts between the two, the race can still cost one recomputation, whose save mends it.

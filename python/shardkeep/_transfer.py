@@ -11,6 +11,7 @@ import os
 import threading
 from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
+from pathlib import Path
 from typing import IO, Any, TypeAlias
 
 from ._errors import Error, needing_descriptors
@@ -99,7 +100,11 @@ async def write_export(
     exporter: Exporter, file: File, on_progress: OnProgress | None, wait: Wait, aside: Aside
 ) -> int:
     written = 0
-    with _output(file) as (output, complete):
+    with contextlib.ExitStack() as stack:
+        if isinstance(file, str | os.PathLike) and Path(os.fsdecode(file)).is_fifo():
+            opening = aside(partial(open, file, "wb"))  # It waits for a reader.
+            file = stack.enter_context(_closing(await opening))
+        output, complete = stack.enter_context(_output(file))
         while pieces := await wait(exporter.next):
             await aside(partial(_write_all, output, pieces))
             written += sum(map(len, pieces))

@@ -262,15 +262,19 @@ def test_one_that_another_server_has_just_replaced_stays(engine, monkeypatch):
 
 
 @pytest.mark.parametrize("order", [1, -1], ids=["forwards", "backwards"])
-def test_a_rival_does_not_hide_a_prompt_that_was_looked_up_in_two_calls(cluster, name, order):
+@pytest.mark.parametrize("known", [0, 10])
+def test_a_rival_does_not_hide_a_prompt_that_was_looked_up_in_two_calls(
+    cluster, name, order, known
+):
     keys = [f"key{number}" for number in range(60)]
     pieces = [memoryview(key.encode().ljust(64)) for key in keys]
     stores = [ChunkStore(cluster.connect(), prefix=name, timeout=100) for _ in range(3)]
     first, rival, third = (store.space("model", [64]) for store in stores)
-    first.find(keys[:10])
-    first.save(keys[:10], pieces[:10])
+    first.find(keys[:known])
+    first.save(keys[:known], pieces[:known])
     for part in [keys[:10], keys[10:]][::order]:
         first.find(part)
+    first.save(keys[known:10], pieces[known:10])
     rival.find(keys[:40])
     assert all(rival.save(keys[10:40], pieces[10:40]) + first.save(keys[10:], pieces[10:]))
     assert all(third.find(keys))

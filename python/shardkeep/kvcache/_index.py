@@ -50,8 +50,8 @@ class Index:
         self.renewals = Notes[float]()
         #: The heads of the packs of keys that a search has found, and for which there was no room.
         self.overflow = Notes[str]()
-        # For each of the last lookups, the pack at whose end it stopped, and those of its neighbours.
-        self._lookups: deque[tuple[set[str], set[str]]] = deque(maxlen=_NEAR_LOOKUPS)
+        # For each of the last lookups, its last key and those of its neighbours.
+        self._lookups: deque[tuple[Sequence[str], set[str]]] = deque(maxlen=_NEAR_LOOKUPS)
         self._beside = Notes[set[str]]()  # The latter, by the lookup's first key.
         self._most_keys = _MOST_BLOCKS // blocks_of_a_chunk
         self._packs: dict[str, Pack] = {}  # By head, in the order of their last use.
@@ -100,11 +100,9 @@ class Index:
 
     def note_lookup(self, keys: Sequence[str]) -> None:
         with self._lock:
-            last = self.homes.get(keys[-1]) if keys else None
-            own = {last.head} if last and last.ends_with(keys[-1]) else set[str]()
-            beside = set[str]()
+            own, beside = keys[-1:], set[str]()
             for theirs, beside_theirs in self._lookups:
-                beside |= theirs
+                beside.update(theirs)
                 beside_theirs.update(own)
             self._lookups.append((own, beside))
             self._beside.update({key: beside for key in keys[:1] if key not in self.homes})
@@ -112,7 +110,8 @@ class Index:
     def heads_beside(self, key: str) -> set[str]:
         """The packs that a lookup which began with this key may be going on from."""
         with self._lock:
-            return set(self._beside.get(key) or ())
+            ends = ((last, self.homes.get(last)) for last in self._beside.get(key) or ())
+            return {pack.head for last, pack in ends if pack and pack.ends_with(last)}
 
     def way_to(self, key: str | None) -> list[str]:
         """This key and its predecessors, from the earliest at which a search can begin, if any."""

@@ -47,6 +47,11 @@ class Site(NamedTuple):
         ours, theirs = ([it for it in site.calls if not it.isdigit()] for site in (self, other))
         return (ours, self.number) == (theirs, other.number)
 
+    def is_within(self, namespace: str) -> bool:
+        """The path of a subgraph that remembers has none of the tasks above it."""
+        nodes = "|".join(it for it in Site(namespace, 0).calls if not it.isdigit())
+        return not namespace or self.path.startswith((f"{namespace}|", f"{nodes}|"))
+
     def depth_shared_with(self, other: "Site") -> int:
         return len(list(takewhile(lambda it: it[0] == it[1], zip(self.parts, other.parts))))
 

@@ -55,6 +55,7 @@ class Delivery:
         self.breakpoints: set[str] = set()  # The namespaces whose first step may ask anything.
         self.unrecorded: set[str] = set()  # Those where 0.3.0 may have stopped at a breakpoint.
         self.last_receipt = -1  # Its place in the log.
+        self.last_turn = -1  # That of the top graph's last receipt or question.
         self.is_due = False  # The answer is this run's own, and no repeat.
         self.is_taken = False
         self.was_withheld = False
@@ -64,6 +65,7 @@ class Delivery:
         self.retried: set[str] = (
             set()
         )  # The tasks that have called a subgraph after their first try.
+        self.unstored: set[str] = set()  # The ids of those that it has asked, and not yet stored.
         self._sends: set[str] = set()
 
     @property
@@ -146,6 +148,7 @@ class BareAnswer:
                 return answer
         if self._unused:
             delivery.was_withheld = True
+        delivery.unstored.add(site.id)
         return self._around.get_null_resume(consume) if self._around else None
 
     def expire(self) -> None:
@@ -157,7 +160,7 @@ class BareAnswer:
         delivery = self._delivery
         return (
             site.id in delivery.ids
-            or any(not it or site.path.startswith(f"{it}|") for it in delivery.breakpoints.copy())
+            or any(map(site.is_within, delivery.breakpoints.copy()))
             or any(
                 it.is_asked_at(site, is_sent, delivery.retried, self._asks)
                 for it in delivery.addressees

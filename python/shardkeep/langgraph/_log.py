@@ -365,6 +365,9 @@ class Log:
             may_have_been_read = is_in_doubt and is_committing
             if (is_in_doubt or len(self.session)) and not may_have_been_read:
                 self._discard_copy()
+            elif may_have_been_read and not isinstance(error, Error):
+                with suppress(Error):
+                    self.session.write(0, data, name=name)
             raise
         if not is_whole:
             self._discard_copy()

@@ -65,6 +65,13 @@ class _Queue:
         """The tasks that have raised an interrupt in this run."""
         return self.askers.union(*(it.askers for it in self.loops.copy()))
 
+    def is_ahead_of_its_loop(self) -> bool:
+        """A node's event shows its question before the loop has heard of it."""
+        return self._reader.has_events and bool(self.run.delivery.unstored)
+
+    def was_left_ahead_of_its_loop(self) -> bool:
+        return self._top.is_left and self.is_ahead_of_its_loop()
+
     async def wait_until_closed(self) -> None:
         if self.closing:
             await asyncio.shield(asyncio.wrap_future(self.closing))
@@ -175,6 +182,7 @@ class Queues:
                     "another: read the stream that showed it to its end first"
                 )
             silent = {it.run.id for it in earlier if not it.questions() | it.past_askers}
+            silent -= {it.run.id for it in earlier if it.is_ahead_of_its_loop()}
             own.run.answer = Answer(given.resume, silent | self._closing)
             for queue in earlier:
                 queue.is_heeded |= bool(queue.questions())
@@ -222,7 +230,8 @@ class Queues:
             return
         run.is_streaming = False
         is_whole = not (run.failures or queue.lacks_a_checkpoint)
-        if queue.past_askers and not (is_whole and queue.past_askers <= queue.stored):
+        are_stored = not queue.past_askers or (is_whole and queue.past_askers <= queue.stored)
+        if not are_stored or queue.was_left_ahead_of_its_loop():
             return  # Its caller may hold a question that the thread does not ask.
         if queue.events and queue.events.is_running():
             self._closing.add(run.id)

@@ -33,6 +33,7 @@ class Reader:
         else:
             chunks = entering.stream.f_locals["stream"]
             method = "get_nowait" if isinstance(chunks, asyncio.Queue) else "get"
+        self.has_events = bool(relays)
         if not hasattr(chunks, "shardkeep_readers"):  # A relay may serve several runs.
             chunks.shardkeep_readers = ()
             chunks.__class__ = _counted(chunks.__class__, method)

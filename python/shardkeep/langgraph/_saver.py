@@ -236,13 +236,14 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         def store(thread: Thread) -> None:
             run.check_failures(space, channels, is_ahead=not thread.has(space, base))
             kinds, blobs = _contents.serialise(fixed, writes)
+            questions = run.delivery.fields_of(writes, task_id, task_path)
             header = {
                 "task": (task_path, task_id),
                 "writes": kinds,
                 "run": run.id,
                 "run_id": run_id,
                 "answered": False,
-                **run.delivery.fields_of(writes, task_id, task_path),
+                **questions,
             }
             is_inert = run.are_inert(base, channels)
             turn = Turn.QUESTION if _contents.asks(task_id, channels) else None
@@ -250,6 +251,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
                 if task_id != NULL_TASK and channels != [ERROR]:  # Those rest on no answer.
                     store_receipt(thread, run.delivery, run.id, run_id)
                 thread.add(f"w {space} {base}", header, blobs, run.id, is_inert=is_inert, turn=turn)
+            run.delivery.unstored.difference_update(questions.get("at", ()))
             run.has_changed |= not is_inert
 
         try:

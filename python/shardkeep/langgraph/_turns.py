@@ -51,6 +51,8 @@ class Turns:
         delivery.ids = {it.id for it in questions.latest if self._was_shown(it)}
         delivery.addressees = [self._addressee(it) for it in shown]
         delivery.last_receipt = max(self._receipts, default=-1)
+        asked = [it.place for it in questions.asked]
+        delivery.last_turn = max([delivery.last_receipt, *asked])
         if self._receipts and not unanswered:  # Its task may not have stored that answer.
             delivery.ids.update(it.id for it in taken_at(self._receipts[delivery.last_receipt]))
         if not answer:
@@ -64,7 +66,7 @@ class Turns:
     def note_streamed(self, delivery: Delivery) -> None:
         """A stream may show a subgraph's question, and be left before the top graph repeats it."""
         streamed = [it for it in self._questions.waiting if it.run in self._log.streamers]
-        waiting = [it for it in streamed if it.place > delivery.last_receipt]
+        waiting = [it for it in streamed if it.place > delivery.last_turn]
         delivery.ids.update([it.id for it in waiting if self._was_shown(it)])
 
     def note_breakpoint(self, delivery: Delivery, namespace: str) -> None:

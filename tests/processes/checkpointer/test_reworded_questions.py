@@ -2,11 +2,13 @@
 
 import asyncio
 import itertools
+from contextlib import aclosing, suppress
 
 import pytest
 import shardkeep
 from graph_parts import asked, asked_instead, asking, chain, new_thread, routed
 from langgraph.errors import GraphInterrupt
+from langgraph.func import task
 from langgraph.graph import END
 from langgraph.types import Command, RetryPolicy, Send, interrupt
 from shardkeep.langgraph import ShardkeepSaver
@@ -162,6 +164,56 @@ def test_a_streamed_question_that_was_answered_takes_no_later_answer(saver):
     for given in ({"log": []}, Command(resume="no")):
         list(graph.stream(given, thread, durability="exit"))
     assert asked_instead(graph, "yes", thread) == ["pay"]
+
+
+def test_nor_does_one_that_a_replay_has_left_behind(saver):
+    pay = chain(pay=asking("pay")).compile()
+    graph = chain(order=lambda it: interrupt("look") and pay.invoke(it))
+    graph, thread = graph.compile(saver), new_thread()
+    graph.invoke({"log": []}, thread)
+    edited = graph.update_state(thread, {"log": []})
+    list(graph.stream(Command(resume="yes"), thread))
+    assert asked(graph.invoke(None, edited)) == ["look"]
+    with suppress(shardkeep.Unavailable):
+        graph.invoke(Command(resume="yes"), thread)
+    assert asked(graph.invoke(None, thread)) == ["pay"]
+
+
+def test_the_answer_to_a_question_that_only_an_event_has_shown_goes_to_no_other(saver):
+    async def main():
+        await graph.ainvoke({"log": []}, thread)
+        async with aclosing(graph.astream_events(Command(resume="no"), thread)) as events:
+            async for event in events:
+                if "'mail'" in repr(event):
+                    break
+        with suppress(shardkeep.Unavailable):
+            await graph.ainvoke(Command(resume="yes"), thread)
+
+    got, thread = [], new_thread()
+    graph = chain(order=lambda _: got.append(interrupt("pay")) or interrupt("mail") and None)
+    graph = graph.compile(saver)
+    asyncio.run(main())
+    assert set(got) == {"no"}
+
+
+def test_a_breakpoint_reaches_into_a_subgraph_that_remembers(saver):
+    team = chain(agent=chain(ask=asking("a")).compile(True)).compile(interrupt_before=["agent"])
+    graph, thread = chain(team=team).compile(saver), new_thread()
+    graph.invoke({"log": []}, thread)
+    assert graph.invoke(Command(resume="A"), thread) == {"log": ["a=A"]}
+
+
+@pytest.mark.known_bug("W890", "assert .pay. not in got")
+@pytest.mark.parametrize("case", ["retried", "control"])
+def test_a_retry_does_not_ask_under_the_id_of_a_later_call(saver, case):
+    got, fail = [], failing([ConnectionError()] * (case == "retried"))
+    approve = task(lambda word: interrupt(word) and fail(None) or got.append(word))
+    graph = retrying(lambda _: approve("look").result() or approve("pay").result())
+    graph, thread = graph.compile(saver), new_thread()
+    result = graph.invoke({"log": []}, thread)
+    while asked(result) == ["look"]:
+        result = graph.invoke(Command(resume={result["__interrupt__"][0].id: "yes"}), thread)
+    assert "pay" not in got
 
 
 def test_an_answer_that_its_schema_has_rejected_may_be_corrected(saver):

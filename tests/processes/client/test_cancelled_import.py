@@ -65,6 +65,27 @@ def test_a_stalled_pipe_does_not_hold_up_a_cancellation(site, tmp_path, call):
         assert asyncio.run(main())
 
 
+def test_nor_does_one_that_has_no_reader_yet(site, tmp_path):
+    os.mkfifo(pipe := tmp_path / "pipe")
+
+    async def main():
+        session = await shardkeep.aio.connect(site.seeds, timeout=120).open("s")
+        (rescue := threading.Timer(60, lambda: readers.append(os.open(pipe, os.O_RDWR)))).start()
+        task = asyncio.create_task(session.export(pipe))
+        await asyncio.sleep(0)
+        task.cancel()
+        await asyncio.wait([task])
+        rescue.cancel()
+        for reader in readers:
+            os.close(reader)
+        if not readers:
+            os.open(pipe, os.O_RDWR)  # It ends the thread that is opening the pipe.
+
+    readers = []
+    asyncio.run(main())
+    assert not readers
+
+
 def test_an_interrupted_copy_of_a_thread_leaves_its_target_empty(site, monkeypatch):
     saver, append = ShardkeepSaver(site.connect(timeout=120)), shardkeep.Session.append
 
@@ -77,6 +98,19 @@ def test_an_interrupted_copy_of_a_thread_leaves_its_target_empty(site, monkeypat
     with pytest.raises(KeyboardInterrupt):
         saver.copy_thread("a", "b")
     assert saver.get_tuple({"configurable": {"thread_id": "b"}}) is None
+
+
+def test_one_that_is_interrupted_at_its_last_write_is_whole(site, monkeypatch):
+    def interrupted(*arguments, **options):
+        monkeypatch.undo()
+        raise KeyboardInterrupt
+
+    saver = ShardkeepSaver(site.connect(timeout=120))
+    saver.put({"configurable": {"thread_id": "a", "checkpoint_ns": ""}}, empty_checkpoint(), {}, {})
+    monkeypatch.setattr(shardkeep.Session, "write", interrupted)
+    with pytest.raises(KeyboardInterrupt):
+        saver.copy_thread("a", "b")
+    assert saver.get_tuple({"configurable": {"thread_id": "b"}})
 
 
 def test_no_thread_of_a_chunk_store_uses_the_buffers_of_a_call_that_was_interrupted():
