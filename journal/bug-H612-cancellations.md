@@ -12,4 +12,4 @@ Reading every other handler in the package found three more.
 - Ctrl-C in `copy_thread` left a target that raised `Unavailable` until it was deleted. It is now emptied, as after an error, or completed if its last write had begun.
 - Ctrl-C in a call of `ChunkStore` could return while its other threads still used the caller's buffers. It now waits for them, at most until their deadline.
 
-**Tests.** `test_cancelled_import.py`.
+**Tests.** `test_cancelled_import.py` and `test_interruptions.py`.

@@ -110,7 +110,8 @@ def test_an_adapter_that_is_replaced_and_not_loaded_has_no_key_twice(tmp_path, m
     train(tmp_path)
     waiting = engine._get_or_create_request_tracker(request_of(lora_request=lora))
     train(tmp_path)
-    assert key_of(engine, lora_request=lora) != key_of(engine, lora_request=lora)
+    salts = [key_of(engine, lora_request=lora)[0] for _ in range(2)]
+    assert len({waiting.cache_salt, *salts}) == 3
     scheduled = [SimpleNamespace(req_id=waiting.request_id, lora_request=lora)]
     engine.build_connector_meta(SimpleNamespace(scheduled_new_reqs=scheduled))
     assert waiting.max_offload_tokens == 0

@@ -55,7 +55,8 @@ def identify_engine(
         for name, value in facts.items()
         if isinstance(value, str) and (os.sep in value or _NAME_OF_A_PATH.search(name))
     }
-    contents = {path: digests_of(path) for path in paths}
+    hashed = {model} if os.path.isdir(model) else set()  # By `fingerprint`.
+    contents = {path: digests_of(path) for path in paths - hashed}
     identity = fingerprint(model, revision, {"settings": facts, "files": contents})
     for name, value in facts.items():  # A setting that we do not know may be a secret.
         digest = hashlib.sha256(repr(value).encode()).hexdigest()[:4]
