@@ -11,6 +11,9 @@ reinstalled machine from a borrowed address.
 **Fix.** It marks the record as *displaced*. The member is off the list as before, so no alert fires and repair does not wait. It has not departed, so its
 sessions are *lost for now*, hold up stops, and come back with it. A displaced node still registers before it votes, because `forget` hails only members.
 
+**What the first form broke.** A node of 0.3.0 took the marked record for a live member that no new node polled. So the views differed, and `ok-to-stop` refused amid an upgrade. Another
+independent test found that. The record is now gossiped with a suspicion.
+
 **Options that lost** (reasoned).
 
 | Option | Why not |

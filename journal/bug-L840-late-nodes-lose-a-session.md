@@ -7,7 +7,7 @@ So did reboots that `ok-to-stop` allowed. A time to live that had been removed a
 
 **Cause.** Only the collector knew that such a session is kept. Three other ways to give it up did not ask.
 
-**Fix.** A recovery refuses, and names `accept-restore` and `rm`. The session does not expire. A node without a disk that has records of it objects to its stop.
+**Fix.** A recovery refuses, and names `accept-restore` and `rm`. A gateway refuses it too, for clients of 0.3.0. The session does not expire. A node without a disk that has records of it objects to its stop.
 Eviction is left as it was, since that option cannot have changed since the snapshot.
 
 **An option that lost** (reasoned). Holding it back like the others would be one state fewer. But some session has nearly always been deleted since the snapshot, so

@@ -6,7 +6,8 @@
 
 **Cause.** The extent that the snapshot names had gone, and the slots that 0.2.0 made know neither their code nor the drops before them.
 
-**Fix.** Such a slot notes both in its vote when its node reads the manifest after the upgrade. It is then joined like a copy that 0.3.0 made.
+**Fix.** Such a slot notes both in its vote when its node reads the manifest after the upgrade. It is then joined like a copy that 0.3.0 made. A second such test
+showed that the copies of 0.2.0 lack their final mark as well, so they note that too.
 
 **An option that lost** (reasoned). The command could guess the code from the snapshot's. But it could not tell a dropped extent from a lost one.
 
@@ -14,4 +15,4 @@
 
 **Cost** (reasoned). About 20 bytes in each such slot.
 
-**Test.** `Census.FindsAnExtentThatWasMadeWithoutALineage`.
+**Tests.** `Census.FindsAnExtentThatWasMadeWithoutALineage`, `test_a_snapshot_of_that_release_is_followed_through_its_reboots`.

@@ -7,7 +7,10 @@ unread replies all grew with the number of connections. And a tenant that never 
 
 **Fix.** All four count against one account for each tenant (`io/net/heap_shares.h`), under a bound for the node. A request beyond it is refused before it is parsed.
 The charge ends with the reply, and not with the connection, since a gateway keeps the request. Buffers cannot be refused, so their connection is closed. A full table closes
-connections of the tenant with the most, once they have ignored the request to go.
+connections that have ignored the request to go, of the tenant with the most such.
+
+**What the first form missed,** as an independent test showed. Pieces and batches arrive in the heap, and were not counted. And it chose the tenant with the most connections of any kind, which
+may have none that linger.
 
 **Options that lost** (reasoned). Pausing the tenant's connections gives no error, and holds their buffers. A fixed number of connections for each tenant would stop an
 honest one with 4,000 servers.

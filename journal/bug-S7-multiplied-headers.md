@@ -23,8 +23,12 @@ headers. That doubles its quota at most. With k = 3 it is 2 and 9 slots. securit
 charged at a multiple, an honest tenant with tiny blocks would be stopped at as little as a third of its quota. If a rebooted node did
 not get every header, honest sessions would lose copies that they need.
 
-A third cure is to give a new or rebooted node a header only while that has fewer than its n copies. That would bound the gain at 10/7 with the usual code,
-and the test would pass. But it leaves 2.5 times with k = 3, and makes the end of one move depend on the others, so it was not built either (reasoned).
+**A third cure was built, and taken back.** A new or rebooted node got another slot's header only while that had fewer than its n copies on nodes that stay. The test passed, and
+2.5 times remained with nine racks. But repair stalled in full clusters: two seeds of `FullZones.HoldUpNoDrainOnceOtherZonesHaveRoom` failed, and 2 of 240 of `FullTargets`, against none
+without it (simulated). A stalled repair is worse than an exceeded quota.
+
+The traces showed two weaknesses that do not depend on headers, and which a next attempt must mend first. Bans of full nodes end between two passes, so four of them can take every turn
+of a rebuild. And a move never ends if its new node is full, and each of its two nodes has a fragment that the other lacks.
 
 **Tests.** `ThinHeaders.*`. The fix costs one write to etcd for each forged extent (reasoned). The note is a new field, which an
 earlier release ignores.

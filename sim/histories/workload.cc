@@ -261,6 +261,7 @@ void History::on_deleted(Session& session) {
 }
 
 void History::reset(Session& session) {
+  session.forgotten = Forgotten::kNothing;
   ++session.life;
   session.blocks.clear();
   session.shortest = 0;

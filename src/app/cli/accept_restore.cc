@@ -49,7 +49,8 @@ void print_later_sessions(const epoch::Acceptance& outcome, bool are_freed) {
   if (outcome.later.empty() || are_freed) return;
   fmt::print(
       "Only a rollback to a newer snapshot can bring those back. To free their space, run this "
-      "command with --free-later-sessions.\n");
+      "command with --free-later-sessions. If the accept-restore of 0.3.0 was run too, nodes of "
+      "that release have kept nothing.\n");
 }
 
 void print_outcome(const epoch::Acceptance& outcome, const AcceptFlags& flags) {

@@ -47,7 +47,8 @@ bool is_session(const ManifestRead& read, uint64_t session_id) {
 // Whether the Prepare still calls for a new extent.
 bool lacks_successor(const wire::Manifest& manifest, const wire::Prepare& prepare) {
   if (open_extent(manifest).position() + 1 != prepare.position()) return false;
-  if (prepare.has_recovery()) return open_extent(manifest).id() == prepare.recovery().extent();
+  if (prepare.has_recovery())
+    return open_extent(manifest).id() == prepare.recovery().extent() && !has_vanished(manifest);
   const auto reserved = static_cast<uint32_t>(manifest.successors_size());
   return reserved <= prepare.known_successors() && reserved < kMaxSuccessors;
 }

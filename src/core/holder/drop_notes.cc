@@ -62,13 +62,19 @@ void DropNotes::note_lineages(const std::string& session) {
   const wire::Manifest& manifest = *read->manifest;
   for (const wire::Extent& extent : manifest.extents()) {
     const std::optional<HoldingKey> key = own_slot(store_, manifest, extent);
-    if (!key || extent.position() == 0 || store_.find(*key)->created_at != Time::min()) continue;
+    if (!key || store_.find(*key)->created_at != Time::min()) continue;
     wire::StoredHolding state = store_.find(*key)->state.parse();
-    if (state.vote().dropped_in() != 0 || state.has_lineage() || state.vote().has_lineage())
-      continue;
-    wire::Agree described;
-    describe_copy(described, manifest, extent);
-    *state.mutable_vote()->mutable_lineage() = described.lineage();
+    const bool lacks_lineage =
+        extent.position() > 0 && !state.has_lineage() && !state.vote().has_lineage();
+    const bool lacks_mark =
+        state.incarnation() == 0 && !state.vote().has_mark() && extent.mark().closed();
+    if (state.vote().dropped_in() != 0 || !(lacks_lineage || lacks_mark)) continue;
+    if (lacks_lineage) {
+      wire::Agree described;
+      describe_copy(described, manifest, extent);
+      *state.mutable_vote()->mutable_lineage() = described.lineage();
+    }
+    if (lacks_mark) *state.mutable_vote()->mutable_mark() = extent.mark();
     store_with_drops(store_, *key, state.vote(),
                      extent.mark().closed() ? RangeSet() : missing_positions(manifest));
   }

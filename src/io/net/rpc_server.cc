@@ -66,12 +66,12 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
   // Null unless its client is a tenant.
   const HeapShares::Account* tenant() const { return own_service_ ? account_.get() : nullptr; }
 
-  // Closes the connection if its client has ignored `go_away`, and returns whether it did.
-  bool dismiss_if_it_lingers() {
-    if (!going_away_ || runtime().clock.now() < asked_to_go_at_ + kTimeToGoAway) return false;
+  // Whether its client has ignored `go_away`.
+  bool lingers() { return going_away_ && runtime().clock.now() >= asked_to_go_at_ + kTimeToGoAway; }
+
+  void dismiss() {
     runtime().counters.add("net.hoarders_dismissed");
     fail("dismissed");
-    return true;
   }
 
  private:
@@ -151,6 +151,8 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
     payload_ = service_.receive_buffer_for(request_, prefix.payload_bytes);
     check(payload_.size() == 0 || payload_.size() == prefix.payload_bytes,
           "a landing is the size of its payload");
+    if (request_.has_batch() || request_.put().fragment_bytes() > 0)
+      request_bytes_ += payload_.size();  // Only a whole fragment lands in the arena.
     reader().receive_into(payload_.span);
     idle_checks_ = 0;
     return true;
@@ -353,11 +355,11 @@ class RpcServer final : public Listening {
     wait_for_callers();
   }
 
-  // So the tenant with the most connections cannot keep the others out by never closing them.
+  // So no tenant can keep the others out by never closing its connections.
   bool dismiss_a_hoarder() {
     std::map<const HeapShares::Account*, size_t> counts;
     for (const auto& [number, connection] : connections_) {
-      if (connection->tenant()) ++counts[connection->tenant()];
+      if (connection->tenant() && connection->lingers()) ++counts[connection->tenant()];
     }
     if (counts.empty()) return false;
     const auto most =
@@ -366,7 +368,9 @@ class RpcServer final : public Listening {
     for (auto next = connections_.begin();
          next != connections_.end() && dismissed < kAcceptsPerTurn;) {
       const std::shared_ptr<ServerConnection> connection = (next++)->second;
-      if (connection->tenant() == most->first && connection->dismiss_if_it_lingers()) ++dismissed;
+      if (connection->tenant() != most->first || !connection->lingers()) continue;
+      connection->dismiss();
+      ++dismissed;
     }
     return dismissed > 0;
   }

@@ -58,3 +58,21 @@ def test_sessions_stay_as_that_restore_left_them_and_outlast_the_next(shell):
     restore_etcd(shell, member, second, "second")
     assert b"Sessions recovered: 2. Lost: 0." in shell.run("accept-restore")
     assert shell.run("get", "later") == b"cd"
+
+
+def test_a_snapshot_of_that_release_is_followed_through_its_reboots(shell):
+    shell.program = program_of(OLD)
+    cluster = shell.up_small()
+    nodes, (member,) = cluster["nodes"], cluster["etcd"]
+    shell.run("put", "s", "-", "--critical", stdin=b"a")
+    roll(shell, nodes[0])
+    snapshot = take_snapshot(shell, member, "snapshot")
+    shell.run("put", "s", "-", "--critical", stdin=b"b")
+    for node in nodes[1:]:
+        roll(shell, node)
+    shell.run("put", "s", "-", "--critical", stdin=b"c")
+    upgrade(shell, nodes)
+    shell.env["SHARDKEEP_CLUSTER"] = "shardkeep"
+    restore_etcd(shell, member, snapshot, "new")
+    assert b"Sessions recovered: 1. Lost: 0." in shell.run("accept-restore", "--timeout=30")
+    assert shell.run("get", "s") == b"abc"

@@ -112,3 +112,19 @@ def test_a_rollback_amid_an_upgrade_frees_no_session_that_the_snapshot_lacks(she
     restore_etcd(shell, member, newer, "newer")
     assert b"Sessions recovered: 1. Lost: 0." in shell.run("accept-restore")
     assert shell.run("get", "later") == b"a"
+
+
+@pytest.mark.known_bug("L724", "kept on the nodes")
+def test_no_session_is_said_to_be_kept_after_the_last_releases_command(shell):
+    shell.program = program_of(LAST)
+    cluster = shell.up_small()
+    nodes, (member,) = cluster["nodes"], cluster["etcd"]
+    snapshot = take_snapshot(shell, member, "snapshot")
+    shell.run("put", "later", "-", "--critical", stdin=b"a")
+    upgrade(shell, nodes[0])
+    restore_etcd(shell, member, snapshot, "new")
+    shell.program = program_of(LAST)
+    shell.run("accept-restore")
+    shell.program = program_of(NEW)
+    shell.until(lambda: shell.start("accept-restore").wait() == 0)
+    assert b"kept on the nodes" not in shell.run("accept-restore")

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from test_hostile_tenants import ByHand, MiB, SecureRig, field, fixed, parse
+from test_hostile_tenants import ByHand, MiB, SecureRig, field, fixed, parse, slot_refs
 
 LARGE = field(21, field(1, b"mallory/s"), fixed(2, b"12345678"), field(15) * 500_000)
 
@@ -35,6 +35,11 @@ def unfinished_payload(caller):
     caller.socket.sendall(prefix(len(LARGE), 16 * MiB) + LARGE + bytes(16 * MiB - 1))
 
 
+def unfinished_piece(caller):
+    put = field(7, field(1, caller.slot), field(10, 16 * MiB))
+    caller.socket.sendall(prefix(len(put), 16 * MiB) + put + bytes(16 * MiB - 1))
+
+
 @pytest.mark.parametrize(
     ("hoard", "connections"),
     [
@@ -42,14 +47,19 @@ def unfinished_payload(caller):
         (unanswered_requests, 12),
         (unfinished_header, 250),
         (unfinished_payload, 40),
+        (unfinished_piece, 150),
     ],
 )
 @pytest.mark.takes(30)
 def test_a_tenants_connections_together_take_a_bounded_heap(hoard, connections):
     with SecureRig(26000, racks=3) as rig:
         status = Path(f"/proc/{rig.processes[0].pid}/status")
-        token = rig.token("--tenant", "mallory", "--quota", "1MiB")
+        token = rig.token("--tenant", "mallory")
         callers = [ByHand(rig, 0, token) for _ in range(connections)]
+        rig.connect(token).create("own").close()
+        slots = slot_refs(callers[0].open_extent("mallory/own"))
+        for number, caller in enumerate(callers):
+            caller.slot = slots[number % len(slots)]
         other = ByHand(rig, 0, rig.token("--tenant", "acme"))
         rig.processes["etcd"].send_signal(signal.SIGSTOP)  # So the requests stay unanswered.
 

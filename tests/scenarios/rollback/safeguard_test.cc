@@ -321,6 +321,15 @@ TEST_F(LateNodes, KeepItBeyondATimeToLiveThatWasRemovedSinceTheSnapshot) {
 TEST_F(LateNodes, LoseNothingToARecovery) {
   miss_the_first_run();
   EXPECT_TRUE(recover(s).wait().is(ErrorCode::kLost));
+  Request request;  // As a client of release 0.3.0 sends it.
+  const wire::Manifest manifest = *s.manifest(kName);
+  request.mutable_prepare()->set_session(kName);
+  request.mutable_prepare()->set_session_id(manifest.id());
+  request.mutable_prepare()->set_position(open_extent(manifest).position() + 1);
+  request.mutable_prepare()->mutable_recovery()->set_extent(open_extent(manifest).id());
+  request.mutable_prepare()->mutable_recovery()->mutable_final_mark()->set_closed(true);
+  s.wait(1min);
+  EXPECT_TRUE(ask(s.client("operator"), s.nodes()[0], request).has_view());
   expect_that_nothing_is_freed();
   expect_that_the_next_run_recovers_it();
 }
