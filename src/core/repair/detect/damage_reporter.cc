@@ -26,6 +26,11 @@ void DamageReporter::tick() {
   ctx_.cache.refresh(std::move(unconfirmed));
 }
 
+bool DamageReporter::awaits_steward(const std::string& session) const {
+  const auto alert = alerts_.find(session);
+  return alert != alerts_.end() && alert->second.hands_over;
+}
+
 void DamageReporter::take_damage() {
   for (const std::string& session : ctx_.store.take_damaged()) raise(session, /*damaged=*/true);
 }
@@ -43,7 +48,7 @@ std::vector<std::string> DamageReporter::unreported_damage() {
 void DamageReporter::raise(const std::string& session, bool damaged) {
   ctx_.runtime.counters.add("repair.alerts");
   Alert& alert = alerts_[session];
-  alert = {.look = true, .damaged = damaged || alert.damaged};
+  alert = {.look = true, .damaged = damaged || alert.damaged, .hands_over = alert.hands_over};
 }
 
 void DamageReporter::find_orphans() {

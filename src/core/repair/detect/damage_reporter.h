@@ -20,8 +20,9 @@ class DamageReporter {
   // The steward's counts are then out of date, as they are after damage.
   void on_late_task(const std::string& session) { raise(session, /*damaged=*/true); }
   // Alerts the session's new steward, in case it has missed the hint about the manifest.
-  void hand_over(const std::string& session) { alerts_[session]; }
-  bool awaits_steward(const std::string& session) const { return alerts_.contains(session); }
+  void hand_over(const std::string& session) { alerts_[session].hands_over = true; }
+  // Whether that alert is unconfirmed. A busy session may have others at all times.
+  bool awaits_steward(const std::string& session) const;
 
   // The sessions of which this node has dropped something as corrupt, and whose stewards have not
   // confirmed that they know it.
@@ -32,6 +33,7 @@ class DamageReporter {
     bool look = false;
     bool damaged = false;
     bool fell_short = false;
+    bool hands_over = false;
     int tries = 0;
     Time next_try{};
     Pending call;
