@@ -28,8 +28,11 @@ TEST(UnreadyNode, MakesNoStewardParseTheManifestsOfSessionsAtRest) {
   shape.server.founding.set_tolerance(1);
   shape.server.least_manifest_sweep_period = 1h;
   Scenario s(shape);
-  for (int i = 0; i < kSessions; ++i)
-    (*ScriptedSession::create(s.client("a"), std::to_string(i))).close();
+  for (int i = 0; i < kSessions; ++i) {
+    ScriptedSession session = *ScriptedSession::create(s.client("a"), std::to_string(i));
+    ASSERT_TRUE(session.append("bulk").ok());
+    session.close();
+  }
   s.wait(1min);
   Request request;
   request.mutable_ok_to_stop();

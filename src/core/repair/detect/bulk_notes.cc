@@ -26,14 +26,17 @@ std::optional<int> BulkNotes::least_parity() {
   for (auto& [at_least, notes] : notes_) {
     for (auto next = notes.begin(); next != notes.end() && (!least || at_least < *least);) {
       const auto noted = next++;
-      const auto& [session, note] = *noted;
+      auto& [session, note] = *noted;
+      if (least && note.parity >= *least) continue;
       const ManifestRead* read = ctx_.cache.find(session);
       if (!read || !read->manifest) continue;
       const wire::Extent* extent = find_extent(*read->manifest, note.key.extent);
       if (!ctx_.store.find(note.key) || (extent && extent->mark().closed())) {
         notes.erase(noted);
       } else if (extent && is_held(note) && has_a_majority(*read->manifest, ctx_.membership)) {
-        least = std::min(least.value_or(kMaxSlots), static_cast<int>(extent->code().bulk_parity()));
+        note.parity = static_cast<int>(extent->code().bulk_parity());
+        least = std::min(least.value_or(kMaxSlots), note.parity);
+        if (extent->code().k() > 1) return least;  // No code has less.
       }
     }
   }

@@ -24,6 +24,7 @@ class BulkNotes {
   struct Note {
     HoldingKey key;
     RecordId record;
+    int parity = 0;  // Once a survey has parsed the manifest.
   };
 
   bool is_held(const Note& note) const;
