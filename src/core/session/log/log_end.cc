@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/check.h"
+#include "core/paxos/hearing.h"
 #include "core/paxos/mark.h"
 #include "core/paxos/roll.h"
 #include "core/paxos/rounds.h"
@@ -266,8 +267,18 @@ class FindLogEnd : public Operation {
       return end(LogEnd{view_, mark});
     }
     reload_ = nullptr;
-    step_ = tell_witnesses(context_.peers, view_, [this, mark](const Status& told) {
-      told ? end(LogEnd{view_, mark}) : end(told.error());
+    end_once_told(view_, mark);
+  }
+
+  // Only a linearizable read is sure to show which of the witnesses have departed.
+  void end_once_told(const wire::SessionView& known, const wire::Mark& mark) {
+    step_ = tell_witnesses(context_.peers, known, [this, known, mark](const Status& told) {
+      if (told) return end(LogEnd{view_, mark});
+      const auto on_read = [this, known, mark, told](const Result<wire::SessionView>& now) {
+        if (!now) return end(now.error());
+        shows_more_departures(*now, known) ? end_once_told(*now, mark) : end(told.error());
+      };
+      step_ = context_.catalog_client.reload(known.manifest(), Freshness::kLinearizable, on_read);
     });
   }
 
