@@ -9,6 +9,14 @@ An independent test of the real programs, by a model, found it in `7c022a74`.
 **Fix.** Both do with the racks that are up, by the rule of [L702](bug-L702-votes-beside-dead-racks.md), which has the options and the cost. No `forget` is needed.
 The absent slot counts as a witness in the next revival, since it is known to have no vote. Otherwise a second cut would need the very same two machines.
 
+**What the first form broke.** An independent test of the real programs, by a model, found two faults in that witness.
+
+- A revival was tried only if some node *said* that its vote was on disk. If the others were voting, off or blank, a session that could be revived was called *lost*. An absent slot is now reason enough to try, and eviction does not take it for a blank disk.
+- The absent node counted as told of a revival, although no later hearing asks it. After an unnoticed rollback of etcd, a second revival dropped an acknowledged write. It no longer counts. So if two machines of three take turns in
+  being down through two power cuts, the session can be read, but is resumed only once the missing one is back or forgotten.
+
+`AbsentThird.*` and `DeadRacks.DoSoEvenIfNoOtherNodeHasRebooted` show them.
+
 **Cost.** When machines return one by one, a session is revived at the second and rolled again at the third.
 
 **Tests.** `DeadRacks.StopNoRevival`, `DeadRacks.MayTakeThePlaceOfOthersInARevival`, `DeadRacks.StopNoRecoveryOnceForgotten` and

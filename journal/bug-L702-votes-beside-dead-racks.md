@@ -28,6 +28,6 @@ are late, as after a power cut, would put sessions of a large cluster on five ra
 
 **Cost.** The narrowest code's memory, as for [L701](bug-L701-votes-beside-a-dead-rack.md). A rack that returns with its memory has no vote in such an extent,
 so it counts as failed until the steward has rolled. `status`, `ok-to-stop` and `/readyz` count it so. If a further rack loses its memory before then, with t already out,
-the session needs `recover`, where it used to come back with the first rack.
+the session needs `recover`, where it used to come back with the first rack. If that further rack is only down, the session waits for it.
 
 **Tests.** `RebootsBesideDeadRacks.*` and `DeadRacks.*` fail without the fix, but for those that hold what must not change.

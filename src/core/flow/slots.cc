@@ -24,6 +24,7 @@ Slots::Slots(Peers& peers, const wire::SessionView& view, wire::Extent extent)
     const NodeId node{slot.holder().node()};
     slot_peers_.push_back(&peers.at(address_of(view, node), node));
   }
+  may_be_revived_ = std::ranges::any_of(extent_.slots(), is_absent);
   note(view);
 }
 

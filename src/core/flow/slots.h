@@ -37,7 +37,8 @@ class Slots {
   // its node has said so or was forgotten. Silence never makes a slot gone, however long it lasts.
   SlotMask gone() const { return gone_ | departed_; }
   bool is_gone(int slot) const { return gone()[slot]; }
-  // Whether a slot that is gone has said that a disk has its vote, or may have it (R17).
+  // Whether a slot that is gone has said that a disk has its vote, or may have it (R17). An
+  // absent slot is as good a witness.
   bool may_be_revived() const { return may_be_revived_; }
   bool has_lost_its_majority() const {
     return size() - static_cast<int>(gone().count()) < majority_of(extent_);

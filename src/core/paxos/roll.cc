@@ -41,7 +41,8 @@ void apply_revival(wire::Manifest& manifest, const wire::Mark& final_mark, wire:
   witnesses.set_extent(open.id());
   witnesses.set_tolerance(open.code().tolerance());
   for (const wire::Slot& slot : open.slots()) {
-    witnesses.add_nodes(slot.holder().incarnation() != 0 ? slot.holder().node() : 0);
+    const bool can_be_told = slot.holder().incarnation() != 0 && !is_absent(slot);
+    witnesses.add_nodes(can_be_told ? slot.holder().node() : 0);
   }
   apply_roll(manifest, final_mark, std::move(successor));
   *manifest.add_untold() = std::move(witnesses);

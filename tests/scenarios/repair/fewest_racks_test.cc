@@ -55,6 +55,52 @@ TEST_F(FewestRacks, LetASessionLeaveFullNodesWhileOneIsDead) {
   EXPECT_GT(bytes, cluster().shape().arena_bytes);
 }
 
+// Three machines lose power, and the session is revived on the first two.
+class AbsentThird : public Operated {
+ protected:
+  void SetUp() override {
+    Shape shape = three_racks();
+    shape.disk_bytes = 4 * kMiB;
+    start(shape);
+    leave("s", 1, 0);
+    nodes_ = holders("s");
+    nodes_[2]->power_off();
+    power_cycle({nodes_[0], nodes_[1]});
+    run_for(30s);
+    ASSERT_TRUE(is_absent(open_extent(manifest("s")).slots(2)));
+  }
+  Result<ScriptedSession> resume() {
+    return ScriptedSession::resume(cluster().client("owner"), "s").wait();
+  }
+
+  std::vector<Node*> nodes_;
+};
+
+TEST_F(AbsentThird, MakesNoSessionLostWhileItsLastDiskIsOnlyOff) {
+  nodes_[0]->power_off();
+  nodes_[1]->power_off();
+  nodes_[1]->drive().set_image({});
+  nodes_[1]->power_on();
+  nodes_[2]->power_on();
+  run_for(30s);
+  EXPECT_TRUE(resume().is(ErrorCode::kLostForNow));
+  nodes_[0]->power_on();
+  run_for(30s);
+  expect_intact("s");
+}
+
+// The second machine's disk would be enough for another revival, if etcd lost this one (R18).
+TEST_F(AbsentThird, DoesNotCountAsToldOfARevival) {
+  nodes_[1]->power_off();
+  power_cycle({nodes_[0]});
+  nodes_[2]->power_on();
+  run_for(30s);
+  EXPECT_TRUE(resume().is(ErrorCode::kLostForNow));
+  nodes_[1]->power_on();
+  run_for(30s);
+  expect_intact("s");
+}
+
 struct Outage {
   int racks;
   uint32_t tolerance;
@@ -152,6 +198,21 @@ TEST_P(DeadRacks, MayTakeThePlaceOfOthersInARevival) {
   for (Node* node : dead_) node->power_on();
   for (size_t i = GetParam().tolerance; i < living_.size(); ++i) living_[i]->power_on();
   run_for(30s);
+  EXPECT_EQ((*ScriptedSession::open(cluster().client("reader"), "s")).blocks(), written_["s"]);
+  ASSERT_TRUE(forget(cluster(), {living_.begin(), living_.begin() + GetParam().tolerance}));
+  EXPECT_EQ(resume_and_read("s"), written_["s"]);
+}
+
+TEST_P(DeadRacks, DoSoEvenIfNoOtherNodeHasRebooted) {
+  start_with(/*disk_bytes=*/4 * kMiB);
+  ScriptedSession session = fill("s", 1, 0);
+  kill_racks();
+  append(session, 8);
+  const std::vector<Node*> broken(living_.begin(), living_.begin() + GetParam().tolerance);
+  for (Node* node : broken) node->power_off();
+  for (Node* node : dead_) node->power_on();
+  ASSERT_TRUE(forget(cluster(), broken));
+  run_for(30s);
   EXPECT_EQ(resume_and_read("s"), written_["s"]);
 }
 
@@ -205,7 +266,7 @@ TEST_P(RebootsBesideDeadRacks, LoseNothing) {
 
 INSTANTIATE_TEST_SUITE_P(Few, RebootsBesideDeadRacks,
                          testing::Values(Outage{5, 2, 1}, Outage{9, 3, 2}, Outage{9, 3, 3},
-                                         Outage{10, 3, 3}),
+                                         Outage{10, 3, 2}, Outage{10, 3, 3}),
                          name_of_outage);
 
 }  // namespace
