@@ -80,7 +80,7 @@ def test_the_page_shows_a_rack_failure_where_a_session_lives_and_the_recovery(sh
     assert racks_that_are("down", page) == doomed
     assert all(slot["node"] in page.split('id="session"')[1] for slot in slots)
     assert "agent-" not in json.dumps(ask("/status.json"))
-    assert ask("/session.json?%3Cb%3E%26%C3%A9")["session"] == "<b>&??"
+    assert ask("/session.json?%3Cb%3E%26%C3%A9")["session"] == "<b>&é"
 
     shell.run("repair", "--cap", "0")
     shell.until(lambda: repair()["idle"])
