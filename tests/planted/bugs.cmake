@@ -95,7 +95,7 @@ plant(AWitnessMatchesAnyArena campaign core/store/witness.cc
 plant(ACrashCostsTheVotes campaign core/store/witness.cc [[if (!unbroken) renew(fresh);]] [[renew(fresh);]])
 plant(ANodeIsReadyBeforeItsRepair campaign core/repair/steward/readiness.cc [[if (is_safe(*held_up_by_))]] [[]])
 plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile core/repair/steward/safety.cc
-  [[if (const char* why = why_short(ctx, condition, votes == open.slots_size()))]] [[if (const char* why = nullptr)]])
+  [[if (const char* why = why_short(ctx, condition, open.are_all_up))]] [[if (const char* why = nullptr)]])
 plant(SafetyOverlooksRepairThatIsStuck NoHolderMayStopWhileAShortWriteCannotBeCompleted core/repair/steward/safety.cc
   [[condition.blocks().degraded > 0 && (is_stuck || is_paused)]] [[condition.blocks().degraded > 0 && is_paused]])
 plant(ASurveyMissesAHandover SaysYesOnlyAfterTwoPassesBetweenWhichNoObjectionHasLeftAMember core/repair/steward/safety.cc
