@@ -172,8 +172,12 @@ When a silent node may be given up. These led to [two errors](two-errors.md) in 
 - [H240](bug-H240-no-verdict-on-a-damaged-block.md): a read of a damaged block could time out in place of a verdict.
 - [H506](bug-H506-bystander-of-a-flood.md): a client behind a flooded link was told *lost for now*.
 - [H510](bug-H510-a-proof-with-an-old-view.md): a verdict waited for a node that was already presumed dead.
-- [H512](bug-H512-a-stranger-that-greets.md), open: a few bytes from another program count as a dead node's life.
+- [H512](bug-H512-a-stranger-that-greets.md): a few bytes from another program counted as a dead node's life.
 - [suspects-sessions](suspects-sessions.md): a suspect: *lost* without a proof.
+- [H767](bug-H767-a-slow-revival-was-called-silent.md): nodes that were slow to answer a revival were called silent.
+- [H820](bug-H820-a-verdict-after-the-clients-own-jam.md): a client that had been jammed called healthy holders silent.
+- [S605](bug-S605-a-false-vouch.md): a tenant's false vouch delays the verdicts of all.
+- [W902](bug-W902-failed-dials-passed-for-dead-nodes.md): a client without descriptors called a healthy session *lost for now*.
 
 ### Recovering or deleting without a majority
 
@@ -234,6 +238,13 @@ These led to [epochs](epochs.md) and [the census](census.md). The entries call a
 - [L724](bug-L724-rollback-amid-an-upgrade.md): nodes of 0.3.0 free the sessions that the command says are kept.
 - [L725](bug-L725-position-taken-twice.md): a rollback to an older snapshot spoilt one to a newer.
 - [L726](bug-L726-empty-later-session.md): an empty session that the snapshot lacked was neither named nor kept.
+- [L840](bug-L840-late-nodes-lose-a-session.md): a session that only late nodes had could still be destroyed.
+- [L841](bug-L841-status-allows-reboots.md): `status` and `/readyz` let a rolling reboot erase spared sessions.
+- [L842](bug-L842-reply-after-the-alarm.md): a node erased its data when it started against a rolled-back etcd.
+- [L843](bug-L843-snapshot-of-0.2.md): a rollback to a snapshot of 0.2.0 did not bring working sessions back.
+- [L845](bug-L845-second-rollback-after-0.3.0.md): after a recovery by 0.3.0, a second rollback stranded writes.
+- [W844](bug-W844-stale-listing.md): a stale read of etcd hid sessions from a listing.
+- [suspects-rollback](suspects-rollback.md): suspects of freeing, rollbacks and old seeds.
 
 ### Identity and membership
 
@@ -258,6 +269,10 @@ Which cluster a node or a client belongs to, and which nodes are members. See [i
 - [H505](bug-H505-withheld-fragments.md): a node that waited for etcd withheld a fragment that reads and repair needed.
 - [L768 and L769](bug-L768-late-volumes.md): nodes that start before their volume is mounted.
 - [W621](bug-W621-working-directory.md): a node's folder depended on the working directory.
+- [H608](bug-H608-hung-disk-is-never-down.md): a node whose disk hung never counted as down.
+- [H611](bug-H611-wait-for-a-forgotten-node.md): each restart waited 90 s for a forgotten node.
+- [H703](bug-H703-borrowed-addresses.md): a new machine at a node's address ended that node's votes.
+- [L769](bug-L769-volume-of-the-identity.md): a node whose own folder was not mounted replaced itself.
 
 ### The critical window
 
@@ -274,6 +289,7 @@ Owners used to change a block's parity themselves. Now [only the steward does](c
 - [H120](bug-H120-long-window-in-a-full-cluster.md): in a full cluster, a truncation under a long window timed out.
 - [H159](bug-H159-own-eviction.md): a promotion rolled without end while it awaited its own session's eviction.
 - [L608](bug-L608-the-next-owner-was-told-protected.md): the next owner's truncation claimed a protection that was not there.
+- [H821](bug-H821-a-truncation-gave-up-early.md): a truncation gave up its wait for parity after a second.
 
 ### Moving and freeing fragments
 
@@ -309,6 +325,14 @@ These led to [one rule before every free](freeing.md).
 - [L601](bug-L601-steward-misses-a-move.md): a steward vouched for a session by a manifest that was out of date.
 - [L701](bug-L701-votes-beside-a-dead-rack.md): with one of nine racks dead, single reboots lost every session.
 - [suspects-repair](suspects-repair.md): three suspicions about repair and membership, tried.
+- [H601](bug-H601-slow-disk-stops-placement.md): one slow disk failed every create.
+- [H602](bug-H602-writes-end-with-few-racks.md): with one of the fewest racks down, writes ended at 32,768 records.
+- [H603](bug-H603-restarts-without-etcd.md): restarts in turn stop sessions while etcd has no majority.
+- [H617](bug-H617-flapping-rack-among-fourteen.md): on 14 racks, a flapping rack got new data.
+- [H802](bug-H802-slow-node-under-a-cap.md): under a cap, one slow node held back all repair.
+- [H806](bug-H806-handover-of-a-busy-session.md): a busy session stayed unchecked, and held up every stop.
+- [L702](bug-L702-votes-beside-dead-racks.md): with two of nine racks dead, single reboots lost every session.
+- [W805](bug-W805-untold-witnesses-that-left.md): resumes waited for machines that had been replaced.
 
 ### Zones
 
@@ -320,6 +344,7 @@ These led to [one rule before every free](freeing.md).
 - [L196](bug-L196-room-only-in-a-zone-at-its-limit.md): repair stayed stuck on full nodes if the only room was in a zone at its limit.
 - [H121](bug-H121-unequal-zones-refuse.md): unequal zones refused sessions and held up drains without need.
 - [W610](bug-W610-drain-of-a-zone.md): the drain of a zone succeeded and did nothing.
+- [L800](bug-L800-drain-ends-a-held-move.md): after a drain, the loss of one zone destroyed blocks.
 
 ### Full nodes, quotas and eviction
 
@@ -338,6 +363,7 @@ These led to [one rule before every free](freeing.md).
 - [H509](bug-H509-slots-of-an-empty-draft.md): the slots of a failed import held up a drain for ten minutes.
 - [H511](bug-H511-repair-stalls-beside-lost-blocks.md): one lost block stalled the repair of the others.
 - [H766](bug-H766-quota-refuses-a-revival.md): a tenant's quota refused its revival.
+- [H847](bug-H847-upgrade-of-a-full-cluster.md): a full cluster does not get ready after the upgrade from 0.2.0.
 
 ### Whether a node may stop
 
@@ -375,6 +401,8 @@ See [safe to stop](safe-to-stop.md).
 - [W603](bug-W603-restored-session-stays-lost.md): `status` called a restored session lost, and advised deleting it.
 - [W604](bug-W604-removed-disk-goes-unnoticed.md): `status` promised that removed disks outlive a power cut.
 - [W605](bug-W605-idle-without-the-tolerance.md): repair was called idle while sessions lacked their tolerance.
+- [W801](bug-W801-lost-before-a-revival.md): `status` called sessions lost that were waiting for their revival.
+- [W803](bug-W803-small-faults-of-status.md): small faults of `status` and the alerts.
 
 ### Disks
 
@@ -382,6 +410,15 @@ See [safe to stop](safe-to-stop.md).
 - [H762](bug-H762-overwrites-on-btrfs.md): on btrfs, overwrites ended nodes of a half-empty cluster.
 - [L613](bug-L613-passing-read-error.md): a passing read error destroyed fragments.
 - [L760](bug-L760-later-rocksdb.md): a node erased an index that a later RocksDB had written.
+- [H605](bug-H605-passing-errors-were-invalid.md): a file system that was full for a moment kept a node down.
+- [H609](bug-H609-no-revival-with-few-racks.md): nothing revived while one of three machines stayed dead.
+- [H610](bug-H610-holds-were-weighed-by-the-slot.md): with disks, one overwrite ended the stream of a large session.
+- [H615](bug-H615-a-start-sized-the-disk-too-early.md): a start enlarged a disk that it then refused, and refused a size that fitted.
+- [H804](bug-H804-needless-revival.md): a partition and one reboot fenced owners whose sessions had their majority.
+- [H860 to H865](bug-H860-small-ones-of-disks-and-settings.md): small bugs of disks, `up` and node.toml.
+- [S602 and H607](bug-S602-H607-the-index-had-a-fixed-share.md): small blocks filled the index of a disk that was nearly empty.
+- [W705](bug-W705-parts-of-a-disk-go-unnoticed.md): `status` promised that disks without some of their files outlive a power cut.
+- [suspects-disks](suspects-disks.md): suspects about disks, and what a try showed.
 
 ### Drafts and replacements
 
@@ -390,6 +427,8 @@ See [safe to stop](safe-to-stop.md).
 - [L710](bug-L710-a-live-draft-expired.md): a live draft expired after `set_ttl`.
 - [W606](bug-W606-a-deleted-session-stayed-listed.md): a deleted session stayed in the listing.
 - [W713](bug-W713-a-stale-etcd-made-a-session-lost.md): a stale read of etcd made a healthy session *lost*.
+- [L712](bug-L712-the-mark-decides-a-replacement.md): the replacement of a silent session undid a later resume.
+- [L823](bug-L823-a-replacement-undid-a-time-to-live.md): `put --replace` undid a change of the time to live.
 
 ### Reads, writes and pipelines
 
@@ -421,6 +460,7 @@ See [lateness](lateness.md).
 - [H6](bug-H6-lost-session-in-the-way.md): a lost session held up a healthy one.
 - [H7](bug-H7-others-latency.md): other sessions' reads slow down when racks lose power.
 - [H70 and H71](bug-H70-H71-overload.md): overload cost more than its aims allow.
+- [H604](bug-H604-surveys-slow-reads.md): a node that was not ready slowed everybody's reads.
 
 ### Reaching nodes and etcd
 
@@ -453,6 +493,7 @@ See [lateness](lateness.md).
 - [H3](bug-H3-renewed-certificates.md): renewing certificates dropped etcd's hosts.
 - [H19](bug-H19-revoked-token.md): a read with a revoked token waited for its deadline.
 - [S601](bug-S601-forged-mark.md): a forged mark led an administrator into another tenant's session.
+- [S604](bug-S604-many-connections.md): a tenant could exhaust a node's memory through many connections.
 
 ### The C++ and Python libraries
 
@@ -470,6 +511,12 @@ See [lateness](lateness.md).
 - [W607](bug-W607-a-size-of-zero-after-a-fork.md): after a fork, a session had no blocks.
 - [W763](bug-W763-export-to-an-async-file.md): an export to an async file succeeded and wrote nothing.
 - [W764](bug-W764-zero-byte-in-c.md): C listed a session under another name.
+- [H606](bug-H606-fork-beside-a-first-call.md): a fork beside another thread's first call wedged the child.
+- [H612](bug-H612-cancellations.md): a cancelled import was never freed.
+- [H613](bug-H613-two-clients-in-one-process.md): loading libshardkeep.so beside the Python package aborted the process.
+- [H614](bug-H614-advice-split-the-callers-mapping.md): a mapping could not grow after a restore into it.
+- [H622](bug-H622-calls-in-exit-handlers.md): with TLS, calls in an exit handler timed out.
+- [W901](bug-W901-small-answers-of-the-client.md): three small wrong answers of the client and the command line.
 
 ### The command line
 
@@ -484,6 +531,8 @@ See [lateness](lateness.md).
 - [L610, W609 and S603](bug-L610-one-way-to-replace-a-file.md): four ways to replace a file.
 - [L611](bug-L611-signal-deletes-disks.md): a reboot deleted the cluster of `up --disk`.
 - [L612](bug-L612-copied-folder.md): `down` of a copied folder destroyed the original.
+- [H616](bug-H616-rm-after-harm.md): `rm --lost` named nothing if interrupted, and `rm` could not delete a damaged publication.
+- [L822](bug-L822-an-empty-salvage-replaced-a-backup.md): the salvage of a wholly lost session replaced its backup.
 
 ### LangGraph: runs that overtake each other
 
@@ -506,6 +555,9 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [W617](bug-W617-update-beside-a-stream.md): after an update beside a stream, an answer went to an earlier question.
 - [W618](bug-W618-unserialisable-value.md): after a value that could not be serialised, an answer went to an earlier question.
 - [W730](bug-W730-answer-without-a-write.md): `invoke(None)` gave the last answer to the next question too.
+- [H887](bug-H887-an-answer-that-landed-late.md): an answer that was stored late fenced a later update.
+- [W889](bug-W889-questions-side-by-side-in-one-task.md): questions that one task asks side by side can swap their answers (open).
+- [W890](bug-W890-a-retry-under-a-later-id.md): a retry asks under the id of a later call (open).
 
 ### LangGraph: pruning, deleting, copying and expiry
 
@@ -533,6 +585,7 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [H733](bug-H733-streams-in-a-full-cluster.md): refused streams kept `prune` from working in a full cluster.
 - [L614](bug-L614-deleted-ancestors.md): deleting an old run destroyed its thread.
 - [L615](bug-L615-ttl-of-an-earlier-stream.md): the end of an earlier stream brought its ttl back.
+- [H886](bug-H886-prune-beside-a-busy-worker.md): a prune beside a busy worker ended in doubt.
 
 ### LangGraph: storing and reading a step
 
@@ -557,8 +610,8 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [W619](bug-W619-history-by-clocks.md): the history followed the workers' clocks.
 - [W620](bug-W620-private-names.md): a new release of LangGraph could turn the checks off.
 - [W731](bug-W731-forgotten-failure.md): a failed save was forgotten, and an answer approved another draft.
-- [H738](bug-H738-event-stream-that-is-kept.md): an `astream_events` that was left fences the next run (open).
-- [H739](bug-H739-questions-that-change.md): a question whose id and value both change ignores a bare answer (open).
+- [H738](bug-H738-event-stream-that-is-kept.md): an `astream_events` that was left fenced the next run.
+- [H739](bug-H739-questions-that-change.md): a question whose id and value both change ignored a bare answer.
 - [W736](bug-W736-questions-with-new-ids.md): a question with a new id got the wrong bare answer, or none.
 - [W737](bug-W737-serialised-before-a-subclass.md): values were serialised before a subclass had seen them.
 
@@ -581,6 +634,13 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [W613](bug-W613-weights-changed-during-a-start.md): old weights' chunks were stored under the new weights' fingerprint.
 - [W614](bug-W614-settings-in-the-fingerprint.md): servers with different settings shared their KV cache.
 - [W750](bug-W750-weights-that-change-later.md): vLLM loaded old chunks after an update of its weights, or of an adapter.
+- [L882](bug-L882-parts-of-chunks.md): a hybrid model's answer was stored where no next turn looked.
+- [L883](bug-L883-a-lookup-in-two-calls.md): a rival hid a prompt that was looked up in two calls.
+- [L884](bug-L884-deleted-by-name.md): a KV store could delete the session that another server had just made anew.
+- [L888](bug-L888-a-hole-filled-beyond-its-end.md): chunks behind a hole stayed hidden if it was filled beyond its end.
+- [W880](bug-W880-adapters-loaded-again.md): a LoRA adapter that was loaded again was answered from its old weights' chunks.
+- [W881](bug-W881-a-small-change-of-the-weights.md): a small change to the weights kept the fingerprint.
+- [W885](bug-W885-a-mount-during-a-start.md): weights that are mounted during an engine's start pass for the loaded ones (open).
 
 ### The project's own tests
 
@@ -590,3 +650,4 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [Four more tests failed now and then](bug-flaky-tests-under-load.md).
 - [T601](bug-T601-half-built-loop.md): a half-built event loop failed a test now and then.
 - [T770](bug-T770-restart-before-the-last-thread.md): tests restarted a node before its last thread had ended.
+- [T900](bug-T900-compacted-history-stopped-the-lab.md): a compaction of etcd stopped a run of the lab now and then.
