@@ -46,6 +46,9 @@ class Run {
         one_of(random_, {100, 3000, 3000, 20'000, 80'000}) * static_cast<int>(settings.max_k());
     stage_.fragile_disks =
         chance(random_, 0.5) ? std::max(1, static_cast<int>(settings.tolerance()) - 1) : 0;
+    stage_.has_room = life == Life::kPlain;
+    stage_.is_all_critical = stage_.has_room && stage_.fragile_disks > 0 && seed % 4 == 0;
+    if (stage_.is_all_critical) stage_.fragile_disks = static_cast<int>(settings.tolerance());
     for (Node& node : cluster_.nodes()) nodes_.push_back(&node);
     fragile_ = some_of(random_, nodes_, stage_.fragile_disks);
     stage_.is_mixed = life == Life::kBusy;
@@ -147,6 +150,7 @@ class Run {
       case 5:
         world_.trace().say("FAULT the disk of {} stalls", node.name());
         node.drive().stall_for(length);
+        stage_.note_fault(node.host(), length);
         return end_after(length, [] {});
       case 6:
         return take_down(node, length, [&] { node.drive().fail_next_commit(); });
@@ -173,6 +177,7 @@ class Run {
     if (!down_.insert(&node).second) return;
     world_.trace().say("FAULT {} is taken down", node.name());
     fault();
+    stage_.note_fault(node.host(), length);
     end_after(length, [this, &node] {
       down_.erase(&node);
       if (!node.is_up()) node.power_on();
@@ -189,6 +194,7 @@ class Run {
     Etcd& etcd = cluster_.etcd();
     for (int member = 0; member < etcd.size() && nodes.size() == nodes_.size(); ++member) {
       etcd.stop(member);
+      stage_.note_fault(etcd.host(0), length + stagger);
       end_after(length + spread(random_, 1ms, stagger), [&etcd, member] { etcd.start(member); });
     }
   }
@@ -209,6 +215,7 @@ class Run {
     std::vector<Host*> hosts = hosts_of(some_nodes());
     if (chance(random_, 0.7)) hosts.push_back(&one_of(random_, users_).client().host());
     world_.trace().say("FAULT {} hosts are cut off", hosts.size());
+    for (const Host* host : hosts) stage_.note_fault(*host, length);
     const auto gate = gates_.insert(gates_.end(), cluster_.network().isolate(hosts));
     end_after(length, [this, gate] { gates_.erase(gate); });
   }
@@ -219,6 +226,7 @@ class Run {
     if (std::ranges::count(fragile_, &node) == 0 || images_.empty()) return take_images();
     world_.trace().say("FAULT the disk of {} is harmed", node.name());
     if (chance(random_, 0.3)) {
+      stage_.note_fault(node.host(), 24h);  // Rot counts until it is found.
       for (int i = 0; i < 200; ++i) drive.rot(random_.below(64 * stage_.largest_block));
       return;
     }

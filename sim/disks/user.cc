@@ -6,10 +6,32 @@
 #include "sim/world/random.h"
 
 namespace shardkeep::sim::disks {
+namespace {
+
+// As long as the guarantees allow after a partition.
+constexpr Duration kTimeToComeBack = 20s;
+
+}  // namespace
 
 void Stage::fail(const std::string& why) {
   cluster.world().trace().say("VIOLATION {}", why);
   if (violation.empty()) violation = why;
+}
+
+void Stage::note_fault(const Host& host, Duration length) {
+  faulty_until[&host] = std::max(faulty_until[&host], cluster.world().now() + length);
+}
+
+bool Stage::excuses_a_failure(const Host& client, Duration since) {
+  const auto was_faulty = [&](const Host& host) {
+    const auto fault = faulty_until.find(&host);
+    return fault != faulty_until.end() && fault->second + kTimeToComeBack >= since;
+  };
+  const auto nodes =
+      std::ranges::count_if(cluster.nodes(), [&](Node& node) { return was_faulty(node.host()); });
+  const auto tolerance = static_cast<int>(cluster.settings().tolerance());
+  return !has_room || was_faulty(client) || was_faulty(cluster.etcd().host(0)) ||
+         nodes > (is_all_critical ? tolerance : std::max(1, tolerance - 1));
 }
 
 User::User(Stage& stage, std::string name)
@@ -18,6 +40,7 @@ User::User(Stage& stage, std::string name)
 void User::work() {
   is_idle_ = !stage_.is_working || !stage_.violation.empty();
   if (is_idle_) return;
+  began_ = stage_.cluster.world().now();
   Random& random = stage_.random;
   if (must_remove_ || (!states_.empty() && chance(random, 0.005))) return remove();
   if (states_.empty()) return create();
@@ -37,6 +60,10 @@ void User::judge(const Error& error, const char* call) {
   stage_.cluster.world().trace().say("CALL {} {}: {}", name_, call, error.message);
   if (error.code == ErrorCode::kLost || error.code == ErrorCode::kNotFound) {
     stage_.fail(fmt::format("lost: {} of {} says {}", call, name_, error.message));
+  }
+  if (error.code != ErrorCode::kFenced && !stage_.excuses_a_failure(client_->host(), began_)) {
+    stage_.fail(
+        fmt::format("hang: within the tolerance, {} of {} says {}", call, name_, error.message));
   }
 }
 
@@ -102,7 +129,7 @@ Change User::draw_change(Texts& state) {
     state.resize(index);
     return {.kind = Change::Kind::kTruncate, .index = index};
   }
-  if (!state.empty() && chance(random, 0.05))
+  if (!state.empty() && chance(random, 0.05) && !stage_.is_all_critical)
     return {.kind = Change::Kind::kDemote, .index = index};
   const std::string word = fmt::format("{}.{} ", name_, ++texts_made_);
   const auto text = std::make_shared<std::string>();
@@ -113,7 +140,7 @@ Change User::draw_change(Texts& state) {
   return {.kind = overwrites ? Change::Kind::kOverwrite : Change::Kind::kAppend,
           .index = overwrites ? index : 0,
           .data = std::as_bytes(std::span(*text)),
-          .critical = chance(random, 0.5),
+          .critical = chance(random, 0.5) || stage_.is_all_critical,
           .keep_alive = text};
 }
 

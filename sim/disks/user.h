@@ -11,13 +11,19 @@ namespace shardkeep::sim::disks {
 // What the users of one run share.
 struct Stage {
   void fail(const std::string& why);
+  void note_fault(const Host& host, Duration length);
+  // Whether faults since then have hit etcd, that client, or more nodes than its blocks can spare.
+  bool excuses_a_failure(const Host& client, Duration since);
 
   Random random;
   Cluster cluster;
   int largest_block = 0;
   int fragile_disks = 0;  // So many may lose what they have. No block's class allows fewer.
   bool is_mixed = false;  // Some nodes have no disk yet.
+  bool is_all_critical = false;
+  bool has_room = true;  // Otherwise a call may fail without any fault.
   bool is_working = true;
+  std::map<const Host*, Duration> faulty_until = {};
   std::string violation = {};
 };
 
@@ -57,6 +63,7 @@ class User {
   std::weak_ptr<Handle> owner_;
   std::weak_ptr<Handle> deposed_;
   std::deque<Texts> states_;  // From the latest that anybody has seen on. Empty without a session.
+  Duration began_{};          // The running calls.
   bool must_resume_ = false;
   bool must_remove_ = false;
   bool is_idle_ = false;
