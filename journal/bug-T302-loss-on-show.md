@@ -16,3 +16,5 @@ a minute in the larger run. So the loss stayed on show, and its repair waited to
 **The fix.** A session with lost blocks goes first once its nodes have changed. In `RepairTest.ALossThatHasEnded*` the count ends within 8 s, where it took 16.
 
 **If it comes back,** compare `shardkeep_membership_down_total` with the number of nodes that died.
+
+A later run had 3,000 sessions on 16 racks and overloaded cores, with 300 deletions, a restart of all nodes, and two racks dead straight after it. None of 40 reports counted a lost block.

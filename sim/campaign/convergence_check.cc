@@ -168,8 +168,6 @@ Result<TrackedHandlePtr> ConvergenceCheck::await_report(Session& session, bool a
 // Acknowledged writes may be missing, but whatever is there was written.
 void ConvergenceCheck::salvage(Session& session) {
   cluster_.world().counters().add("audit.salvages");
-  // A node that is still starting refuses a salvage, whereas the recovery waits for its marks.
-  run_until([this] { return cluster_.is_ready(); }, kCallTimeout);
   Client& client = cluster_.client("auditor");
   Handle* handle = nullptr;
   const Status opened = retry("a salvage", [&](const Oracle::Then& then) {

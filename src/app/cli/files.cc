@@ -173,11 +173,15 @@ void append_file(Client& client, const std::string& name, const Input& input,
                                      count_blocks(first)));
 }
 
+Result<Session> open_for_its_options(Client& client, const std::string& name) {
+  auto session = client.open(name);
+  return session.is(ErrorCode::kLost) ? client.open(name, {.salvage = true}) : session;
+}
+
 // The new session has the options of the old one, except those that are given.
 CreateOptions options_of_a_replacement(Client& client, const std::string& name,
                                        const PutOptions& options) {
-  auto old = client.open(name);
-  if (old.is(ErrorCode::kLost)) old = client.open(name, {.salvage = true});
+  auto old = open_for_its_options(client, name);
   const SessionOptions had =
       old.is(ErrorCode::kNotFound) ? SessionOptions() : or_throw(old).options();
   return {.critical_first = had.critical_first,
@@ -189,8 +193,9 @@ CreateOptions options_of_a_replacement(Client& client, const std::string& name,
 
 // A time to live that was lifted during the upload must not come back, and delete the new session.
 Status follow_ttl(Client& client, const std::string& name, Session& draft) {
-  const auto old = client.open(name);
-  if (!old || old->options().ttl == draft.options().ttl) return Ok{};
+  const auto old = open_for_its_options(client, name);
+  if (!old) return old.is(ErrorCode::kNotFound) ? Status(Ok{}) : old.error();
+  if (old->options().ttl == draft.options().ttl) return Ok{};
   return draft.set_ttl(old->options().ttl);
 }
 

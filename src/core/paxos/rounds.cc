@@ -102,6 +102,7 @@ class Round : public Operation {
   void on_reply(int slot, const wire::Reply& reply) {
     answered_.set(slot);
     slots_.note(slot, reply);
+    tally_.has_met_an_unready_node |= reply.status() == wire::Reply::UNAVAILABLE;
     const wire::Mark& mark = reply.vote().has_mark() ? reply.vote().mark() : slots_.extent().mark();
     const bool sound = is_well_formed(mark);
     if (sound && precedes(tally_.remembered, mark)) tally_.remembered = mark;

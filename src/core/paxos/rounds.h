@@ -31,6 +31,7 @@ struct Tally {
   // sent.
   wire::Notice notice;
   std::optional<wire::ManifestChanged> later_manifest;
+  bool has_met_an_unready_node = false;  // Such as one that is just starting.
 };
 
 using TallyHandler = std::function<void(const Tally&)>;

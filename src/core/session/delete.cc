@@ -34,9 +34,10 @@ class DeleteSession : public MultiStepCall<Ok> {
   }
 
   DeleteSession(Context& context, const wire::SessionView& view,
-                std::function<void(uint64_t)> on_lapsed, Callback<Ok> done)
+                std::function<void(uint64_t)> on_lapsed, bool awaits_all_slots, Callback<Ok> done)
       : MultiStepCall(context, kReplacementPatience, std::move(done)),
-        on_lapsed_(std::move(on_lapsed)) {
+        on_lapsed_(std::move(on_lapsed)),
+        awaits_all_slots_(awaits_all_slots) {
     close(view);
   }
 
@@ -126,6 +127,8 @@ class DeleteSession : public MultiStepCall<Ok> {
     }
     if (on_lapsed_ && !is_heir_due(manifest(), *latest))
       return finish(on_lapsed_, tenure_of(*latest));
+    if (awaits_all_slots_ && manifest().has_heir_of_tenure() && all.front().silent.any())
+      return end(awaited_error(view_, all.front()));
     end_votes();
   }
 
@@ -180,7 +183,8 @@ class DeleteSession : public MultiStepCall<Ok> {
   wire::SessionView view_;
   const bool is_only_for_a_loss_ = false;
   std::function<void(uint64_t)> on_lapsed_;  // Set if it deletes only for the heir.
-  bool may_take_effect_ = false;             // Some slot may hold its mark, or have ended its vote.
+  const bool awaits_all_slots_ = false;
+  bool may_take_effect_ = false;  // Some slot may hold its mark, or have ended its vote.
 };
 
 class DeleteLost : public Operation {
@@ -246,7 +250,14 @@ Pending delete_lost_sessions(Context& context, const std::string& prefix, Durati
 
 Pending delete_for_the_heir(Context& context, const wire::SessionView& view,
                             std::function<void(uint64_t)> on_lapsed, Callback<Ok> done) {
-  return std::make_unique<DeleteSession>(context, view, std::move(on_lapsed), std::move(done));
+  return std::make_unique<DeleteSession>(context, view, std::move(on_lapsed),
+                                         /*awaits_all_slots=*/false, std::move(done));
+}
+
+Pending delete_for_anothers_draft(Context& context, const wire::SessionView& view,
+                                  std::function<void(uint64_t)> on_lapsed, Callback<Ok> done) {
+  return std::make_unique<DeleteSession>(context, view, std::move(on_lapsed),
+                                         /*awaits_all_slots=*/true, std::move(done));
 }
 
 Pending delete_session(Context& context, const std::string& name, Duration timeout,

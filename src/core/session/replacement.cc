@@ -37,7 +37,7 @@ class SettleReplacement : public Operation {
     const auto on_lapsed = [this](uint64_t) {
       step_ = context_.runtime.clock.after(kLapseWaitsForThePublisher, [this] { withdraw(); });
     };
-    step_ = delete_for_the_heir(context_, view, on_lapsed, [this](const Status& deleted) {
+    step_ = delete_for_anothers_draft(context_, view, on_lapsed, [this](const Status& deleted) {
       if (deleted) return end(deleted);
       end(Error{deleted.is(ErrorCode::kInDoubt) ? ErrorCode::kLostForNow : deleted.error().code,
                 "the session is being replaced, and the old one cannot be deleted yet: " +
@@ -96,13 +96,16 @@ class LookUp : public Operation {
   }
 
   void settle(const wire::SessionView& view) {
-    const auto on_outcome = [this, view](const Status& settled) {
+    // No resume can cancel the heir that 0.3.0 has named, since it is of any tenure.
+    const WithoutEtcd without_etcd =
+        view.manifest().has_heir_of_tenure() ? without_etcd_ : WithoutEtcd::kWaits;
+    const auto on_outcome = [this, view, without_etcd](const Status& settled) {
       if (settled) return look(Freshness::kLinearizable);
-      if (without_etcd_ == WithoutEtcd::kGoesOn && settled.is(ErrorCode::kUnavailable))
+      if (without_etcd == WithoutEtcd::kGoesOn && settled.is(ErrorCode::kUnavailable))
         return finish(done_, view);
       finish(done_, settled.error());
     };
-    step_ = settle_replacement(context_, view.manifest(), on_outcome, without_etcd_);
+    step_ = settle_replacement(context_, view.manifest(), on_outcome, without_etcd);
   }
 
   Context& context_;

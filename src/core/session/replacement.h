@@ -21,6 +21,12 @@ enum class WithoutEtcd : uint8_t { kWaits, kGoesOn };
                                          Callback<Ok> done,
                                          WithoutEtcd without_etcd = WithoutEtcd::kWaits);
 
+// As delete_for_the_heir, but if the end is lost it awaits all slots, since a silent one may
+// remember a resume. Only the publisher's own call may undo that.
+[[nodiscard]] Pending delete_for_anothers_draft(Context& context, const wire::SessionView& view,
+                                                std::function<void(uint64_t)> on_lapsed,
+                                                Callback<Ok> done);
+
 // The request that gives the draft its name if that is free.
 wire::Request publication_of(const wire::Manifest& draft);
 // The one that tells etcd of the end of the tenure for which this session's heir was named.

@@ -1,5 +1,6 @@
 // Replacements whose publisher is cut short, and drafts that are no longer whole (R20).
 #include "core/store/format.h"
+#include "tests/bugs/known_bug.h"
 #include "tests/scenarios/lifetime/drafts.h"
 #include "tests/scenarios/rollback.h"
 
@@ -101,6 +102,56 @@ TEST_F(ResumedTarget, IsSparedEvenIfItsEndIsLost) {
   EXPECT_EQ(seen(s), "lost");
   const ScriptedSession rest = *ScriptedSession::open(s.client("b"), kName, {.salvage = true});
   EXPECT_EQ(rest.handle().log().manifest().id(), id);
+}
+
+// It has not rolled since, so its manifest does not show the resume.
+using LatelyResumedTarget = DeadPublisher;
+
+TEST_F(LatelyResumedTarget, IsSparedWhileTheSlotsThatRememberTheResumeAreSilent) {
+  stale_copies.clear();
+  ASSERT_TRUE(s.resume("next").ok());
+  deliver_the_request();
+  const uint64_t id = s.manifest(kName)->id();
+  std::vector<Node*> holders = s.holders();
+  for (size_t slot = 8; slot < holders.size(); ++slot) holders[slot]->crash();
+  holders.resize(8);
+  power_cycle(holders);
+  s.wait(10s);
+  seen(s);
+  EXPECT_EQ(s.manifest(kName).value_or(wire::Manifest()).id(), id);
+}
+
+TEST_F(ResumedTarget, LeavesItsNameFreeWhenItExpires) {
+  KNOWN_BUG("W825", "not_found");
+  const GatePtr no_withdrawal = s.hold(requests(Request::kPublish));
+  no_hints.reset();
+  ASSERT_TRUE((*s.resume("last")).set_ttl(5s).ok());
+  s.wait(2min);
+  EXPECT_EQ(seen(s), "not_found");
+}
+
+using HeirOfAnyTenure = DeadPublisher;
+
+TEST_F(HeirOfAnyTenure, LetsNoResumeHaveTheOldSessionWhileEtcdIsFull) {
+  stale_copies.clear();
+  request.mutable_publish()->clear_target();
+  deliver_the_request();
+  s.wait(100ms);
+  s.etcd().fill();
+  EXPECT_EQ(s.resume("next").outcome(), "unavailable");
+}
+
+TEST(Replacement, ThatIsDecidedCanBeResumedWhileEtcdIsFull) {
+  KNOWN_BUG("H824", "unavailable");
+  Scenario s;
+  old_session(s);
+  const ScriptedSession draft = draft_of(s, "new");
+  GatePtr last_step = s.hold(requests(Request::kRemove));
+  publish(s, draft);
+  ASSERT_TRUE(s.until_held(last_step));
+  s.etcd().fill();
+  last_step.reset();
+  EXPECT_EQ(s.resume("next").outcome(), "ok");
 }
 
 TEST_F(ResumedTarget, IsSparedByARollbackToASnapshotThatHasTheHeir) {

@@ -135,6 +135,8 @@ class FindLogEnd : public Operation {
     last_failed_ = now();
     after_backoff([this] { begin(); });
     if (reload_ && !is_polling_) return;
+    // That node may be the only one that remembers a mark.
+    if (is<Salvage>() && tally.has_met_an_unready_node && !is_long_unanswered()) return;
     reload([this, tally, gone = slots_->gone(),
             was_long = is_long_unanswered()](const wire::SessionView& latest) {
       if (is<Salvage>()) return settle_for(tally.remembered);
