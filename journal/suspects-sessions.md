@@ -15,3 +15,6 @@ The limits said that a session whose end is *lost* can come back, while `rm --lo
 **Not mended.** The KV stores delete by name after `open` has said *lost*. Of two servers that are told so, the slower can delete the session that the quicker has
 made anew. That was read and not run. It costs chunks that can be computed again, and gives no wrong bytes. The cure is a deletion of one name only if it
 is lost, which the API has only for a prefix.
+
+**A seed that is left.** Since runs with disks judge failed calls, seed 369 of their first 400 fails: a revival is *lost for now* with one node down and a tolerance of one. Another node's disk
+had been harmed earlier, so it may have lacked its vote, which the checker does not count. That is inferred from the list of faults, and was not traced.
