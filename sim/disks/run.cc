@@ -225,8 +225,8 @@ class Run {
     Drive& drive = node.drive();
     if (std::ranges::count(fragile_, &node) == 0 || images_.empty()) return take_images();
     world_.trace().say("FAULT the disk of {} is harmed", node.name());
+    stage_.note_fault(node.host(), 24h);  // The run cannot tell when repair has made up for it.
     if (chance(random_, 0.3)) {
-      stage_.note_fault(node.host(), 24h);  // Rot counts until it is found.
       for (int i = 0; i < 200; ++i) drive.rot(random_.below(64 * stage_.largest_block));
       return;
     }
