@@ -178,9 +178,7 @@ TEST_F(Crowd, ASessionWaitsForOneTurnThoughItsRollGivesItAnotherSteward) {
   // At first, a new steward may not have acted on the failure yet.
   const Duration all_know_at = first_roll + 2 * failure_batch_delay(kMembers);
   for (const auto& [session, wait] : waits) {
-    if (rolled_at[session] > all_know_at) {
-      EXPECT_LT(wait, 1s) << session;
-    }
+    EXPECT_LT(rolled_at[session] + wait, std::max(rolled_at[session], all_know_at) + 1s) << session;
   }
 }
 
