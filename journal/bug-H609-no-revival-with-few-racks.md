@@ -21,3 +21,6 @@ The absent slot counts as a witness in the next revival, since it is known to ha
 
 **Tests.** `DeadRacks.StopNoRevival`, `DeadRacks.MayTakeThePlaceOfOthersInARevival`, `DeadRacks.StopNoRecoveryOnceForgotten` and
 `test_sessions_come_back_after_a_power_cut_that_one_machine_does_not_survive` fail without the fix.
+
+**H807 in larger clusters.** An independent run of 1,100 seeds with disks, by a model, left seed 881 failing. With seven racks and a tolerance of two, an outage
+leaves an extent with three real and two absent slots, and one of the three disks then hangs. Six nodes are healthy, but resumes say *lost for now*.

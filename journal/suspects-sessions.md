@@ -16,5 +16,5 @@ The limits said that a session whose end is *lost* can come back, while `rm --lo
 made anew. That was read and not run. It costs chunks that can be computed again, and gives no wrong bytes. The cure is a deletion of one name only if it
 is lost, which the API has only for a prefix.
 
-**A seed that was not traced.** When runs with disks first judged failed calls, seed 369 of 400 failed: a revival is *lost for now* with one node down and a tolerance of one. Another node's disk
-had been harmed earlier, so it may have lacked its vote, which the checker did not count. That is only inferred from the list of faults. A harmed disk now counts as faulty for the rest of its run, which excuses more than the promises do.
+**A seed that the judge got wrong.** When runs with disks first judged failed calls, seed 369 of 400 failed: a revival is *lost for now* with one node down and a tolerance of one.
+An independent trace, by a model, showed that another node's exchanged disk had no slot yet, so two racks were out. A harmed disk now counts as faulty for the rest of its run, which excuses more than the promises do.
