@@ -7,15 +7,15 @@ empty log.
 
 **Cause.** The recorder of the catalog watches etcd from revision 1. Nodes compact etcd's history by chance, once for each 32 MiB
 that they write, so a cluster's start does that about once in a thousand runs. etcd then cancels the watch. The recorder ignored
-that answer, and asked for the same revision for ever. It could also stop in silence during a run, since it reconnects after five
-quiet seconds. CI kept no files, so the evidence is indirect: an etcd that compacts every 200 ms gives the same output at once,
+that answer, and asked for the same revision for ever.
+CI kept no files, so the evidence is indirect: an etcd that compacts every 200 ms gives the same output at once,
 and reading the recorder of the arenas showed no way for it to stop.
 
-**Fix.** When its history is gone, the recorder lists the oldest revision that is left, notes what differs from its own record,
-deletions included, and watches from there. The lab's error now names the recorder, and one that has died is reported at once.
-Starting the recorder before the nodes would have left the gap at each reconnection.
+**Fix.** If its history is gone at the start, the recorder lists the oldest revision that is left, and watches from there. The lab's
+error now names the recorder, and one that has died is reported at once.
 
-**Cost.** Values that a key had only within the compacted stretch are not recorded.
+**What lost.** Catching up in the same way during a run dates the missed changes too late. An independent reading, by a model, showed that
+the checker could then excuse a wrong loss. So a compaction within the half second of a reconnection still ends the record, and may fail that run.
 
-**Test.** `test_the_recorder_catches_up_with_a_history_that_was_compacted`, which fails without the fix. The storm passes beside
+**Test.** `test_the_recorder_starts_although_the_history_was_compacted`, which fails without the fix. The storm passes beside
 the etcd that compacts every 200 ms.

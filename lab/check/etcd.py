@@ -20,7 +20,6 @@ class Recorder:
     def __init__(self, file):
         self._file = file
         self._revision = 0
-        self._created: dict[str, str] = {}  # For each key that exists, the revision that made it.
         self._lock = threading.RLock()
 
     def follow(self, member: str) -> None:
@@ -34,9 +33,6 @@ class Recorder:
             changes = [e["kv"] for e in events if int(e["kv"]["mod_revision"]) > self._revision]
             for change in changes:
                 self._revision = int(change["mod_revision"])
-                self._created.pop(change["key"], None)
-                if "create_revision" in change:
-                    self._created[change["key"]] = change["create_revision"]
                 line = {"t": time.monotonic_ns(), "revision": self._revision}
                 line["key"] = b64decode(change["key"]).decode(errors="backslashreplace")
                 print(json.dumps(line | {"value": change.get("value")}), file=self._file)
@@ -47,22 +43,19 @@ class Recorder:
         for reply in _ask(member, "watch", {"create_request": watch}):
             result = reply.get("result", {})
             self.note(result.get("events", []))
-            # Any node may compact at any write. Then only the oldest state that is left can be had.
-            if oldest := int(result.get("compact_revision", 0)):
+            # Any node may compact at any write, so the record may have to begin with a listing.
+            # It never skips later on, or the checker would take changes for later than they were.
+            if not self._revision and (oldest := int(result.get("compact_revision", 0))):
                 (listing,) = _ask(member, "kv/range", _EVERY_KEY | {"revision": oldest})
-                self._skip_to(oldest, listing.get("kvs", []))
+                self._begin_at(oldest, listing.get("kvs", []))
                 return self._watch(member)
 
-    def _skip_to(self, revision: int, entries: list[dict]) -> None:
+    def _begin_at(self, revision: int, entries: list[dict]) -> None:
+        entries.sort(key=lambda entry: int(entry["mod_revision"]))
         with self._lock:
-            if revision <= self._revision:
-                return
-            kept = {(entry["key"], entry["create_revision"]) for entry in entries}
-            deleted = sorted(self._created.items() - kept)
-            changes = [{"key": key, "mod_revision": self._revision + 1} for key, _ in deleted]
-            changes += sorted(entries, key=lambda entry: int(entry["mod_revision"]))
-            self.note([{"kv": change} for change in changes])
-            self._revision = revision
+            if not self._revision:
+                self.note([{"kv": entry} for entry in entries])
+                self._revision = revision
 
 
 def _ask(member: str, call: str, request: dict) -> Iterator[dict]:

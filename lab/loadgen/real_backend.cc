@@ -72,7 +72,8 @@ void RealBackend::hand_over(const Result<Session>& session, CallId call, const S
 }
 
 std::vector<BlockInfo> blocks_of(const Session& session) {
-  if (auto listed = session.list()) return *std::move(listed);
+  auto listed = session.list();
+  if (!listed.is_loss() && !listed.is(ErrorCode::kInvalid)) return *std::move(listed);
   std::vector<BlockInfo> blocks;
   for (uint32_t index = 0; index < session.size(); ++index) {
     const Result<BlockInfo> info = session.info(index);

@@ -1,7 +1,6 @@
 """The recorder of the catalog, against a real etcd whose history is compacted as nodes do it."""
 
 import json
-import signal
 import subprocess
 from types import SimpleNamespace
 
@@ -26,21 +25,19 @@ class Etcd:
         command = ["etcd", f"--data-dir={self._folder}", "--logger=zap"]
         command += [f"--listen-peer-urls=http://{self._ip}:2380"]
         command += [f"--{v}-client-urls=http://{self.address}" for v in ("listen", "advertise")]
-        self._process = self._processes.start("etcd", command)
+        self._processes.start("etcd", command)
         get = self._etcdctl("get", "key")
         assert wait_until(
             lambda: not subprocess.run(get, capture_output=True, check=False).returncode, PATIENCE_S
         )
 
-    def restart(self):
-        self._process.kill()
-        self._process.wait()
-        self.start()
-
-    def write_and_compact(self, *commands):
+    def write(self, *commands):
         for command in commands:
             reply = json.loads(run_tool(*self._etcdctl(*command.split(), "--write-out=json")))
-        run_tool(*self._etcdctl("compact", reply["header"]["revision"]))
+        return reply["header"]["revision"]
+
+    def compact(self, revision):
+        run_tool(*self._etcdctl("compact", revision))
 
     def _etcdctl(self, *words):
         return ["etcdctl", "--endpoints", self.address, f"--command-timeout={PATIENCE_S}s", *words]
@@ -61,18 +58,12 @@ def changes_up_to(key, folder):
     return changes()
 
 
-def test_the_recorder_catches_up_with_a_history_that_was_compacted(processes, tmp_path):
+def test_the_recorder_starts_although_the_history_was_compacted(processes, tmp_path):
     etcd = Etcd(processes, tmp_path / "etcd")
     etcd.start()
-    etcd.write_and_compact("put kept 1", "put deleted 1", "put reborn 1")
+    etcd.compact(etcd.write("put older 1", "put deleted 1", "del deleted", "put newer 1"))
     Recorders(processes, None, SimpleNamespace(path=tmp_path)).watch_catalog([etcd.address])
-    first = [("kept", True), ("deleted", True), ("reborn", True)]
-    assert changes_up_to("reborn", tmp_path) == first
-
-    recorder = processes.all[-1]
-    recorder.signal(signal.SIGSTOP)
-    etcd.restart()
-    etcd.write_and_compact("del deleted", "del reborn", "put reborn 2", "put new 1")
-    recorder.signal(signal.SIGCONT)
-    missed = [("deleted", False), ("reborn", False), ("reborn", True), ("new", True)]
-    assert changes_up_to("new", tmp_path) == first + missed
+    first = [("older", True), ("newer", True)]
+    assert changes_up_to("newer", tmp_path) == first
+    etcd.write("del older", "put last 1")
+    assert changes_up_to("last", tmp_path) == [*first, ("older", False), ("last", True)]
