@@ -3,7 +3,6 @@
 import base64
 import io
 import json
-import random
 import re
 import subprocess
 import sys
@@ -13,13 +12,15 @@ from pathlib import Path
 
 import safetensors.torch
 import torch
+from ports import reserved_port
 from test_lmcache import until
 from tiny_server import CHUNK_TOKENS, Server, make_model, tokens
 
 GUIDE = (Path(__file__).parents[2] / "docs/guides/lmcache.md").read_text()
 
 
-def start_machine(stack, model, seeds, port, flags=()):
+def start_machine(stack, model, seeds, flags=()):
+    port = reserved_port()
     adapter, connector = map(json.loads, re.findall(r"```json\n(.*?)```", GUIDE, re.DOTALL))
     adapter["adapter_params"] |= {"seeds": seeds, "timeout": 300}
     connector["kv_connector_extra_config"] |= {
@@ -29,7 +30,7 @@ def start_machine(stack, model, seeds, port, flags=()):
     }
     command = [
         *(sys.executable, "-m", "lmcache.cli.main", "server", "--supported-transfer-mode=auto"),
-        *("--host=127.0.0.1", "--http-host=127.0.0.1", f"--http-port={port + 1}"),
+        *("--host=127.0.0.1", "--http-host=127.0.0.1", f"--http-port={reserved_port()}"),
         *(f"--port={port}", f"--chunk-size={CHUNK_TOKENS}", "--l1-size-gb=0.2", "--no-l1-use-lazy"),
         *("--worker-reap-timeout-seconds=3600", "--eviction-policy=LRU"),
         f"--l2-adapter={json.dumps(adapter)}",
@@ -41,10 +42,9 @@ def start_machine(stack, model, seeds, port, flags=()):
 
 def test_another_machine_goes_on_after_one_dies_with_three_racks(own_cluster, tmp_path):
     model, client = make_model(tmp_path / "model"), own_cluster.connect()
-    ports = random.SystemRandom().sample(range(10_000, 20_000, 2), 2)
     with ExitStack() as stack:
         (cache, first), (_, second) = [
-            start_machine(stack, model, own_cluster.seeds, p) for p in ports
+            start_machine(stack, model, own_cluster.seeds) for _ in range(2)
         ]
         first.wait()
         prompt = tokens(1, 1500)
@@ -88,10 +88,9 @@ def test_adapters_and_embeddings_load_only_their_own_chunks(own_cluster, tmp_pat
     harmless = ["--max-num-seqs=7", "--seed=3", "--served-model-name=other", "--max-logprobs=5"]
     requests = [{"prompt": prompt}, {"prompt": prompt, "model": "tuned"}]
     requests += [{"prompt": None, "prompt_embeds": embeddings(len(prompt))} for _ in range(2)]
-    ports = random.SystemRandom().sample(range(10_000, 20_000, 2), 2)
     with ExitStack() as stack:
-        _, first = start_machine(stack, model, own_cluster.seeds, ports[0], flags)
-        _, second = start_machine(stack, model, own_cluster.seeds, ports[1], flags + harmless)
+        _, first = start_machine(stack, model, own_cluster.seeds, flags)
+        _, second = start_machine(stack, model, own_cluster.seeds, flags + harmless)
         first.wait()
         answers = []
         for request in requests:

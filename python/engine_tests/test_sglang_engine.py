@@ -2,7 +2,6 @@
 
 import json
 import os
-import random
 import re
 import signal
 import subprocess
@@ -13,6 +12,7 @@ from pathlib import Path
 
 import faults
 import pytest
+from ports import reserved_port
 from tiny_server import make_model, tokens
 
 PAGE = 16
@@ -20,7 +20,7 @@ GUIDE = (Path(__file__).parents[2] / "docs/guides/sglang.md").read_text()
 
 
 class Engine:
-    def __init__(self, model, log, port, **settings):
+    def __init__(self, model, log, **settings):
         documented = json.loads(re.search(r"```json\n(.*?)```", GUIDE, re.DOTALL)[1])
         flags = {
             "model_path": str(model),
@@ -33,7 +33,7 @@ class Engine:
             "sleep_on_idle": True,
             "max_total_tokens": 16384,
             "context_length": 4096,
-            "nccl_port": port,
+            "nccl_port": reserved_port(),
             "watchdog_timeout": 3600,
             "page_size": PAGE,
             "enable_hierarchical_cache": True,
@@ -80,12 +80,11 @@ class Engine:
 
 @pytest.fixture
 def start(tmp_path, own_cluster):
-    # SGLang would choose a port long before it binds it. The kernel hands out none of these.
-    engines, ports = [], random.SystemRandom().sample(range(20_000, 30_000), 4)
+    engines = []
 
     def start(model, **settings):
         settings |= {"seeds": own_cluster.seeds, "timeout": 300}
-        engines.append(Engine(model, tmp_path / f"log-{len(engines)}", ports.pop(), **settings))
+        engines.append(Engine(model, tmp_path / f"log-{len(engines)}", **settings))
         return engines[-1]
 
     yield start

@@ -3,7 +3,6 @@
 import json
 import os
 import signal
-import socket
 import subprocess
 import time
 import urllib.error
@@ -11,6 +10,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
+from ports import reserved_port
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("SHARDKEEP_BUILD", ROOT / "build")).resolve()
@@ -113,9 +113,7 @@ class Shell:
 
     @staticmethod
     def free_address():
-        with socket.socket() as probe:
-            probe.bind(("127.0.0.1", 0))
-            return f"127.0.0.1:{probe.getsockname()[1]}"
+        return f"127.0.0.1:{reserved_port()}"
 
     @staticmethod
     def until(holds):
