@@ -8,6 +8,7 @@ import errno
 import inspect
 import io
 import os
+import tempfile
 import threading
 from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
@@ -81,15 +82,21 @@ def _output(file: File) -> Iterator[tuple[Any, Callable[[], object]]]:
             native.close()
 
 
+def _may_take_a_part(output: Any) -> bool:
+    """An unbuffered file may, also behind a proxy. What other objects' `write` returns means nothing."""
+    file = getattr(inspect.unwrap(output.write), "__self__", output)
+    return isinstance(file, io.RawIOBase | tempfile.SpooledTemporaryFile)
+
+
 def _write_all(output: Any, pieces: list[memoryview]) -> None:
     for piece in pieces:
-        while piece:  # An unbuffered file may take only a part.
+        while piece:
             taken = output.write(piece)
             if inspect.isawaitable(taken):
                 if inspect.iscoroutine(taken):
                     taken.close()
                 raise TypeError("file must be a path or a binary file whose write is not async")
-            if not isinstance(output, io.RawIOBase):
+            if not _may_take_a_part(output):
                 break
             if taken is None:
                 raise BlockingIOError("the file must be a blocking one")

@@ -1,4 +1,5 @@
 import asyncio
+import functools
 import gzip
 import io
 import os
@@ -143,3 +144,19 @@ def test_an_export_refuses_a_file_whose_writes_must_be_awaited(session):
 
     with pytest.raises(TypeError, match="not async"):
         session.export(AsyncFile())
+
+
+def test_an_export_is_whole_if_the_file_behind_a_proxy_takes_only_parts(session):
+    class Slow(io.RawIOBase):
+        def write(self, data):
+            return taken.write(data[:100])
+
+    class Proxy:  # As of NamedTemporaryFile(buffering=0).
+        def __getattr__(self, name):
+            method = getattr(raw, name)
+            return functools.wraps(method)(lambda *arguments: method(*arguments))
+
+    session.append(os.urandom(1000))
+    raw, taken, whole = Slow(), io.BytesIO(), io.BytesIO()
+    assert session.export(Proxy()) == session.export(whole)
+    assert taken.getvalue() == whole.getvalue()

@@ -77,7 +77,7 @@ template <typename Bytes>
 CLI::Option* add_size(CLI::App& command, const char* flag, Bytes& bytes, const char* help) {
   return command.add_option(flag, bytes, help)
       ->transform(as_bytes())
-      ->check(CLI::Range(1.0, 1e18).description(""))
+      ->check(between(1, 1e18).description(""))
       ->type_name("SIZE");
 }
 
@@ -87,7 +87,7 @@ void add_seconds(CLI::App& command, const char* flag, std::chrono::milliseconds&
     time = std::chrono::round<std::chrono::milliseconds>(std::chrono::duration<double>(seconds));
   };
   command.add_option_function<double>(flag, set, help)
-      ->check(CLI::Range(0.001, 1e9).description(""))
+      ->check(between(0.001, 1e9).description(""))
       ->type_name("SECONDS");
 }
 
@@ -241,7 +241,7 @@ void add_node(CLI::App& app, Invocation& in) {
   add_cluster_flags(node, config, "Required at a node's first start: what `found` has printed",
                     "Fixed by `found`. A node that is given another value raises an alarm");
   node.add_option("--repair-reserve", config.repair_reserve, "The share that only repair may fill")
-      ->check(CLI::Range(0.0, 0.5))
+      ->check(between(0, 0.5))
       ->capture_default_str();
   node.add_option("--tls", config.tls,
                   "A folder with ca.pem, node.pem, node.key and token.keys: use TLS, and demand "
@@ -395,7 +395,7 @@ void add_bench(CLI::App& app, Invocation& in) {
            "Of each session (default: 64MiB, or less to fit the cluster)");
   add_size(bench, "--block-size", options.block_bytes, "At most 16MiB (default: 2MiB)");
   bench.add_option("--critical", options.critical_share, "The share of blocks that a resume reads")
-      ->check(CLI::Range(0.0, 1.0))
+      ->check(between(0, 1))
       ->capture_default_str();
   bench.add_option("--rounds", options.rounds, "How often each session is resumed and read")
       ->check(CLI::Range(1, 10'000))
@@ -449,9 +449,14 @@ void add_repair(CLI::App& app, Invocation& in) {
   CLI::App& repair =
       add_client_command(app, in, "repair", "Pause or cap repair, on all nodes and at once");
   wire::Steer& steer = in.steer;
-  auto* pause = repair.add_flag_callback(
-      "--pause", [&steer] { steer.set_paused(true); }, "Move no data until --resume");
-  repair.add_flag_callback("--resume", [&steer] { steer.set_paused(false); })->excludes(pause);
+  auto* pause =
+      repair
+          .add_flag_callback(
+              "--pause", [&steer] { steer.set_paused(true); }, "Move no data until --resume")
+          ->disable_flag_override();
+  repair.add_flag_callback("--resume", [&steer] { steer.set_paused(false); })
+      ->disable_flag_override()
+      ->excludes(pause);
   repair
       .add_option_function<uint64_t>(
           "--cap", [&steer](uint64_t cap) { steer.set_cap_bytes_per_s(cap); },

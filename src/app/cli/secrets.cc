@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <boost/algorithm/string/trim.hpp>
 
 #include "app/cli/commands.h"
 #include "app/cli/size_flag.h"
@@ -73,14 +74,18 @@ void add_secret_commands(CLI::App& app) {
       ->add_option("--etcd-hosts", options->certificates.etcd_hosts,
                    "As the nodes will dial them (default: those of DIR/etcd.pem, or else "
                    "localhost,127.0.0.1)")
-      ->delimiter(',');
+      ->delimiter(',')
+      ->transform([](const std::string& host) { return boost::trim_copy(host); });
   certs->add_option("--days", options->certificates.days)
       ->check(CLI::Range(1, 3650))
       ->capture_default_str();
 
   auto* step = add("keys", "Rotate the keys that sign tokens", run_keys)->add_option_group("Step");
-  step->add_flag("--add", options->add_key, "A new key signs, and the old ones are still accepted");
-  step->add_flag("--retire")->description("Only the newest key is accepted");
+  step->add_flag("--add", options->add_key, "A new key signs, and the old ones are still accepted")
+      ->disable_flag_override();
+  step->add_flag("--retire")
+      ->description("Only the newest key is accepted")
+      ->disable_flag_override();
   step->require_option(1);
 
   auto* token = add("token", "Print a token", run_token);
@@ -88,12 +93,14 @@ void add_secret_commands(CLI::App& app) {
   auto* tenant =
       bearer->add_option("--tenant", options->claims.tenant, "Sees only its own sessions")
           ->check([](const std::string& name) { return name.empty() ? "empty" : ""; });
-  bearer->add_flag("--admin")->description("Sees every session, and steers the cluster");
+  bearer->add_flag("--admin")
+      ->description("Sees every session, and steers the cluster")
+      ->disable_flag_override();
   bearer->require_option(1);
   const auto add_quota = [&](const char* flag, uint64_t& bytes, const char* help) {
     token->add_option(flag, bytes, help)
         ->transform(as_bytes())
-        ->check(CLI::Range(1.0, 1e18).description(""))
+        ->check(between(1, 1e18).description(""))
         ->type_name("SIZE")
         ->needs(tenant);
   };
@@ -104,7 +111,7 @@ void add_secret_commands(CLI::App& app) {
             "The most that the tenant's manifests may take in etcd. Give 5KiB for each "
             "session, and 3KiB for each GiB of its blocks (default: 512MiB)");
   token->add_option("--expires-in", options->lifetime_s, "(default: when its key is retired)")
-      ->check(CLI::Range(1.0, 1e10).description(""))
+      ->check(between(1, 1e10).description(""))
       ->type_name("SECONDS");
 }
 

@@ -35,4 +35,12 @@ std::string to_bytes(std::string& text) {
 
 CLI::Validator as_bytes() { return {to_bytes, ""}; }
 
+CLI::Validator between(double least, double most) {
+  const CLI::Range range(least, most);
+  const auto check = [range](std::string& text) {
+    return std::isnan(std::strtod(text.c_str(), nullptr)) ? text + " is not a number" : range(text);
+  };
+  return {check, range.get_description()};
+}
+
 }  // namespace shardkeep::cli

@@ -107,6 +107,13 @@ Result<Identity> load(const std::string& stem) {
 Result<Identity> find_or_make_authority(const std::filesystem::path& folder) {
   std::error_code ignored;
   if (exists(folder / kAuthorityFile, ignored)) return load(folder / "ca");
+  if (exists(folder / "ca.key", ignored)) {
+    return Error{
+        ErrorCode::kInvalid,
+        fmt::format("{} has ca.key but no ca.pem: put that key's certificate there, or use "
+                    "another folder for a new authority",
+                    folder.string())};
+  }
   auto authority = issue("authority", kAuthorityDays,
                          {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                           {NID_key_usage, "critical,keyCertSign"},
