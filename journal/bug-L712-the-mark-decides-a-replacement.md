@@ -25,8 +25,7 @@ its writes no byte, and a client of 0.3.0 usually changes it too.
 An independent test of this fix found two losses, which are mended. A resume went past an heir that 0.3.0 had named, which no resume cancels, so it now waits for etcd there. If its manifest is too old to show
 that heir, the loss remains. And a session whose end was lost was replaced while the only slot that remembered its resume was silent, so all but the publisher now await every slot.
 
-Two of its finds are open, and no fix was tried. In W825, any removal of a session links its heir, also a lapsed one. The closed mark would have to tell etcd whether the heir was due. In H824, which 0.3.0 has too, a resume
-between steps 4 and 5 waits for etcd. It could follow the heir, but that must then never be withdrawn, even if the closed mark is lost.
+That remaining loss, and two more finds of the test, were [fixed later](bug-W825-H824-the-closed-mark-says-who-inherits.md).
 
 **What cannot be had.** Say that a session is resumed, all nodes that know of that fall silent, and a publication ends in doubt. In a second run the resume comes after
 the publication, on the silent side of a partition, which has one member of etcd. The resume writes nothing to etcd and the publisher reaches no slot, so both runs

@@ -9,6 +9,7 @@
 #include <iostream>
 
 #include "sim/campaign/campaign.h"
+#include "sim/campaign/drafts.h"
 #include "sim/campaign/rare_branches.h"
 #include "sim/disks/run.h"
 #include "sim/histories/run.h"
@@ -74,6 +75,7 @@ int main(int argc, char** argv) {
   bool runs_histories = false;
   bool has_disks = false;
   bool rolls_back = false;
+  bool only_drafts = false;
   histories::Options options;
 
   CLI::App app("Runs shardkeep through random faults in virtual time, and checks its promises.");
@@ -94,12 +96,16 @@ int main(int argc, char** argv) {
   auto* with_disks =
       app.add_flag("--disks", has_disks, "Run clusters with disks through power cuts")
           ->excludes(long_ones);
-  app.add_flag("--rollbacks", rolls_back, "Roll etcd back among power cuts and maintenance")
-      ->excludes(long_ones, with_disks);
+  auto* with_rollbacks =
+      app.add_flag("--rollbacks", rolls_back, "Roll etcd back among power cuts and maintenance")
+          ->excludes(long_ones, with_disks);
+  app.add_flag("--drafts", only_drafts, "Run only the drafts that compete for one name")
+      ->excludes(long_ones, with_disks, with_rollbacks);
   CLI11_PARSE(app, argc, argv);
 
   options.tells_story = trace;
   campaign.run = [&](uint64_t number) {
+    if (only_drafts) return run_drafts(number, trace ? &std::cout : nullptr);
     if (rolls_back) return rollbacks::run_seed(number, trace ? &std::cout : nullptr);
     if (has_disks) return disks::run_seed(number, trace ? &std::cout : nullptr);
     return runs_histories ? histories::run_history(number, options)

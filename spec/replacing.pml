@@ -1,7 +1,7 @@
-/* A draft replaces a session, beside two resumes, a deletion, a discard and the loss of one of its
- * blocks (R20). The publisher may die at any step, may know only an old tenure because most slots are
- * silent, and its requests may arrive at any later time. Each atomic step is a transaction in etcd or
- * the choice of a mark. drafts.pml has the rival drafts and the link. */
+/* A draft replaces a session, beside two resumes, a deletion, an expiry, a discard and the loss of
+ * one of its blocks (R20). The publisher may die at any step, may know only an old tenure because
+ * most slots are silent, and its requests may arrive at any later time. Each atomic step is a
+ * transaction in etcd or the choice of a mark. drafts.pml has the rival drafts and the link. */
 
 #define FREE 0
 #define OLD 1
@@ -20,12 +20,32 @@ byte requested_for = NONE, renewed_for = NONE;
 
 /* For the assertions only. */
 bool has_publisher_ended, was_resumed_later, was_incomplete, is_deleted;
+bool was_named_for[3];
+bool named_since_the_deletion; /* By a late request, which then takes effect after it. */
+
+#ifdef BUG_LINKS_A_LAPSED_HEIR
+#define inherits (heir_of != NONE)
+#else
+#define inherits (heir_of == tenure)
+#endif
+
+/* A resume may have gone to the heir without the link. */
+#ifdef BUG_FOLLOWS_A_LAPSED_HEIR
+#define may_be_in_use is_closed
+#else
+#define may_be_in_use (is_closed && was_named_for[tenure])
+#endif
+
+inline name_the_heir(it) { heir_of = it; was_named_for[it] = true; named_since_the_deletion = true }
+inline withdraw() { assert(!may_be_in_use); heir_of = NONE; stage = DRAFT }
 
 inline remove_the_old() {
-  atomic {
-    if :: name == OLD -> name = (heir_of != NONE -> NEW : FREE); heir_of = NONE :: else fi;
-    assert(name != FREE || is_deleted)
-  }
+  do
+  :: atomic { name == OLD && heir_of != NONE && !inherits -> withdraw() }
+  :: atomic { name == OLD && inherits -> assert(!was_resumed_later); name = NEW; heir_of = NONE }
+  :: atomic { name == OLD && heir_of == NONE -> assert(is_deleted); name = FREE }
+  :: name != OLD -> break
+  od
 }
 
 #ifdef BUG_HEIR_OF_ANY_TENURE
@@ -51,7 +71,7 @@ inline settle() {
      close_if_due();
      if
      :: is_closed -> remove_the_old()
-     :: else -> atomic { if :: has_lapsed -> heir_of = NONE; stage = DRAFT :: else fi }
+     :: else -> atomic { if :: has_lapsed -> withdraw() :: else fi }
      fi
   :: else
   fi
@@ -81,7 +101,7 @@ end:
   requested_for != NONE;
   atomic {
     if
-    :: stage == DRAFT && name == OLD -> assert(!was_incomplete); stage = LIVE; heir_of = requested_for
+    :: stage == DRAFT && name == OLD -> assert(!was_incomplete); stage = LIVE; name_the_heir(requested_for)
     :: else
     fi
   }
@@ -90,7 +110,7 @@ end:
 active proctype Renewal() {
 end:
   renewed_for != NONE;
-  atomic { if :: heir_of == requested_for -> heir_of = renewed_for :: else fi }
+  atomic { if :: heir_of == requested_for -> name_the_heir(renewed_for) :: else fi }
 }
 
 active proctype Steward() { byte seen; end: heir_of != NONE -> settle() }
@@ -115,10 +135,16 @@ active [2] proctype Resumer() {
   atomic { if :: !is_closed -> tenure++; was_resumed_later = has_publisher_ended :: else fi }
 }
 
+/* Its first branch is an expiry or an eviction, which looks for no heir. */
 active proctype Deleter() {
-  bool was_due;
+  bool was_named;
   byte seen;
-  was_due = heir_of == tenure && tenure == 2;
+  if
+  :: name == OLD -> atomic { is_deleted = true; is_closed = true }; remove_the_old(); goto done
+  :: skip
+  fi;
+  was_named = heir_of != NONE;
+  named_since_the_deletion = false;
 #ifndef BUG_DELETION_IGNORES_THE_HEIR
   settle();
 #endif
@@ -126,5 +152,7 @@ active proctype Deleter() {
   :: name == OLD -> atomic { is_deleted = true; is_closed = true }; remove_the_old()
   :: atomic { name == NEW -> is_deleted = true; stage = GONE; name = FREE }
   fi;
-  assert(!was_due || name == FREE)
+  assert(!was_named || named_since_the_deletion || name == FREE);
+done:
+  skip
 }

@@ -241,6 +241,8 @@ PLANTED = [
     REPLACE.planted("BUG_HEIR_OF_ANY_TENURE", "a replacement outlasts a later resume"),
     REPLACE.planted("BUG_WITHDRAWS_A_RENEWED_HEIR", "a late withdrawal leaves the name free"),
     REPLACE.planted("BUG_DELETION_IGNORES_THE_HEIR", "a deletion gives the name to an heir"),
+    REPLACE.planted("BUG_LINKS_A_LAPSED_HEIR", "an expiry gives the name to a cancelled draft"),
+    REPLACE.planted("BUG_FOLLOWS_A_LAPSED_HEIR", "a resume gets a draft that is then withdrawn"),
     REPLACE.planted("BUG_DISCARD_LEAVES_THE_OLD", "a draft without its name is called published"),
     REPLACE.planted("BUG_BLOCKS_UNCHECKED", "a draft with a lost block replaces a session"),
     PUBLISH.planted("BUG_PUBLISHES_WITHOUT_COMPARING", "publishing compares no registrations"),

@@ -1,6 +1,7 @@
 #include "sim/campaign/draft_oracle.h"
 
 #include "sim/cluster/arena_snapshot.h"
+#include "wire/draft.h"
 
 namespace shardkeep::sim {
 
@@ -14,15 +15,16 @@ void DraftOracle::on_manifest(const wire::Manifest& manifest) {
   Fate& fate = fates_[manifest.id()];
   const bool is_published = manifest.stage() == wire::Manifest::PUBLISHED;
   fate.decided_at = is_published ? std::min(fate.decided_at, now()) : kNotYet;
-  if (fate.got_the_name && !is_published) verdict_.violation("a session became a draft again");
+  if ((fate.got_the_name || fate.found_at != kNotYet) && is_unpublished(manifest))
+    verdict_.violation("a session became a draft again");
   fate.heir = manifest.heir();
+  fate.is_a_draft = is_unpublished(manifest);
   check_decisions();
 }
 
-// A deletion ends a resumed session by right, whoever then gets the name.
 void DraftOracle::on_link(uint64_t draft) {
   fates_[draft].got_the_name = true;
-  for (auto& [id, fate] : fates_) fate.was_replaced |= fate.heir == draft && deletions_ == 0;
+  for (auto& [id, fate] : fates_) fate.was_replaced |= fate.heir == draft;
   check_decisions();
 }
 
@@ -57,10 +59,14 @@ void DraftOracle::on_refused(uint64_t draft) {
 
 void DraftOracle::on_found(uint64_t session, bool is_a_resume, Duration began) {
   Fate& fate = fates_[session];
+  fate.found_at = std::min(fate.found_at, now());
+  if (fate.is_a_draft) verdict_.violation("an unpublished draft was found");
   if (fate.deleted_at < began) verdict_.violation("a published draft outlived a later deletion");
   if (fate.heir != 0 && fates_[fate.heir].called_published_at < began) {
     verdict_.violation("a session was found after its heir had been called published");
   }
+  if (fate.heir != 0 && fates_[fate.heir].found_at < began)
+    verdict_.violation("a session was found after its heir");
   if (began > deletion_ended_at_)
     found_since_a_deletion_at_ = std::min(found_since_a_deletion_at_, now());
   if (is_a_resume) fate.resumed_at = std::max(fate.resumed_at, began);
@@ -70,6 +76,12 @@ void DraftOracle::on_found(uint64_t session, bool is_a_resume, Duration began) {
 void DraftOracle::on_not_found(Duration began) {
   if (deletions_ == 0 && found_since_a_deletion_at_ < began)
     verdict_.violation("a name is free, although nobody has deleted its session");
+}
+
+// A session whose deletion is decided answers nobody until etcd has removed it.
+void DraftOracle::on_timed_out(Duration began) {
+  if (deletions_ == 0 && found_since_a_deletion_at_ < began)
+    verdict_.violation("a resume or an open timed out, although nobody has deleted the session");
 }
 
 void DraftOracle::on_deletion_ended(bool succeeded, Duration began) {

@@ -20,6 +20,8 @@ class DraftOracle {
   void on_refused(uint64_t draft);
   void on_found(uint64_t session, bool is_a_resume, Duration began);
   void on_not_found(Duration began);
+  // Only for calls that had enough nodes, and members of etcd with all that was committed.
+  void on_timed_out(Duration began);
   void on_deleting() { ++deletions_; }
   void on_deletion_ended(bool succeeded, Duration began);
 
@@ -32,6 +34,8 @@ class DraftOracle {
     Duration decided_at = kNotYet;
     Duration called_published_at = kNotYet;
     Duration deleted_at = kNotYet;
+    Duration found_at = kNotYet;
+    bool is_a_draft = false;
     bool got_the_name = false;
     bool was_replaced = false;
     bool was_refused = false;

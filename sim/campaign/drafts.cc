@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "core/session/log/log_end.h"
 #include "sim/campaign/draft_oracle.h"
 #include "sim/cluster/script.h"
 #include "sim/world/random.h"
@@ -21,8 +22,14 @@ class DraftRun {
       : random_(seed),
         cluster_({.limits = {.extent_records = one_of(random_, {2U, 5U, 100U})}}, seed) {
     if (trace != nullptr) world().trace().write_to(trace);
+    cluster_.network().tap([this](const Packet& packet) {
+      if (packet.request == nullptr || packet.request->body_case() != etcd_fails_at_) return;
+      etcd_fails_at_.reset();
+      take_out_etcd();
+    });
   }
   ~DraftRun() {
+    evictions_.clear();
     for (Client& client : cluster_.clients()) client.crash();
   }
 
@@ -55,6 +62,15 @@ class DraftRun {
     later(spread(random_, 100ms, 10s), [this, entry] { faults_.erase(entry); });
   }
 
+  void take_out_etcd() {
+    const Duration length = one_of<Duration>(random_, {3s, 2 * kScriptTimeout});
+    etcd_failed_at_ = world().now();
+    world().trace().say("FAULT etcd takes no writes");
+    if (chance(random_, 0.5)) return cluster_.etcd().hold_election(length);
+    cluster_.etcd().fill();
+    later(length, [this] { cluster_.etcd().make_room(); });
+  }
+
   void write_a_draft(Client& client) {
     const auto created = ScriptedSession::create(
         client, kContestedName, {.critical_first = 0, .critical_last = 0, .draft = true});
@@ -79,8 +95,11 @@ class DraftRun {
                                                ~from(cluster_.client("user").host())));
     }
     for (int member = 0; member < cluster_.etcd().size(); ++member) {
-      if (chance(random_, 0.3)) keep_for_a_while(cluster_.etcd().hold_back_copy(member));
+      if (has_lagging_copies_ && chance(random_, 0.4))
+        keep_for_a_while(cluster_.etcd().hold_back_copy(member));
     }
+    if (chance(random_, 0.2))
+      etcd_fails_at_ = one_of(random_, {Request::kPromise, Request::kRemove});
     publish(client, draft.handle());
   }
 
@@ -117,11 +136,15 @@ class DraftRun {
     const Duration began = world().now();
     const auto on_handle = [this, began](const Result<HandlePtr>& found) {
       if (found.is(ErrorCode::kNotFound)) oracle_.on_not_found(began);
+      // A call that has read an older manifest knows of no heir to go to.
+      const bool has_read_the_latest = !has_lagging_copies_ && began > etcd_failed_at_;
+      if (found.is(ErrorCode::kUnavailable) && has_read_the_latest) oracle_.on_timed_out(began);
       if (!found) return say("resume or open", found.error());
       Handle& handle = **found;
       const uint64_t id = handle.log().manifest().id();
       say(fmt::format("{} {:x}", handle.is_read_only() ? "open" : "resume", id), Ok{});
       oracle_.on_found(id, !handle.is_read_only(), began);
+      if (chance(random_, 0.1)) return evict(handle.log().view());
       handle.change({.data = kDraftsBlock}, kScriptTimeout, [](const auto&) {});
     };
     if (chance(random_, 0.6)) return client.resume(kContestedName, kScriptTimeout, on_handle);
@@ -133,16 +156,31 @@ class DraftRun {
     });
   }
 
+  // Unlike a user's deletion, an eviction or an expiry looks for no heir.
+  void evict(const wire::SessionView& view) {
+    oracle_.on_deleting();
+    const auto on_end = [this](const auto&) {
+      say("evict", Ok{});
+      oracle_.on_deletion_ended(/*succeeded=*/false, {});
+    };
+    evictions_.push_back(
+        find_log_end(cluster_.client("user").context(), view, log_end::Delete{}, on_end));
+  }
+
   void say(const std::string& call, const Status& outcome) {
     world().trace().say("CALL {}: {}", call, outcome ? "OK" : outcome.error().message);
   }
 
   Random random_;
   Cluster cluster_;
+  const bool has_lagging_copies_ = chance(random_, 0.6);
+  Duration etcd_failed_at_{};
   Verdict verdict_{cluster_.world().trace()};
   DraftOracle oracle_{cluster_, verdict_};
   std::list<std::shared_ptr<void>> faults_;
   std::vector<Pending> timers_;
+  std::vector<Pending> evictions_;
+  std::optional<Request::BodyCase> etcd_fails_at_;  // When such a request is next sent.
 };
 
 }  // namespace

@@ -23,6 +23,7 @@ inline constexpr std::array kRareBranches{
     "compaction.extents_dropped",
     "compaction.extents_emptied",
     "directory.hedges",
+    "drafts.heirs_followed",
     "drafts.lapses_met",
     "drafts.replacements_met",
     "eviction.called_off",

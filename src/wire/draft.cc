@@ -22,6 +22,14 @@ std::string_view public_name(std::string_view stored) {
   return has_id ? stored.substr(0, id_at - kSeparator.size()) : stored;
 }
 
+wire::Publish lapse_in(const wire::Manifest& session) {
+  wire::Publish publish;
+  publish.set_session(draft_name(public_name(session.name()), session.heir()));
+  publish.set_session_id(session.heir());
+  publish.mutable_lapse()->set_ended_tenure(session.heir_of_tenure());
+  return publish;
+}
+
 bool may_be_created(const wire::Manifest& manifest) {
   if (manifest.heir() != 0) return false;
   if (manifest.stage() == wire::Manifest::NO_DRAFT) return !is_draft_name(manifest.name());

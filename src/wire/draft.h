@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "wire/gateway.pb.h"
 #include "wire/log.pb.h"
 
 namespace shardkeep {
@@ -24,9 +25,11 @@ inline uint64_t tenure_of(const wire::Mark& mark) {
 
 // Whether the session's heir may replace it at this mark.
 inline bool is_heir_due(const wire::Manifest& manifest, const wire::Mark& mark) {
-  return manifest.heir() != 0 &&
-         (!manifest.has_heir_of_tenure() || manifest.heir_of_tenure() == tenure_of(mark));
+  return manifest.heir() != 0 && manifest.heir_of_tenure() == tenure_of(mark);
 }
+
+// Tells etcd of the end of the tenure for which this session's heir was named.
+wire::Publish lapse_in(const wire::Manifest& session);
 
 // Whether a new session's name and stage agree.
 bool may_be_created(const wire::Manifest& manifest);

@@ -536,7 +536,13 @@ plant(CompactionChangesVersions campaign core/session/records/table.cc
 plant(AnHeirOutlastsAResume BreakNoPromiseOfAReplacement core/session/log/proposer.cc
   [[!deletion->for_the_heir ||]] [[true ||]])
 plant(ALapsedReplacementDeletesALostSession IsSparedEvenIfItsEndIsLost core/session/delete.cc
-  [[on_lapsed_ && !is_heir_due]] [[false && !is_heir_due]])
+  [[if (!is_heir_due(]] [[if (false && !is_heir_due(]])
+plant(ALapsedHeirGetsTheName LeavesItsNameFreeWhenItExpires core/gateway/gateway.cc
+  [[remove.has_tenure() &&]] [[false &&]])
+plant(AResumeWaitsForTheLink BreakNoPromiseOfAReplacement core/session/delete.cc
+  [[heirs_->on_decided(manifest().heir());]] [[;]])
+plant(AnHeirOf030IsWithdrawnFromItsLivePublisher StaysWhileItsPublisherLives
+  core/repair/eviction/draft_sweeper.cc [[on_outcome, kDraftAbandonedAfter)]] [[on_outcome)]])
 plant(ADeletionIgnoresAnHeir BreakNoPromiseOfAReplacement core/session/delete.cc
   [[reply.view().manifest().heir() == 0 ?]] [[reply.has_view() ?]])
 plant(ADiscardLeavesTheReplacedSession HasTakenEffectOnceADiscardCallsTheDraftPublished

@@ -469,19 +469,34 @@ void Gateway::drop(Job& job) {
 
 void Gateway::remove(Job& job) {
   const wire::Delete& remove = job.request.remove();
-  const auto edit = [&remove](const wire::Manifest& manifest) {
+  // A publisher of 0.3.0 names no tenure, and closes the mark of any.
+  const auto has_a_lapsed_heir = [&remove](const wire::Manifest& manifest) {
+    return remove.closed_extent() == open_extent(manifest).id() && remove.has_tenure() &&
+           manifest.has_heir_of_tenure() && manifest.heir_of_tenure() != remove.tenure() &&
+           manifest.heir() != 0;
+  };
+  const auto edit = [=, &remove](const wire::Manifest& manifest) {
     if (remove.closed_extent() != open_extent(manifest).id()) return EditAction::kLeave;
+    if (has_a_lapsed_heir(manifest)) return EditAction::kLeave;
     if (remove.for_an_heir() && manifest.heir() == 0) return EditAction::kLeave;
     return remove.expiry() ? EditAction::kExpire : EditAction::kDelete;
   };
-  const auto on_outcome = [this, &job, &remove](const Result<ManifestOutcome>& outcome) {
+  const auto on_outcome = [=, this, &job, &remove](const Result<ManifestOutcome>& outcome) {
     if (outcome && outcome->applied) return answer(job, reply_of(Reply::OK));
     Reply reply = view_after(outcome, remove.session_id());
+    if (reply.has_view() && has_a_lapsed_heir(reply.view().manifest()))
+      return withdraw_and_remove(job, reply.view().manifest());
     if (reply.has_view()) reply.set_status(Reply::CONFLICT);
     answer(job, reply);
   };
   job.step = manifests_.update(remove.session(), SessionId{remove.session_id()}, edit,
                                Urgency::kForeground, on_outcome);
+}
+
+void Gateway::withdraw_and_remove(Job& job, const wire::Manifest& manifest) {
+  job.step = manifests_.publish(lapse_in(manifest), [this, &job](const Result<ManifestRead>& read) {
+    read || read.is(ErrorCode::kNotFound) ? remove(job) : answer(job, refusal_for(read.error()));
+  });
 }
 
 void Gateway::fence_and_remove(Job& job) {

@@ -73,6 +73,7 @@ class Gateway {
   void discard(Job& job);
   void drop(Job& job);
   void remove(Job& job);
+  void withdraw_and_remove(Job& job, const wire::Manifest& manifest);
   void fence_and_remove(Job& job);
   void remove_damaged(Job& job);
   void list_sessions(Job& job);

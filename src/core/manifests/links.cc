@@ -152,7 +152,7 @@ class Manifests::Lapsing : public Operation {
 
  private:
   bool has_lapsed(const wire::Manifest& holder) const {
-    return holder.heir() == request_.session_id() && holder.has_heir_of_tenure() &&
+    return holder.heir() == request_.session_id() &&
            holder.heir_of_tenure() == request_.lapse().ended_tenure();
   }
 

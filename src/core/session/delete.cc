@@ -14,6 +14,14 @@
 namespace shardkeep {
 namespace {
 
+const wire::Mark& latest_mark(const Testimonies& all) {
+  const wire::Mark* latest = &all.front().highest;
+  for (const Testimony& extent : all) {
+    if (length_of(extent.highest) > 0) latest = &extent.highest;
+  }
+  return *latest;
+}
+
 class DeleteSession : public MultiStepCall<Ok> {
  public:
   DeleteSession(Context& context, const std::string& name, Duration timeout, Callback<Ok> done)
@@ -33,11 +41,9 @@ class DeleteSession : public MultiStepCall<Ok> {
     });
   }
 
-  DeleteSession(Context& context, const wire::SessionView& view,
-                std::function<void(uint64_t)> on_lapsed, bool awaits_all_slots, Callback<Ok> done)
-      : MultiStepCall(context, kReplacementPatience, std::move(done)),
-        on_lapsed_(std::move(on_lapsed)),
-        awaits_all_slots_(awaits_all_slots) {
+  DeleteSession(Context& context, const wire::SessionView& view, ForTheHeir heirs,
+                Callback<Ok> done)
+      : MultiStepCall(context, kReplacementPatience, std::move(done)), heirs_(std::move(heirs)) {
     close(view);
   }
 
@@ -65,14 +71,29 @@ class DeleteSession : public MultiStepCall<Ok> {
   void close(wire::SessionView view) {
     view_ = std::move(view);
     if (is_only_for_a_loss_) return prove_loss();
-    const log_end::Delete action{.for_the_heir = on_lapsed_ != nullptr};
+    // A gateway of 0.3.0 stores no tenure, and can renew none.
+    const bool is_of_any_tenure =
+        !heirs_ ||
+        (heirs_->is_publisher && !manifest().has_heir_of_tenure() && manifest().heir() != 0);
+    const log_end::Delete action{.for_the_heir = !is_of_any_tenure};
     step_ = find_log_end(context_, view_, action, [this](const Result<LogEnd>& left) {
-      if (left && on_lapsed_) return finish(on_lapsed_, tenure_of(left->mark));
+      if (left && heirs_) return on_decided(*left);
       if (left) return end(Error{ErrorCode::kUnavailable, "the node gave an unexpected answer"});
       may_take_effect_ |= left.is(ErrorCode::kInDoubt);
       if (!left.is_loss() && !left.is(ErrorCode::kInDoubt)) return conclude(left.error());
       read_again([this, is_stuck = left.is(ErrorCode::kLost)] { look_for_proof(is_stuck); });
     });
+  }
+
+  void on_decided(const LogEnd& left) {
+    if (!left.mark.deletion()) return finish(heirs_->on_lapsed, tenure_of(left.mark));
+    view_ = left.view;
+    if (is_heir_due(manifest(), left.mark)) heirs_->on_decided(manifest().heir());
+    if (!view_.has_unsealed()) return erase(left.mark);
+    const auto on_sealed = [this, last = left.mark](const Result<wire::SessionView>& sealed) {
+      sealed ? erase(last) : conclude(sealed.error());
+    };
+    step_ = context_.catalog_client.seal(manifest(), view_.unsealed(), on_sealed);
   }
 
   // A recovery opens another extent, which leads here again, or makes the removal fail.
@@ -92,9 +113,7 @@ class DeleteSession : public MultiStepCall<Ok> {
       return rule_on_deletion(all).kind == Ruling::Kind::kDelete;
     };
     // Any one slot may be the last that remembers a resume.
-    const auto may_stop = [=, this](const Testimonies& all) {
-      return !on_lapsed_ && is_enough(all);
-    };
+    const auto may_stop = [=, this](const Testimonies& all) { return !heirs_ && is_enough(all); };
     step_ = hear_slots(context_.peers, view_, Asking::kHarmlessly, may_stop, [=, this](auto& all) {
       if (all.front().has_majority() && !is_stuck) return try_again();
       if (is_enough(all)) return end_votes_unless_lapsed(all);
@@ -108,36 +127,38 @@ class DeleteSession : public MultiStepCall<Ok> {
     });
   }
 
-  void end_votes() {
+  void end_votes(const wire::Mark& last) {
     may_take_effect_ = true;
-    step_ = hear_slots(context_.peers, view_, Asking::kToEndVotes, are_fenced, [this](auto& all) {
-      if (!are_fenced(all)) return try_again();
-      // An owner may have rolled to a successor that was reserved before the votes ended.
-      read_again([this, fenced = std::ssize(all) - 1] {
-        manifest().successors_size() == fenced ? erase() : look_for_proof(/*is_stuck=*/true);
-      });
-    });
+    step_ =
+        hear_slots(context_.peers, view_, Asking::kToEndVotes, are_fenced, [=, this](auto& all) {
+          if (!are_fenced(all)) return try_again();
+          // An owner may have rolled to a successor that was reserved before the votes ended.
+          read_again([this, fenced = std::ssize(all) - 1, last] {
+            if (manifest().successors_size() != fenced) return look_for_proof(/*is_stuck=*/true);
+            context_.runtime.counters.add("delete.without_a_mark");
+            erase(last);
+          });
+        });
   }
 
   // No mark can be chosen any more, but a recovery may yet bring a later owner's writes back.
   void end_votes_unless_lapsed(const Testimonies& all) {
-    const wire::Mark* latest = &all.front().highest;
-    for (const Testimony& extent : all) {
-      if (length_of(extent.highest) > 0) latest = &extent.highest;
-    }
-    if (on_lapsed_ && !is_heir_due(manifest(), *latest))
-      return finish(on_lapsed_, tenure_of(*latest));
-    if (awaits_all_slots_ && manifest().has_heir_of_tenure() && all.front().silent.any())
+    const wire::Mark& latest = latest_mark(all);
+    if (!heirs_ || latest.deletion()) return end_votes(latest);
+    if (!is_heir_due(manifest(), latest)) return finish(heirs_->on_lapsed, tenure_of(latest));
+    if (!heirs_->is_publisher && all.front().silent.any())
       return end(awaited_error(view_, all.front()));
-    end_votes();
+    end_votes(latest);
   }
 
-  void erase() {
-    context_.runtime.counters.add("delete.without_a_mark");
+  void erase(const wire::Mark& last) {
+    const auto on_left = [this](Result<wire::SessionView> left) {
+      if (!left) return conclude(left.error());
+      view_ = *std::move(left);
+      try_again();
+    };
     const ExtentId open{open_extent(manifest()).id()};
-    step_ = context_.catalog_client.erase(manifest(), open, [this](Result<wire::SessionView> left) {
-      left ? close(*std::move(left)) : conclude(left.error());
-    });
+    step_ = context_.catalog_client.erase(manifest(), open, on_left, &last);
   }
 
   void read_again(std::function<void()> if_same_extent) {
@@ -182,9 +203,8 @@ class DeleteSession : public MultiStepCall<Ok> {
 
   wire::SessionView view_;
   const bool is_only_for_a_loss_ = false;
-  std::function<void(uint64_t)> on_lapsed_;  // Set if it deletes only for the heir.
-  const bool awaits_all_slots_ = false;
-  bool may_take_effect_ = false;  // Some slot may hold its mark, or have ended its vote.
+  std::optional<ForTheHeir> heirs_;  // Set if it deletes only for the heir.
+  bool may_take_effect_ = false;     // Some slot may hold its mark, or have ended its vote.
 };
 
 class DeleteLost : public Operation {
@@ -248,16 +268,9 @@ Pending delete_lost_sessions(Context& context, const std::string& prefix, Durati
                                       std::move(on_removed));
 }
 
-Pending delete_for_the_heir(Context& context, const wire::SessionView& view,
-                            std::function<void(uint64_t)> on_lapsed, Callback<Ok> done) {
-  return std::make_unique<DeleteSession>(context, view, std::move(on_lapsed),
-                                         /*awaits_all_slots=*/false, std::move(done));
-}
-
-Pending delete_for_anothers_draft(Context& context, const wire::SessionView& view,
-                                  std::function<void(uint64_t)> on_lapsed, Callback<Ok> done) {
-  return std::make_unique<DeleteSession>(context, view, std::move(on_lapsed),
-                                         /*awaits_all_slots=*/true, std::move(done));
+Pending delete_for_the_heir(Context& context, const wire::SessionView& view, ForTheHeir how,
+                            Callback<Ok> done) {
+  return std::make_unique<DeleteSession>(context, view, std::move(how), std::move(done));
 }
 
 Pending delete_session(Context& context, const std::string& name, Duration timeout,

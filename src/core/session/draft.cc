@@ -121,14 +121,16 @@ class Publish : public Operation {
   // A resume that has come first has met this call, and so may be undone.
   void inherit(const wire::SessionView& holder) {
     const auto renew = [this, lapse = lapse_in(holder.manifest())](uint64_t tenure) {
-      wire::Request request = lapse;
+      wire::Request request;
+      *request.mutable_publish() = lapse;
       request.mutable_publish()->mutable_lapse()->set_renewed_for(tenure);
       step_ = context_.catalog_client.ask(std::move(request), [this](const wire::Reply& reply) {
         if (reply.status() == wire::Reply::NOT_FOUND) return find_target();
         reply.has_view() ? replace(reply.view()) : finish(done_, error_of(reply));
       });
     };
-    step_ = delete_for_the_heir(context_, holder, renew, [this](const Status& deleted) {
+    const ForTheHeir how{.is_publisher = true, .on_lapsed = renew};
+    step_ = delete_for_the_heir(context_, holder, how, [this](const Status& deleted) {
       is_its_target_gone_ = deleted.ok();
       deleted ? find_target() : finish(done_, deleted);
     });

@@ -1,117 +1,143 @@
 #include "core/session/replacement.h"
 
-#include "core/session/sessions.h"
+#include "core/paxos/rounds.h"
 #include "core/session/tuning.h"
 #include "wire/draft.h"
 
 namespace shardkeep {
 namespace {
 
+// The caller has not asked for this deletion, so nothing of its own is in doubt if it fails.
+Error not_replaced_yet(const Error& why) {
+  return {why.code == ErrorCode::kInDoubt ? ErrorCode::kLostForNow : why.code,
+          "the session is being replaced, and the old one cannot be deleted yet: " + why.message};
+}
+
 class SettleReplacement : public Operation {
  public:
-  SettleReplacement(Context& context, wire::Manifest session, WithoutEtcd without_etcd,
+  SettleReplacement(Context& context, wire::Manifest session, Duration owner_is_gone_after,
                     Callback<Ok> done)
       : context_(context),
         session_(std::move(session)),
-        without_etcd_(without_etcd),
+        owner_is_gone_after_(owner_is_gone_after),
         done_(std::move(done)) {
     context.runtime.counters.add("drafts.replacements_met");
-    look();
+    // While etcd takes no writes, the old owner is left to go on.
+    step_ = context.catalog_client.reload(session_, Freshness::kWritable, [this](const auto& view) {
+      if (!view) return end(view.is(ErrorCode::kNotFound) ? Status(Ok{}) : view.error());
+      session_ = view->manifest();
+      session_.heir() == 0 ? end(Ok{}) : close(*view);
+    });
   }
 
  private:
-  // A session that is closed leaves the name useless until etcd has removed it.
-  void look() {
-    await_etcd();
+  void close(const wire::SessionView& view) {
+    const auto on_lapsed = [this](uint64_t) {
+      step_ = context_.runtime.clock.after(kLapseWaitsForThePublisher, [this] {
+        session_.has_heir_of_tenure() ? withdraw() : find_the_heir();
+      });
+    };
+    step_ = delete_for_the_heir(
+        context_, view, {.on_lapsed = on_lapsed},
+        [this](const Status& gone) { end(gone ? gone : not_replaced_yet(gone.error())); });
+  }
+
+  void find_the_heir() {
+    const std::string name = draft_name(public_name(session_.name()), session_.heir());
     step_ =
-        context_.catalog_client.reload(session_, Freshness::kWritable, [this](const auto& view) {
-          patience_ = nullptr;
-          if (!view) return end(view.is(ErrorCode::kNotFound) ? Status(Ok{}) : view.error());
-          session_ = view->manifest();
-          session_.heir() == 0 ? end(Ok{}) : close(*view);
+        context_.catalog_client.lookup(name, Freshness::kLinearizable, [this](const auto& heir) {
+          if (heir) return withdraw_if_abandoned(*heir);
+          heir.is(ErrorCode::kNotFound) ? withdraw() : end(heir.error());
         });
   }
 
-  // The caller has not asked for this deletion, so nothing of its own is in doubt if it fails.
-  void close(const wire::SessionView& view) {
-    const auto on_lapsed = [this](uint64_t) {
-      step_ = context_.runtime.clock.after(kLapseWaitsForThePublisher, [this] { withdraw(); });
-    };
-    step_ = delete_for_anothers_draft(context_, view, on_lapsed, [this](const Status& deleted) {
-      if (deleted) return end(deleted);
-      end(Error{deleted.is(ErrorCode::kInDoubt) ? ErrorCode::kLostForNow : deleted.error().code,
-                "the session is being replaced, and the old one cannot be deleted yet: " +
-                    deleted.error().message});
+  void withdraw_if_abandoned(const wire::SessionView& heir) {
+    slots_ = std::make_unique<Slots>(context_.peers, heir);
+    step_ = peek_round(*slots_, [this](const Tally& tally) {
+      if (std::cmp_greater_equal(tally.untouched_ms, owner_is_gone_after_ / 1ms)) return withdraw();
+      end(Error{ErrorCode::kUnavailable, "the draft's owner may still replace the session"});
     });
   }
 
   void withdraw() {
     context_.runtime.counters.add("drafts.lapses_met");
-    await_etcd();
-    step_ = context_.catalog_client.ask(lapse_in(session_), [this](const wire::Reply& reply) {
+    wire::Request request;
+    *request.mutable_publish() = lapse_in(session_);
+    step_ = context_.catalog_client.ask(std::move(request), [this](const wire::Reply& reply) {
       const bool is_done = reply.has_view() || reply.status() == wire::Reply::NOT_FOUND;
       end(is_done ? Status(Ok{}) : error_of(reply));
     });
   }
 
-  void await_etcd() {
-    if (without_etcd_ == WithoutEtcd::kWaits) return;
-    patience_ = context_.runtime.clock.after(kOpeningWaitsForEtcd, [this] {
-      end(Error{ErrorCode::kUnavailable, "etcd takes no writes"});
-    });
-  }
-
   void end(Status outcome) {
     step_ = nullptr;
-    patience_ = nullptr;
     finish(done_, std::move(outcome));
   }
 
   Context& context_;
   wire::Manifest session_;
-  const WithoutEtcd without_etcd_;
+  const Duration owner_is_gone_after_;
   Callback<Ok> done_;
-  Pending patience_;
+  std::unique_ptr<Slots> slots_;  // The heir's.
   Pending step_;
 };
 
 class LookUp : public Operation {
  public:
-  LookUp(Context& context, std::string name, Freshness freshness, WithoutEtcd without_etcd,
+  LookUp(Context& context, std::string name, Freshness freshness, bool is_for_opening,
          Callback<wire::SessionView> done)
       : context_(context),
         name_(std::move(name)),
-        without_etcd_(without_etcd),
+        is_for_opening_(is_for_opening),
         done_(std::move(done)) {
     look(freshness);
   }
 
  private:
   void look(Freshness freshness) {
-    step_ =
-        context_.catalog_client.lookup(name_, freshness, [this](Result<wire::SessionView> view) {
-          if (!view || view->manifest().heir() == 0) return finish(done_, std::move(view));
-          settle(*view);
-        });
+    step_ = context_.catalog_client.lookup(name_, freshness, std::bind_front(&LookUp::take, this));
   }
 
-  void settle(const wire::SessionView& view) {
-    // No resume can cancel the heir that 0.3.0 has named, since it is of any tenure.
-    const WithoutEtcd without_etcd =
-        view.manifest().has_heir_of_tenure() ? without_etcd_ : WithoutEtcd::kWaits;
-    const auto on_outcome = [this, view, without_etcd](const Status& settled) {
-      if (settled) return look(Freshness::kLinearizable);
-      if (without_etcd == WithoutEtcd::kGoesOn && settled.is(ErrorCode::kUnavailable))
-        return finish(done_, view);
-      finish(done_, settled.error());
+  void take(Result<wire::SessionView> view) {
+    without_the_link_ = nullptr;
+    if (!view || view->manifest().heir() == 0) return end(std::move(view));
+    if (is_for_opening_) return decide(*view);
+    step_ = settle_replacement(context_, view->manifest(), [this](const Status& settled) {
+      settled ? look(Freshness::kLinearizable) : end(settled.error());
+    });
+  }
+
+  void decide(const wire::SessionView& view) {
+    const ForTheHeir how{.on_lapsed = [this, view](uint64_t) { end(view); },
+                         .on_decided = std::bind_front(&LookUp::await_the_link, this)};
+    step_ = delete_for_the_heir(context_, view, how, [this](const Status& gone) {
+      gone ? look(Freshness::kLinearizable) : end(not_replaced_yet(gone.error()));
+    });
+  }
+
+  void await_the_link(uint64_t heir) {
+    const auto on_heir = [this](Result<wire::SessionView> view) {
+      if (!view) return;
+      context_.runtime.counters.add("drafts.heirs_followed");
+      take(std::move(view));
     };
-    step_ = settle_replacement(context_, view.manifest(), on_outcome, without_etcd);
+    without_the_link_ = context_.runtime.clock.after(kOpeningWaitsForEtcd, [=, this] {
+      without_the_link_ =
+          context_.catalog_client.lookup(draft_name(name_, heir), Freshness::kMaybeStale, on_heir);
+    });
+  }
+
+  void end(Result<wire::SessionView> view) {
+    step_ = nullptr;
+    without_the_link_ = nullptr;
+    finish(done_, std::move(view));
   }
 
   Context& context_;
   const std::string name_;
-  const WithoutEtcd without_etcd_;
+  const bool is_for_opening_;
   Callback<wire::SessionView> done_;
+  Pending without_the_link_;
   Pending step_;
 };
 
@@ -169,28 +195,27 @@ class Discard : public Operation {
 }  // namespace
 
 Pending look_up_past_replacements(Context& context, const std::string& name, Freshness freshness,
-                                  Callback<wire::SessionView> done, WithoutEtcd without_etcd) {
-  return std::make_unique<LookUp>(context, name, freshness, without_etcd, std::move(done));
+                                  Callback<wire::SessionView> done) {
+  return std::make_unique<LookUp>(context, name, freshness, /*is_for_opening=*/false,
+                                  std::move(done));
+}
+
+Pending look_up_for_opening(Context& context, const std::string& name, Freshness freshness,
+                            Callback<wire::SessionView> done) {
+  return std::make_unique<LookUp>(context, name, freshness, /*is_for_opening=*/true,
+                                  std::move(done));
 }
 
 Pending settle_replacement(Context& context, const wire::Manifest& session, Callback<Ok> done,
-                           WithoutEtcd without_etcd) {
-  return std::make_unique<SettleReplacement>(context, session, without_etcd, std::move(done));
+                           Duration owner_is_gone_after) {
+  return std::make_unique<SettleReplacement>(context, session, owner_is_gone_after,
+                                             std::move(done));
 }
 
 wire::Request publication_of(const wire::Manifest& draft) {
   wire::Request request;
   request.mutable_publish()->set_session(draft.name());
   request.mutable_publish()->set_session_id(draft.id());
-  return request;
-}
-
-wire::Request lapse_in(const wire::Manifest& session) {
-  wire::Request request;
-  wire::Publish& publish = *request.mutable_publish();
-  publish.set_session(draft_name(public_name(session.name()), session.heir()));
-  publish.set_session_id(session.heir());
-  publish.mutable_lapse()->set_ended_tenure(session.heir_of_tenure());
   return request;
 }
 

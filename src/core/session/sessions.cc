@@ -121,8 +121,7 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
       touches_first_ ? touch(*view) : start(*view);
     };
     step_ = salvages() ? context_.catalog_client.lookup(name_, freshness, on_view)
-                       : look_up_past_replacements(context_, name_, freshness, on_view,
-                                                   WithoutEtcd::kGoesOn);
+                       : look_up_for_opening(context_, name_, freshness, on_view);
   }
 
   // For a salvage. An end that is lost can take no touch, and is what the salvage is for.

@@ -28,11 +28,6 @@ using HandleCallback = Callback<std::unique_ptr<Handle>>;
 [[nodiscard]] Pending delete_lost_sessions(
     Context& context, const std::string& prefix, Duration timeout, Callback<LostSessions> done,
     std::function<void(const std::string&)> on_removed = nullptr);
-// Deletes this very session, so that its heir gets the name (R20). If the tenure that the heir was
-// named for has ended, `on_lapsed` gets a later one in place of `done`, and must end the operation.
-[[nodiscard]] Pending delete_for_the_heir(Context& context, const wire::SessionView& view,
-                                          std::function<void(uint64_t)> on_lapsed,
-                                          Callback<Ok> done);
 [[nodiscard]] Pending list_a_page(Context& context, const std::string& prefix,
                                   const std::string& after, Duration timeout,
                                   Callback<wire::Names> done);

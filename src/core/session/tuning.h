@@ -170,8 +170,8 @@ inline constexpr uint64_t kLeastWeightOfABlockBytes = uint64_t{64} << 10;
 // Whoever finds that a replacement has lapsed gives a live publisher this long to renew it. Resumes
 // in quick succession would otherwise starve it.
 inline constexpr Duration kLapseWaitsForThePublisher = 500ms;
-// A resume or an open that finds an heir goes on with the old session if etcd takes no write for
-// this long.
+// A resume or an open that finds a replacement decided waits this long for the heir's link, and
+// then goes on without it.
 inline constexpr Duration kOpeningWaitsForEtcd = 2s;
 // How often a draft's owner shows that it is still there. Several touches in a row may fail before
 // a steward gives the draft up.

@@ -1,6 +1,8 @@
 // Replacements whose publisher is cut short, and drafts that are no longer whole (R20).
+#include "core/session/log/log_end.h"
+#include "core/session/replacement.h"
+#include "core/session/tuning.h"
 #include "core/store/format.h"
-#include "tests/bugs/known_bug.h"
 #include "tests/scenarios/lifetime/drafts.h"
 #include "tests/scenarios/rollback.h"
 
@@ -63,8 +65,9 @@ TEST_P(DeadPublisher, MakesNoResumeNeedEtcdsMajority) {
     ASSERT_TRUE((*next).append("more").ok());
     s.wait(2min);
   });
-  EXPECT_THAT((*s.open("reader")).blocks(), testing::Contains("more"));
-  EXPECT_EQ(keys_in_etcd(s), 1);
+  const std::string kept = GetParam() ? "new" : "old";
+  EXPECT_THAT((*s.open("reader")).blocks(), ElementsAre(kept, kept, "more"));
+  EXPECT_EQ(keys_in_etcd(s), GetParam() ? 2 : 1);  // A published draft has a link too.
 }
 
 TEST_P(DeadPublisher, DoesNotUndoADeletion) {
@@ -122,7 +125,6 @@ TEST_F(LatelyResumedTarget, IsSparedWhileTheSlotsThatRememberTheResumeAreSilent)
 }
 
 TEST_F(ResumedTarget, LeavesItsNameFreeWhenItExpires) {
-  KNOWN_BUG("W825", "not_found");
   const GatePtr no_withdrawal = s.hold(requests(Request::kPublish));
   no_hints.reset();
   ASSERT_TRUE((*s.resume("last")).set_ttl(5s).ok());
@@ -130,29 +132,104 @@ TEST_F(ResumedTarget, LeavesItsNameFreeWhenItExpires) {
   EXPECT_EQ(seen(s), "not_found");
 }
 
-using HeirOfAnyTenure = DeadPublisher;
+TEST_F(ResumedTarget, LeavesItsNameFreeWhenADeletionHasNotSeenTheHeir) {
+  Future<LogEnd> end(s.world());
+  const Pending deletion = find_log_end(s.client("b").context(), owner.handle().log().view(),
+                                        log_end::Delete{}, end.callback());
+  ASSERT_EQ(end.outcome(), "not_found");
+  EXPECT_EQ(seen(s), "not_found");
+  no_hints.reset();
+  s.wait(3min);
+  EXPECT_EQ(keys_in_etcd(s), 0);
+}
 
-TEST_F(HeirOfAnyTenure, LetsNoResumeHaveTheOldSessionWhileEtcdIsFull) {
+TEST_F(ResumedTarget, CanBeResumedInTheMiddleOfARollThatEtcdCannotRecord) {
+  ScriptedSession last = *s.resume("last");
+  const GatePtr seal = s.hold(requests(Request::kSeal));
+  for (int i = 0; i < 4; ++i) ASSERT_TRUE(last.write(0, "old").ok());
+  ASSERT_TRUE(s.until_held(seal));
+  s.etcd().fill();
+  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("old", "old", "more"));
+}
+
+// As release 0.3.0 names it.
+class HeirWithoutATenure : public DeadPublisher {
+ protected:
+  void SetUp() override {
+    DeadPublisher::SetUp();
+    request.mutable_publish()->clear_target();
+  }
+};
+
+TEST_F(HeirWithoutATenure, UndoesNoResumeThroughAMemberOfEtcdThatIsBehind) {
+  deliver_the_request();
+  ASSERT_TRUE((*s.resume("next")).append("more").ok());
   stale_copies.clear();
-  request.mutable_publish()->clear_target();
+  no_hints.reset();
+  s.wait(5min);
+  EXPECT_THAT((*s.open("reader")).blocks(), ElementsAre("old", "old", "more"));
+  EXPECT_EQ(keys_in_etcd(s), 1);
+}
+
+TEST_F(HeirWithoutATenure, UndoesNoResumeWhileEtcdIsFull) {
+  stale_copies.clear();
   deliver_the_request();
   s.wait(100ms);
   s.etcd().fill();
-  EXPECT_EQ(s.resume("next").outcome(), "unavailable");
+  const Future<ScriptedSession> next = s.resume("next");
+  ASSERT_EQ(next.outcome(), "ok");
+  ASSERT_TRUE((*next).append("more").ok());
+  s.etcd().make_room();
+  no_hints.reset();
+  s.wait(5min);
+  EXPECT_THAT((*s.open("reader")).blocks(), ElementsAre("new", "new", "more"));
 }
 
-TEST(Replacement, ThatIsDecidedCanBeResumedWhileEtcdIsFull) {
-  KNOWN_BUG("H824", "unavailable");
+// Such a publisher deletes the old session whatever its tenure, and then reports success.
+TEST_F(HeirWithoutATenure, StaysWhileItsPublisherLives) {
+  stale_copies.clear();
+  no_hints.reset();
+  const ScriptedSession last_owner = *s.resume("next");
+  request = publication_of(draft_of(s, "live").handle().log().manifest());
+  request.mutable_publish()->set_replaces(true);
+  s.wait(kDraftTouchPeriod + 1s);  // A real publication begins with a touch.
+  deliver_the_request();
+  s.wait(3min);
+  Future<LogEnd> end(s.world());
+  const Pending deletion =
+      find_log_end(s.client("live").context(), last_owner.handle().log().view(), log_end::Delete{},
+                   end.callback());
+  ASSERT_EQ(end.outcome(), "not_found");
+  EXPECT_EQ(seen(s), "live");
+}
+
+// etcd stops taking writes once the old session's mark is closed.
+class WithoutItsLastStep : public testing::TestWithParam<bool> {};
+
+TEST_P(WithoutItsLastStep, CanBeResumedAndKeepsThoseWrites) {
+  const bool is_full = GetParam();
   Scenario s;
   old_session(s);
   const ScriptedSession draft = draft_of(s, "new");
   GatePtr last_step = s.hold(requests(Request::kRemove));
   publish(s, draft);
   ASSERT_TRUE(s.until_held(last_step));
-  s.etcd().fill();
+  is_full ? s.etcd().fill() : s.etcd().hold_election(3min);
   last_step.reset();
-  EXPECT_EQ(s.resume("next").outcome(), "ok");
+  const Future<ScriptedSession> next = s.resume("next");
+  ASSERT_EQ(next.outcome(), "ok");
+  ASSERT_TRUE((*next).append("more").ok());
+  draft.client().crash();
+  s.wait(2min);
+  EXPECT_THAT((*s.open("reader")).blocks(), ElementsAre("new", "new", "more"));
+  if (is_full) s.etcd().make_room();
+  s.wait(5min);
+  EXPECT_THAT((*s.open("reader")).blocks(), ElementsAre("new", "new", "more"));
+  EXPECT_EQ(keys_in_etcd(s), 2);
 }
+
+INSTANTIATE_TEST_SUITE_P(Replacement, WithoutItsLastStep, testing::Bool(),
+                         [](const auto& info) { return info.param ? "full" : "no_majority"; });
 
 TEST_F(ResumedTarget, IsSparedByARollbackToASnapshotThatHasTheHeir) {
   const Revision snapshot = s.etcd().keys().revision();

@@ -45,9 +45,10 @@ void DraftSweeper::visit(const std::string& session) {
   Watch& watch = watched_[session];
   if (manifest.heir() != 0) {
     ctx_.runtime.counters.add("drafts.replacements_taken_on");
-    watch.step = settle_replacement(ctx_.client, manifest, [this, session](const Status& settled) {
+    const auto on_outcome = [this, session](const Status& settled) {
       if (settled) ctx_.cache.refresh({session});
-    });
+    };
+    watch.step = settle_replacement(ctx_.client, manifest, on_outcome, kDraftAbandonedAfter);
     return;
   }
   if (!may_regain_a_majority(open_extent(manifest), ctx_.membership)) return give_up(session);

@@ -9,6 +9,7 @@
 #include "base/backoff.h"
 #include "base/check.h"
 #include "core/session/tuning.h"
+#include "wire/draft.h"
 #include "wire/extent.h"
 #include "wire/packed.h"
 #include "wire/reply.h"
@@ -491,12 +492,14 @@ Pending CatalogClient::seal(const wire::Manifest& manifest, const wire::Roll& ro
 }
 
 Pending CatalogClient::erase(const wire::Manifest& manifest, ExtentId closed,
-                             Callback<wire::SessionView> done, bool is_expiry) {
+                             Callback<wire::SessionView> done, const wire::Mark* last) {
+  const bool is_expiry = last != nullptr && last->expiry();
   wire::Request request;
   request.mutable_remove()->set_session(manifest.name());
   request.mutable_remove()->set_session_id(manifest.id());
   request.mutable_remove()->set_closed_extent(raw(closed));
   request.mutable_remove()->set_expiry(is_expiry);
+  if (last != nullptr) request.mutable_remove()->set_tenure(tenure_of(*last));
   request.mutable_remove()->set_for_an_heir(manifest.heir() != 0);
   return ask(std::move(request), [is_expiry, done = std::move(done)](wire::Reply& reply) {
     if (reply.has_view()) return done(std::move(*reply.mutable_view()));

@@ -70,9 +70,10 @@ class CatalogClient {
   [[nodiscard]] Pending seal(const wire::Manifest& manifest, const wire::Roll& roll,
                              Callback<wire::SessionView> done, bool recovers = false);
   // Deletes the session if `closed` is its open extent, and otherwise returns the view.
-  // Ends with kNotFound once the session is gone.
+  // Ends with kNotFound once the session is gone. Its `last` mark says whether it has expired, and
+  // whether an heir gets the name. Without one, any heir does.
   [[nodiscard]] Pending erase(const wire::Manifest& manifest, ExtentId closed,
-                              Callback<wire::SessionView> done, bool is_expiry = false);
+                              Callback<wire::SessionView> done, const wire::Mark* last = nullptr);
 
   // Sends any request of wire/gateway.proto. A view in the reply has been checked to be well
   // formed.

@@ -55,6 +55,7 @@ class FindLogEnd : public Operation {
     return log_end::is<Actions...>(action_);
   }
   bool deletes() const { return is<Delete, DeleteIfUnused>(); }
+  bool is_for_the_heir() const { return is<Delete>() && std::get<Delete>(action_).for_the_heir; }
   bool recovers() const { return is<Observe>() && std::get<Observe>(action_).for_recovery; }
 
   void adopt(wire::SessionView view) {
@@ -288,11 +289,11 @@ class FindLogEnd : public Operation {
     if (!mark.closed()) return end_at(mark);
     count("mark.found_closed");
     reload_ = nullptr;
-    if (mark.deletion()) return finish_deletion(mark.expiry());
+    if (mark.deletion()) return finish_deletion(mark);
     if (!can_follow(mark)) return give_up_unless_sealed(mark);
     if (is<Roll>() && std::get<Roll>(action_).leaves_seal) return end(LogEnd{view_, mark});
     // A deletion names the open extent to etcd, so etcd must know of that extent first.
-    if (context_.trusts_marks && !deletes() && !recovers()) {
+    if (context_.trusts_marks && (!deletes() || is_for_the_heir()) && !recovers()) {
       count("mark.followed");
       return move_to(rolled(view_, mark));
     }
@@ -309,13 +310,14 @@ class FindLogEnd : public Operation {
 
   // "Not found" is reported only once etcd agrees. Otherwise a create that follows could fail with
   // "exists".
-  void finish_deletion(bool is_expiry) {
+  void finish_deletion(const wire::Mark& mark) {
+    if (is_for_the_heir()) return end(LogEnd{view_, mark});
     const auto on_erased = [this](Result<wire::SessionView> view) {
       if (!view) return end(view.error());
       after_backoff([this, newer = *view] { move_to(newer); });
     };
     step_ = context_.catalog_client.erase(view_.manifest(), ExtentId{slots_->extent().id()},
-                                          on_erased, is_expiry);
+                                          on_erased, &mark);
   }
 
   // Runs `if_same` only if a linearizable read of the manifest has nothing new to try.

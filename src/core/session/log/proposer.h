@@ -42,7 +42,9 @@ struct Roll {
 // Closes the open extent for good and removes the session from etcd. Success is kNotFound. It ends
 // with kLost if a slot has a ballot that cannot be outbid.
 struct Delete {
-  bool for_the_heir = false;  // It spares the session unless its heir is due (R20).
+  // It spares the session unless its heir is due (R20). Either way it ends with the chosen mark,
+  // and leaves etcd to the caller.
+  bool for_the_heir = false;
 };
 // As Delete, but it spares a session that has been written or resumed since `mark`, which is of the
 // view's open extent, or touched within `untouched_for`.
