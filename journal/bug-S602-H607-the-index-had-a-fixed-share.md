@@ -31,8 +31,7 @@ Their reserve now lies beyond that of revivals: `DiskRoom.IsLeftForATruncationAf
 | Allocate nothing ahead | Any other program could then take the fragments' space |
 
 **Cost.** A new prefix in the index, without a new version: a disk of 0.3.0 has no loans, and 0.3.0 takes lent pages for used ones. One more
-thread. A file system that cannot punch holes gets a warning, and its folder may outgrow `disk`. The factor of two is reasoned: leveled
-compaction needs about 1.1, and its fixed overhead fits the index's own share. The test below checks it on a file system without a spare byte.
+thread. A file system that cannot punch holes gets a warning, and its folder may outgrow `disk`. The factor of two was only reasoned, and proved [too small](bug-H903-an-index-outgrows-its-room.md).
 
 **Tests.** `test_disk_sizes.py`, `test_quota_with_disks.py` and `test_the_index_and_the_fragments_take_turns_at_one_disk` fail without the
 fix. The scenarios `DiskRoom.*` add power cuts, and hold the charge against the room.

@@ -129,6 +129,7 @@ void DiskStore::write_entries() {
     stored.set_fragments(holding.sums.fragments);
     stored.set_file_bytes(holding.sums.file_bytes);
     stored.set_index_bytes(holding.sums.index_bytes);
+    stored.set_inline_bytes(holding.sums.inline_bytes);
     stored.set_stranded_bytes(holding.stranded_bytes);
     if (const auto last = holding.last_record()) *stored.mutable_last_record() = record_ref(*last);
     value = stored.SerializeAsString();

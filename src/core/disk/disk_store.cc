@@ -7,7 +7,9 @@
 namespace shardkeep::disk {
 
 void DiskStore::Sums::add(const Record& record, int64_t times) {
-  add(Sums{1, record.has_fragment ? 1U : 0U, record.file_bytes(), record.index_bytes()}, times);
+  add(Sums{1, record.has_fragment ? 1U : 0U, record.file_bytes(), record.index_bytes(),
+           record.index_bytes() - record.header_bytes()},
+      times);
 }
 
 void DiskStore::Sums::add(const Sums& other, int64_t times) {
@@ -15,6 +17,7 @@ void DiskStore::Sums::add(const Sums& other, int64_t times) {
   fragments += times * other.fragments;
   file_bytes += times * other.file_bytes;
   index_bytes += times * other.index_bytes;
+  inline_bytes += times * other.inline_bytes;
 }
 
 RecordInfo DiskStore::Holding::info_of(const std::pair<RecordId, Record>& entry) const {
@@ -64,7 +67,7 @@ std::optional<HoldingKey> DiskStore::holding_from(HoldingKey key) const {
 bool DiskStore::adopt(HoldingKey key, const wire::StoredHolding& state) {
   if (!holdings_.contains(key)) {
     const bool revives =
-        state.lineage().by_recovery() && sums_.index_bytes < index_limit_of_revivals();
+        state.lineage().by_recovery() && sums_.index_weight() < index_limit_of_revivals();
     if (!revives && index_room(Purpose::kRoll) == 0) return false;
     add_holding(key, state).created_at = runtime_.clock.now();
     note_change_of_vote(key);
@@ -245,6 +248,9 @@ DiskStore::Records& DiskStore::records_of(HoldingKey key) {
     found.add(record, +1);
     holding.loaded_bytes += record.header_bytes();
   }
+  // Release 0.3.0 did not store this sum.
+  sums_.inline_bytes +=
+      found.inline_bytes - std::exchange(holding.sums.inline_bytes, found.inline_bytes);
   if (found != holding.sums) correct_sums(holding, found);
   loaded_bytes_ += holding.loaded_bytes;
   unload_records_soon();

@@ -114,11 +114,13 @@ class DiskStore final : public Storage {
     bool operator==(const Sums&) const = default;
     void add(const Record& record, int64_t times);
     void add(const Sums& other, int64_t times);
+    uint64_t index_weight() const;  // What counts against the index's room.
 
     uint64_t records = 0;
     uint64_t fragments = 0;
     uint64_t file_bytes = 0;
     uint64_t index_bytes = 0;
+    uint64_t inline_bytes = 0;  // The part of that which is fragments.
   };
   struct Holding final : HoldingView {
     std::optional<RecordInfo> record_from(RecordId id) const override;

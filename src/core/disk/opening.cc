@@ -93,8 +93,8 @@ void DiskStore::read_holdings() {
     if (!parse(value, stored)) return;
     Holding& holding = add_holding(holding_in(key), stored.state());
     holding.generation = ++generations_;
-    holding.sums = {stored.records(), stored.fragments(), stored.file_bytes(),
-                    stored.index_bytes()};
+    holding.sums = {stored.records(), stored.fragments(), stored.file_bytes(), stored.index_bytes(),
+                    stored.inline_bytes()};
     holding.last_in_index = id_of(stored.last_record());
     holding.stranded_bytes = stored.stranded_bytes();
     sums_.add(holding.sums, +1);

@@ -15,9 +15,17 @@ uint64_t minus(uint64_t a, uint64_t b) { return a - std::min(a, b); }
 
 }  // namespace
 
+// One commit may write every header and state again, as a truncation does. They are then in the
+// index three times: as they were, in its log, and in a new table. A fragment is written only once.
+uint64_t DiskStore::Sums::index_weight() const {
+  return index_bytes + minus(index_bytes, inline_bytes) / kLentBytesPerIndexByte;
+}
+
 // With what `charge_for` adds, a quota pays for each entry as if the index had to borrow for it.
 HoldingView::Usage DiskStore::Holding::usage() const {
-  const uint64_t in_index = state_bytes() + sums.index_bytes;
+  Sums with_state = sums;
+  with_state.index_bytes += state_bytes();
+  const uint64_t in_index = with_state.index_weight();
   const uint64_t added = kHoldingChargeBytes + kRecordChargeBytes * sums.records;
   return {sums.records, sums.file_bytes + stranded_bytes +
                             std::max(in_index, minus(kLentBytesPerIndexByte * in_index, added))};
@@ -53,9 +61,9 @@ uint64_t DiskStore::index_share(Purpose purpose) const {
 // Truncations come even after revivals, since they are the way out of a full disk.
 uint64_t DiskStore::index_room(Purpose purpose) const {
   if (purpose > Purpose::kRoll)
-    return minus(index_limit_of_revivals() + disk_->index_bytes() / 16, sums_.index_bytes);
+    return minus(index_limit_of_revivals() + disk_->index_bytes() / 16, sums_.index_weight());
   const uint64_t loan = lent_.free_bytes() + minus(free_map_.free_bytes(), kept_from(purpose));
-  return minus(index_share(purpose) + loan / kLentBytesPerIndexByte, sums_.index_bytes);
+  return minus(index_share(purpose) + loan / kLentBytesPerIndexByte, sums_.index_weight());
 }
 
 // After a power cut every session needs a new slot, however full the index was.
@@ -71,7 +79,7 @@ uint64_t DiskStore::free_bytes() const {
 }
 
 uint64_t DiskStore::needed_loan() const {
-  return kLentBytesPerIndexByte * minus(sums_.index_bytes, index_share(Purpose::kNewData));
+  return kLentBytesPerIndexByte * minus(sums_.index_weight(), index_share(Purpose::kNewData));
 }
 
 uint64_t DiskStore::loan_step() const {
@@ -108,7 +116,8 @@ void DiskStore::lend_to_index() {
 
 // One step is left, so that an index that wavers does not trade pages with every commit.
 void DiskStore::take_back_from_index() {
-  const uint64_t spare = sums_.index_bytes > index_share(Purpose::kNewData) / 2 ? loan_step() : 0;
+  const uint64_t spare =
+      sums_.index_weight() > index_share(Purpose::kNewData) / 2 ? loan_step() : 0;
   if (shrinking_to_ || lent_.free_bytes() <= loan_of_commit_ + spare) return;
   shrinking_to_ = loan_of_commit_;
   disk_->shrink_index(loan_of_commit_, [this] {

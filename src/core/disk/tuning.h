@@ -12,8 +12,8 @@ inline constexpr size_t kSharesPagesBelowBytes = 64 * kKiB;
 inline constexpr size_t kInIndexBelowBytes = 2 * kKiB;
 // What the index is charged for an entry beside its header or its state: the key and a few numbers.
 inline constexpr size_t kIndexEntryCharge = 64;
-// An index that outgrows its share borrows this much of the file for each byte. Compaction needs
-// what the entries leave.
+// An index that outgrows its share borrows this much of the file for each byte, since
+// compaction copies entries before it deletes them. Headers borrow one byte more.
 inline constexpr uint64_t kLentBytesPerIndexByte = 2;
 // It borrows in steps of this share of its own size, so that few commits have to.
 inline constexpr uint64_t kLoanStepOneIn = 64;

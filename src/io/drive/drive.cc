@@ -13,10 +13,12 @@
 #include <boost/asio/thread_pool.hpp>
 #include <charconv>
 #include <condition_variable>
+#include <future>
 #include <list>
 #include <mutex>
 
 #include "io/drive/file_watch.h"
+#include "io/drive/index_space.h"
 #include "io/drive/page_file.h"
 #include "io/file/file.h"
 
@@ -28,7 +30,7 @@ namespace fs = std::filesystem;
 // Eight reads at a time take most of what an NVMe drive can give in fragments of 256 KiB.
 constexpr size_t kReadingThreads = 8;
 // The index gets this share of the folder, and a little more, so that the smallest disk has room
-// for the headers of a whole extent. It may fill a third of that. Compaction needs the rest.
+// for the headers of a whole extent. Its entries may fill a third of that.
 constexpr uint64_t kIndexOneIn = 8;
 constexpr uint64_t kIndexExtraBytes = 2 * kMiB;
 
@@ -44,19 +46,6 @@ std::string link_of(uint64_t commit) { return fmt::format("{}{:020}", kLinkPrefi
 Error cannot(std::string_view action, const fs::path& path, std::string_view why,
              ErrorCode code = ErrorCode::kInvalid) {
   return {code, fmt::format("cannot {} {}: {}", action, path.string(), why)};
-}
-
-// What a file, or the files in a folder, take on their file system.
-uint64_t bytes_taken_by(const fs::path& path) {
-  const auto bytes_of = [](const fs::path& file) {
-    struct stat about {};
-    return stat(file.c_str(), &about) == 0 ? about.st_blocks * S_BLKSIZE : 0;
-  };
-  uint64_t bytes = bytes_of(path);
-  std::error_code error;
-  for (fs::directory_iterator entry(path, error), end; entry != end; entry.increment(error))
-    bytes += bytes_of(entry->path());
-  return bytes;
 }
 
 // RocksDB calls a table of a later format corrupt, and tells the two apart only in its message.
@@ -151,6 +140,7 @@ class Drive final : public Disk {
       index_path_ = open / kIndex;
     if (Status opened = open_file(); !opened) return opened;
     if (Status opened = open_index(); !opened) return opened;
+    space_.emplace(*index_, file_, bytes_ - file_bytes());
     // Any of these folders may be new.
     for (fs::path path = fs::absolute(folder_);; path = path.parent_path()) {
       std::unique_ptr<rocksdb::Directory> folder;
@@ -186,16 +176,9 @@ class Drive final : public Disk {
     loans_.push_back({offset, bytes, false});
   }
 
-  // Deleted entries take space until they are compacted. That rewrites the whole index, so it waits
-  // until they use up half of the space that is meant for compaction.
   void shrink_index(uint64_t lent_bytes, std::function<void()> done) override {
     boost::asio::post(compactor_, [this, lent_bytes, done = std::move(done)] {
-      if (bytes_taken_by(index_path_) > 2 * index_bytes() + lent_bytes / 4 * 3) {
-        rocksdb::CompactRangeOptions options;
-        options.exclusive_manual_compaction = false;
-        const rocksdb::Status status = index_->CompactRange(options, nullptr, nullptr);
-        if (!status.IsIncomplete()) end_unless_ok(status);
-      }
+      end_unless_ok(space_->shrink_to(lent_bytes));
       loop_.post([done, alive = std::weak_ptr(alive_)] {
         if (!alive.expired()) done();
       });
@@ -227,13 +210,20 @@ class Drive final : public Disk {
     const int parts = pieces.empty() && loans_.empty() ? 1 : 2;
     const auto job = jobs_.insert(
         jobs_.end(), {std::move(pieces), [done = std::move(done)](bool) { done(); }, parts});
+    const bool has_loans = !loans_.empty();
+    // Whichever part comes first runs it, and the other waits.
+    const std::shared_future<void> room =
+        std::async(std::launch::deferred, [this, logged, loans = std::exchange(loans_, {})] {
+          end_unless_ok(space_->prepare_commit(loans, logged));
+        });
     if (parts == 2) {
-      run(writers_, job, [this, job, loans = std::exchange(loans_, {})] {
-        for (const Loan& loan : loans) carry_out(loan);
+      run(writers_, job, [this, job, has_loans, room] {
+        if (has_loans) room.get();
         if (const auto error = file_.write_and_flush(job->pieces)) end_process(error.message());
       });
     }
-    run(writers_, job, [this, changes = std::move(changes)] {
+    run(writers_, job, [this, room, changes = std::move(changes)] {
+      room.get();
       rocksdb::WriteBatch batch;
       for (const auto& [key, value] : changes) {
         end_unless_ok(value ? batch.Put(key, *value) : batch.Delete(key));
@@ -283,11 +273,6 @@ class Drive final : public Disk {
     bool has_read_all = true;
   };
   using Jobs = std::list<Job>;
-  struct Loan {
-    uint64_t offset = 0;
-    uint64_t bytes = 0;
-    bool begins = false;
-  };
 
   static uint64_t in_whole_pages(uint64_t bytes) {
     return (bytes + kDiskPageBytes - 1) / kDiskPageBytes * kDiskPageBytes;
@@ -306,15 +291,6 @@ class Drive final : public Disk {
     if (found_bytes_ == 0) discard_index("its file of fragments is gone");
     error = file_.open(folder_ / kFile);
     return error ? Status(file_error("open", folder_ / kFile, error)) : Ok{};
-  }
-
-  // After a failure the pages work all the same, and only the folder's size is off.
-  void carry_out(const Loan& loan) {
-    const std::error_code error = loan.begins ? file_.free_pages(loan.offset, loan.bytes)
-                                              : file_.allocate_pages(loan.offset, loan.bytes);
-    if (!error || std::exchange(has_warned_of_a_loan_, true)) return;
-    spdlog::warn("the disk in {} cannot pass space between its fragments and its index: {}",
-                 folder_.string(), error.message());
   }
 
   // Gives the name of the index's log, unless that is gone or was cut short. The next write would
@@ -435,8 +411,8 @@ class Drive final : public Disk {
   std::pair<uint64_t, uint64_t> log_end_;  // Its number and its size.
   uint64_t cut_log_ = 0;
   std::optional<FileWatch> watch_;
-  std::vector<Loan> loans_;  // For the next commit.
-  bool has_warned_of_a_loan_ = false;
+  std::optional<IndexSpace> space_;
+  std::vector<IndexSpace::Loan> loans_;  // For the next commit.
   Jobs jobs_;
   uint64_t commits_ = 0;
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();

@@ -120,7 +120,6 @@ def mount():
 
 @pytest.mark.parametrize("case", ["exact", "control"])
 @pytest.mark.takes(60)
-@pytest.mark.known_bug("H903", "No space left on device")
 def test_a_node_stays_within_the_size_of_its_disk(case, tmp_path, mount):
     site = SiteWithDisks(3)
     size = "size=32m" if case == "exact" else "size=64m"
