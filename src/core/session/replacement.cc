@@ -1,17 +1,74 @@
 #include "core/session/replacement.h"
 
 #include "core/paxos/rounds.h"
+#include "core/session/log/log_end.h"
 #include "core/session/tuning.h"
 #include "wire/draft.h"
 
 namespace shardkeep {
 namespace {
 
+std::string name_of_the_heir(const wire::Manifest& session) {
+  return draft_name(public_name(session.name()), session.heir());
+}
+
 // The caller has not asked for this deletion, so nothing of its own is in doubt if it fails.
 Error not_replaced_yet(const Error& why) {
   return {why.code == ErrorCode::kInDoubt ? ErrorCode::kLostForNow : why.code,
           "the session is being replaced, and the old one cannot be deleted yet: " + why.message};
 }
+
+// Deletes a session for another's draft, which may have waited for long. That is touched first, so
+// its time to live runs from here, and no session is deleted for one that is gone or lost. Then
+// `on_unfit` runs in place of `done`, and must end the operation.
+class GiveWayToTheHeir : public Operation {
+ public:
+  GiveWayToTheHeir(Context& context, wire::SessionView view, ForTheHeir how,
+                   std::function<void()> on_unfit, Callback<Ok> done)
+      : context_(context),
+        view_(std::move(view)),
+        how_(std::move(how)),
+        on_unfit_(std::move(on_unfit)),
+        done_(std::move(done)) {
+    // After a rollback of etcd, the heir has yet to be recovered too.
+    awaits_recovery(view_.manifest()) ? close() : find_the_heir();
+  }
+
+ private:
+  void find_the_heir() {
+    const auto on_heir = [this](const Result<wire::SessionView>& heir) {
+      heir ? touch(*heir) : fail(heir.error());
+    };
+    step_ = context_.catalog_client.lookup(name_of_the_heir(view_.manifest()),
+                                           Freshness::kMaybeStale, on_heir);
+  }
+
+  // The touches of an heir of 0.3.0 must go on showing whether its owner lives.
+  void touch(const wire::SessionView& heir) {
+    log_end::Action action = log_end::Touch{};
+    if (!view_.manifest().has_heir_of_tenure()) action = log_end::Observe{};
+    step_ = find_log_end(context_, heir, action,
+                         [this](const Result<LogEnd>& end) { end ? close() : fail(end.error()); });
+  }
+
+  void fail(const Error& why) {
+    const bool is_final = why.code == ErrorCode::kNotFound || why.code == ErrorCode::kLost;
+    is_final ? finish(on_unfit_) : finish(done_, not_replaced_yet(why));
+  }
+
+  void close() {
+    step_ = delete_for_the_heir(context_, view_, how_, [this](const Status& gone) {
+      finish(done_, gone ? gone : not_replaced_yet(gone.error()));
+    });
+  }
+
+  Context& context_;
+  const wire::SessionView view_;
+  const ForTheHeir how_;
+  std::function<void()> on_unfit_;
+  Callback<Ok> done_;
+  Pending step_;
+};
 
 class SettleReplacement : public Operation {
  public:
@@ -37,13 +94,22 @@ class SettleReplacement : public Operation {
         session_.has_heir_of_tenure() ? withdraw() : find_the_heir();
       });
     };
-    step_ = delete_for_the_heir(
-        context_, view, {.on_lapsed = on_lapsed},
-        [this](const Status& gone) { end(gone ? gone : not_replaced_yet(gone.error())); });
+    step_ = std::make_unique<GiveWayToTheHeir>(
+        context_, view, ForTheHeir{.on_lapsed = on_lapsed},
+        std::bind_front(&SettleReplacement::on_unfit, this, view),
+        [this](const Status& gone) { end(gone); });
+  }
+
+  // A replacement that is decided stands, and a look at the session's mark finishes it.
+  void on_unfit(const wire::SessionView& view) {
+    step_ = find_log_end(context_, view, log_end::Observe{}, [this](const Result<LogEnd>& left) {
+      if (left || left.is(ErrorCode::kLost)) return withdraw();
+      end(left.is(ErrorCode::kNotFound) ? Status(Ok{}) : not_replaced_yet(left.error()));
+    });
   }
 
   void find_the_heir() {
-    const std::string name = draft_name(public_name(session_.name()), session_.heir());
+    const std::string name = name_of_the_heir(session_);
     step_ =
         context_.catalog_client.lookup(name, Freshness::kLinearizable, [this](const auto& heir) {
           if (heir) return withdraw_if_abandoned(*heir);
@@ -110,9 +176,10 @@ class LookUp : public Operation {
   void decide(const wire::SessionView& view) {
     const ForTheHeir how{.on_lapsed = [this, view](uint64_t) { end(view); },
                          .on_decided = std::bind_front(&LookUp::await_the_link, this)};
-    step_ = delete_for_the_heir(context_, view, how, [this](const Status& gone) {
-      gone ? look(Freshness::kLinearizable) : end(not_replaced_yet(gone.error()));
-    });
+    const auto on_unfit = [this, view] { end(view); };
+    step_ = std::make_unique<GiveWayToTheHeir>(
+        context_, view, how, on_unfit,
+        [this](const Status& gone) { gone ? look(Freshness::kLinearizable) : end(gone.error()); });
   }
 
   void await_the_link(uint64_t heir) {

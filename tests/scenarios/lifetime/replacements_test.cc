@@ -326,6 +326,31 @@ TEST_F(SilentTarget, CanBeSalvagedUntilItsNodesReturnAndIsThenReplaced) {
   EXPECT_EQ(seen(s), "new");
 }
 
+TEST_F(SilentTarget, IsReplacedByAnHeirWhoseTimeToLiveBeginsOnlyThen) {
+  ASSERT_TRUE(draft->set_ttl(40s).ok());
+  publish_in_doubt();
+  s.wait(5min);
+  for (Node* node : holders) node->start();
+  const uint64_t old = owner.handle().log().manifest().id();
+  ASSERT_TRUE(s.world().run_until(
+      [&] { return s.manifest(kName).value_or(wire::Manifest()).id() != old; }));
+  s.wait(25s);
+  EXPECT_EQ(seen(s), "new");
+  s.wait(2min);
+  EXPECT_EQ(seen(s), "not_found");
+}
+
+TEST_F(SilentTarget, StaysIfItsHeirIsLostMeanwhile) {
+  std::vector<Node*> nodes = holders_of(s, draft->handle().log().manifest().extents(0));
+  nodes.resize(8);
+  publish_in_doubt();
+  power_cycle(nodes);
+  for (Node* node : holders) node->start();
+  s.wait(5min);
+  EXPECT_EQ(seen(s), "old");
+  EXPECT_EQ(keys_in_etcd(s), 1);
+}
+
 TEST_F(SilentTarget, IsNotResumedThroughAMemberOfEtcdThatLacksTheDecision) {
   const GatePtr no_hints = s.hold(requests(Request::kManifestChanged));
   std::vector<Pending> stale_copies = s.freeze_copies_of_the_manifest();

@@ -13,6 +13,7 @@
 #include "core/repair/tuning.h"
 #include "core/session/log/log_end.h"
 #include "core/session/log/successor.h"
+#include "wire/draft.h"
 #include "wire/packed.h"
 
 namespace shardkeep::repair {
@@ -203,12 +204,24 @@ class DeleteIfIdle : public Operation {
       : ctx_(ctx), view_(std::move(view)), action_(std::move(action)), done_(std::move(done)) {
     step_ = ctx.client.catalog_client.reload(
         view_.manifest(), Freshness::kWritable,
-        [this](auto now) { now ? close() : finish(done_, now.error()); });
+        [this](auto now) { now ? spare_an_heir(now->manifest()) : finish(done_, now.error()); });
   }
 
  private:
-  void close() {
-    step_ = find_log_end(ctx_.client, view_, action_, [this](const Result<LogEnd>& spared) {
+  // Nobody can use a draft that still waits for its name, so it does not count as idle (R20).
+  void spare_an_heir(const wire::Manifest& manifest) {
+    if (manifest.stage() != wire::Manifest::PUBLISHED) return carry_out(action_);
+    const auto on_holder = [this](const Result<wire::SessionView>& holder) {
+      if (!holder && !holder.is(ErrorCode::kNotFound)) return finish(done_, holder.error());
+      const bool waits = holder && holder->manifest().heir() == view_.manifest().id();
+      waits ? carry_out(log_end::Touch{}) : carry_out(action_);
+    };
+    step_ = ctx_.client.catalog_client.lookup(std::string(public_name(manifest.name())),
+                                              Freshness::kLinearizable, on_holder);
+  }
+
+  void carry_out(const log_end::Action& action) {
+    step_ = find_log_end(ctx_.client, view_, action, [this](const Result<LogEnd>& spared) {
       if (!spared) return finish(done_, spared.error());
       learn(ctx_, spared->view);
       finish(done_, Ok{});
