@@ -25,7 +25,7 @@ from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
 
 from .. import Invalid, Unavailable
 from ._addressee import taken_at
-from ._contents import turns_at
+from ._contents import lacks_stops, turns_at
 from ._thread import NULL_TASK, RECEIPT, TOP, Thread
 
 # A live worker stores a question within milliseconds, and a dead one makes the answer wait this long.
@@ -112,9 +112,16 @@ class Questions:
     def waiting(self) -> list[Question]:
         return self._waiting(self.asked, self.records)
 
-    def is_of_0_3(self) -> bool:
-        """Whether that release or an earlier one has stored the checkpoint."""
-        return bool(self._start and "asked" not in self._thread.header(self._space, self._start))
+    def headers(self) -> list[Any]:
+        """Of the checkpoint's own writes."""
+        return [self._log.header(at) for at in self._writes]
+
+    def without_sites(self) -> Iterator[Question]:
+        """Its own questions that 0.3.0 or an earlier release has stored."""
+        return self._asked_in([at for at in self._writes if "at" not in self._log.header(at)])
+
+    def lacks_stops(self) -> bool:
+        return bool(self._start and lacks_stops(self._thread.header(self._space, self._start)))
 
     def check(self, answer: Answer) -> None:
         """Raises if the answer could go to another question than its own."""
@@ -145,13 +152,13 @@ class Questions:
         keys, writers = self._log.key_of.copy(), self._log.writers()
         own = [at for at, key in keys.items() if key.startswith("w ") and writers[at.start] == run]
         own = self._read_ahead(own)
-        numbers = {it.task: it.number for at in own for it in taken_at(self._log.header(at))}
+        ids = {it.id for at in own for it in taken_at(self._log.header(at))}
         return [
-            taken[number]
+            answer
             for at in own
-            if (number := numbers.get(self._task(at))) is not None
             for taken in self._values(at, RESUME)
-            if len(taken) > number
+            for id_, answer in zip(self._log.header(at).get("answers", ()), taken)
+            if id_ in ids
         ]
 
     def _check_ids(self, ids: set[str]) -> None:

@@ -112,6 +112,11 @@ def turns_at(
     return []
 
 
+def lacks_stops(header: Any) -> bool:
+    """Whether a checkpoint is one of 0.3.0 or earlier, which recorded no stops, or an update of one."""
+    return "asked" not in header or "lacks_stops" in header
+
+
 def is_a_receipt(header: Any) -> bool:
     """Releases up to 0.3.0 stored none, so there any answer counts as one."""
     return bool(header.get("answered", RESUME in dict(header["writes"])))
@@ -243,6 +248,8 @@ def store_checkpoint(
         with suppress(Lost):
             turns = turns_at(serde, thread, space, updated, thread.writes(space, updated))
             header["asked"] = [[it.start, it.stop] for it in turns]
+            if lacks_stops(thread.header(space, updated)):
+                header["lacks_stops"] = True
     # It must be safe from the moment that it is the latest. What the head needs is so already.
     if parent != thread.head(space):
         thread.promote(space, thread.needed_ancestors(space, header, all_or_none=True))

@@ -14,6 +14,10 @@ _LOOP = """_first _suppress_interrupt put_writes after_tick submit input config 
     interrupt_before interrupt_after"""
 _ENTERING = "self stack submit _first _suppress_interrupt"
 _STREAMING = "stream put_writes after_tick"
+_KEYS = "CONFIG_KEY_SCRATCHPAD CONFIG_KEY_RESUME_MAP"
+_ASKING = """CONFIG_KEY_SCRATCHPAD interrupt_counter _interrupt_id _validate_resume get_null_resume
+    resume value adapter response_schema"""
+_OF_A_TOOL = "tool_input filtered_tool_input tool_call_id run_manager"
 
 _NAMES_IN = {
     "langgraph.pregel._loop:PregelLoop": _LOOP,
@@ -23,9 +27,17 @@ _NAMES_IN = {
     "langgraph.pregel.main:Pregel.astream": f"{_STREAMING} AsyncPregelLoop get_nowait amatch_cached_writes",
     "langgraph.pregel.main:Pregel.invoke": "stream",
     "langgraph.pregel.main:Pregel.ainvoke": "astream",
-    "langgraph.pregel._algo:_scratchpad": "resume_map next_id parent_scratchpad get_null_resume",
-    "langgraph.pregel._algo:prepare_single_task": "CONFIG_KEY_SCRATCHPAD CONFIG_KEY_CHECKPOINT_MAP",
-    "langgraph.types:interrupt": "CONFIG_KEY_SCRATCHPAD _interrupt_id get_null_resume resume value",
+    "langgraph.pregel._loop:PregelLoop.__init__": "self CONFIG_KEY_SCRATCHPAD subgraph_counter",
+    "langgraph.pregel._algo:prepare_single_task": f"{_KEYS} CONFIG_KEY_CHECKPOINT_MAP",
+    "langgraph.pregel._retry:run_with_retry": "task _reset_interrupt_counter",
+    "langgraph.pregel._retry:arun_with_retry": "task _reset_interrupt_counter",
+    "langgraph.pregel._runner:_call": "call_counter",
+    "langgraph.pregel._runner:_acall_impl": "call_counter destination",
+    "langgraph.types:interrupt": _ASKING,
+    "langgraph.prebuilt.tool_node:ToolNode._run_one": "call",
+    "langgraph.prebuilt.tool_node:ToolNode._arun_one": "call",
+    "langchain_core.tools.base:BaseTool.run": _OF_A_TOOL,
+    "langchain_core.tools.base:BaseTool.arun": _OF_A_TOOL,
     "langchain_core.tracers.event_stream:_AstreamEventsCallbackHandler": "receive_stream",
     "langchain_core.tracers.memory_stream:_ReceiveStream.__aiter__": "_queue get",
 }

@@ -18,8 +18,9 @@ from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
 from langgraph.errors import GraphBubbleUp
 from langgraph.pregel._loop import PregelLoop
 
+from ._calls import take_over
 from ._contents import number_of
-from ._delivery import BareAnswer, Delivery, with_exact_ids
+from ._delivery import Courier, Delivery
 from ._fixed_values import FixedValues, copies_of, saves_directly, with_copies
 from ._thread import BREAKPOINT, NULL_TASK
 
@@ -67,13 +68,12 @@ class Watch:
         self._lacks_a_checkpoint = False
         self._failure: BaseException | None = None
         self._ran_last: set[str] = set()
-        self._answer: BareAnswer | None = None
-        loop.input = with_exact_ids(loop.input, delivery)
+        self._courier: Courier | None = None
         loop.__class__, loop.shardkeep_watch = _watched(loop.__class__), self
         loop.stack.push(self._raise_failure)
         if not namespace:
             thread_id = loop.config["configurable"]["thread_id"]
-            loop.stack.push(lambda kind, *_: None if kind else delivery.end(thread_id))
+            loop.stack.push(lambda kind, *_: self._end(thread_id, has_failed=bool(kind)))
 
     @staticmethod
     def of(loop: Any) -> "Watch | None":
@@ -86,6 +86,12 @@ class Watch:
         """Whether the save of one has failed, even if that never reached the saver."""
         self._note_ends()
         return self._lacks_a_checkpoint
+
+    def _end(self, thread_id: str, *, has_failed: bool) -> None:
+        if self._courier:
+            self._courier.close()
+        if not has_failed:
+            self._delivery.end(thread_id)
 
     def _raise_failure(self, kind: object, error: object, traceback: object) -> None:
         """LangGraph hides the failed saves of a subgraph that asks, stops at a breakpoint or hands
@@ -137,7 +143,8 @@ class Watch:
 
     def note_start(self, loop: Any) -> None:
         if not self._namespace:
-            self._answer = BareAnswer(loop, self._serde, self._delivery)
+            self._courier = Courier(loop, self._serde, self._delivery)
+            take_over(loop, self._courier)
 
     def note_tasks(self, loop: Any) -> None:
         """0.3.0 did not record its stops, so there the graph's own breakpoints tell."""
@@ -157,8 +164,8 @@ class Watch:
         self.askers = set()
         self._delivery.breakpoints.discard(self._namespace)
         self._delivery.unrecorded.discard(self._namespace)
-        if self._answer:
-            self._answer.expire()
+        if self._courier:
+            self._courier.expire()
 
 
 @functools.cache

@@ -13,9 +13,9 @@ from ._answers import Questions
 from ._contents import Loaded
 from ._log import Version, digest
 from ._ownership import Hold
-from ._runs import HEAD_WHEN_READ, Run, namespace_of, runtime_of
+from ._runs import HEAD_WHEN_READ, Run, namespace_of
 from ._thread import NULL_TASK, Thread
-from ._turns import Turns
+from ._turns import Turns, note_tasks
 
 
 class _SparedParent(str):
@@ -60,8 +60,6 @@ def read(
     space, begins = digest(namespace), run.runtime and is_first
     if begins and not run.answer:
         hold.keep_alive()  # The run may store nothing until its end.
-    if (around := getattr(runtime_of(config), "execution_info", None)) and around.node_attempt > 1:
-        run.delivery.retried.add(around.task_id)
     version, head, view = Version(), None, None
     is_a_walk = isinstance(named, _SparedParent) and not run.id
 
@@ -82,6 +80,8 @@ def read(
             questions.check(run.answer)
         if begins and loaded:
             loaded = _start_of(run, loaded, questions, turns)
+        if loaded:
+            note_tasks(run.delivery, questions)
         # A loop that names its checkpoint then reads the head too, only to compare them.
         if loaded and run.answer and not run.answer.ids and space not in run.spaces_read:
             turns().note_streamed(run.delivery)

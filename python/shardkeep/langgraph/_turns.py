@@ -5,26 +5,47 @@ run stores a receipt on the top graph's checkpoint, ahead of anything that may r
 So a question without a later receipt still waits, however the runs since have ended.
 """
 
+from collections import defaultdict
+
 from langgraph._internal._constants import PULL
 from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.types import RESUME
+from langgraph.types import _interrupt_id
 
 from .. import Invalid
 from ._addressee import Addressee, Site, taken_at
 from ._answers import Answer, Question, Questions
 from ._contents import is_a_receipt
-from ._delivery import Delivery, equals_stored, refusal
+from ._delivery import Delivery, TaskRecord, equals_stored, refusal
 from ._log import Turn
+from ._strands import digest_of
 from ._thread import BREAKPOINT, RECEIPT, TOP, Thread
 
 
 def store_receipt(thread: Thread, delivery: Delivery, run: str, run_id: object) -> None:
     """Does nothing unless one is owed."""
-    if (receipt := delivery.receipt) and thread.has(TOP, delivery.checkpoint_id):
+    sites = delivery.taken_at[delivery.receipted :]
+    if sites and thread.has(TOP, delivery.checkpoint_id):
         header = {"task": ("", RECEIPT), "writes": [], "run": run, "run_id": run_id}
-        header |= receipt | {"answered": True}
+        header |= {"ids": sorted(delivery.ids.copy()), "taken_at": sites, "answered": True}
         key = f"w {TOP} {delivery.checkpoint_id}"
         thread.add(key, header, [], run, is_inert=True, turn=Turn.ANSWER)
-        delivery.receipt = None
+        delivery.receipted += len(sites)
+
+
+def note_tasks(delivery: Delivery, questions: Questions) -> None:
+    """Tells a run which questions the stored answers of these tasks were for."""
+    records: defaultdict[str, TaskRecord] = defaultdict(TaskRecord)
+    for it in questions.without_sites():
+        records[it.task].pinned[it.id] = digest_of(it.value)
+    for header in questions.headers():
+        if RESUME in dict(header["writes"]):
+            records[header["task"][1]].answered = header.get("answers", [])
+        if "pinned" in header:
+            record = records[header["task"][1]]
+            record.pinned, record.is_unordered = header["pinned"], True
+    for task, record in records.items():
+        delivery.tasks.setdefault(task, record)
 
 
 class Turns:
@@ -36,8 +57,9 @@ class Turns:
         self._receipts = {at: it for at, it in self._headers.items() if is_a_receipt(it)}
 
     def address_by_id(self, delivery: Delivery, ids: set[str]) -> None:
-        sites = {site for it in self._questions.asked if it.id in ids and (site := _site_of(it))}
-        delivery.receipt, delivery.is_due = {"ids": sorted(ids), "taken_at": sorted(sites)}, True
+        named = {it.id: it for it in self._questions.waiting if it.id in ids}
+        waiting = [it for it in named.values() if not self._is_answered(it)]
+        delivery.addressees, delivery.is_due = [self._addressee(it) for it in waiting], True
 
     def address(self, delivery: Delivery, answer: Answer | None) -> None:
         """For a bare answer: the run's own, or else one that an earlier run has stored.
@@ -50,6 +72,8 @@ class Turns:
         shown = [it for it in unanswered if self._was_shown(it)]
         delivery.ids = {it.id for it in questions.latest if self._was_shown(it)}
         delivery.addressees = [self._addressee(it) for it in shown]
+        # A record of 0.3.0 does not say if an answered question will come again after an update.
+        delivery.has_a_question = any(_site_of(it) or not self._has_a_receipt(it) for it in shown)
         delivery.last_receipt = max(self._receipts, default=-1)
         asked = [it.place for it in questions.asked]
         delivery.last_turn = max([delivery.last_receipt, *asked])
@@ -71,7 +95,7 @@ class Turns:
 
     def note_breakpoint(self, delivery: Delivery, namespace: str) -> None:
         """It counts only if no question waits, and no later run's answer has been taken."""
-        if delivery.addressees or self._questions.asked:
+        if delivery.has_a_question or self._questions.asked:
             return
         stops = {at: it["run"] for at, it in self._headers.items() if it["task"][1] == BREAKPOINT}
         answerer = self._log.writers().get(delivery.last_receipt) if stops else None
@@ -81,7 +105,7 @@ class Turns:
         # In a thread that has never run, the answer cannot be meant for an earlier question.
         if has_stopped or self._log.has_only_updates():
             delivery.breakpoints.add(namespace)
-        elif self._questions.is_of_0_3() and self._questions.place > delivery.last_receipt:
+        elif self._questions.lacks_stops() and self._questions.place > delivery.last_receipt:
             delivery.unrecorded.add(namespace)
 
     def _begins_again(self) -> bool:
@@ -90,6 +114,9 @@ class Turns:
     def _is_answered(self, question: Question) -> bool:
         if self._begins_again() and not _is_remembered(_site_of(question)):
             return False
+        return self._has_a_receipt(question)
+
+    def _has_a_receipt(self, question: Question) -> bool:
         later = [it for at, it in self._receipts.items() if at > question.place]
         return any(
             question.id in it["ids"] if "ids" in it else it.get("run") != question.run
@@ -106,11 +133,10 @@ class Turns:
         of_its_run = [it for it in earlier if it.get("run") == question.run]
         edited = {it for it, at in self._log.updates.copy().items() if at > question.place}
         return Addressee(
+            question.id,
             _site_of(question),
             question.value,
             question.header.get("sends", ()),
-            question.header.get("retried", ()),
-            has_twins=question.id in question.header.get("twinned", ()),
             answered=[site for it in earlier for site in taken_at(it)],
             answered_in_its_run=[site for it in of_its_run for site in taken_at(it)],
             edited=edited | {TOP} if self._questions.are_inherited else edited - {TOP},
@@ -136,7 +162,8 @@ def _site_of(question: Question) -> Site | None:
     if stored := question.header.get("at", {}).get(question.id):
         return Site(*stored)
     node = question.header["task"][0].removeprefix(f"~{PULL}, ")
-    return site if (site := Site(f"{node}:{question.task}", 0)).id == question.id else None
+    path = f"{node}:{question.task}"
+    return Site(path, 0, "", question.id) if _interrupt_id(path, 0) == question.id else None
 
 
 def _is_remembered(site: Site | None) -> bool:

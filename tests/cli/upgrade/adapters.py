@@ -3,16 +3,20 @@
 `store` leaves threads and chunks in the cluster. `check` finds them whole, and goes on with them.
 """
 
+import itertools
 import operator
 import random
 import sys
+import threading
 import time
 from typing import Annotated, TypedDict
 
 import shardkeep
+from langchain_core.messages import AIMessage
 from langgraph.channels.delta import DeltaChannel
 from langgraph.checkpoint.memory import InMemorySaver
-from langgraph.graph import START, StateGraph
+from langgraph.graph import START, MessagesState, StateGraph
+from langgraph.prebuilt import ToolNode
 from langgraph.types import Command, interrupt
 from shardkeep import aio
 from shardkeep.kvcache import Chunk, Key, KvStore, Lookup
@@ -72,24 +76,59 @@ def check_threads(graph):
 
 
 def reviews(saver):
-    """Graphs whose question shows the notes, each with its thread and its number of edits."""
+    """Graphs whose question shows the notes, with their threads and their edits by each release."""
     graph = StateGraph(State).add_node("first", lambda _: None).add_edge(START, "first")
     graph.add_node("review", lambda it: {"answers": [interrupt(it["notes"])]})
     graph.add_edge("first", "review")
     for stop in ({}, {"interrupt_before": ["review"]}, {"interrupt_after": ["first"]}):
-        for edits in range(3):
+        for edits in itertools.product(range(3), range(2)):
             yield graph.compile(saver, **stop), config_of(f"{[*stop]} {edits}"), edits
 
 
+def tools(saver, has_paid):
+    """Two tool calls side by side. The first asks only after `has_paid`, which the second sets."""
+
+    def act(word: str):
+        """Asks first."""
+        assert word == "pay" or has_paid.wait(120)
+        try:
+            return interrupt(word)
+        finally:
+            has_paid.set()
+
+    graph = StateGraph(MessagesState).add_node("tools", ToolNode([act]))
+    return graph.add_edge(START, "tools").compile(saver)
+
+
+def team(saver):
+    """Its subgraph remembers, and has a breakpoint between two questions."""
+    nodes = [(it, lambda _, it=it: {"answers": [interrupt(it)]}) for it in "ab"]
+    agent = StateGraph(State).add_sequence(nodes).add_edge(START, "a")
+    graph = StateGraph(State).add_node("agent", agent.compile(True, interrupt_before=["b"]))
+    return graph.add_edge(START, "agent").compile(saver)
+
+
 def leave_waiting(saver):
-    for graph, thread, edits in reviews(saver):
+    for given in ({"answers": []}, Command(resume="A")):
+        team(saver).invoke(given, config_of("team"))
+    (at_once := threading.Event()).set()
+    calls = [{"name": "act", "args": {"word": it}, "id": it} for it in ("look", "pay")]
+    for given in ({"messages": [AIMessage("", tool_calls=calls)]}, Command(resume="to look")):
+        tools(saver, at_once).invoke(given, config_of("tools") | {"max_concurrency": 1})
+    for graph, thread, (edits, _) in reviews(saver):
         graph.invoke({"notes": []}, thread)
         for _ in range(edits):
             graph.update_state(thread, {"notes": ["edit"]}, "first")
 
 
 def answer_waiting(saver):
-    for graph, thread, _ in reviews(saver):
+    done = tools(saver, threading.Event()).invoke(Command(resume="to pay"), config_of("tools"))
+    assert [it.content for it in done["messages"][1:]] == ["to look", "to pay"]
+    team(saver).update_state(config_of("team"), None, "__copy__")
+    assert team(saver).invoke(Command(resume="B"), config_of("team"))["answers"] == ["A", "B"]
+    for graph, thread, (_, edits) in reviews(saver):
+        for _ in range(edits):
+            graph.update_state(thread, {"notes": ["edit"]}, "first")
         assert graph.invoke(Command(resume="yes"), thread)["answers"] == ["yes"], thread
 
 

@@ -84,20 +84,12 @@ def story(seed, savers, is_wide):
         return list(result) if is_listing else result
 
     def answer(method, given, *arguments, **options):
-        """Our saver refuses some ids of questions that no longer wait. The reference ignores them.
-
-        It also refuses a bare answer whose question has taken another, and ignores that by its id.
-        """
+        """Our saver refuses some ids of questions that no longer wait. The reference ignores them."""
         draws = rng.getstate()
         try:
             return call(method, given, *arguments, **options)
         except shardkeep.Invalid as error:
             named, is_old, _ = str(error).partition("have been answered")
-            if "has taken another answer" in named and not isinstance(given.resume, dict):
-                assert not is_a_repeat and any(it.error for it in state.tasks)
-                rng.setstate(draws)
-                by_id = Command(update=given.update, resume=answers)
-                return answer(method, by_id, *arguments, **options)
             if not is_old or any(it.id in named for it in state.interrupts):
                 raise
         rng.setstate(draws)
@@ -142,7 +134,7 @@ def story(seed, savers, is_wide):
         answers = {asked.id: f"={turn}" for asked in at.interrupts}
         if is_wide and where == "past":
             answers = {}  # The reference keeps a task's first result, even if it now has another.
-        if is_a_repeat := failed and where == "thread":
+        if failed and where == "thread":
             what, answers = "go on", failed
         resume, failed = answers or None, None
         head = state.config["configurable"].get("checkpoint_id")

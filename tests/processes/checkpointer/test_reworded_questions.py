@@ -135,7 +135,6 @@ def test_an_answer_does_not_go_to_another_call_of_a_subgraph_beside_its_own(save
     assert got == [("look", "yes")]
 
 
-@pytest.mark.known_bug("W889", "assert got ==")
 @pytest.mark.parametrize("case", ["swapped", "control"])
 def test_nor_to_another_call_of_interrupt_beside_its_own(saver, case):
     """As in ToolNode, both tools run, and the node shows the question of the one that is listed first."""
@@ -203,7 +202,6 @@ def test_a_breakpoint_reaches_into_a_subgraph_that_remembers(saver):
     assert graph.invoke(Command(resume="A"), thread) == {"log": ["a=A"]}
 
 
-@pytest.mark.known_bug("W890", "assert .pay. not in got")
 @pytest.mark.parametrize("case", ["retried", "control"])
 def test_a_retry_does_not_ask_under_the_id_of_a_later_call(saver, case):
     got, fail = [], failing([ConnectionError()] * (case == "retried"))

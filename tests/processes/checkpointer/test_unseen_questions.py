@@ -76,8 +76,8 @@ def test_an_answer_that_is_repeated_after_an_error_leads_to_the_next_question(
         assert graph.invoke(Command(resume="B"), thread) == {"log": ["a=A", "b=B"]}
 
 
-def test_a_repeated_answer_does_not_go_to_an_earlier_question_that_is_asked_again(client):
-    """A try that fails stores only the answers which it had got to."""
+def test_a_repeated_answer_does_not_go_to_an_earlier_question_after_a_try_that_failed_early(client):
+    """By itself, LangGraph would store only the answers which that try had got to."""
     failures = []
 
     def ask(state):
@@ -92,7 +92,7 @@ def test_a_repeated_answer_does_not_go_to_an_earlier_question_that_is_asked_agai
     failures.append(ConnectionError())
     with pytest.raises(ConnectionError):
         graph.invoke(Command(resume="C"), thread)
-    assert asked_instead(graph, "C", thread) == ["b"]
+    assert graph.invoke(Command(resume="C"), thread) == {"log": ["a=A", "b=B", "c=C"]}
 
 
 @pytest.mark.parametrize("stop", ["error", "breakpoint"])

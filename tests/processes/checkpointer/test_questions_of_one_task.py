@@ -1,0 +1,292 @@
+"""Each question of a task has its own id and answer, in whatever order or try it is asked."""
+
+import asyncio
+import itertools
+import threading
+from contextlib import contextmanager
+
+import pytest
+import shardkeep
+from graph_parts import asked, chain, new_thread
+from langchain_core.messages import AIMessage
+from langchain_core.runnables import RunnableLambda
+from langchain_core.runnables.config import ContextThreadPoolExecutor
+from langchain_core.tools import StructuredTool
+from langgraph.func import task
+from langgraph.graph import MessagesState
+from langgraph.prebuilt import ToolNode
+from langgraph.types import Command, RetryPolicy, interrupt
+from shardkeep.langgraph import ShardkeepSaver
+
+WORDS = "look", "pay", "mail"
+AT_ONCE = RetryPolicy(initial_interval=0, jitter=False)
+NAMED = pytest.mark.parametrize("is_named", [False, True], ids=["bare", "named"])
+ASYNC = pytest.mark.parametrize("is_async", [False, True], ids=["sync", "async"])
+
+
+@pytest.fixture(scope="module")
+def saver():
+    with shardkeep.LocalCluster(racks=9, memory="64MiB") as cluster:
+        yield ShardkeepSaver(cluster.connect(timeout=60))
+
+
+class Chat:
+    def __init__(self, saver, node, is_async, is_named=False, **options):
+        builder = chain(MessagesState, first=lambda _: None).add_edge("first", "act")
+        self.graph = builder.add_node("act", node, **options).compile(saver)
+        self.thread, self.is_async, self.is_named = new_thread(), is_async, is_named
+
+    def begin(self, *words):
+        calls = [{"name": "act", "args": {"word": it}, "id": str(n)} for n, it in enumerate(words)]
+        return self.send({"messages": [AIMessage("", tool_calls=calls)]})
+
+    def answer(self, answer):
+        return self.send(Command(resume={self.shown.id: answer} if self.is_named else answer))
+
+    def send(self, given):
+        if self.is_async == "events":
+            result = asyncio.run(self._by_events(given))
+        elif self.is_async:
+            result = asyncio.run(self.graph.ainvoke(given, self.thread))
+        else:
+            result = self.graph.invoke(given, self.thread)
+        self.shown = result.get("__interrupt__", [None])[0]
+        return asked(result)
+
+    async def _by_events(self, given):
+        async for _ in self.graph.astream_events(given, self.thread):
+            pass
+        waiting = (await self.graph.aget_state(self.thread)).interrupts
+        return {"__interrupt__": waiting} if waiting else {}
+
+
+class Race:
+    """Its calls ask in a given order, and none ends before all have asked."""
+
+    def __init__(self, wording=lambda word: word):
+        self.order, self.got, self._wording, self._moved = [], set(), wording, threading.Condition()
+
+    def ask(self, word: str):
+        self._wait_for([word])
+        try:
+            with self._turn():
+                self.got.add((word, interrupt(self._wording(word))))
+        finally:
+            self._wait_for([])
+
+    async def aask(self, word: str):
+        await asyncio.to_thread(self._wait_for, [word])
+        try:
+            with self._turn():
+                self.got.add((word, interrupt(self._wording(word))))
+        finally:
+            await asyncio.to_thread(self._wait_for, [])
+
+    def _wait_for(self, first):
+        with self._moved:
+            assert self._moved.wait_for(lambda: self.order[:1] == first, 120)
+
+    @contextmanager
+    def _turn(self):
+        with self._moved:
+            del self.order[0]
+            self._moved.notify_all()
+            yield
+
+
+def tool_of(function=None, coroutine=None):
+    return StructuredTool.from_function(function, coroutine, name="act", description="Asks first.")
+
+
+def wrapping(race):
+    def wrap(request, run):
+        return race.ask(**request.tool_call["args"]) or run(request)
+
+    async def awrap(request, run):
+        return await race.aask(**request.tool_call["args"]) or await run(request)
+
+    return ToolNode([tool_of(lambda word: "")], wrap_tool_call=wrap, awrap_tool_call=awrap)
+
+
+def by_itself(race):
+    def threads(_):
+        with ContextThreadPoolExecutor(len(WORDS)) as pool:
+            list(pool.map(race.ask, WORDS))
+
+    async def coroutines(_):
+        await asyncio.gather(*map(race.aask, WORDS))
+
+    return RunnableLambda(threads, coroutines)
+
+
+SIDE_BY_SIDE = {
+    "tools": lambda race: ToolNode([tool_of(race.ask, race.aask)]),
+    "blocking tools": lambda race: ToolNode([tool_of(race.ask)]),
+    "wrapped tools": wrapping,
+    "own strands": by_itself,
+    "batch": lambda race: (lambda _: [*WORDS]) | RunnableLambda(race.ask).map() | (lambda _: None),
+}
+
+
+@NAMED
+@ASYNC
+@pytest.mark.parametrize("shape", SIDE_BY_SIDE)
+def test_questions_side_by_side_keep_their_answers_in_any_order(saver, shape, is_async, is_named):
+    """Tools may word theirs anew, and workers of both kinds take turns."""
+    calls = itertools.count() if "tools" in shape else itertools.repeat(0)
+    race = Race(lambda word: [word, next(calls)])
+    chat, ids = Chat(saver, SIDE_BY_SIDE[shape](race), is_async, is_named), set()
+    race.order += WORDS
+    chat.begin(*WORDS)
+    for _ in WORDS:
+        ids.add(chat.shown.id)
+        word, chat.is_async = chat.shown.value[0], not chat.is_async
+        race.order += [it for it in reversed(WORDS) if it != word] + [word]
+        chat.answer(f"to {word}")
+    assert race.got == {(it, f"to {it}") for it in WORDS}
+    assert (chat.shown, len(ids)) == (None, len(WORDS))
+
+
+@NAMED
+@ASYNC
+def test_one_answer_approves_only_one_of_two_equal_tool_calls(saver, is_async, is_named):
+    race = Race()
+    chat = Chat(saver, SIDE_BY_SIDE["tools"](race), is_async, is_named)
+    race.order += ["pay"] * 2
+    chat.begin("pay", "pay")
+    for answer, left in ("yes", ["pay"]), ("no", []):
+        race.order += ["pay"] * 2
+        assert chat.answer(answer) == left
+    assert race.got == {("pay", "yes"), ("pay", "no")}
+
+
+@NAMED
+def test_an_answer_is_refused_if_another_coroutine_ends_its_node_first(saver, is_named):
+    got, faster = [], ["look"]
+
+    async def ask(word):
+        if word not in faster:
+            await asyncio.Event().wait()
+        got.append((word, interrupt(word)))
+
+    async def act(_):
+        await asyncio.gather(ask("look"), ask("pay"))
+
+    chat = Chat(saver, act, True, is_named)
+    assert chat.begin() == ["look"]
+    faster[:] = ["pay"]
+    with pytest.raises(shardkeep.Unavailable, match="the answer was not taken"):
+        chat.answer("yes")
+    assert (chat.send(None), got) == (["pay"], [])
+
+
+@NAMED
+def test_tools_that_find_each_others_subgraphs_take_no_answer_of_the_other(saver, is_named):
+    """LangGraph numbers a node's subgraphs in the order in which they begin."""
+    got, has_ended, first = [], threading.Event(), ["look"]
+
+    def act(word: str):
+        agent = chain(approve=lambda _: got.append((word, interrupt(word)))).compile()
+        both_run.wait(120)
+        assert word in first or has_ended.wait(120)
+        try:
+            agent.invoke({"log": []})
+        finally:
+            has_ended.set()
+
+    chat, both_run = Chat(saver, ToolNode([tool_of(act)]), False, is_named), threading.Barrier(2)
+    assert chat.begin("look", "pay") == ["look"]
+    first[:] = ["pay"]
+    has_ended.clear()
+    assert (chat.answer("yes"), got) == (["pay"], [("look", "yes")])
+
+
+@ASYNC
+@pytest.mark.parametrize("fails", ["look", "pay"])
+@pytest.mark.parametrize("callee, is_named", [("task", True), ("graph", True), ("graph", False)])
+def test_a_retry_gives_no_answer_to_another_call(saver, callee, fails, is_async, is_named):
+    """LangGraph itself refuses a bare answer once two calls of a task have asked."""
+    got, failures = set(), {fails}
+
+    def ask(word):
+        if word == "look":
+            got.add((word, interrupt(word)))
+        if word in failures:
+            failures.clear()
+            raise ConnectionError
+        if word == "pay":
+            got.add((word, interrupt(word)))
+
+    def act(_):
+        for word in ("look", "pay"):
+            agent = chain(approve=lambda _, word=word: ask(word)).compile()
+            task(ask)(word).result() if callee == "task" else agent.invoke({"log": []})
+
+    chat = Chat(saver, act, is_async, is_named, retry_policy=AT_ONCE)
+    assert chat.begin() == chat.answer("to look") == ["look"]
+    if fails == "look":
+        assert chat.answer("to look") == ["pay"]
+    else:  # The first try's call has its result, and does not ask again.
+        with pytest.raises(shardkeep.Unavailable, match="the answer was not taken"):
+            chat.answer("to look")
+        assert chat.send(None) == ["pay"]
+    assert chat.answer("to pay") == []
+    assert got == {("look", "to look"), ("pay", "to pay")}
+
+
+@NAMED
+@pytest.mark.parametrize("is_async", [False, True, "events"])
+@pytest.mark.parametrize("shape", ["node", "runnable", "tool", "task", "subgraph", "metadata"])
+def test_a_lone_question_may_be_worded_anew(saver, shape, is_async, is_named):
+    got, calls = [], itertools.count()
+
+    def ask(word):
+        got.append(interrupt(next(calls)))
+
+    async def aask(word):
+        ask(word)
+
+    async def call_a_task(_):
+        await task(aask)("pay")
+
+    own = {"metadata": {"user": "1"}}  # It takes the place of LangGraph's.
+    node = {
+        "node": ask,
+        "runnable": RunnableLambda(str) | RunnableLambda(ask, aask),
+        "tool": ToolNode([tool_of(ask, aask)]),
+        "task": RunnableLambda(lambda _: task(ask)("pay").result(), call_a_task),
+        "subgraph": chain(MessagesState, ask=ask).compile(),
+        "metadata": lambda _: tool_of(ask).invoke({"word": "pay"}, own),
+    }[shape]
+    chat = Chat(saver, node, is_async, is_named)
+    chat.begin("pay")
+    assert (chat.answer("yes"), got) == ([], ["yes"])
+
+
+@NAMED
+def test_a_node_may_ask_again_for_an_answer_that_its_schema_has_rejected(saver, is_named):
+    got = []
+
+    def act(_):
+        try:
+            got.append(interrupt("how many?", response_schema=int))
+        except ValueError:
+            got.append(interrupt("a number, please", response_schema=int))
+
+    chat = Chat(saver, act, False, is_named)
+    chat.begin()
+    assert chat.answer("two") == ["a number, please"]
+    assert (chat.answer(2), got) == ([], [2])
+
+
+def test_a_call_that_the_node_has_retried_by_itself_takes_a_bare_answer(saver):
+    got, failures = [], [ConnectionError()]
+
+    def ask(_):
+        if failures:
+            raise failures.pop()
+        got.append(interrupt("pay"))
+
+    agent = chain(MessagesState, ask=ask).compile().with_retry(wait_exponential_jitter=False)
+    chat = Chat(saver, agent, False)
+    assert (chat.begin(), chat.answer("yes"), got) == (["pay"], [], ["yes"])
