@@ -93,6 +93,14 @@ inline bool awaits_recovery(const wire::Manifest& manifest) {
 inline bool has_vanished(const wire::Manifest& manifest) {
   return manifest.retraced_in() != 0 && manifest.vanished_at() == manifest.recoveries();
 }
+// Such a session is only *lost for now*, until all nodes are back or the operator gives them up.
+inline bool awaits_late_nodes(const wire::Manifest& manifest) {
+  return has_vanished(manifest) && manifest.may_be_on_late_nodes();
+}
+inline constexpr const char* kAwaitsLateNodes =
+    "no member had anything of it when etcd was rolled back, but nodes that joined after the "
+    "snapshot may. Start those, and run `shardkeep accept-restore` again. If there are none, add "
+    "--without-newer-nodes";
 
 // Returns null if the manifest has no such extent.
 const wire::Extent* find_extent(const wire::Manifest& manifest, ExtentId id);

@@ -7,6 +7,7 @@
 #include "app/daemon/fatal_error.h"
 #include "core/epoch/procedure.h"
 #include "wire/draft.h"
+#include "wire/extent.h"
 
 namespace shardkeep::cli {
 namespace {
@@ -35,8 +36,11 @@ size_t print_losses(const epoch::Acceptance& outcome) {
     if (!outcome.incomplete.contains(name))
       print(name, fate_of(name) + "the nodes have later writes that cannot be joined to its log");
   }
-  for (const std::string& name : outcome.lost)
-    print(name, "lost, as nothing is left of it; `shardkeep rm` removes it");
+  for (const std::string& name : outcome.lost) {
+    print(name, outcome.lost_for_now.contains(name)
+                    ? fmt::format("lost for now, as {}", kAwaitsLateNodes)
+                    : "lost, as nothing is left of it; `shardkeep rm` removes it");
+  }
   for (const auto& [name, why] : outcome.unreadable) print(name, why);
   return named.size();
 }

@@ -32,6 +32,8 @@ class Census {
 
   const std::set<NodeId>& members() const { return ids_; }
   const std::map<NodeId, Address>& addresses() const { return addresses_; }
+  // Whether the members are known to be just those from before the rollback.
+  bool has_all_members() const { return rosters_before_ == std::set{roster_}; }
   const std::optional<Error>& failure() const { return failure_; }
   const std::set<std::string>& silent_members() const { return silent_; }
 
@@ -62,6 +64,8 @@ class Census {
   std::set<NodeId> ids_;
   std::map<NodeId, Address> addresses_;
   std::set<std::string> silent_;
+  uint64_t roster_ = 0;
+  std::set<uint64_t> rosters_before_;
   std::multimap<std::string, Listing> paused_;  // By the first session that is not complete.
   std::map<NodeId, Question> asked_;
   std::map<std::string, Findings> findings_;

@@ -162,7 +162,8 @@ class Procedure : public Operation {
     has_census_served_ = static_cast<bool>(findings);
     if (!findings && await_a_census_.contains(name)) return await_members(name, findings.error());
     ask(name, {}, [this, name, findings = std::move(findings)](const wire::SessionView& old) {
-      if (is_retraced(old.manifest()) && !has_turned_up(old.manifest(), findings))
+      const bool is_given_up = awaits_late_nodes(old.manifest()) && findings && !may_lack_nodes();
+      if (is_retraced(old.manifest()) && !has_turned_up(old.manifest(), findings) && !is_given_up)
         return on_retraced(name, old.manifest());
       if (findings) return carry_over(name, old, *findings);
       await_members(name, findings.error());
@@ -202,6 +203,10 @@ class Procedure : public Operation {
     return epoch_of(manifest) == result_.epoch;
   }
 
+  bool may_lack_nodes() const {
+    return !options_.without_newer_nodes && !census_->has_all_members();
+  }
+
   void ask(const std::string& name, wire::Request request,
            std::function<void(const wire::SessionView&)> then) {
     request.set_from_era(result_.epoch);
@@ -226,6 +231,11 @@ class Procedure : public Operation {
   void carry_over(const std::string& name, const wire::SessionView& old, Findings findings) {
     Retraced retraced = retrace(old.manifest(), findings[SessionId{old.manifest().id()}],
                                 census_->members(), result_.epoch);
+    if (has_vanished(retraced.manifest) && may_lack_nodes()) {
+      // A resume on those nodes may have cancelled its replacement.
+      if (retraced.manifest.heir() != 0) return await_newer_nodes(name);
+      retraced.manifest.set_may_be_on_late_nodes(true);
+    }
     if (!awaits_recovery(retraced.manifest) || retraced.manifest.heir() != 0)
       return replace(name, old.revision(), std::move(retraced.manifest));
     if (retraced.gives_something_up && !options_.without_newer_nodes)
@@ -269,6 +279,7 @@ class Procedure : public Operation {
     if (awaits_recovery(manifest) && manifest.strands_records()) return hold_back(name, shown);
     if (has_vanished(manifest)) {
       result_.lost.insert(shown);
+      if (awaits_late_nodes(manifest)) result_.lost_for_now.insert(shown);
       return settle(name);
     }
     if (manifest.was_cut_short()) result_.cut_short.insert(shown);

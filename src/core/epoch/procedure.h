@@ -14,13 +14,14 @@ struct Acceptance {
   uint64_t epoch = 0;
   bool has_begun_it = false;
   uint64_t recovered = 0;
-  // These five include what earlier runs have found in this epoch.
+  // These six include what earlier runs have found in this epoch.
   std::set<std::string> cut_short;             // Sessions whose end could not be confirmed.
   std::map<std::string, uint32_t> incomplete;  // With how many of their blocks cannot be read.
   // Retraced, and left for the operator to recover. Each is `incomplete`, or else has later records
   // that a recovery would free.
   std::set<std::string> held_back;
   std::set<std::string> lost;                     // Nothing is left of these.
+  std::set<std::string> lost_for_now;             // Those of them that late nodes may have.
   std::map<std::string, std::string> unreadable;  // With why. Their manifests are damaged, say.
   // Sessions that etcd lacks. The nodes keep them, unless the options say otherwise.
   std::set<std::string> later;

@@ -90,6 +90,7 @@ Retraced retrace(const wire::Manifest& snapshot, const Traces& traces,
   manifest.set_strands_records(line.strands_records ||
                                (awaits_recovery(snapshot) && snapshot.strands_records()));
   manifest.clear_blocks_not_found();
+  manifest.clear_may_be_on_late_nodes();
   // A session of which nothing is left stays lost. It has most likely been deleted.
   last_extent(manifest).set_epoch(is_anything_left ? 0 : epoch);
   manifest.set_vanished_at(is_anything_left ? 0 : manifest.recoveries());

@@ -40,6 +40,7 @@ class Recover : public MultiStepCall<Recovery> {
   // A session that is not lost is left alone, and so is its owner.
   void look_for_the_end(wire::SessionView view) {
     view_ = std::move(view);
+    if (awaits_late_nodes(manifest())) return end(Error{ErrorCode::kLostForNow, kAwaitsLateNodes});
     if (has_vanished(manifest())) return end(Error{ErrorCode::kLost, kVanished});
     const log_end::Observe action{.for_recovery = true};
     step_ = find_log_end(context_, view_, action, [this](const Result<LogEnd>& found) {

@@ -1,6 +1,7 @@
 // Whatever a rollback of etcd cannot bring back whole is named, and nothing of it is freed until
 // the operator says so (R8).
 #include "core/repair/steward/safety.h"
+#include "core/session/sessions.h"
 #include "core/store/storage.h"
 #include "tests/scenarios/procedures.h"
 
@@ -275,6 +276,11 @@ TEST_F(Safeguard, StopsARollingRebootThatGoesByStatusOrReadiness) {
 class LateNodes : public Safeguard {
  protected:
   void miss_the_first_run(CreateOptions options = {}) {
+    stay_off_during_the_first_run(options);
+    start_all_that_are_down(s);
+  }
+
+  void stay_off_during_the_first_run(CreateOptions options = {}, bool others_reboot = false) {
     ScriptedSession a = create(kName, options);
     append(a, 1);
     back_up();
@@ -293,8 +299,29 @@ class LateNodes : public Safeguard {
     append(a, 2);
     for (Node* node : newer) node->crash();
     roll_back();
+    for (Node& node : s.nodes()) {
+      if (others_reboot && node.is_up()) power_cycle({&node});
+    }
     ASSERT_THAT((*accept_rollback(s)).lost, ElementsAre(kName));
-    start_all_that_are_down(s);
+  }
+
+  std::vector<std::string> remove_lost() {
+    const Future<LostSessions> outcome(s.world());
+    const Pending call =
+        delete_lost_sessions(s.client("b").context(), "", kScriptTimeout, outcome.callback());
+    return (*outcome).removed;
+  }
+
+  void expect_that_it_is_only_lost_for_now() {
+    s.wait(3min);
+    EXPECT_TRUE(s.resume("b").wait().is(ErrorCode::kLostForNow));
+    std::vector<std::string> advice;
+    for (Node& node : s.nodes()) {
+      const wire::NodeReport report = node.is_up() ? node.server().report() : wire::NodeReport();
+      for (const auto& trouble : report.repair().troubles()) advice.push_back(trouble.why());
+    }
+    EXPECT_THAT(advice, ElementsAre(testing::HasSubstr("accept-restore")));
+    EXPECT_THAT(remove_lost(), IsEmpty());
   }
 
   void expect_that_the_next_run_recovers_it() {
@@ -320,7 +347,7 @@ TEST_F(LateNodes, KeepItBeyondATimeToLiveThatWasRemovedSinceTheSnapshot) {
 
 TEST_F(LateNodes, LoseNothingToARecovery) {
   miss_the_first_run();
-  EXPECT_TRUE(recover(s).wait().is(ErrorCode::kLost));
+  EXPECT_TRUE(recover(s).wait().is(ErrorCode::kLostForNow));
   Request request;  // As a client of release 0.3.0 sends it.
   const wire::Manifest manifest = *s.manifest(kName);
   request.mutable_prepare()->set_session(kName);
@@ -332,6 +359,40 @@ TEST_F(LateNodes, LoseNothingToARecovery) {
   EXPECT_TRUE(ask(s.client("operator"), s.nodes()[0], request).has_view());
   expect_that_nothing_is_freed();
   expect_that_the_next_run_recovers_it();
+}
+
+TEST_F(LateNodes, LoseNothingToARemovalOfLostSessions) {
+  stay_off_during_the_first_run();
+  expect_that_it_is_only_lost_for_now();
+  start_all_that_are_down(s);
+  expect_that_it_is_only_lost_for_now();
+  expect_that_the_next_run_recovers_it();
+}
+
+TEST_F(LateNodes, AreAwaitedIfNoMemberRemembersTheOthers) {
+  stay_off_during_the_first_run({}, /*others_reboot=*/true);
+  expect_that_it_is_only_lost_for_now();
+}
+
+TEST_F(LateNodes, AreNotAwaitedOnceTheOperatorGivesThemUp) {
+  stay_off_during_the_first_run();
+  EXPECT_THAT((*accept_rollback(s)).lost_for_now, ElementsAre(kName));
+  EXPECT_THAT((*accept_rollback(s, {.without_newer_nodes = true})).lost_for_now, IsEmpty());
+  EXPECT_THAT(remove_lost(), ElementsAre(kName));
+}
+
+TEST_F(LateNodes, ProveADeletedSessionLostOnceTheyAreBack) {
+  append(create(kName), 1);
+  back_up();
+  Node& newer = s.add_node("newer");
+  ASSERT_TRUE(ScriptedSession::remove(s.client("a"), kName).ok());
+  s.wait(1min);
+  newer.crash();
+  roll_back();
+  EXPECT_THAT((*accept_rollback(s)).lost_for_now, ElementsAre(kName));
+  newer.start();
+  EXPECT_THAT((*accept_rollback(s)).lost_for_now, IsEmpty());
+  EXPECT_THAT(remove_lost(), ElementsAre(kName));
 }
 
 TEST_F(LateNodes, MayNotBeStoppedUntilItIsGivenUp) {

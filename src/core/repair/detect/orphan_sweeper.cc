@@ -244,9 +244,8 @@ void OrphanSweeper::conclude(bool is_lost) {
   const std::optional<Duration> ttl = is_unpublished(manifest()) || manifest().heir() != 0
                                           ? kDraftAbandonedAfter
                                           : time_to_live(manifest());
-  const bool awaits_late_nodes = has_vanished(manifest()) && manifest().heir() == 0;
-  if (!ttl || awaits_late_nodes ||
-      (suspect().idle_since && ctx_.now() < *suspect().idle_since + *ttl)) {
+  const bool may_turn_up = has_vanished(manifest()) && manifest().heir() == 0;
+  if (!ttl || may_turn_up || (suspect().idle_since && ctx_.now() < *suspect().idle_since + *ttl)) {
     return examine_next();
   }
   step_ = prove_total_loss(ctx_, read_, [this](bool proven) { on_proof(proven); });
@@ -330,6 +329,10 @@ void OrphanSweeper::report(wire::RepairReport& report) const {
     trouble.set_why(known.may_return ? kAllDown : kAllWiped);
     if (!known.manifest) trouble.set_why(kDamaged);
     trouble.set_may_return(known.may_return);
+    if (known.manifest && awaits_late_nodes(*known.manifest)) {
+      trouble.set_why(kAwaitsLateNodes);
+      trouble.set_may_return(true);
+    }
   }
 }
 

@@ -168,6 +168,8 @@ class FindLogEnd : public Operation {
       case EndVerdict::kRevive:
         return try_to_revive(latest, has_waited && facts.given_up > 0);
       case EndVerdict::kLost:
+        if (is_for_an_application() && awaits_late_nodes(latest.manifest()))
+          return end(Error{ErrorCode::kLostForNow, kAwaitsLateNodes});
         return end(Error{ErrorCode::kLost, kLostEnd});
       case EndVerdict::kUnsealed:
         return end(Error{ErrorCode::kLostForNow, kUnsealedEnd});
@@ -260,7 +262,8 @@ class FindLogEnd : public Operation {
     if (length_of(mark) == 0) mark.set_blocks(slots_->extent().mark().blocks());
     const bool is_final = slots_->has_lost_its_majority() && !slots_->may_be_revived() &&
                           view_.manifest().successors().empty() &&
-                          !awaits_recovery(view_.manifest());
+                          !awaits_recovery(view_.manifest()) &&
+                          !awaits_late_nodes(view_.manifest());
     end(LogEnd{view_, mark, is_final ? ErrorCode::kLost : ErrorCode::kLostForNow});
   }
 
