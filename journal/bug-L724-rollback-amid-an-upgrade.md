@@ -11,9 +11,10 @@ and another id where 0.3.0 looks for it. Such a node therefore keeps its alarm, 
 
 **An option that lost** (reasoned). Asking every node for its version first would miss those that are down, or that the snapshot lacks.
 
-**What is open.** The command of 0.3.0 has a node of 0.3.0 begin an epoch in the old form, and those nodes then free as before. No program of this release takes part in that. The new command
-still says "kept" afterwards, beside a warning, if any upgraded node has a slot (`test_no_session_is_said_to_be_kept_after_the_last_releases_command`).
+**The command of 0.3.0** has a node of 0.3.0 begin an epoch in the old form, and those nodes then free later sessions, as that release's manual says. No program of this release
+takes part in that, so none can prevent it. But the new command then said "kept" if any upgraded node had a slot. Each member now says whether it spares, and unless all do,
+the command says "perhaps only partly there". It cannot count such a session's blocks, since nothing has the code of a first extent but the manifest.
 
 **Cost.** `accept-restore` and the nodes must be of the same release. After a rollback, no node can go back to 0.3.0.
 
-**Test.** `test_a_rollback_amid_an_upgrade_frees_no_session_that_the_snapshot_lacks`.
+**Tests.** `test_a_rollback_amid_an_upgrade_frees_no_session_that_the_snapshot_lacks` and `test_no_session_is_said_to_be_kept*`.

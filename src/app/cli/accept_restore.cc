@@ -46,15 +46,19 @@ size_t print_losses(const epoch::Acceptance& outcome) {
 }
 
 void print_later_sessions(const epoch::Acceptance& outcome, bool are_freed) {
-  for (const std::string& name : outcome.later) {
-    fmt::print("Not in the snapshot, and {}: {}\n", are_freed ? "given up" : "kept on the nodes",
-               escaped(name));
-  }
+  const char* kept =
+      outcome.later_may_lack_parts ? "perhaps only partly there" : "kept on the nodes";
+  for (const std::string& name : outcome.later)
+    fmt::print("Not in the snapshot, and {}: {}\n", are_freed ? "given up" : kept, escaped(name));
   if (outcome.later.empty() || are_freed) return;
+  if (outcome.later_may_lack_parts) {
+    fmt::print(
+        "Some nodes keep nothing of such sessions. They have joined or rebooted since the "
+        "rollback, or have freed them, as the accept-restore of 0.3.0 makes them do.\n");
+  }
   fmt::print(
       "Only a rollback to a newer snapshot can bring those back. To free their space, run this "
-      "command with --free-later-sessions. If the accept-restore of 0.3.0 was run too, nodes of "
-      "that release have kept nothing.\n");
+      "command with --free-later-sessions.\n");
 }
 
 void print_outcome(const epoch::Acceptance& outcome, const AcceptFlags& flags) {

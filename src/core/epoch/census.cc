@@ -83,6 +83,7 @@ void Census::on_page(NodeId node, const wire::Reply& reply) {
     failure_ = {ErrorCode::kUnavailable, "some nodes have not answered"};
   }
   if (const uint64_t roster = reply.holdings().roster_before()) rosters_before_.insert(roster);
+  if (reply.has_holdings()) do_all_spare_ &= reply.holdings().spares();
   for (const auto& holding : reply.holdings().entries()) {
     sink_ ? sink_(holding.state())
           : add_finding(findings_[holding.state().session()], listing.member, holding);

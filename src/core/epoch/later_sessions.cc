@@ -34,6 +34,7 @@ class Search : public Operation {
   void go_on(ListHoldings::Scope scope) {
     if (!census_->reach_the_end()) return;
     found_.error = census_->failure();
+    if (scope == ListHoldings::SPARED) found_.may_lack_parts = !census_->do_all_spare();
     if (scope == ListHoldings::SPARED && !found_.error && (gives_them_up_ || found_.names.empty()))
       return ask_all(ListHoldings::END_SPARING);
     finish(done_, std::move(found_));

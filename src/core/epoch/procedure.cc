@@ -194,6 +194,7 @@ class Procedure : public Operation {
         find_later_sessions(context_, result_.epoch, options_.patience,
                             options_.frees_later_sessions, is_in_etcd, [this](LaterSessions later) {
                               result_.later = std::move(later.names);
+                              result_.later_may_lack_parts = later.may_lack_parts;
                               if (later.error) result_.later_error = later.error->message;
                               finish(done_, std::move(result_));
                             });

@@ -41,6 +41,7 @@ void RollbackService::handle(const wire::Request& request, Responder respond) {
     Reply reply;
     *reply.mutable_holdings() = list_holdings(store_, request.list_holdings());
     reply.mutable_holdings()->set_roster_before(store_.anchor().roster_before());
+    reply.mutable_holdings()->set_spares(store_.anchor().spares());
     return respond(reply, {});
   }
   if (jobs_.size() >= kMaxRequestsAtOnce) {

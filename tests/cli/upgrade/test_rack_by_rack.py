@@ -114,7 +114,6 @@ def test_a_rollback_amid_an_upgrade_frees_no_session_that_the_snapshot_lacks(she
     assert shell.run("get", "later") == b"a"
 
 
-@pytest.mark.known_bug("L724", "kept on the nodes")
 def test_no_session_is_said_to_be_kept_after_the_last_releases_command(shell):
     shell.program = program_of(LAST)
     cluster = shell.up_small()
@@ -127,4 +126,6 @@ def test_no_session_is_said_to_be_kept_after_the_last_releases_command(shell):
     shell.run("accept-restore")
     shell.program = program_of(NEW)
     shell.until(lambda: shell.start("accept-restore").wait() == 0)
-    assert b"kept on the nodes" not in shell.run("accept-restore")
+    said = shell.run("accept-restore")
+    assert b"kept on the nodes" not in said
+    assert b"only partly there: later" in said
