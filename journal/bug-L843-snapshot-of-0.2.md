@@ -11,7 +11,7 @@ showed that the copies of 0.2.0 lack their final mark as well, so they note that
 
 **An option that lost** (reasoned). The command could guess the code from the snapshot's. But it could not tell a dropped extent from a lost one.
 
-**What stays.** A session that 0.2.0 also recovered after the snapshot is still held back, with nothing freed. So may one be whose nodes had no room for the note.
+**What stays.** A session whose nodes had no room for the note may be held back, with nothing freed. For one that 0.2.0 also recovered, see [L849](bug-L849-recoveries-of-0.2.md).
 
 **Cost** (reasoned). About 20 bytes in each such slot.
 

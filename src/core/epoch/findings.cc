@@ -79,6 +79,8 @@ void add_finding(Findings& findings, const wire::Member& member,
   found.records = holding.records();
   trace.voters += state.incarnation() != 0 ? 1 : 0;
   if (vote.has_mark()) add_mark(trace, vote.mark(), state.incarnation() == 0);
+  if (vote.has_final_mark()) trace.noted_cut = vote.final_mark();
+  trace.was_in_the_log |= vote.has_lineage();
   if (vote.has_opening()) trace.opening = vote.opening();
   trace.is_used |= vote.promised() != 0 || vote.has_mark() || vote.recoveries() != 0;
   add_lineage(trace, state);

@@ -30,10 +30,12 @@ struct Trace {
   int voters = 0;                // Those of the slots that are no copies.
   wire::Mark highest_vote;
   std::optional<wire::Mark> final_mark;  // From a copy, or from a later extent's past.
+  std::optional<wire::Mark> noted_cut;   // In place of that past: see holder/drop_notes.h.
   std::optional<wire::Lineage> lineage;
   std::optional<wire::Past> past;
-  bool is_used = false;     // Some slot has been asked to vote, or told a count of recoveries.
-  uint32_t recoveries = 0;  // The session had this many when the extent was used.
+  bool was_in_the_log = false;  // At the upgrade from release 0.2.0, which had placed it.
+  bool is_used = false;         // Some slot has been asked to vote, or told a count of recoveries.
+  uint32_t recoveries = 0;      // The session had this many when the extent was used.
   // Positions that the manifest lacked while the extent was open: see holder/drop_notes.h.
   RangeSet dropped;
   std::optional<wire::Opening> opening;

@@ -37,6 +37,7 @@ std::optional<wire::Extent> sequel_of(const Trace& last, const Trace& trace,
   const auto reserved = std::ranges::find(snapshot.successors(), raw(trace.id), &wire::Extent::id);
   if (reserved != snapshot.successors().end()) return *reserved;
   if (!trace.lineage) return {};
+  is_same_history |= trace.was_in_the_log && trace.recoveries > last.recoveries;
   if (!is_same_history && trace.lineage->follows() != raw(last.id) &&
       trace.lineage->recoveries() != last.recoveries)
     return {};
@@ -102,6 +103,7 @@ void apply_cuts(std::vector<Link>& links) {
         *trace.opening->mutable_ttl() = mark->ttl();
       }
     }
+    if (!before.final_mark) before.final_mark = before.noted_cut;
     const auto cut = cuts.find(before.position);
     if (cut != cuts.end()) before.final_mark = cut->second;
     if (cut != cuts.end() || (trace.lineage && before.position + 1 < trace.position))

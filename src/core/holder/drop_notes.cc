@@ -68,13 +68,17 @@ void DropNotes::note_lineages(const std::string& session) {
         extent.position() > 0 && !state.has_lineage() && !state.vote().has_lineage();
     const bool lacks_mark =
         state.incarnation() == 0 && !state.vote().has_mark() && extent.mark().closed();
-    if (state.vote().dropped_in() != 0 || !(lacks_lineage || lacks_mark)) continue;
+    const bool lacks_cut = state.incarnation() != 0 && manifest.recoveries() > 0 &&
+                           !extent.has_recoveries() && extent.mark().closed() &&
+                           !state.vote().mark().closed() && !state.vote().has_final_mark();
+    if (state.vote().dropped_in() != 0 || !(lacks_lineage || lacks_mark || lacks_cut)) continue;
     if (lacks_lineage) {
       wire::Agree described;
       describe_copy(described, manifest, extent);
       *state.mutable_vote()->mutable_lineage() = described.lineage();
     }
     if (lacks_mark) *state.mutable_vote()->mutable_mark() = extent.mark();
+    if (lacks_cut) *state.mutable_vote()->mutable_final_mark() = extent.mark();
     store_with_drops(store_, *key, state.vote(),
                      extent.mark().closed() ? RangeSet() : missing_positions(manifest));
   }

@@ -10,7 +10,8 @@
 // the extent before it gone notes all gaps by itself, with the length and the time to live.
 //
 // A slot that release 0.2.0 made knows neither its code nor the earlier drops. It notes both when
-// its node first reads the manifest. A copy then notes its final mark too.
+// its node first reads the manifest. It notes its final mark too if its vote does not have that, as
+// in a copy or after a recovery.
 #pragma once
 
 #include <optional>

@@ -491,6 +491,7 @@ Answer Holder::with_vote(Reply::Status status, const wire::SlotRef& slot) const 
   vote.clear_dropped_in();
   vote.clear_opening();
   vote.clear_lineage();
+  vote.clear_final_mark();
   if (store_.find(key_of(slot))->state.incarnation() == 0) vote.clear_mark();  // It never voted.
   if (vote.has_touched_at()) {
     // An earlier process may have had another clock, so its touches count from this one's start.

@@ -1,10 +1,25 @@
 """The last release has been through a restore of etcd by its own procedure, and is then upgraded."""
 
+import itertools
 import shutil
 import signal
 import subprocess
 
-from test_upgrade import OLD, program_of, upgrade
+import pytest
+from test_upgrade import OLD, PYTHON, program_of, upgrade
+
+TAKE_A_STEP = """
+import shardkeep, sys
+client, step = shardkeep.connect(timeout=60), int(sys.argv[1])
+for name in sys.argv[2:]:
+    with client.resume(name) as session:
+        if name[step] == "o" and len(session) > 0:
+            session.write(0, b"o%d" % step, critical=True)
+        elif name[step] == "t":
+            session.truncate(0)
+        elif name[step] != "n":
+            session.append(b"a%d" % step, critical=True)
+"""
 
 
 def restore_etcd(shell, member, snapshot, token):
@@ -76,3 +91,30 @@ def test_a_snapshot_of_that_release_is_followed_through_its_reboots(shell):
     restore_etcd(shell, member, snapshot, "new")
     assert b"Sessions recovered: 1. Lost: 0." in shell.run("accept-restore", "--timeout=30")
     assert shell.run("get", "s") == b"abc"
+
+
+@pytest.mark.parametrize("rebooted", [1, 2], ids=["reboots", "recoveries"])
+def test_it_is_followed_whatever_that_release_did_between_two_failures(shell, rebooted):
+    """Each letter of a name is a step: nothing, an append, an overwrite or a truncation."""
+    shell.program = program_of(OLD)
+    cluster = shell.up_small()
+    nodes, (member,) = cluster["nodes"], cluster["etcd"]
+    names = ["".join(steps) for steps in itertools.product("naot", repeat=3)]
+    for name in names:
+        shell.run("put", name, "-", "--critical", stdin=b"-")
+    snapshot = take_snapshot(shell, member, "snapshot")
+    for step in range(3):
+        if step > 0:
+            shell.power_off(nodes[step - 1 :][:rebooted])
+            shell.start_nodes(nodes[step - 1 :][:rebooted])
+            for name in names:
+                shell.run("recover", name)
+            shell.until(lambda: shell.status()["ok_to_stop_any"])
+        env = shell.env | {"PYTHONPATH": str(OLD)}
+        subprocess.run([PYTHON, "-c", TAKE_A_STEP, str(step), *names], env=env, check=True)
+    upgrade(shell, nodes)
+    shell.env["SHARDKEEP_CLUSTER"] = "shardkeep"
+    contents = [shell.run("get", name) for name in names]
+    restore_etcd(shell, member, snapshot, "new")
+    assert b"Sessions recovered: 64. Lost: 0." in shell.run("accept-restore", "--timeout=30")
+    assert [shell.run("get", name) for name in names] == contents
