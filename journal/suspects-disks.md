@@ -14,8 +14,7 @@ loop device over FUSE.
 The drain showed another bug **(W867).** Reads said *lost for now*, but `status` said "LOST, and none of its nodes is down", which reads as final. It now says that
 such blocks may return: `ReadErrors.AllowNoStopOfANodeWithAFragmentOfABlockThatTheyHide`.
 
-A false entry in the map of free space still stops the node at an assertion, until its folder is emptied. To go on would overwrite other
-fragments, and to discard the index would let one bug erase all disks. The pages of a record that the index has lost stay unused.
+A false entry in the map of free space stopped the node too: see [H869](bug-H869-a-false-map-of-free-space.md).
 
 ## The simulator's blind spots
 

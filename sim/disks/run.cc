@@ -87,7 +87,8 @@ class Run {
     check_that_all_revive();
     if (is_sound() && chance(random_, 0.3)) lose_disks();
     if (is_sound()) check_that_all_is_freed();
-    if (world_.count("disk.false_entries") > 0) stage_.fail("wrong: an index contradicts itself");
+    if (world_.count("disk.false_entries") + world_.count("disk.false_maps") > 0)
+      stage_.fail("wrong: an index contradicts itself");
 
     RunResult result{stage_.violation};
     for (const auto& [name, value] : world_.counters().values())

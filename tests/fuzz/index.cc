@@ -1,8 +1,6 @@
 // A node starts on a disk whose index has false entries, which RocksDB's checksums have let pass.
-// Only bad memory or a bug writes those, so the store may refuse them, or stop at an assertion,
-// which leaves the disk as it is. It must not hang, misuse memory, or give a wrong byte.
-#include <fmt/core.h>
-
+// Only bad memory or a bug writes those, so the store may refuse them. It must not stop at an
+// assertion, hang, misuse memory, or give a wrong byte.
 #include "base/check.h"
 #include "sim/cluster/drive.h"
 #include "tests/fuzz/tamper.h"
@@ -12,8 +10,6 @@ namespace shardkeep::fuzz {
 namespace {
 
 constexpr size_t kDiskBytes = 4 * kMiB;
-
-struct Stopped {};
 
 struct Machine {
   StartedDisk start() { return {process.runtime(), drive.open(process, {}), witness}; }
@@ -87,26 +83,14 @@ void start(FuzzedDataProvider& input) {
   for (int count = input.ConsumeIntegralInRange(0, 4); count > 0; --count) {
     forge_entry(image.index, input);
   }
-  const bool is_forged = image.index != original.index;
   Machine machine;
   machine.drive.set_image(std::move(image));
   if (input.ConsumeBool()) machine.drive.rot(input.ConsumeIntegralInRange({}, kUsedFileBytes));
-  try {
-    use(machine);
-  } catch (const Stopped&) {
-    check(is_forged, "no assertion fails on a true index");
-  }
+  use(machine);
 }
 
 }  // namespace
 }  // namespace shardkeep::fuzz
-
-// The linker takes this in place of base/check.cc.
-void shardkeep::fail_check(std::string_view what, const char* file, int line) {
-  if (std::string_view(file).find("core/disk/") != std::string_view::npos) throw fuzz::Stopped{};
-  fmt::print(stderr, "{}:{}: this does not hold: {}\n", file, line, what);
-  std::abort();
-}
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const google::protobuf::LogSilencer silence;

@@ -296,7 +296,7 @@ wire::MemoryUse DiskStore::memory_use() const {
   use.set_fragment_bytes(sums_.file_bytes + stranded_bytes_);
   use.set_header_bytes(std::min(sums_.index_bytes, index_share(Purpose::kNewData)) + needed_loan());
   use.set_index_bytes(kHeapOfAHoldingBytes * holdings_.size() + 2 * loaded_bytes_ +
-                      kHeapOfAnEntryBytes * (cache_.fragments() + free_map_.holes()));
+                      kHeapOfAnEntryBytes * (cache_.fragments() + free_map_.ranges().size()));
   use.set_fragments(sums_.fragments);
   use.set_headers(sums_.records);
   use.set_holdings(holdings_.size());

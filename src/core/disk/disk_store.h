@@ -3,7 +3,8 @@
 // which gate.h sees to. The arena is only a cache.
 //
 // disk_store.cc has the calls of `Storage`, commits.cc the way to the disk, loads.cc the way back,
-// room.cc the sharing of space between the file and the index, and opening.cc the start.
+// room.cc the sharing of space between the file and the index, map_check.cc the trust in the map
+// of free space, and opening.cc the start.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
@@ -169,6 +170,11 @@ class DiskStore final : public Storage {
   void free_released_ranges();
   void lend_to_index();
   void take_back_from_index();
+
+  // In map_check.cc.
+  bool is_in_the_file(Range range) const;
+  void read_free_map();
+  void redraw_free_map();
 
   // In commits.cc.
   void note_change();

@@ -1,5 +1,7 @@
 #include "core/disk/free_map.h"
 
+#include <optional>
+
 #include "base/check.h"
 #include "core/disk/disk.h"
 
@@ -34,24 +36,24 @@ std::vector<Range> FreeMap::take(uint64_t bytes) {
   return taken;
 }
 
-void FreeMap::give_back(Range range) {
-  if (const auto next = ends_.lower_bound(range.start); next != ends_.end()) {
-    const Range above{next->first, next->second};
-    check(above.start >= range.end, "a range of the disk is freed once");
-    if (above.start == range.end) {
-      remove(above);
-      range.end = above.end;
-    }
+bool FreeMap::give_back(Range range) {
+  const auto next = ends_.lower_bound(range.start);
+  const auto hole_at = [](auto entry) {
+    return std::optional<Range>({entry->first, entry->second});
+  };
+  const auto above = next == ends_.end() ? std::nullopt : hole_at(next);
+  const auto below = next == ends_.begin() ? std::nullopt : hole_at(std::prev(next));
+  if ((above && above->start < range.end) || (below && below->end > range.start)) return false;
+  if (above && above->start == range.end) {
+    remove(*above);
+    range.end = above->end;
   }
-  if (const auto next = ends_.lower_bound(range.start); next != ends_.begin()) {
-    const Range below{std::prev(next)->first, std::prev(next)->second};
-    check(below.end <= range.start, "a range of the disk is freed once");
-    if (below.end == range.start) {
-      remove(below);
-      range.start = below.start;
-    }
+  if (below && below->end == range.start) {
+    remove(*below);
+    range.start = below->start;
   }
   add(range);
+  return true;
 }
 
 void FreeMap::add(Range hole) {

@@ -19,10 +19,11 @@ class FreeMap {
   // Takes the smallest hole that fits, and the largest ones until one does. `bytes` is a multiple
   // of the page, and no more than is free.
   std::vector<Range> take(uint64_t bytes);
-  void give_back(Range range);
+  // Returns false, and changes nothing, if a part of the range is free already.
+  bool give_back(Range range);
 
   uint64_t free_bytes() const { return free_bytes_; }  // In whole pages.
-  size_t holes() const { return ends_.size(); }
+  const std::map<uint64_t, uint64_t>& ranges() const { return ends_; }
   // The holes that have changed since the last call: each start with its end, or with 0 if no hole
   // starts there any more.
   std::map<uint64_t, uint64_t> take_changes() { return std::exchange(changes_, {}); }

@@ -42,6 +42,7 @@ Result<std::unique_ptr<DiskStore>> DiskStore::open(Runtime runtime, std::unique_
   if (!found_bytes) return found_bytes.error();
 
   store->read_holdings();
+  store->read_free_map();
   store->verify_last_commit();
   if (!arena_votes) store->begin_incarnation(witness, /*goes_on=*/false);
   const auto voter = arena_votes ? std::optional(witness.incarnation()) : std::nullopt;
@@ -74,20 +75,6 @@ Status DiskStore::read_label(const ArenaOwner& owner) {
 }
 
 void DiskStore::read_holdings() {
-  const auto read = [this](std::string_view prefix, FreeMap& map) {
-    disk_->scan(prefix, [&](auto key, auto value) { map.give_back(hole_in(key, value)); });
-    map.take_changes();
-  };
-  read(kHolePrefix, free_map_);
-  read(kLentPrefix, lent_);
-  // A crash, or a copy of the folder, may have left those pages their space.
-  disk_->scan(kLentPrefix, [this](auto key, auto value) {
-    const auto [start, end] = hole_in(key, value);
-    if (start < end) disk_->lend(start, end - start);
-  });
-  free_map_.give_back({label_.file_bytes(), disk_->file_bytes()});
-  label_.set_file_bytes(disk_->file_bytes());
-
   disk_->scan(kHoldingPrefix, [&](std::string_view key, std::string_view value) {
     wire::DiskHolding stored;
     if (!parse(value, stored)) return;

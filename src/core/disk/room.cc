@@ -88,11 +88,12 @@ uint64_t DiskStore::loan_step() const {
 
 // All fragments of a page are of one holding, which pays for all of it until the last has gone.
 void DiskStore::free_released_ranges() {
+  bool is_map_false = false;
   for (const auto& [key, ranges] : std::exchange(released_, {})) {
     const uint64_t free_before = free_map_.free_bytes();
     uint64_t released = 0;
     for (const Range range : ranges) {
-      free_map_.give_back(range);
+      is_map_false |= !is_in_the_file(range) || !free_map_.give_back(range);
       released += range.end - range.start;
     }
     const auto found = holdings_.find(key);
@@ -102,6 +103,9 @@ void DiskStore::free_released_ranges() {
     stranded = minus(stranded + released, free_map_.free_bytes() - free_before);
     stranded_bytes_ += stranded;
   }
+  if (!is_map_false) return;
+  redraw_free_map();
+  lend_to_index();
 }
 
 void DiskStore::lend_to_index() {
