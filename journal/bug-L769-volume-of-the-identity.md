@@ -28,7 +28,7 @@ the old disk first, and the node exited for good, with the advice to empty it. A
 volumes, needs a `forget` first. A refused start leaves an id and an empty disk beneath the mount point. They are not deleted, since the
 real ones may appear under those names at any moment.
 
-**What it cannot tell.** An old copy of `dir` beneath the mount point has the member's id, and counts as an old disk. A member is
+**What it cannot tell.** An old copy of `dir` beneath the mount point has the member's id: see [L870](bug-L870-an-old-copy-beneath-a-volume.md). A member is
 protected only once it has registered under this release.
 
 **Tests.** `test_a_node_waits_for_the_volume_of_its_identity`, `test_a_container_waits_for_the_volume_of_its_host` and

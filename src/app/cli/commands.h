@@ -136,7 +136,9 @@ void add_secret_commands(CLI::App& app);
 
 // Treats each key of a TOML file as the flag of that name, unless that flag was given. So a setting
 // is declared, checked and explained in one place. Keys that only `other` has are left out.
-void apply_config_file(const std::string& path, CLI::App& command, const CLI::App* other = nullptr);
+// Returns a complaint if a name is written as a number that reads otherwise, or else nothing.
+std::string apply_config_file(const std::string& path, CLI::App& command,
+                              const CLI::App* other = nullptr);
 // Reads only the setting `etcd` from such a file.
 std::vector<std::string> etcd_in(const std::string& path);
 

@@ -4,7 +4,6 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <functional>
-#include <optional>
 
 #include "app/cli/commands.h"
 #include "app/cli/paths.h"
@@ -51,14 +50,6 @@ std::string doubt_about(const std::string& key, const toml::node& value, const s
                      key, written, read);
 }
 
-// A node that has joined keeps the names under which it did.
-bool is_a_new_node(const CLI::App& command) {
-  const CLI::Option* dir = command.get_option_no_throw("--dir");
-  std::error_code unreadable;
-  return dir != nullptr &&
-         !std::filesystem::exists(dir->as<std::string>() + "/node-id", unreadable);
-}
-
 void apply_setting(const std::string& key, const toml::node& value,
                    const std::filesystem::path& file, CLI::App& command) {
   CLI::Option* option = command.get_option_no_throw("--" + key);
@@ -76,8 +67,8 @@ void apply_setting(const std::string& key, const toml::node& value,
   option->run_callback();
 }
 
-void apply_keys(const std::string& path, CLI::App& command,
-                const std::function<bool(const std::string& flag)>& is_left_out) {
+std::string apply_keys(const std::string& path, CLI::App& command,
+                       const std::function<bool(const std::string& flag)>& is_left_out) {
   const auto bad = [&](const toml::source_region& where, std::string_view why) {
     return FatalError(ErrorCode::kInvalid, fmt::format("{}:{}: {}", path, where.begin.line, why));
   };
@@ -88,7 +79,7 @@ void apply_keys(const std::string& path, CLI::App& command,
   } catch (const toml::parse_error& error) {
     throw bad(error.source(), error.description());
   }
-  std::optional<FatalError> doubt;
+  std::string doubt;
   for (const auto& [key, value] : settings) {
     std::string name(key.str());
     std::ranges::replace(name, '_', '-');
@@ -98,18 +89,18 @@ void apply_keys(const std::string& path, CLI::App& command,
       const bool is_overridden = flag != nullptr && flag->count() > 0;
       apply_setting(name, value, path, command);
       const std::string why = is_overridden ? "" : doubt_about(name, value, text, command);
-      if (!why.empty()) doubt = bad(key.source(), why);
+      if (!why.empty()) doubt = bad(key.source(), why).what();
     } catch (const CLI::Error& error) {
       throw bad(key.source(), error.what());
     }
   }
-  if (doubt && is_a_new_node(command)) throw FatalError(*doubt);
+  return doubt;
 }
 
 }  // namespace
 
-void apply_config_file(const std::string& path, CLI::App& command, const CLI::App* other) {
-  apply_keys(path, command, [&](const std::string& flag) {
+std::string apply_config_file(const std::string& path, CLI::App& command, const CLI::App* other) {
+  return apply_keys(path, command, [&](const std::string& flag) {
     return other && other->get_option_no_throw(flag) && !command.get_option_no_throw(flag);
   });
 }

@@ -262,7 +262,7 @@ void add_node(CLI::App& app, Invocation& in) {
   node.callback([&in, &node] {
     if (const std::string& file = in.node.file; !file.empty()) {
       if (node.count("--etcd") == 0) in.node.read_etcd_again = [file] { return etcd_in(file); };
-      apply_config_file(file, node);
+      in.node.doubt_about_names = apply_config_file(file, node);
     }
     for (std::string* path : {&in.node.dir, &in.node.disk_dir, &in.node.arena, &in.node.tls}) {
       *path = resolve_path(*path);

@@ -55,7 +55,8 @@ struct NodeConfig {
   std::optional<int> nice;
   std::string log_level = "info";
 
-  std::string file;  // Of settings, if there is one.
+  std::string file;               // Of settings, if there is one.
+  std::string doubt_about_names;  // See apply_config_file().
   // Gives `etcd` as that file has it now, or throws. It is empty if a flag overrides the file.
   std::function<std::vector<std::string>()> read_etcd_again;
 

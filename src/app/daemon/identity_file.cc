@@ -8,7 +8,6 @@
 #include <sstream>
 
 #include "app/daemon/fatal_error.h"
-#include "app/daemon/volumes.h"
 #include "base/hash.h"
 #include "io/file/output_file.h"
 
@@ -62,7 +61,6 @@ uint64_t read_etcd_id(const std::filesystem::path& path) {
 }
 
 File locked(const std::filesystem::path& folder) {
-  require_its_volume(folder / "node-id");
   or_throw(make_directories(folder));
   File lock = or_throw(File::open(folder, O_RDONLY | O_DIRECTORY));
   if (!lock.try_lock()) {

@@ -14,7 +14,6 @@
 #include "app/daemon/priority.h"
 #include "app/daemon/volumes.h"
 #include "app/daemon/witness_segment.h"
-#include "base/hash.h"
 #include "core/disk/disk_store.h"
 #include "core/server/server.h"
 #include "core/store/storage.h"
@@ -36,8 +35,9 @@ constexpr Duration kStorageCheckPeriod = 1s;
 // The members are declared in the order of their construction, and each needs those above it.
 class Node {
  public:
-  Node(NodeConfig config, std::shared_ptr<Tls> tls)
+  Node(NodeConfig config, Volumes volumes, std::shared_ptr<Tls> tls)
       : config_(std::move(config)),
+        volumes_(std::move(volumes)),
         tls_(std::move(tls)),
         loop_({.tls = tls_}, {.connections = net::limits_of_node(),
                               .threads = {.most_threads = net::usable_cores()},
@@ -118,26 +118,21 @@ class Node {
   }
 
   NodeIdentity identity() const {
-    return {.node = identity_file_.record().node,
-            .cluster = config_.cluster,
-            .name = config_.name,
-            .address = config_.advertise,
-            .rack = config_.rack,
-            .zone = config_.zone,
-            .cluster_id = config_.cluster_id,
-            .folder = config_.disk_bytes > 0 ? hash_of(plain_path(config_.dir)) : 0,
-            .volume = place_.empty() ? 0 : hash_of(place_)};
+    NodeIdentity identity{.node = identity_file_.record().node,
+                          .cluster = config_.cluster,
+                          .name = config_.name,
+                          .address = config_.advertise,
+                          .rack = config_.rack,
+                          .zone = config_.zone,
+                          .cluster_id = config_.cluster_id};
+    volumes_.describe(identity);
+    return identity;
   }
 
   std::unique_ptr<Disk> open_disk() {
-    if (place_on_volume(config_.dir) != place_) {
-      throw FatalError(ErrorCode::kUnavailable,
-                       "the volume of " + config_.dir + " has changed during the start");
-    }
-    const auto note = std::filesystem::path(config_.dir) / "disk-volume";
-    require_its_volume(file_of_drive(config_.disk_dir), note);
+    volumes_.require_no_change(config_);
     auto disk = or_throw(open_drive(loop_, config_.disk_dir, config_.disk_bytes));
-    note_its_volume(config_.disk_dir, note);
+    if (!identity().has_moved) or_throw(volumes_.write_note());
     return disk;
   }
 
@@ -209,17 +204,16 @@ class Node {
   // The arena is only a cache, and the real node may need its memory.
   [[noreturn]] void give_way_to_the_member() const {
     unlink(config_.arena.c_str());
-    throw FatalError(
-        ErrorCode::kUnavailable,
-        fmt::format("the member {0} has {1} on a volume which is not mounted here: mount it. To "
-                    "replace that member with an empty node, run `shardkeep forget {0}`, or give "
-                    "this node another --dir",
-                    config_.name, config_.dir));
+    throw FatalError(volumes_.not_mounted(config_.dir));
   }
 
   void announce_when_ready(int checks) {
     if (server_->lacks_its_volume()) give_way_to_the_member();
-    if (server_->ready()) return spdlog::info("ready");
+    if (server_->ready()) {
+      const Status noted = identity().has_moved ? volumes_.write_note() : Ok{};
+      if (!noted) spdlog::warn(noted.error().message);
+      return spdlog::info("ready");
+    }
     if (checks % kChecksPerComplaint == 0) {
       const wire::NodeReport report = server_->report();
       spdlog::warn("still waiting for etcd at {}{}", fmt::join(etcd_.listed(), ","),
@@ -239,13 +233,11 @@ class Node {
   }
 
   NodeConfig config_;
+  const Volumes volumes_;
   std::shared_ptr<Tls> tls_;  // Null in a cluster without security, like the guard.
   EventLoop loop_;
   boost::asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT};
   EtcdMembers etcd_;
-  // Taken first. If the volume is mounted just afterwards, an id from beneath must not pass for
-  // its.
-  const std::string place_ = config_.disk_bytes > 0 ? place_on_volume(config_.dir) : "";
   IdentityFile identity_file_;
   bool is_arena_new_ = false;
   ArenaFile arena_;
@@ -263,10 +255,23 @@ class Node {
   Pending stopping_;
 };
 
+// A node that has joined keeps the names under which it did. One with a disk may only seem new,
+// until its volume is mounted, so its service must try again.
+void refuse_doubtful_names_if_new(const NodeConfig& config) {
+  if (config.doubt_about_names.empty() || access((config.dir + "/node-id").c_str(), F_OK) == 0)
+    return;
+  if (config.disk_bytes == 0) throw FatalError(ErrorCode::kInvalid, config.doubt_about_names);
+  throw FatalError(ErrorCode::kUnavailable,
+                   fmt::format("{}. If this node is not new, mount the volume of {}",
+                               config.doubt_about_names, config.dir));
+}
+
 }  // namespace
 
 void run_node(const NodeConfig& given) {
   auto config = complete(given);
+  Volumes volumes(config);
+  refuse_doubtful_names_if_new(config);
   if (config.nice) set_nice(*config.nice);
   net::reserve_descriptors(net::limits_of_node());
 
@@ -275,7 +280,7 @@ void run_node(const NodeConfig& given) {
 
   auto tls = or_throw(config.tls.empty() ? std::shared_ptr<Tls>() : Tls::for_node(config.tls));
 
-  Node(std::move(config), std::move(tls)).run();
+  Node(std::move(config), std::move(volumes), std::move(tls)).run();
 }
 
 }  // namespace shardkeep

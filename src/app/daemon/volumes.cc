@@ -5,18 +5,30 @@
 
 #include <algorithm>
 #include <fstream>
+#include <iomanip>
 #include <memory>
 #include <sstream>
 #include <vector>
 
 #include "app/daemon/fatal_error.h"
+#include "base/hash.h"
 #include "io/crypto/watched_files.h"
+#include "io/drive/drive.h"
 #include "io/file/output_file.h"
 
 namespace shardkeep {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Both are in `dir`. The second is the operator's word, for one start.
+constexpr const char* kNote = "volumes";
+constexpr const char* kMoved = "moved";
+
+// The same for each way to spell it, short of links.
+std::string plain_path(const fs::path& folder) {
+  return (fs::absolute(folder).lexically_normal() / "").parent_path();
+}
 
 // A path within the file system on a device.
 struct DevicePath {
@@ -84,58 +96,105 @@ std::vector<fs::path> listed_points_above(const fs::path& real) {
   return points;
 }
 
-std::string noted_in(const fs::path& note) {
-  const auto text = read_small_file(note);
-  return text ? *text : "";
-}
-
-std::string note_for(const fs::path& folder) {
-  const std::string place = place_on_volume(folder);
-  return place.empty() ? "" : fmt::format("{}\n{}\n", plain_path(folder), place);
-}
-
-}  // namespace
-
-std::string plain_path(const fs::path& folder) {
-  return (fs::absolute(folder).lexically_normal() / "").parent_path();
-}
-
-std::string place_on_volume(const fs::path& folder) {
-  const fs::path real = without_links(folder);
-  const std::vector<Mount> mounts = mounts_above(real);
-  return mounts.empty() || mounts.back().point == "/" ? "" : mounts.back().place_of(real).path;
-}
-
-void require_its_volume(const fs::path& file, const fs::path& note) {
-  const std::string folder = plain_path(file.parent_path());
-  const std::string noted = noted_in(note);
-  const std::string place = place_on_volume(folder);
+bool is_there(const fs::path& file) {
   std::error_code error;
-  const bool exists = fs::exists(file, error);
-  // A volume that is missing makes the place longer, and a drive of its own makes it shorter.
-  const bool has_moved =
-      exists && !place.empty() && (place == "/" || noted.ends_with(place + "\n"));
-  if (noted.starts_with(folder + "\n") && noted != note_for(folder) && !has_moved) {
-    throw FatalError(ErrorCode::kUnavailable,
-                     fmt::format("{} belongs on a volume which is not mounted: mount it, or delete "
-                                 "{} if it has moved or gone for good",
-                                 folder, note.string()));
-  }
-  if (exists) return;
-  const fs::path real = without_links(folder);
+  return fs::exists(file, error);
+}
+
+void require_listed_volumes(const fs::path& file) {
+  if (is_there(file)) return;
+  const fs::path real = without_links(file.parent_path());
   const std::vector<Mount> mounts = mounts_above(real);
   for (const fs::path& point : listed_points_above(real)) {
     if (mounts.empty() || std::ranges::count(mounts, point, &Mount::point) > 0) continue;
     throw FatalError(ErrorCode::kUnavailable,
                      fmt::format("{} belongs on the volume {}, which is not mounted: mount it, or "
                                  "take it out of {} if it has gone for good",
-                                 folder, point.string(), _PATH_MNTTAB));
+                                 plain_path(file.parent_path()), point.string(), _PATH_MNTTAB));
   }
 }
 
-void note_its_volume(const fs::path& folder, const fs::path& note) {
-  const std::string text = note_for(folder);
-  if (noted_in(note) != text) or_throw(replace_file(note, text, kPrivateIfNew));
+struct FolderPlace {
+  // A container has the same mounts either way, but a missing one makes the path longer.
+  bool has_gained_a_volume_since(const FolderPlace& earlier) const {
+    return mounts > earlier.mounts ||
+           (mounts == earlier.mounts && (path == "/" || earlier.path.ends_with(path)));
+  }
+
+  // Within its volume, or empty on the root file system. With a drive at /mnt/ssd, that of
+  // /mnt/ssd/node is /node. It is the same on a new drive, and another while none is mounted.
+  std::string path;
+  size_t mounts = 0;
+};
+
+FolderPlace place_of(const fs::path& folder) {
+  const fs::path real = without_links(folder);
+  std::vector<Mount> mounts = mounts_above(real);
+  std::erase_if(mounts, [](const Mount& mount) { return mount.point == "/"; });
+  return {mounts.empty() ? "" : mounts.back().place_of(real).path, mounts.size()};
+}
+
+std::optional<FolderPlace> noted_place_of(const std::string& folder, const fs::path& note) {
+  std::ifstream lines(note);
+  FolderPlace place;
+  for (std::string name; lines >> std::quoted(name) >> std::quoted(place.path) >> place.mounts;) {
+    if (name == folder) return place;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Volumes::Volumes(const NodeConfig& config) : dir_(plain_path(config.dir)) {
+  require_listed_volumes(dir_ / "node-id");
+  if (config.disk_bytes == 0) return;
+  require_listed_volumes(file_of_drive(config.disk_dir));
+  has_dir_moved_ = check_and_note(dir_ / "node-id");
+  place_of_dir_ = place_of(dir_).path;
+  check_and_note(file_of_drive(config.disk_dir));
+}
+
+// Returns whether the file's folder has moved.
+bool Volumes::check_and_note(const fs::path& file) {
+  const std::string folder = plain_path(file.parent_path());
+  const FolderPlace place = place_of(folder);
+  std::ostringstream line;
+  line << std::quoted(folder) << ' ' << std::quoted(place.path) << ' ' << place.mounts << '\n';
+  note_ += line.str();
+
+  if (is_there(dir_ / kMoved)) return true;
+  const std::optional<FolderPlace> noted = noted_place_of(folder, dir_ / kNote);
+  if (!noted || noted->path == place.path) return false;
+  if (is_there(file) && place.has_gained_a_volume_since(*noted)) return true;
+  throw FatalError(not_mounted(folder));
+}
+
+void Volumes::describe(NodeIdentity& identity) const {
+  identity.folder = note_.empty() ? 0 : hash_of(dir_.string());
+  identity.volume = place_of_dir_.empty() ? 0 : hash_of(place_of_dir_);
+  identity.has_moved = has_dir_moved_;
+}
+
+void Volumes::require_no_change(const NodeConfig& config) const {
+  if (Volumes(config).note_ == note_) return;
+  throw FatalError(ErrorCode::kUnavailable, "a volume of this node has changed during its start");
+}
+
+Status Volumes::write_note() const {
+  const auto noted = read_small_file(dir_ / kNote);
+  if ((noted ? *noted : "") != note_) {
+    if (Status written = replace_file(dir_ / kNote, note_, kPrivateIfNew); !written) return written;
+  }
+  std::error_code error;
+  fs::remove(dir_ / kMoved, error);
+  return error ? Status(file_error("remove", dir_ / kMoved, error)) : Ok{};
+}
+
+Error Volumes::not_mounted(const std::string& folder) const {
+  return {ErrorCode::kUnavailable,
+          fmt::format("{} belongs on a volume which is not mounted: mount it. If the folder has "
+                      "moved, or its data is gone for good, create the file {}",
+                      folder, (dir_ / kMoved).string())};
 }
 
 }  // namespace shardkeep

@@ -1,25 +1,38 @@
-// Tells a folder whose volume is not mounted from a blank one. A node that started in it would
-// take the place of its real self, whose votes would then be gone for good.
+// Tells a folder whose volume is not mounted from a blank or a moved one. A node that started in it
+// would take the place of its real self, whose votes would then be gone for good.
+//
+// A folder must lie where it lay at the last start, unless it has moved. A note in `dir` says where
+// that was. Since the note is missing or old if `dir` is not mounted, etcd has that folder's place
+// too.
 #pragma once
 
 #include <filesystem>
 #include <string>
 
+#include "app/daemon/config.h"
+
 namespace shardkeep {
 
-// The folder's path within its volume, or nothing on the root file system. With a drive at
-// /mnt/ssd, that of /mnt/ssd/node is /node. It is the same on a new drive, and another while none
-// is mounted, even in a container that sees only the folder.
-std::string place_on_volume(const std::filesystem::path& folder);
+class Volumes {
+ public:
+  // Throws FatalError if the note or /etc/fstab has a volume that is not mounted. Writes nothing.
+  explicit Volumes(const NodeConfig& config);
 
-// Throws FatalError if `file` lies in a volume that is not mounted. That is the one in the `note`,
-// and if the file is missing also any in /etc/fstab.
-void require_its_volume(const std::filesystem::path& file, const std::filesystem::path& note = {});
+  void describe(NodeIdentity& identity) const;
+  // Throws FatalError if one was mounted meanwhile. An id from beneath must not pass for its.
+  void require_no_change(const NodeConfig& config) const;
+  // After a move of `dir` this must wait until etcd has the new place, since it ends the move.
+  Status write_note() const;
+  // What to tell an operator if that folder is not in its place.
+  Error not_mounted(const std::string& folder) const;
 
-// Writes that folder's place to `note`.
-void note_its_volume(const std::filesystem::path& folder, const std::filesystem::path& note);
+ private:
+  bool check_and_note(const std::filesystem::path& file);
 
-// The same for each way to spell it, short of links.
-std::string plain_path(const std::filesystem::path& folder);
+  std::filesystem::path dir_;
+  std::string note_;  // Empty without a disk.
+  std::string place_of_dir_;
+  bool has_dir_moved_ = false;
+};
 
 }  // namespace shardkeep

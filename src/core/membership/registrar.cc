@@ -32,7 +32,7 @@ void keep_addresses_of(const wire::Rumour& last, wire::Member& record) {
 }
 
 bool lacks_the_volume_of(const wire::Member& other, const wire::Member& self) {
-  return other.node() != self.node() && !other.departed() && other.volume() != 0 &&
+  return !self.has_moved() && !other.departed() && other.volume() != 0 &&
          other.folder() == self.folder() && other.volume() != self.volume();
 }
 

@@ -23,8 +23,9 @@ struct NodeIdentity {
   std::string rack;
   std::string zone;
   ClusterId cluster_id{};  // It may be left at zero once the record has it.
-  uint64_t folder = 0;     // These two are as in wire::Member, and may differ too.
+  uint64_t folder = 0;     // These three are as in wire::Member, and may differ too.
   uint64_t volume = 0;
+  bool has_moved = false;
 };
 
 // Blank before the node's first start.

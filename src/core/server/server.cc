@@ -56,6 +56,7 @@ wire::Member member_of(const NodeIdentity& identity, size_t capacity_bytes) {
   member.set_capacity_bytes(capacity_bytes);
   member.set_folder(identity.folder);
   member.set_volume(identity.volume);
+  member.set_has_moved(identity.has_moved);
   return member;
 }
 
@@ -243,7 +244,10 @@ void Server::serve() {
     roles_->holder.renew(witness_.incarnation());
     return witness_.incarnation();
   });
-  if (disk_store_) roles_->stamper.emplace(runtime_, catalog_, *disk_store_, NodeId{self_.node()});
+  if (disk_store_) {
+    roles_->stamper.emplace(runtime_, catalog_, *disk_store_, NodeId{self_.node()},
+                            [this] { return roles_->membership.has_registered(); });
+  }
 }
 
 // This waits for the disk, because the node is about to register, and its next start would find no

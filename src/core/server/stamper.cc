@@ -22,10 +22,12 @@ Duration period_for(uint64_t members) {
 
 }  // namespace
 
-Stamper::Stamper(Runtime runtime, Catalog& catalog, disk::DiskStore& store, NodeId self)
+Stamper::Stamper(Runtime runtime, Catalog& catalog, disk::DiskStore& store, NodeId self,
+                 std::function<bool()> has_registered)
     : runtime_(runtime),
       catalog_(catalog),
       store_(store),
+      has_registered_(std::move(has_registered)),
       key_(fmt::format("disks/{:016x}", raw(self))) {
   draw();
 }
@@ -46,7 +48,9 @@ void Stamper::swap() {
     return Catalog::Change{std::to_string(is_ours ? store_.next_disk_stamp() : stamp_in(item))};
   };
   const auto on_outcome = [this](const Result<Catalog::Outcome>& outcome) {
-    if (!outcome || !outcome->applied) {
+    // An old copy that is refused as a member must not make the real disk look old.
+    if (!outcome || !outcome->applied ||
+        (stamp_in(outcome->item) != store_.next_disk_stamp() && !has_registered_())) {
       const Duration period = period_for(catalog_.fleet_size());
       const Duration pause = has_stamped_ ? period : period / disk::kFirstStampTriesPerPeriod;
       step_ = runtime_.clock.after(runtime_.random.around(pause), [this] { swap(); });

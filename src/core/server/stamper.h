@@ -9,7 +9,8 @@ namespace shardkeep {
 
 class Stamper {
  public:
-  Stamper(Runtime runtime, Catalog& catalog, disk::DiskStore& store, NodeId self);
+  Stamper(Runtime runtime, Catalog& catalog, disk::DiskStore& store, NodeId self,
+          std::function<bool()> has_registered);
 
  private:
   void draw();
@@ -19,6 +20,7 @@ class Stamper {
   Runtime runtime_;
   Catalog& catalog_;
   disk::DiskStore& store_;
+  const std::function<bool()> has_registered_;
   const std::string key_;
   bool has_stamped_ = false;
   std::optional<uint64_t> covered_;  // The commit of the last vote before the latest stamp.

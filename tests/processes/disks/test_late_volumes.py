@@ -101,20 +101,24 @@ def test_a_container_waits_for_the_volume_of_its_host(tmp_path, key):
         assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
 
 
-@pytest.mark.parametrize("volume", ["blank", "forgotten"])
+@pytest.mark.parametrize("volume", ["blank", "forgotten", "moved"])
 def test_a_machine_whose_volume_is_gone_joins_empty(tmp_path, volume):
     with Machines(tmp_path, "dir") as site:
         names = rig.fill(site, 3)
         site.cut_power(0)
         shutil.rmtree(site.point / "node-0")
-        if volume == "forgotten":
+        if volume != "blank":
             (site.point / "node-0").mkdir()
             subprocess.check_call(["mount", "-t", "tmpfs", "other", site.point / "node-0"])
             for _ in range(2):
                 site.launch(0)
                 assert site.processes[0].wait(120) == 6 and not site.arena(0).exists()
+        if volume == "forgotten":
             site.run("forget", "node-0")
+        if volume == "moved":
+            (site.point / "node-0/moved").touch()
         site.start(0)
+        rig.until(lambda: not (site.point / "node-0/moved").exists())
         assert rig.outcomes(site, names) == {"ok": 3}
 
 
@@ -126,16 +130,49 @@ def test_a_node_that_finds_its_disk_but_not_its_identity_tries_again(tmp_path):
         assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
 
 
-def test_a_folder_may_be_copied_to_a_drive_of_its_own(tmp_path):
-    with Machines(tmp_path, "dir") as site:
+@pytest.mark.parametrize("key", ["dir", "disk-dir"])
+@pytest.mark.parametrize("target", ["a_drive", "a_bind_mount"])
+def test_a_folder_may_be_copied_to_a_volume_of_its_own(tmp_path, target, key):
+    with Machines(tmp_path, key) as site:
         rig.fill(site, 3)
         site.stop(0)
         folder = site.point / "node-0"
         subprocess.check_call(["cp", "-a", folder, tmp_path / "copy"])
-        subprocess.check_call(["mount", "-t", "tmpfs", "larger", folder])
-        subprocess.check_call(["cp", "-aT", tmp_path / "copy", folder])
+        if target == "a_drive":
+            subprocess.check_call(["mount", "-t", "tmpfs", "larger", folder])
+            subprocess.check_call(["cp", "-aT", tmp_path / "copy", folder])
+        else:
+            subprocess.check_call(["mount", "--bind", tmp_path / "copy", folder])
         site.start(0)
         assert "parts of 3 sessions" in site.log(0)
+
+
+@pytest.mark.parametrize("copy", ["left_by_a_move", "of_an_earlier_release", "a_backup"])
+def test_an_old_copy_beneath_the_volume_does_not_pass_for_the_node(tmp_path, copy):
+    site = Machines(tmp_path, "dir")
+    if copy != "a_backup":
+        site.unmount()
+    with site:
+        site.stop(*site.racks)
+        if copy == "a_backup":
+            site.unmount()
+            subprocess.check_call(["cp", "-aT", site.volume, site.point])
+        else:
+            subprocess.check_call(["cp", "-aT", site.point, site.volume])
+        if copy == "of_an_earlier_release":
+            for i in site.racks:
+                (site.point / f"node-{i}/volumes").unlink()
+        site.mount()
+        site.start(*site.racks)
+        assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
+
+
+def test_a_name_that_is_written_as_a_number_does_not_end_the_wait(tmp_path):
+    with Machines(tmp_path, "dir") as site:
+        (tmp_path / "node.toml").write_text("zone = 1.10")
+        for i in site.racks:
+            site.flags[i]["config"] = tmp_path / "node.toml"
+        assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
 
 
 def test_a_folder_that_fstab_binds_onto_itself_is_no_missing_volume(tmp_path):
