@@ -28,6 +28,7 @@ from langgraph.types import Interrupt, _interrupt_id, _validate_resume
 
 from ._addressee import Site
 from ._delivery import Courier, TaskRecord
+from ._fixed_values import copy_of
 from ._strands import OWN, Strand, callers_of, digest_of, parts_of, strand_of, waiting_for
 
 
@@ -102,15 +103,21 @@ class _Task(list[Any]):
         self.route, self.courier, self.called = route, courier, called
         self.lock = threading.Lock()
         super().__init__(self.given.resume)
-        self._id = task.id
+        self._id, self._as_given = task.id, [copy_of(it) for it in self]  # A node may change them.
 
     @functools.cached_property
     def record(self) -> TaskRecord:
         return self.courier.delivery.record_of(self._id, self.namespace, len(self))
 
+    def keep(self, id_: str, answer: Any) -> None:
+        if id_ not in (ids := self.record.answered):
+            ids.append(id_)
+        at = slice(ids.index(id_), ids.index(id_) + 1)
+        self[at], self._as_given[at] = [answer], [copy_of(answer)]
+
     def __getitem__(self, at: Any) -> Any:
         """`interrupt` stores the answers up to its own, which would drop those of other strands."""
-        return list(self) if isinstance(at, slice) else super().__getitem__(at)
+        return self._as_given.copy() if isinstance(at, slice) else super().__getitem__(at)
 
 
 class _Try:
@@ -155,11 +162,7 @@ class _Try:
             for answer in answers:
                 if adapter:  # If it is rejected, the same question may be asked again.
                     _validate_resume(adapter, answer)
-                if has_one:
-                    task[ids.index(site.id)] = answer
-                else:
-                    ids.append(site.id)
-                    task.append(answer)
+                task.keep(site.id, answer)
             self._asked[site.id] = value
             self._counts[site.route] += 1
             if site.id in ids:

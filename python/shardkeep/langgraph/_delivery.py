@@ -25,6 +25,7 @@ from langgraph.types import _interrupt_id
 from .. import Unavailable
 from ._addressee import Addressee, Site
 from ._answers import questions_in
+from ._strands import digest_of
 from ._thread import NULL_TASK
 
 _LOG = logging.getLogger("shardkeep.langgraph")
@@ -38,9 +39,11 @@ def refusal(reason: str) -> Unavailable:
 
 def equals_stored(serde: SerializerProtocol, value: Any, stored: Any) -> bool:
     """Bytes cannot be compared, since a serialiser may encrypt."""
-    with suppress(ValueError):  # Arrays have no plain equality.
-        return bool(serde.loads_typed(serde.dumps_typed(value)) == stored)
-    return False
+    value = serde.loads_typed(serde.dumps_typed(value))
+    with suppress(ValueError):
+        if value == stored:
+            return True
+    return digest_of(value) == digest_of(stored)  # Arrays and NaN have no plain equality.
 
 
 @dataclasses.dataclass

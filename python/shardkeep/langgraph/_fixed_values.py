@@ -29,7 +29,7 @@ def saves_directly(saver: Any) -> bool:
 
 
 def copies_of(values: Iterable[tuple[str, Any]]) -> list[tuple[str, Any]]:
-    return [(channel, _copy(value)) for channel, value in values]
+    return [(channel, copy_of(value)) for channel, value in values]
 
 
 def new_values(checkpoint: Checkpoint, new_versions: ChannelVersions) -> list[tuple[str, Any]]:
@@ -41,7 +41,9 @@ def with_copies(checkpoint: Checkpoint, new_versions: ChannelVersions) -> Checkp
     return {**checkpoint, "channel_values": checkpoint["channel_values"] | copies}
 
 
-def _copy(value: Any) -> Any:
+def copy_of(value: Any) -> Any:
+    if isinstance(value, BaseException):  # A copy would pass its message to its constructor.
+        return value
     with suppress(Exception):  # The wrapper may be there to take such a value out.
         return copy.deepcopy(value)
     return value

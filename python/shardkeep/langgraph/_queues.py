@@ -145,8 +145,9 @@ class Queues:
         loop = entering.loop
         watch = Watch.of(loop) or Watch(loop, serde, namespace_of(config), run.delivery)
         if run.version is None and run.runtime:
-            own = _Queue(run, watch, Reader(entering), is_blocking=is_blocking)
-            is_streaming = entering.is_streaming()
+            own = _Queue(run, watch, reader := Reader(entering), is_blocking=is_blocking)
+            # A runnable around `invoke` may stream this run's events.
+            is_streaming = entering.is_streaming() or reader.has_events
             try:
                 yield from self._begin(own, loop.input, is_blocking)
             except BaseException:

@@ -70,14 +70,18 @@ class Turns:
         latest = questions.waiting or questions.asked[-1:] * self._begins_again()
         unanswered = [it for it in latest if not self._is_answered(it)]
         shown = [it for it in unanswered if self._was_shown(it)]
-        delivery.ids = {it.id for it in questions.latest if self._was_shown(it)}
+        # A task may not have stored the answer that it took. It may get a repeat of that, but only
+        # until another question has been asked, in whichever subgraph.
+        may_repeat = bool(self._log.last_answerer())
+        open_ = [it for it in questions.latest if may_repeat or not self._is_answered(it)]
+        delivery.ids = {it.id for it in open_ if self._was_shown(it)}
         delivery.addressees = [self._addressee(it) for it in shown]
         # A record of 0.3.0 does not say if an answered question will come again after an update.
         delivery.has_a_question = any(_site_of(it) or not self._has_a_receipt(it) for it in shown)
         delivery.last_receipt = max(self._receipts, default=-1)
         asked = [it.place for it in questions.asked]
         delivery.last_turn = max([delivery.last_receipt, *asked])
-        if self._receipts and not unanswered:  # Its task may not have stored that answer.
+        if may_repeat and self._receipts and not unanswered:
             delivery.ids.update(it.id for it in taken_at(self._receipts[delivery.last_receipt]))
         if not answer:
             return

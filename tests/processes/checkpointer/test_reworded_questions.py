@@ -4,9 +4,11 @@ import asyncio
 import itertools
 from contextlib import aclosing, suppress
 
+import numpy
 import pytest
 import shardkeep
 from graph_parts import asked, asked_instead, asking, chain, new_thread, routed
+from langchain_core.runnables import RunnableLambda
 from langgraph.errors import GraphInterrupt
 from langgraph.func import task
 from langgraph.graph import END
@@ -165,6 +167,33 @@ def test_a_streamed_question_that_was_answered_takes_no_later_answer(saver):
     assert asked_instead(graph, "yes", thread) == ["pay"]
 
 
+def test_nor_does_one_whose_task_was_cancelled_while_its_subgraph_asked(saver):
+    """That task has stored neither its answer nor the subgraph's question."""
+    got, mail = [], chain(mail=asking("mail")).compile()
+
+    async def order(state):
+        got.append(interrupt("pay"))
+        try:
+            await mail.ainvoke(state)
+        except GraphInterrupt:
+            if got == ["no"]:
+                await asyncio.Event().wait()
+            raise
+
+    async def main():
+        await graph.ainvoke({"log": []}, thread)
+        async with aclosing(graph.astream(Command(resume="no"), thread, subgraphs=True)) as chunks:
+            async for _, chunk in chunks:
+                if asked(chunk):
+                    break
+        with pytest.raises(shardkeep.Unavailable):
+            await graph.ainvoke(Command(resume="yes"), thread)
+
+    graph, thread = chain(team=chain(order=order).compile()).compile(saver), new_thread()
+    asyncio.run(main())
+    assert got == ["no"]
+
+
 def test_nor_does_one_that_a_replay_has_left_behind(saver):
     pay = chain(pay=asking("pay")).compile()
     graph = chain(order=lambda it: interrupt("look") and pay.invoke(it))
@@ -178,10 +207,12 @@ def test_nor_does_one_that_a_replay_has_left_behind(saver):
     assert asked(graph.invoke(None, thread)) == ["pay"]
 
 
-def test_the_answer_to_a_question_that_only_an_event_has_shown_goes_to_no_other(saver):
+@pytest.mark.parametrize("source", ["the graph", "a runnable around it"])
+def test_the_answer_to_a_question_that_only_an_event_has_shown_goes_to_no_other(saver, source):
     async def main():
         await graph.ainvoke({"log": []}, thread)
-        async with aclosing(graph.astream_events(Command(resume="no"), thread)) as events:
+        runnable = graph if source == "the graph" else RunnableLambda(graph.ainvoke)
+        async with aclosing(runnable.astream_events(Command(resume="no"), thread)) as events:
             async for event in events:
                 if "'mail'" in repr(event):
                     break
@@ -247,6 +278,17 @@ def test_a_second_answer_that_differs_is_refused_and_runs_nothing(saver, durabil
     graph.update_state(thread, None, "__copy__")
     graph.invoke(Command(resume="no"), thread)
     assert got == ["yes", "no"]
+
+
+@pytest.mark.parametrize("amount", [5, float("nan"), numpy.arange(3)], ids=str)
+def test_an_equal_one_is_a_repeat_even_if_its_node_has_changed_the_first(saver, amount):
+    fail = failing([ConnectionError()])
+    graph = chain(pay=lambda it: interrupt("pay").update(currency="EUR") or fail(it))
+    graph, thread = graph.compile(saver), new_thread()
+    graph.invoke({"log": []}, thread)
+    with pytest.raises(ConnectionError):
+        graph.invoke(Command(resume={"amount": amount}), thread)
+    assert graph.invoke(Command(resume={"amount": amount}), thread) == {"log": []}
 
 
 @DURABILITIES

@@ -196,3 +196,17 @@ def test_a_serialiser_runs_with_the_key_that_a_subclass_has_chosen(client, case)
     graph = chain(work=lambda _: {"log": ["x"]}).compile(saver)
     graph.invoke({"log": []}, thread)
     assert graph.get_state(thread).values == {"log": ["x"]}
+
+
+def test_a_wrapper_gets_the_error_that_a_node_has_raised(client):
+    class Refused(Exception):
+        def __init__(self, code):
+            super().__init__(f"HTTP {code}")
+
+    def work(_):
+        raise Refused(429)
+
+    graph, thread = chain(work=work).compile(Wrapper(ShardkeepSaver(client))), new_thread()
+    with pytest.raises(Refused):
+        graph.invoke({"log": []}, thread)
+    assert graph.get_state(thread).tasks[0].error == "Refused('HTTP 429')"
