@@ -18,7 +18,7 @@ wraps the methods that every update passes through.
 - Refusing to start. A rollout would then stop servers, where it need only cost their sharing.
 - A true fingerprint after SGLang's update. Old pages may still be on their way, and an update need not flush the cache.
 
-**What is left.** Nothing shows a change of mounts, or a file server whose clock lags by more than the engine's start. A folder above the
+**What was left** until [W885's fix](bug-W885-a-mount-during-a-start.md). Nothing shows a change of mounts, or a file server whose clock lags by more than the engine's start. A folder above the
 model's that is moved into place and then gains an entry looks like one that only gained an entry, as /tmp does all the time.
 An independent test showed that with a marker file. So the two nearest folders now count as moved if their own folder has changed too, unless
 that is sticky. The same test attached SGLang's backend after an update, which it now knows by a note that SGLang leaves on the model.

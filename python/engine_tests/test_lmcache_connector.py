@@ -94,7 +94,8 @@ def test_an_adapter_that_is_trained_again_gets_other_keys(tmp_path, monkeypatch,
         train(folder)
         if case == "kept":  # This request still runs on the old weights.
             earlier.add(key_of(engine, lora_request=lora))
-        EngineCore.add_lora(Mock(), lora := LoRARequest("a", id_, path, load_inplace=ids == (1, 1)))
+        lora = LoRARequest("a", id_, path, load_inplace=bool(lora) and ids == (1, 1))
+        EngineCore.add_lora(Mock(), lora)
         if case == "removed":
             shutil.rmtree(folder)
         keys.append({key_of(engine, lora_request=lora) for _ in range(2)})
@@ -115,6 +116,38 @@ def test_an_adapter_that_is_replaced_and_not_loaded_has_no_key_twice(tmp_path, m
     scheduled = [SimpleNamespace(req_id=waiting.request_id, lora_request=lora)]
     engine.build_connector_meta(SimpleNamespace(scheduled_new_reqs=scheduled))
     assert waiting.max_offload_tokens == 0
+
+
+def test_an_adapter_that_each_step_reads_from_a_hub_has_no_key_twice():
+    engine, lora = connector(), LoRARequest("a", 1, "hub/adapter", load_inplace=True)
+    assert key_of(engine, lora_request=lora) != key_of(engine, lora_request=lora)
+
+
+def test_one_that_each_step_reads_from_a_folder_is_stored_until_that_changes(tmp_path, monkeypatch):
+    monkeypatch.setattr(lmcache_mp_connector.LMCacheMPConnector, "build_connector_meta", Mock())
+    engine, lora = connector(), LoRARequest("a", 1, str(tmp_path), load_inplace=True)
+    train(tmp_path)
+    running = engine._get_or_create_request_tracker(request_of(lora_request=lora))
+    for has_changed in (False, True):
+        engine.build_connector_meta(SimpleNamespace(scheduled_new_reqs=[]))
+        assert (running.max_offload_tokens == 0) == has_changed
+        train(tmp_path)
+
+
+class Engine:
+    """Like vLLM's, it has its workers by the time that it constructs a connector."""
+
+    def __init__(self, backend):
+        layers = {"attention": SimpleNamespace(get_attn_backend=lambda: backend)}
+        worker = Mock(**{"vllm_config.compilation_config.static_forward_context": layers})
+        self.model_executor = SimpleNamespace(collective_rpc=lambda call: [call(worker)])
+        self.key = key_of(connector())
+
+
+def test_engines_share_only_if_their_backends_and_hardware_are_equal(monkeypatch):
+    assert (usual := Engine("flash").key) == Engine("flash").key != Engine("triton").key
+    monkeypatch.setattr(torch.backends.cpu, "get_cpu_capability", lambda: "another")
+    assert Engine("flash").key != usual
 
 
 @pytest.mark.parametrize(

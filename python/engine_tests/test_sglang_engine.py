@@ -72,6 +72,13 @@ class Engine:
         assert self.generate(prompt, salt=os.urandom(8).hex()) == expected
         return cached
 
+    def settle(self):
+        """Waits until its saves have ended. Until then SGLang refuses to flush its caches."""
+        deadline = time.monotonic() + 300
+        while "success=True" not in self.call("flush_cache"):
+            assert time.monotonic() < deadline
+            time.sleep(0.2)
+
     def kill(self):
         if self._process.returncode is None:
             os.killpg(self._process.pid, signal.SIGKILL)
@@ -155,8 +162,9 @@ def test_an_engine_whose_weights_were_updated_shares_no_page_with_the_others(
     updated, other, client = start(old), start(old), own_cluster.connect()
     other.generate(theirs := tokens(1, 40 * PAGE + 1), 1)
     until_stored(client, 40)
+    sessions = client.sessions()
     assert updated.call("update_weights_from_disk", model_path=str(new))[0]
     updated.generate(ours := tokens(2, 40 * PAGE + 1), 1)
-    other.generate(tokens(3, 40 * PAGE + 1), 1)  # Time for a save that should not come.
-    until_stored(client, 80)
+    updated.settle()
+    assert client.sessions() == sessions
     assert [updated.cached(theirs), other.cached(ours)] == [0, 0]

@@ -5,7 +5,7 @@ import time
 from dataclasses import dataclass
 
 import pytest
-from shardkeep.kvcache._identity import identify_engine
+from shardkeep.kvcache._identity import LoadedFiles, identify_engine
 
 # The engine has read its files by the time that the command changes them.
 ENGINE = """
@@ -82,6 +82,20 @@ def test_an_adapter_is_shared_only_while_it_stays_in_place(start, script, meanwh
     """
     start()
     assert (script(source, meanwhile) == script(source, meanwhile)) == is_shared
+
+
+def test_an_adapter_that_has_lost_one_of_its_files_may_have_other_weights(tmp_path):
+    for name in ("adapter_model.bin", "adapter_model.safetensors"):
+        (tmp_path / name).write_text(name)
+    assert (files := LoadedFiles(str(tmp_path))).identify()
+    (tmp_path / name).unlink()
+    assert files.identify() is None
+
+
+@pytest.mark.parametrize("has_revision", [False, True])
+def test_an_adapter_from_a_hub_is_shared_only_under_a_revision(has_revision):
+    ours, theirs = (LoadedFiles("hub/adapter", has_revision=has_revision) for _ in range(2))
+    assert ours.identify() and (ours.identify() == theirs.identify()) == has_revision
 
 
 @dataclass

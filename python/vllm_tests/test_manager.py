@@ -212,7 +212,8 @@ def test_requests_with_equal_hashes_share_only_if_their_adapters_files_are_equal
 
 def test_a_request_stores_nothing_once_its_adapter_has_been_replaced(scheduler, cluster, tmp_path):
     server, lora = scheduler(), SimpleNamespace(lora_path=str(tmp_path), lora_int_id=1)
-    server.between_steps = (tmp_path / "adapter_model.safetensors").touch
+    store, weights = server.store, tmp_path / "adapter_model.safetensors"
+    server.store = lambda *computed: weights.touch() or store(*computed)
     server.turn("abc", lora)
     assert stored(cluster) == []
 

@@ -9,8 +9,6 @@ import hashlib
 import logging
 import os
 import re
-import stat
-import time
 import uuid
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
@@ -19,7 +17,8 @@ from types import SimpleNamespace
 from typing import Any
 
 from .._errors import Error
-from ._fingerprint import digests_of, files_of, fingerprint
+from ._fingerprint import digests_of, fingerprint
+from ._start import changed_among, versions_of
 
 _logger = logging.getLogger("shardkeep.kvcache")
 
@@ -27,11 +26,10 @@ _logger = logging.getLogger("shardkeep.kvcache")
 _NAME_OF_A_PATH = re.compile(r"(path|file|config|model)$", re.IGNORECASE)
 _ADDRESS = re.compile(r" at 0x[0-9a-f]+")
 _REMOTE = re.compile(r"[\w.-]+/[\w.:-]+|\w+://.*")
-# So many folders above a model may have been swapped whenever they and their own folders changed.
-_NEAR_LEVELS = 2
 _DOUBT = (
-    "shardkeep: %s has changed since this process began, so what the engine has loaded cannot be "
-    "identified. Its KV cache is not shared with other servers until this one is restarted"
+    "shardkeep: %s has changed since this process began, or lies on a mount while the engine's "
+    "plugin 'shardkeep' is off, so what the engine has loaded cannot be identified. Its KV cache is "
+    "not shared with other servers until this one is restarted"
 )
 _REPLACED = "shardkeep: %s may have other weights now, so it has no KV cache: give them a new path"
 _UPDATED = (
@@ -62,8 +60,7 @@ def identify_engine(
         digest = hashlib.sha256(repr(value).encode()).hexdigest()[:4]
         _logger.debug("shardkeep: the fingerprint has %s, whose hash is %s", name, digest)
     # This comes after the digests, so that it also sees a change while they were taken.
-    began = _start_of_process()
-    changed = sorted(path for path in paths if _has_changed(path, began))
+    changed = changed_among(paths, model)
     if changed or (os.path.isabs(model) and _is_gone(model)):
         _logger.warning(_DOUBT, [*changed, model][0])
         return uuid.uuid4().hex[: len(identity)]
@@ -73,21 +70,23 @@ def identify_engine(
 class LoadedFiles:
     """Files that the engine may read at any time, such as a LoRA adapter. Make it before the first."""
 
-    def __init__(self, path: str):
-        self._path = os.path.expanduser(path)
-        self._versions: set[tuple[int, int]] = set()
+    def __init__(self, path: str, *, has_revision: bool = False):
+        """Only a `revision` can say that other servers get the same weights from a hub."""
+        self._path, self._has_revision = os.path.expanduser(path), has_revision
+        self._versions: set[tuple[int, int, int]] = set()
         self._private_name = uuid.uuid4().hex
         self._digests: str | None = None
         with suppress(OSError, Error):
-            self._versions = _versions_of(self._path)
+            self._versions = versions_of(self._path)
             self._digests = repr(sorted(digests_of(self._path).items()))
 
     def identify(self) -> str | None:
         """None from the time that the files are replaced, as the engine may have either version."""
         with suppress(OSError):
-            if not _versions_of(self._path) <= self._versions:
+            if (versions := versions_of(self._path)) and versions != self._versions:
                 self._doubt()
-            return self._digests and (self._private_name if _is_gone(self._path) else self._digests)
+            is_shared = versions or (self._has_revision and not _is_gone(self._path))
+            return self._digests and (self._digests if is_shared else self._private_name)
         return None
 
     def note_another_load(self) -> None:
@@ -98,20 +97,6 @@ class LoadedFiles:
         if self._digests:
             _logger.warning(_REPLACED, self._path)
         self._digests = None
-
-
-def _versions_of(path: str) -> set[tuple[int, int]]:
-    """Of the files, and of the links on the way to them."""
-    files = files_of(path)
-    links = {link for file in files for link in _links_to(file.absolute())}
-    statuses = [*map(Path.stat, files), *map(Path.lstat, links)]
-    return {(status.st_ino, status.st_ctime_ns) for status in statuses}
-
-
-def _links_to(path: Path) -> Iterator[Path]:
-    for step in filter(Path.is_symlink, (path, *path.parents)):
-        yield step
-        yield from _links_to(step.parent / step.readlink())
 
 
 def warn_of_an_update() -> None:
@@ -151,44 +136,7 @@ def _parts_of(value: Any) -> Mapping[Any, object] | None:
     return vars(value) if isinstance(value, SimpleNamespace) else None
 
 
-def _start_of_process() -> float:
-    """By the clock that stamps files."""
-    ticks = int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19])
-    return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK")
-
-
 def _is_gone(name: str) -> bool:
     """Whether it was a path of this machine, as opposed to a name on a hub or an address."""
     is_remote = _REMOTE.fullmatch(name) and not os.path.exists(name.partition("/")[0])
     return not is_remote and not os.path.exists(name)
-
-
-def _has_changed(path: str, since: float) -> bool:
-    """It goes by the inodes' times of change, which neither copying nor renaming can preserve."""
-    try:
-        return os.path.exists(path) and any(
-            each.stat().st_ctime >= since or _leads_elsewhere(each.absolute(), since)
-            for each in (Path(path), *files_of(path))
-        )
-    except FileNotFoundError:
-        return True
-
-
-def _leads_elsewhere(path: Path, since: float) -> bool:
-    """Whether a link or a folder on the way to `path` has been put in its place since then."""
-    for level, step in enumerate((path, *path.parents)):
-        status = step.lstat()
-        is_recent = status.st_ctime >= since
-        if step.is_symlink():
-            if is_recent or _leads_elsewhere(step.parent / step.readlink(), since):
-                return True
-        elif is_recent and _may_have_moved(step, level, since):
-            return True
-    return False
-
-
-def _may_have_moved(folder: Path, level: int, since: float) -> bool:
-    """A move sets only one of a folder's times, but a new entry then sets both and hides it."""
-    own, above = folder.stat(), folder.parent.stat()
-    is_busy = level > _NEAR_LEVELS or above.st_mode & stat.S_ISVTX  # As /tmp always is.
-    return own.st_ctime_ns != own.st_mtime_ns or (not is_busy and above.st_mtime >= since)

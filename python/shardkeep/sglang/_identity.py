@@ -11,6 +11,7 @@ import sglang
 from sglang.srt.runtime_context import get_context
 
 from .._errors import Invalid
+from ..kvcache._hardware import hardware_of
 from ..kvcache._identity import identify_engine
 from ..kvcache._settings import values_of_callers
 from ._flags import HARMLESS
@@ -57,6 +58,7 @@ def identify(config: Any, pools: Mapping[str, Any]) -> str:
         "sglang": sglang.__version__,
         "served": config.model_name,  # SGLang has added the format and the type of the KV cache.
         "flags": flags,
+        "hardware": hardware_of(flags.get("device") or "cpu"),
         "env": {name: value for name, value in os.environ.items() if name.startswith("SGLANG_")},
         "pools": {name: [getattr(pool, f, None) for f in _SHAPE] for name, pool in pools.items()},
         "tp": None if is_shared_by_ranks(config, pools) else [config.tp_rank, config.tp_size],

@@ -8,8 +8,11 @@ from typing import Any
 
 import vllm
 import vllm.envs
+from vllm.platforms import current_platform
 
+from ..kvcache._hardware import hardware_of
 from ..kvcache._identity import identify_engine
+from ..kvcache._settings import values_of_callers
 
 # What changes a chunk no more than another mix of requests in a batch does. Any other setting keeps
 # servers apart, also one that a later release adds.
@@ -64,4 +67,19 @@ def identify(model: str, config: Any, revision: str | None, layout: object = Non
     known += _OF_MEDIA
     variables = {name: os.environ[name] for name in known if name in os.environ}
     settings = {"vllm": vllm.__version__, "config": config, "env": variables, "layout": layout}
+    settings["kernels"] = _kernels()
     return identify_engine(model, revision, settings, _HARMLESS + _DERIVED)
+
+
+def _kernels() -> set[str]:
+    """Only the workers know their devices, and the backends that they have chosen for those."""
+    for caller in values_of_callers("self"):
+        if workers := getattr(caller, "__dict__", {}).get("model_executor"):
+            return {fact for of_one in workers.collective_rpc(_kernels_of) for fact in of_one}
+    return {hardware_of(current_platform.device_type)}
+
+
+def _kernels_of(worker: Any) -> list[str]:
+    layers = worker.vllm_config.compilation_config.static_forward_context.values()
+    backends = {it.get_attn_backend() for it in layers if hasattr(it, "get_attn_backend")}
+    return [hardware_of(current_platform.device_type), *map(repr, backends)]

@@ -67,7 +67,7 @@ class TierBase(SecondaryTierManager):
             evictable=evictable,
             ttl=ttl,
         )
-        self._weights = Weights(on_update=self._end_all)
+        self._weights = Weights(on_update=self._end_all, has_revision=bool(revision))
 
     @abstractmethod
     def _ends_of(self, req_context: Any) -> Any:

@@ -39,8 +39,8 @@ class Weights:
     Weights that may have changed get no new name, since vLLM's own caches outlast the change.
     """
 
-    def __init__(self, on_update: Callable[[], None]):
-        self._on_update = on_update
+    def __init__(self, on_update: Callable[[], None], *, has_revision: bool):
+        self._on_update, self._has_revision = on_update, has_revision
         self._are_updated = False
         self._adapters: dict[str, LoadedFiles] = {}  # By path.
         self._paths: dict[int, str] = {}  # By id, which is all that the workers go by.
@@ -58,11 +58,15 @@ class Weights:
         )
         if self._are_updated or is_anothers:
             return None
+        if getattr(lora, "load_inplace", False):  # The workers read it anew at each of its steps.
+            self._files_at(lora.lora_path).note_another_load()
         facts = self._files_at(lora.lora_path).identify() if lora else ""
         return facts and hashlib.sha256(facts.encode()).hexdigest()[:24]
 
     def _files_at(self, path: str) -> LoadedFiles:
-        return self._adapters.get(path) or self._adapters.setdefault(path, LoadedFiles(path))
+        if path not in self._adapters:
+            self._adapters.setdefault(path, LoadedFiles(path, has_revision=self._has_revision))
+        return self._adapters[path]
 
     def _note_load(self, lora_request: Any) -> None:
         id_, path = lora_request.lora_int_id, lora_request.lora_path

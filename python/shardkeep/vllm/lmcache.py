@@ -29,7 +29,7 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
         if role == KVConnectorRole.SCHEDULER:
             model = vllm_config.model_config.model
             self._engine = identify(model, vllm_config, revision="The adapter has it")
-            self._weights = Weights(on_update=self._stop_storing)
+            self._weights = Weights(on_update=self._stop_storing, has_revision=True)
             media = vllm_config.model_config.multimodal_config
             # Without either cache vLLM names an image by a counter, which every server repeats.
             self._hashes_media = bool(
@@ -43,6 +43,7 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
         tracker = super()._get_or_create_request_tracker(request)
         if tracker is not known:  # A request that was preempted gets a new one.
             variant = tracker.shardkeep_variant = self._weights.variant(request.lora_request)
+            tracker.shardkeep_lora = request.lora_request
             if variant is None:
                 tracker.max_offload_tokens = 0
             may_share = variant is not None and self._may_share(request)
@@ -50,11 +51,14 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
         return tracker
 
     def build_connector_meta(self, scheduler_output: Any) -> Any:
-        """A request's adapter may have been replaced while it waited, and be read only now."""
-        for request in scheduler_output.scheduled_new_reqs:
-            tracker, lora = self.request_trackers.get(request.req_id), request.lora_request
-            if tracker and lora and self._weights.variant(lora) != tracker.shardkeep_variant:
-                tracker.max_offload_tokens = 0
+        """A request's adapter may have been replaced since it arrived, and be read in this step."""
+        variants: dict[tuple[int, str], str | None] = {}
+        for tracker in self.request_trackers.values():
+            if lora := tracker.shardkeep_lora:
+                if (adapter := (lora.lora_int_id, lora.lora_path)) not in variants:
+                    variants[adapter] = self._weights.variant(lora)
+                if variants[adapter] != tracker.shardkeep_variant:
+                    tracker.max_offload_tokens = 0
         return super().build_connector_meta(scheduler_output)
 
     def _stop_storing(self) -> None:
