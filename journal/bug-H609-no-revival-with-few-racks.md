@@ -13,7 +13,7 @@ The absent slot counts as a witness in the next revival, since it is known to ha
 
 - A revival was tried only if some node *said* that its vote was on disk. If the others were voting, off or blank, a session that could be revived was called *lost*. An absent slot is now reason enough to try, and eviction does not take it for a blank disk.
 - The absent node counted as told of a revival, although no later hearing asks it. After an unnoticed rollback of etcd, a second revival dropped an acknowledged write. It no longer counts. So if two machines of three take turns in
-  being down, the session can be read, but is resumed only once the missing one is back or forgotten. **That is H807, which is open.** To resume it sooner is to allow that second revival.
+  being down, the session can be read, but is resumed only once the missing one is back or forgotten. That was [H807](bug-H807-absent-slots-are-taken-late.md), whose fix replaced that witness.
 
 `AbsentThird.*` and `DeadRacks.DoSoEvenIfNoOtherNodeHasRebooted` show them.
 

@@ -30,4 +30,6 @@ are late, as after a power cut, would put sessions of a large cluster on five ra
 so it counts as failed until the steward has rolled. `status`, `ok-to-stop` and `/readyz` count it so. If a further rack loses its memory before then, with t already out,
 the session needs `recover`, where it used to come back with the first rack. If that further rack is only down, the session waits for it.
 
+**Since [H807](bug-H807-absent-slots-are-taken-late.md)** the node takes its slot when it returns, and the slot counts as silent until then.
+
 **Tests.** `RebootsBesideDeadRacks.*` and `DeadRacks.*` fail without the fix, but for those that hold what must not change.

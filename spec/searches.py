@@ -120,6 +120,7 @@ COMMIT = Search("the power fails at any step of a commit", "commit.pml", {})
 STAMP = Search("a disk is copied and exchanged at any time", "stamp.pml", {})
 REVIVAL = Search("a revival runs beside an owner, and disks go back", "revival.pml", {})
 WITNESSES = Search("a rollback undoes a revival", "witnesses.pml", {})
+ABSENT = Search("a node takes its absent slot", "absent.pml", {"ROLLBACK": 1})
 EXPIRY = Search("a session with no holder expires", "expiry.pml", {})
 SET_TTL = Search("owners change the time to live", "expiry.pml", {"SET_TTL": 1})
 GONE = Search("forgotten nodes start again beside a recovery", "gone.pml", {})
@@ -180,6 +181,7 @@ QUICK = [
     STAMP,
     REVIVAL,
     WITNESSES,
+    ABSENT,
 ]
 
 PLANTED = [
@@ -310,6 +312,9 @@ PLANTED = [
     REVIVAL.planted("BUG_TESTIMONY_LEAVES_THE_VOTE", "a revival ends no vote"),
     GONE.planted("BUG_A_READ_IGNORES_THE_SUMMONS", "a node is admitted while it is forgotten"),
     WITNESSES.planted("BUG_TOO_FEW_WITNESSES_ARE_TOLD", "only t old slots hear of a revival"),
+    ABSENT.planted("BUG_A_SLOT_IS_TAKEN_WITHOUT_A_PROOF", "any request makes a node take a slot"),
+    ABSENT.planted("BUG_ANY_INCARNATION_VOTES", "a rebooted node votes in its absent slot"),
+    ABSENT.planted("BUG_AN_ABSENT_SLOT_IS_TOLD_WITHOUT_A_STAMP", "a told slot is taken again"),
 ]
 
 LARGE = [

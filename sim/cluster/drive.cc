@@ -63,12 +63,13 @@ class Drive::Opened final : public Disk {
     }
     pieces_ = std::move(pieces);
     changes_ = std::move(changes);
-    begin([this, done = std::move(done)] {
+    const auto work = [this, done = std::move(done)] {
       const bool fails = !is_draining_ && std::exchange(drive_.fails_, false);
       if (fails) return die_();
       write(1.0, true);
       done();
-    });
+    };
+    begin(work, drive_.commit_delay_);
   }
 
   // It reads at its end, when the pages may have been given to another fragment.
@@ -97,10 +98,10 @@ class Drive::Opened final : public Disk {
   }
 
  private:
-  void begin(std::function<void()> work) {
+  void begin(std::function<void()> work, Duration delay = {}) {
     const uint64_t number = ++begun_;
     running_[number].first = std::move(work);
-    end_after(number, spread(drive_.random_, drive_.latency_ / 10, drive_.latency_));
+    end_after(number, delay + spread(drive_.random_, drive_.latency_ / 10, drive_.latency_));
   }
 
   void end_after(uint64_t number, Duration delay) {

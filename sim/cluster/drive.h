@@ -29,6 +29,7 @@ class Drive {
 
   // Reads and commits take between a tenth of this and all of it.
   void set_latency(Duration longest) { latency_ = longest; }
+  void delay_commits_by(Duration delay) { commit_delay_ = delay; }
   void stall_for(Duration span) { stalls_until_ = world_.now() + span; }
   void fail_next_commit(bool fails = true) { fails_ = fails; }
   void rot(uint64_t offset);
@@ -43,6 +44,7 @@ class Drive {
   const size_t bytes_;
   DiskImage image_;
   Duration latency_ = 1ms;
+  Duration commit_delay_{};
   Duration stalls_until_{};
   bool fails_ = false;
   uint64_t cut_at_ = UINT64_MAX;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <string_view>
+#include <utility>
 
 #include "base/bytes.h"
 #include "shardkeep/types.h"
@@ -44,6 +45,25 @@ bool parks_few_enough(const wire::Extent& extent) {
 bool has_guests_only_if_sealed(const wire::Extent& extent) {
   const auto guests = std::ranges::count_if(extent.slots(), is_guest);
   return extent.mark().closed() || (guests == 0 && extent.slots_size() <= kMaxNewSlots);
+}
+
+const wire::SlotRef& voters_slot_of(const wire::Request& request) {
+  switch (request.body_case()) {
+    case wire::Request::kPromise:
+      return request.promise().slot();
+    case wire::Request::kAccept:
+      return request.accept().slot();
+    case wire::Request::kPeek:
+      return request.peek().slot();
+    case wire::Request::kEnd:
+      return request.end().slot();
+    case wire::Request::kPut:
+      return request.put().slot();
+    case wire::Request::kBatch:
+      return request.batch().slot();
+    default:
+      return request.note_drops().slot();
+  }
 }
 
 bool is_unused(const wire::Extent& extent) {
@@ -102,6 +122,15 @@ wire::SlotRef slot_ref(const wire::Extent& extent, int slot) {
   ref.set_incarnation(extent.slots(slot).holder().incarnation());
   if (!extent.entered_for().empty()) ref.set_session(extent.entered_for());
   return ref;
+}
+
+const wire::SlotRef* absent_slot_of(const wire::Request& request) {
+  const wire::SlotRef& slot = voters_slot_of(request);
+  return slot.incarnation() == kAbsent && fits_session_name(slot.session()) ? &slot : nullptr;
+}
+
+wire::SlotRef* absent_slot_of(wire::Request& request) {
+  return const_cast<wire::SlotRef*>(absent_slot_of(std::as_const(request)));
 }
 
 wire::RecordRef record_ref(RecordId id) {

@@ -44,10 +44,20 @@ inline int majority_of(const wire::Extent& extent) { return extent.slots_size() 
 // A drain may leave one slot of a sealed extent without a holder (docs/internals/repair.md).
 inline bool is_vacant(const wire::Slot& slot) { return !slot.has_holder(); }
 
-// An extent that was placed while too few racks were up names nodes that never agreed to it (R3).
-// Their slots have an incarnation that no node has, as if those had lost their memory at once.
+// An extent that was placed while too few racks were up names nodes that agree only when they
+// return (R3). Until the extent is rolled, nobody may count on their votes.
 inline constexpr uint64_t kAbsent = UINT64_MAX;
 inline bool is_absent(const wire::Slot& slot) { return slot.holder().incarnation() == kAbsent; }
+inline bool was_agreed_to(const wire::Slot& slot) {
+  return slot.holder().incarnation() != 0 && !is_absent(slot);
+}
+// The only incarnation of its holder that may vote in it.
+inline uint64_t voter_in(const wire::Slot& slot) {
+  return is_absent(slot) ? slot.absent_voter() : slot.holder().incarnation();
+}
+// Null unless only a voter serves the request, and it is for an absent slot.
+const wire::SlotRef* absent_slot_of(const wire::Request& request);
+wire::SlotRef* absent_slot_of(wire::Request& request);
 
 // Every node that may have fragments of the slot: its holder, the incoming one, and the parked
 // ones. Readers ask them in this order, and no other node keeps anything for the slot (R13).

@@ -31,7 +31,14 @@ LEVEL = {folder: level for level, line in enumerate(LAYERS) for folder in line}
 PARTS = {
     "core/session/records": {"block_class", "table", "log", "log_cache"},
     "core/session/context": {"context", "catalog_client", "coalescer", "seed_poll"},
-    "core/session/log": {"log_end", "successor", "catch_up", "listing_steps", "revival"},
+    "core/session/log": {
+        "log_end",
+        "successor",
+        "catch_up",
+        "listing_steps",
+        "revival",
+        "witnesses",
+    },
     "core/session/read": {"reader", "stream", "batch_read", "wholeness"},
     "core/session/write": {"writer", "change", "compactor", "outbox", "ttl_setter"},
     "core/repair/context": {
@@ -46,7 +53,7 @@ PARTS = {
     "core/repair/plan": {"guests", "repair_plan", "slot_assignment", "task_list"},
     "core/repair/rebuild": {
         *("rebuilder", "repair_tasks", "manifest_changes", "trim", "balance", "zones", "helpers"),
-        *("clearance", "notices"),
+        *("clearance", "notices", "untold"),
     },
     "core/repair/steward": {"steward", "safety", "readiness"},
     "core/repair/eviction": {"evictor", "draft_sweeper"},

@@ -146,6 +146,7 @@ void DiskStore::end_commit() {
   ended_ = begun_;
   const Duration took = runtime_.clock.now() - commit_began_at_;
   runtime_.counters.add("disk.commit_microseconds", took / 1us);
+  has_last_commit_stalled_ = took >= kStalledAfter;
   slow_commits_ = took < kSlowCommit ? 0 : slow_commits_ + 1;
   being_written_.clear();
   bytes_being_written_ = 0;
@@ -217,6 +218,14 @@ Duration DiskStore::stalled_for() const {
   return now - std::min(begun_ > ended_ ? commit_began_at_ : now, of_loads);
 }
 
+bool DiskStore::is_unreliable() const {
+  return has_last_commit_stalled_ || stalled_for() >= kStalledAfter;
+}
+
+void DiskStore::try_again() {
+  if (has_last_commit_stalled_ && begun_ == ended_) note_change();
+}
+
 std::string_view DiskStore::alarm() const {
   const Time since = runtime_.clock.now() - kDiskAlarmDuration;
   if (read_failed_at_ > since) return "this node's disk has lately failed reads";
@@ -228,7 +237,7 @@ std::string_view DiskStore::alarm() const {
 wire::Reply::VoteOnDisk DiskStore::vote_on_disk(const wire::SlotRef& slot) const {
   const HoldingView* holding = find({ExtentId{slot.extent()}, slot.slot()});
   if (!holding || holding->state.incarnation() != slot.incarnation() ||
-      std::ranges::count(label_.incarnations(), slot.incarnation()) == 0) {
+      !has_votes_of(Incarnation{slot.incarnation()})) {
     return wire::Reply::NOT_ON_DISK;
   }
   const wire::Vote vote = holding->state.parse_vote();
@@ -248,6 +257,10 @@ wire::Reply::VoteOnDisk DiskStore::vote_on_disk(const wire::SlotRef& slot) const
   }
   const bool is_proved = is_stamp_checked_ || slot.incarnation() == raw(witness_->incarnation());
   return is_proved ? wire::Reply::ON_DISK : wire::Reply::DISK_UNCHECKED;
+}
+
+bool DiskStore::has_votes_of(Incarnation voter) const {
+  return std::ranges::count(label_.incarnations(), raw(voter)) > 0;
 }
 
 void DiskStore::erase_all_but(Incarnation present) {

@@ -95,11 +95,16 @@ class DiskStore final : public Storage {
 
   bool is_backlogged() const;
   Duration stalled_for() const;  // The age of the oldest read or commit that has not ended.
+  // Whether it is stalled, or was during its last commit.
+  bool is_unreliable() const;
+  // If so, commits once more, so that an idle disk can show that it has recovered.
+  void try_again();
   // Short of stalling: empty, or what an operator should know of the device.
   std::string_view alarm() const;
 
   // R17.
   wire::Reply::VoteOnDisk vote_on_disk(const wire::SlotRef& slot) const;
+  bool has_votes_of(Incarnation voter) const;
   // From now on the disk speaks only for this incarnation's votes.
   void erase_all_but(Incarnation present);
   uint64_t disk_stamp() const { return label_.stamp(); }
@@ -243,6 +248,7 @@ class DiskStore final : public Storage {
   Fragments being_written_;
   uint64_t bytes_being_written_ = 0;
   Time commit_began_at_;
+  bool has_last_commit_stalled_ = false;
   int slow_commits_ = 0;  // In a row.
   uint64_t needed_ = 0;
   uint64_t needed_by_votes_ = 0;

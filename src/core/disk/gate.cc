@@ -54,7 +54,12 @@ Scope scope_of(const Request& request) {
   }
 }
 
-Reply stalled() { return reply_of(Reply::UNREACHABLE, "this node's disk does not answer"); }
+Reply stalled() {
+  Reply reply = reply_of(Reply::UNREACHABLE, "this node's disk does not answer");
+  reply.set_disk_is_stalled(true);
+  return reply;
+}
+
 Reply busy() { return reply_of(Reply::UNAVAILABLE, "this node's disk cannot keep up"); }
 
 }  // namespace

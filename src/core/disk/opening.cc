@@ -140,7 +140,10 @@ void DiskStore::begin_incarnation(Witness& witness, bool goes_on) {
   const bool kept = witness.incarnation() == last;
   runtime_.counters.add(kept ? "server.kept_incarnations" : "server.new_incarnations");
 
-  std::set<uint64_t> earlier;
+  // The latest may have been given absent slots, which the disk does not hold yet (R3).
+  auto& listed = *label_.mutable_incarnations();
+  std::set<uint64_t> earlier(listed.end() - std::min(listed.size(), kLatestIncarnations),
+                             listed.end());
   for (const auto& [key, holding] : holdings_) {
     const uint64_t agreed = holding.state.incarnation();
     if (std::ranges::count(label_.incarnations(), agreed) > 0) earlier.insert(agreed);
@@ -148,7 +151,8 @@ void DiskStore::begin_incarnation(Witness& witness, bool goes_on) {
   // The witness has seen a commit of that incarnation which the disk lacks.
   if (!kept && earlier.erase(raw(last)) > 0) runtime_.counters.add("disk.doubted");
   earlier.erase(raw(witness.incarnation()));
-  label_.mutable_incarnations()->Assign(earlier.begin(), earlier.end());
+  const auto is_over = [&](uint64_t incarnation) { return !earlier.contains(incarnation); };
+  listed.erase(std::remove_if(listed.begin(), listed.end(), is_over), listed.end());
   label_.add_incarnations(raw(witness.incarnation()));
   note_change();
 }

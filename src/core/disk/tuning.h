@@ -66,5 +66,8 @@ inline constexpr Duration kLeastStampPeriod = 2s;
 inline constexpr Duration kStampPeriodPerMember = 30ms;
 // Sessions wait for a node's first stamp, so it is tried again sooner.
 inline constexpr int kFirstStampTriesPerPeriod = 8;
+// A disk speaks for so many incarnations even if they hold no slot. So a machine that was down may
+// reboot this often before it takes its absent slots (R3).
+inline constexpr int kLatestIncarnations = 8;
 
 }  // namespace shardkeep::disk

@@ -18,13 +18,17 @@ void add_mark(Trace& trace, const wire::Mark& mark, bool is_of_a_copy) {
     trace.highest_vote = mark;
 }
 
-// A copy knows less than a voter, and its count may be a later one.
+// A copy knows less than a voter, and its count may be a later one. A voter that was absent (R3)
+// knows as little.
 void add_lineage(Trace& trace, const wire::StoredHolding& state) {
-  if (state.has_lineage() && (!trace.lineage || state.incarnation() != 0)) {
+  const bool was_placed = state.lineage().follows() != 0;
+  const bool knows_best =
+      was_placed || (state.incarnation() != 0 && !(trace.lineage && trace.lineage->follows() != 0));
+  if (state.has_lineage() && (!trace.lineage || knows_best)) {
     trace.lineage = state.lineage();
     trace.recoveries = state.lineage().recoveries() + (state.lineage().by_recovery() ? 1 : 0);
   }
-  if (state.has_past() && (!trace.past || state.incarnation() != 0)) trace.past = state.past();
+  if (state.has_past() && (!trace.past || knows_best)) trace.past = state.past();
   if (!trace.lineage) trace.recoveries = std::max(trace.recoveries, state.vote().recoveries());
 }
 

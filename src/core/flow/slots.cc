@@ -24,14 +24,14 @@ Slots::Slots(Peers& peers, const wire::SessionView& view, wire::Extent extent)
     const NodeId node{slot.holder().node()};
     slot_peers_.push_back(&peers.at(address_of(view, node), node));
   }
-  may_be_revived_ = std::ranges::any_of(extent_.slots(), is_absent);
+  if (std::ranges::any_of(extent_.slots(), is_absent))
+    extent_.set_entered_for(view.manifest().name());
   note(view);
 }
 
 void Slots::note(const wire::SessionView& view) {
   for (int slot = 0; slot < size(); ++slot) {
-    const wire::Slot& named = extent_.slots(slot);
-    departed_[slot] = is_absent(named) || has_departed(view, NodeId{named.holder().node()});
+    departed_[slot] = has_departed(view, NodeId{extent_.slots(slot).holder().node()});
   }
 }
 

@@ -33,12 +33,11 @@ class Slots {
   // Learns from a later view of the same session which nodes have departed.
   void note(const wire::SessionView& view);
 
-  // The one meaning of *gone* (R8): the slot will never vote again, because it is absent, or
-  // its node has said so or was forgotten. Silence never makes a slot gone, however long it lasts.
+  // The one meaning of *gone* (R8): the slot will never vote again, because its node has said so
+  // or was forgotten. Silence never makes a slot gone, however long it lasts.
   SlotMask gone() const { return gone_ | departed_; }
   bool is_gone(int slot) const { return gone()[slot]; }
-  // Whether a slot that is gone has said that a disk has its vote, or may have it (R17). An
-  // absent slot is as good a witness.
+  // Whether a slot that is gone has said that a disk has its vote, or may have it (R17).
   bool may_be_revived() const { return may_be_revived_; }
   bool has_lost_its_majority() const {
     return size() - static_cast<int>(gone().count()) < majority_of(extent_);
@@ -73,8 +72,8 @@ class Slots {
   wire::Extent extent_;
   uint32_t recoveries_;
   std::vector<Peer*> slot_peers_;
-  SlotMask gone_;      // By their own word.
-  SlotMask departed_;  // Or absent.
+  SlotMask gone_;  // By their own word.
+  SlotMask departed_;
   SlotMask denied_;
   bool may_be_revived_ = false;
   std::vector<Time> full_until_;

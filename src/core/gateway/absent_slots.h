@@ -9,11 +9,10 @@
 
 namespace shardkeep {
 
-// The holders for the slots of `code` that the usable racks cannot fill. They are taken from the
-// open extent, and are down or have departed. The result is empty if that would exceed the
-// tolerance, or if racks are lacking for another reason, such as that they are late or full.
-std::vector<wire::Holder> choose_absent(const Topology& topology, const Membership& membership,
-                                        const std::function<bool(size_t)>& is_usable,
-                                        const wire::Extent& open, const wire::Code& code);
+// The slots of `code` that are `lacking`. Their holders are those of the open extent whose racks
+// have failed. The result is empty if that would exceed the tolerance, or if enough racks are left.
+std::vector<wire::Slot> choose_absent(const Topology& topology, const Membership& membership,
+                                      const std::function<bool(size_t)>& has_failed, int lacking,
+                                      const wire::Extent& open, const wire::Code& code);
 
 }  // namespace shardkeep

@@ -61,7 +61,7 @@ std::vector<KvCondition> registrations_unchanged(const Membership& membership,
   std::vector<KvCondition> conditions;
   for (const wire::Slot& slot : extent.slots()) {
     const KnownMember* known = membership.find(NodeId{slot.holder().node()});
-    if (!known && is_absent(slot)) continue;
+    if (!known && !was_agreed_to(slot)) continue;
     // It has been replaced, or is too new for our list. No key has a revision below 0.
     if (!known) return {{member_key(""), KvCondition::Is::kBelow, 0}};
     conditions.push_back({member_key(known->member().name()), KvCondition::Is::kBelow, since + 1});
@@ -120,6 +120,7 @@ std::set<NodeId> contacts_of(const wire::Manifest& manifest) {
   }
   for (const wire::Witnesses& witnesses : manifest.untold()) {
     for (const uint64_t node : witnesses.nodes()) nodes.insert(NodeId{node});
+    for (const uint64_t node : witnesses.absent_nodes()) nodes.insert(NodeId{node});
   }
   nodes.erase(NodeId{});  // Of a vacant slot.
   return nodes;

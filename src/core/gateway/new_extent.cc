@@ -63,8 +63,7 @@ class NewExtent : public Operation {
       const wire::Holder& holder = extent_.slots(slot).holder();
       const KnownMember* known = ctx_.membership.find(NodeId{holder.node()});
       agree.set_slot(slot);
-      if (known && holder.incarnation() != 0 && !is_absent(extent_.slots(slot)))
-        ctx_.peers.at(known->member()).tell(request);
+      if (known && was_agreed_to(extent_.slots(slot))) ctx_.peers.at(known->member()).tell(request);
     }
     extent_.Clear();
   }
@@ -91,7 +90,7 @@ class NewExtent : public Operation {
       calls_[slot] =
           ctx_.peers.at(member).call(request_, [this, slot](wire::Reply& r) { on_reply(slot, r); });
     }
-    for (const wire::Holder& absent : found.absent) *extent_.add_slots()->mutable_holder() = absent;
+    for (const wire::Slot& absent : found.absent) *extent_.add_slots() = absent;
     all_agreed_ = true;
     most_answered_at_.reset();
     asked_ = ctx_.runtime.clock.now();
@@ -111,7 +110,11 @@ class NewExtent : public Operation {
     } else {
       if (ctx_.notes) ctx_.notes->drop(NodeId{holder.node()});
       all_agreed_ = false;
-      constraints_.exclude(NodeId{holder.node()}, reply);
+      if (reply.disk_is_stalled() && manifest_.extents().empty() && ctx_.slow) {
+        ctx_.slow->note(NodeId{holder.node()}, ctx_.runtime.clock.now());
+      } else {
+        constraints_.exclude(NodeId{holder.node()}, reply);
+      }
     }
     calls_.erase(slot);
     if (!most_answered_at_ && calls_.size() <= extent_.code().tolerance())
@@ -133,6 +136,8 @@ class NewExtent : public Operation {
     for (const auto& [slot, call] : calls_) {
       const KnownMember* peer = ctx_.membership.find(node_of(slot));
       if (peer) ctx_.peers.at(peer->member()).ping();
+      // A create cannot do without it, and a slow disk makes it refuse some pings.
+      if (peer && peer->up && known_as_slow_[slot] && manifest_.extents().empty()) continue;
       may_all_be_busy &=
           peer &&
           !ctx_.peers.at(peer->member()).is_silent_for(kProbeTimeout, ctx_.runtime.clock.now());
@@ -143,7 +148,9 @@ class NewExtent : public Operation {
     }
     const Time now = ctx_.runtime.clock.now();
     for (const auto& [slot, call] : calls_) {
-      constraints_.late.insert(node_of(slot));
+      // A roll can do with an absent slot.
+      const bool is_hopeless = known_as_slow_[slot] && !manifest_.extents().empty();
+      (is_hopeless ? constraints_.failed : constraints_.late).insert(node_of(slot));
       if (ctx_.slow && now - most_answered_at_.value_or(now) >= kSlowToAgreeAfter)
         ctx_.slow->note(node_of(slot), now);
     }

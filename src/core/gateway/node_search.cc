@@ -77,13 +77,14 @@ void NodeSearch::step() {
   if (!code && crowds_a_zone_)
     code = code_for(settings_, std::min(usable, fewest_racks(settings_)));
   // A roll that cannot wait, or that gains a vote, does with the racks that are up.
-  std::vector<wire::Holder> absent;
+  std::vector<wire::Slot> absent;
   if (!code && crowds_a_zone_ && (constraints_.cannot_wait || usable > votes_left_)) {
     const wire::ClusterSettings narrowest = with_narrowest_code(settings_);
     code = code_for(narrowest, fewest_racks(narrowest));
     if (code && usable < width_of(*code)) {
-      absent =
-          choose_absent(*ctx_.topology, ctx_.membership, is_usable, open_extent(manifest_), *code);
+      absent = choose_absent(*ctx_.topology, ctx_.membership,
+                             std::bind_front(&NodeSearch::has_failed, this),
+                             width_of(*code) - usable, open_extent(manifest_), *code);
       if (absent.empty()) code.reset();
     }
   }
@@ -103,6 +104,7 @@ void NodeSearch::step() {
         !std::exchange(awaits_all_that_are_up_, true)) {
       return step();
     }
+    if (tries_stalled_nodes_again()) return step_after(kProbeTimeout);
     return end({.refusal = std::move(reply)});
   }
 
@@ -137,6 +139,23 @@ std::vector<size_t> NodeSearch::plan_racks(std::span<const Fitness> rack_fitness
                            return rack.survivor.has_value();
                          });
   return choose_racks(*ctx_.topology, rack_fitness, manifest_, code, is_repair ? 0 : kSpareRacks);
+}
+
+// A rack that counts as up is first given all the time that it would get before a refusal.
+// Otherwise a gateway whose probes are late would leave slots absent in a large cluster.
+bool NodeSearch::has_failed(size_t rack) const {
+  const auto is_up = [this](const Rack::Node& node) { return ctx_.membership.is_up(node.id); };
+  return fitness_of(rack) == Fitness::kOut && (std::ranges::none_of(racks()[rack].nodes, is_up) ||
+                                               (awaits_all_that_are_up_ && !is_full(rack)));
+}
+
+// A slow disk is stalled only towards the end of each commit.
+bool NodeSearch::tries_stalled_nodes_again() {
+  if (is_roll() || now() - began_ >= kSilenceBeforeRefusal) return false;
+  size_t stalled = 0;
+  for (RackProbes& rack : probes_)
+    stalled += std::erase_if(rack.nodes, [](const auto& one) { return one.second.is_stalled; });
+  return stalled > 0;
 }
 
 bool NodeSearch::is_poor(size_t rack) const { return !free_share_of(rack); }
@@ -297,6 +316,7 @@ void NodeSearch::on_reply(NodeId node, Probe& probe, uint64_t capacity_bytes,
     constraints_.exclude(node, reply);
   } else if (reply.status() != wire::Reply::OK) {
     probe.state = Probe::State::kFailed;
+    probe.is_stalled = reply.disk_is_stalled();
   } else {
     if (ctx_.notes) ctx_.notes->note(node, reply.free_bytes(), now());
     take_free_bytes(probe, reply.free_bytes(), capacity_bytes);

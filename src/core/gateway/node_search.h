@@ -43,8 +43,8 @@ class NodeSearch : public Operation {
   };
   struct Outcome {
     wire::Code code;
-    std::vector<NodeId> nodes;         // By slot. Empty if there is no place: then see `refusal`.
-    std::vector<wire::Holder> absent;  // For the slots after those.
+    std::vector<NodeId> nodes;       // By slot. Empty if there is no place: then see `refusal`.
+    std::vector<wire::Slot> absent;  // For the slots after those.
     wire::Reply refusal;
     Duration probe_timeout{};  // The timeout that the search ended with.
   };
@@ -57,6 +57,7 @@ class NodeSearch : public Operation {
   struct Probe {
     enum class State : uint8_t { kWaiting, kHasRoom, kFull, kFailed };
     State state = State::kWaiting;
+    bool is_stalled = false;  // It has failed because its disk is behind.
     Time asked;
     Time silent_since;
     double free_share = 0;
@@ -81,6 +82,8 @@ class NodeSearch : public Operation {
   Fitness fitness_of(const Rack& rack, NodeId node) const;
   Fitness fitness_of(size_t rack) const;
   Duration probe_timeout() const;
+  bool has_failed(size_t rack) const;
+  bool tries_stalled_nodes_again();
   bool is_poor(size_t rack) const;
   bool is_late(const Probe& probe) const;
   void probe_rack(size_t rack);

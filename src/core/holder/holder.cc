@@ -155,15 +155,20 @@ Answer Holder::agree(const wire::Agree& request) {
   if (!may_vote_()) return not_admitted();
   if (store_.find(key)) return plain(Reply::EXISTS, "this node has agreed to that slot before");
 
-  wire::StoredHolding state = state_of(request, store_.anchor());
-  state.set_incarnation(self_.incarnation());
-  if (!store_.adopt(key, state)) return full();
-  on_adoption_(state.session());
+  if (!agree_as(Incarnation{self_.incarnation()}, request)) return full();
 
   Answer answer;
   *answer.reply.mutable_agreed() = self_;
   answer.reply.set_free_bytes(store_.free_bytes());
   return answer;
+}
+
+bool Holder::agree_as(Incarnation voter, const wire::Agree& slot) {
+  wire::StoredHolding state = state_of(slot, store_.anchor());
+  state.set_incarnation(raw(voter));
+  if (!store_.adopt({ExtentId{slot.extent()}, slot.slot()}, state)) return false;
+  on_adoption_(state.session());
+  return true;
 }
 
 // Without an incarnation, a holding that begins here never votes (R3).

@@ -37,6 +37,8 @@ class Holder {
   // Gives up all votes.
   void renew(Incarnation fresh) { self_.set_incarnation(raw(fresh)); }
   void erase_all();
+  // Takes a slot for that incarnation of this node (R3). Fails if there is no room.
+  bool agree_as(Incarnation voter, const wire::Agree& slot);
 
   Bytes receive_buffer_for(const wire::Request& request, size_t size);
 

@@ -34,12 +34,6 @@ class Hearing : public Operation {
                   .highest = slots.extent().mark(),
                   .tolerance = static_cast<int>(slots.extent().code().tolerance())});
     for (int slot = 0; slot < slots.size(); ++slot) {
-      // It has never voted, which is as well known as if its node had said so.
-      if (is_absent(slots.extent().slots(slot))) {
-        testimony.ended.set(slot);
-        testimony.on_disk.set(slot);
-        continue;
-      }
       if (slots.is_gone(slot)) continue;
       testimony.silent.set(slot);
       wire::Request request;

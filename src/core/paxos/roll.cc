@@ -40,9 +40,10 @@ void apply_revival(wire::Manifest& manifest, const wire::Mark& final_mark, wire:
   wire::Witnesses witnesses;
   witnesses.set_extent(open.id());
   witnesses.set_tolerance(open.code().tolerance());
+  const bool has_absent = std::ranges::any_of(open.slots(), is_absent);
   for (const wire::Slot& slot : open.slots()) {
-    const bool can_be_told = slot.holder().incarnation() != 0 && !is_absent(slot);
-    witnesses.add_nodes(can_be_told ? slot.holder().node() : 0);
+    witnesses.add_nodes(was_agreed_to(slot) ? slot.holder().node() : 0);
+    if (has_absent) witnesses.add_absent_nodes(is_absent(slot) ? slot.holder().node() : 0);
   }
   apply_roll(manifest, final_mark, std::move(successor));
   *manifest.add_untold() = std::move(witnesses);

@@ -25,11 +25,13 @@
 #include "core/repair/repair.h"
 #include "core/repair/steward/readiness.h"
 #include "core/repair/steward/safety.h"
+#include "core/server/absent_slots.h"
 #include "core/server/admission.h"
 #include "core/server/stamper.h"
 #include "core/server/tuning.h"
 #include "core/server/usage_service.h"
 #include "core/store/store.h"
+#include "wire/extent.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
@@ -57,6 +59,7 @@ wire::Member member_of(const NodeIdentity& identity, size_t capacity_bytes) {
   member.set_folder(identity.folder);
   member.set_volume(identity.volume);
   member.set_has_moved(identity.has_moved);
+  member.set_knows_absent_slots(true);
   return member;
 }
 
@@ -90,6 +93,13 @@ wire::Remains latest_slots_of(const std::string& session, const Storage& store) 
     slot.set_incarnation(store.find(key)->state.incarnation());
   }
   return remains;
+}
+
+Responder admitting_a_stall(std::string name, Responder respond) {
+  return [name = std::move(name), respond = std::move(respond)](wire::Reply reply, Bytes payload) {
+    reply.mutable_safety()->add_nodes_with_stalled_disks(name);
+    respond(reply, std::move(payload));
+  };
 }
 
 Status check_input(const ServerSettings& settings, const NodeIdentity& identity,
@@ -156,6 +166,7 @@ struct Server::Roles {
   repair::Readiness readiness;
   std::list<Pending> listings;
   std::optional<Stamper> stamper;
+  std::optional<AbsentSlots> absent_slots;
   std::optional<UsageService> usage;
   uint64_t roster_version = 0;  // That of the member list when its roster was last summed.
 };
@@ -248,6 +259,12 @@ void Server::serve() {
     roles_->stamper.emplace(runtime_, catalog_, *disk_store_, NodeId{self_.node()},
                             [this] { return roles_->membership.has_registered(); });
   }
+  roles_->absent_slots.emplace(runtime_, *store_, roles_->holder, roles_->manifests, roles_->cache,
+                               roles_->stamper ? &*roles_->stamper : nullptr, NodeId{self_.node()},
+                               [this](Incarnation voter) {
+                                 return disk_store_ ? disk_store_->has_votes_of(voter)
+                                                    : voter == witness_.incarnation();
+                               });
 }
 
 // This waits for the disk, because the node is about to register, and its next start would find no
@@ -371,7 +388,8 @@ wire::NodeReport Server::report() const {
   if (!catalog_.alarm().empty()) report.add_alarms(catalog_.alarm());
   if (!catalog_.compaction_alarm().empty()) report.add_alarms(catalog_.compaction_alarm());
   if (!disk_alarm_.empty()) report.add_alarms(disk_alarm_);
-  if (disk_store_ && disk_store_->stalled_for() >= disk::kStalledAfter) {
+  report.set_disk_is_stalled(disk_store_ && disk_store_->is_unreliable());
+  if (report.disk_is_stalled()) {
     report.add_alarms(kDiskIsStalled);
   } else if (disk_store_ && !disk_store_->alarm().empty()) {
     report.add_alarms(std::string(disk_store_->alarm()));
@@ -477,7 +495,10 @@ void Server::list_when_idle(const wire::Request& request, Responder respond) {
 void Server::route(const wire::Request& request, const Bytes& payload, Responder respond) {
   const bool is_stewards_listing = request.list().stamp() != 0;
   if (is_stewards_listing) return list_when_idle(request, std::move(respond));
-  pass_gate(request, payload, std::move(respond));
+  if (!absent_slot_of(request)) return pass_gate(request, payload, std::move(respond));
+  wire::Request admitted = request;
+  if (const auto reply = roles_->absent_slots->admit(admitted)) return respond(*reply, {});
+  pass_gate(admitted, payload, std::move(respond));
 }
 
 void Server::pass_gate(const wire::Request& request, const Bytes& payload, Responder respond) {
@@ -490,6 +511,10 @@ void Server::dispatch(const wire::Request& request, const Bytes& payload, Respon
   // Stewards count on this node as up, so no survey may find it safe to stop another one yet.
   if (request.node_status().has_stopping() && roles_->admission.is_waiting()) {
     return respond(reply_of(wire::Reply::UNAVAILABLE, "this node is waiting for etcd"), {});
+  }
+  if (request.node_status().has_stopping() && disk_store_ && disk_store_->is_unreliable()) {
+    disk_store_->try_again();
+    if (!store_->sessions().empty()) respond = admitting_a_stall(self_.name(), std::move(respond));
   }
   if (roles_->repair.handle(request, respond)) return;
   if (auto answer = roles_->holder.answer(request, payload)) {

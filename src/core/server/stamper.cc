@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "core/disk/tuning.h"
+#include "core/server/tuning.h"
 
 namespace shardkeep {
 namespace {
@@ -32,12 +33,24 @@ Stamper::Stamper(Runtime runtime, Catalog& catalog, disk::DiskStore& store, Node
   draw();
 }
 
+// The first draw replaces etcd's stamp, and the second takes that one off the disk.
+Stamper::Ticket Stamper::renew() {
+  wanted_draws_ = draws_ + 2;
+  if (is_idle_) wait_for_votes();
+  return wanted_draws_;
+}
+
 // A stamp that an earlier process has drawn covers none of the votes since.
 void Stamper::draw() {
+  is_idle_ = false;
+  ++draws_;
   covered_.reset();
   if (store_.next_disk_stamp() == store_.disk_stamp()) covered_ = store_.commit_of_all_votes();
   store_.draw_next_disk_stamp();
-  step_ = store_.after(store_.commit_of_everything(), [this] { swap(); });
+  step_ = store_.after(store_.commit_of_everything(), [this] {
+    committed_draws_ = draws_;
+    swap();
+  });
 }
 
 // A stranger's stamp is written back as it is, because only a write proves that it is no stale
@@ -64,6 +77,11 @@ void Stamper::swap() {
 }
 
 void Stamper::wait_for_votes() {
+  is_idle_ = draws_ >= wanted_draws_;
+  if (!is_idle_) {
+    step_ = runtime_.clock.after(kHurriedStampPause, [this] { draw(); });
+    return;
+  }
   step_ = runtime_.clock.after(period_for(catalog_.fleet_size()), [this] {
     covered_ == store_.commit_of_all_votes() ? wait_for_votes() : draw();
   });

@@ -12,6 +12,12 @@ class Stamper {
   Stamper(Runtime runtime, Catalog& catalog, disk::DiskStore& store, NodeId self,
           std::function<bool()> has_registered);
 
+  // Hurries the next stamps. Once it `has_renewed`, the disk passes for an old copy with any
+  // snapshot of etcd from before the call.
+  using Ticket = uint64_t;
+  Ticket renew();
+  bool has_renewed(Ticket ticket) const { return committed_draws_ >= ticket; }
+
  private:
   void draw();
   void swap();
@@ -23,6 +29,10 @@ class Stamper {
   const std::function<bool()> has_registered_;
   const std::string key_;
   bool has_stamped_ = false;
+  bool is_idle_ = false;
+  uint64_t draws_ = 0;
+  uint64_t committed_draws_ = 0;
+  uint64_t wanted_draws_ = 0;
   std::optional<uint64_t> covered_;  // The commit of the last vote before the latest stamp.
   Pending step_;
 };

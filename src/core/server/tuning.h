@@ -17,6 +17,11 @@ inline constexpr Duration kAskEtcdForAdmissionPeriod = 1s;
 inline constexpr Duration kAskAMemberForAdmissionPeriod = 2s;
 inline constexpr Duration kAdmissionAlarmAfter = 30s;
 
+// Any tenant can ask about an absent slot (R3). These bound what that costs the node and etcd.
+inline constexpr size_t kMaxAbsentSlotQuestions = 16'384;
+inline constexpr Duration kAbsentSlotProofPause = 20ms;
+inline constexpr Duration kHurriedStampPause = 50ms;
+
 // Adding up usage asks every member, and any tenant may start that. These bound what it costs a
 // node.
 inline constexpr size_t kUsageSumsAtOnce = 4;

@@ -4,6 +4,7 @@
 
 #include "io/access/rules.h"
 #include "io/access/vouchers.h"
+#include "wire/extent.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
@@ -64,6 +65,7 @@ class Guard::GuardedService final : public ConnectionService {
   Bytes receive_buffer_for(const Request& request, size_t size) override {
     if (guard_.node_.is_for_another(request)) return {};
     if (!(request.has_put() || request.has_batch()) || refusal_of(request)) return {};
+    if (is_for_an_untaken_slot(request)) return {};
     if (has_quota()) {
       reservation_ = guard_.quotas_.reserve(*claims_, request, size);
       // Without a receive buffer, the holder answers FULL.
@@ -85,6 +87,8 @@ class Guard::GuardedService final : public ConnectionService {
       return respond(not_the_addressee(), {});
     }
     if (const auto refusal = refusal_of(request)) return refuse(*refusal, respond);
+    if (is_for_an_untaken_slot(request))
+      return guard_.node_.handle(request, {}, std::move(respond));
     if (request.has_batch() && is_over_quota) return respond(reply_of(Reply::FULL), {});
     if (!claims_ || claims_->tenant.empty()) {
       if (request.has_node_status()) {
@@ -145,6 +149,11 @@ class Guard::GuardedService final : public ConnectionService {
     const Requirement requirement = requirement_of(request);
     const Role role = this->role();
     if (role < requirement.role) return reply_of(Reply::DENIED, why_not(role, requirement.role));
+    if (is_for_an_untaken_slot(request)) {
+      const std::string& session = absent_slot_of(request)->session();
+      if (role != Role::kTenant || session.empty() || session.starts_with(prefix_))
+        return std::nullopt;
+    }
     if (requirement.slot != nullptr && !requirement.slot->session().empty()) {
       const std::string* session = session_of(*requirement.slot);
       if (!session || *session != requirement.slot->session()) return reply_of(Reply::NO_SLOT);
@@ -163,6 +172,13 @@ class Guard::GuardedService final : public ConnectionService {
     }
     if (session == nullptr || session->starts_with(prefix_)) return std::nullopt;
     return reply_of(Reply::DENIED, "that is not this tenant's");
+  }
+
+  // The node takes it only if etcd has it in the session that the request names, and serves nothing
+  // of it before the next request (R3).
+  bool is_for_an_untaken_slot(const Request& request) const {
+    const wire::SlotRef* slot = absent_slot_of(request);
+    return slot != nullptr && session_of(*slot) == nullptr;
   }
 
   const std::string* session_of(const wire::SlotRef& slot) const {

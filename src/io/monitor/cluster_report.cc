@@ -205,6 +205,7 @@ class ReportCollector : public Operation {
     const wire::NodeReport& report = reply.report();
     if (report.member().node() == node.member.node()) {
       node = {report.member(), report.serving() ? "up" : "starting", report};
+      if (report.disk_is_stalled()) node.state = "stalled";
     }
     if (++answers_ == cluster_.nodes.size()) ask_about_the_catalog();
   }
@@ -214,7 +215,7 @@ class ReportCollector : public Operation {
     answers_ = 0;
     std::vector<Address> asked;
     for (const auto& node : cluster_.nodes) {
-      if (node.state == "up") asked.push_back(node.member.address());
+      if (node.report.serving()) asked.push_back(node.member.address());
     }
     std::ranges::shuffle(asked, runtime_.random.engine());
     asked.resize(std::min(asked.size(), kNodesAskedAboutTheCatalog));

@@ -12,7 +12,7 @@ namespace shardkeep {
 struct ClusterReport {
   struct Node {
     wire::Member member;
-    std::string_view state;   // "up", "starting" or "down".
+    std::string_view state;   // "up", "starting", "stalled" or "down".
     wire::NodeReport report;  // Empty if it is down.
   };
 

@@ -38,6 +38,9 @@ std::string why_not_known(const wire::Safety& safety) {
   if (!safety.nodes_with_bad_links().empty()) {
     return printable(safety.nodes_with_bad_links(0)) + " cannot exchange large messages";
   }
+  if (!safety.nodes_with_stalled_disks().empty()) {
+    return printable(safety.nodes_with_stalled_disks(0)) + " has a stalled disk";
+  }
   if (safety.unseen_racks() == 0) return "the nodes are still checking their sessions";
   return fmt::format("nodes in {} are down", counted(safety.unseen_racks(), "rack", "racks"));
 }

@@ -53,5 +53,27 @@ TEST_F(AtTheQuotaOfSlots, AFalseRecoveryGetsNoSlots) {
   EXPECT_EQ(cluster_.ask(request).status(), wire::Reply::FULL);
 }
 
+TEST_F(AtTheQuotaOfSlots, ATenantsRequestsMakeNodesTakeTheirAbsentSlots) {
+  Client& client = cluster_.client("b");
+  const auto switch_on = [&](size_t first, size_t end) {
+    for (size_t i = first; i < end; ++i) {
+      cluster_.nodes()[i].power_on();
+      cluster_.guard(cluster_.nodes()[i]);
+    }
+  };
+  for (Node& node : cluster_.nodes()) node.power_off();
+  switch_on(0, 6);
+  ASSERT_TRUE((*ScriptedSession::resume(client, "acme/s")).append("more").ok());
+  const GatePtr no_steward =
+      cluster_.network().hold(~from(client.host()) & ~to(client.host()) & [](const Packet& packet) {
+        return packet.request && absent_slot_of(*packet.request);
+      });
+  for (size_t i = 0; i < 6; ++i) cluster_.nodes()[i].power_off();
+  switch_on(2, 9);
+  const auto resumed = ScriptedSession::resume(client, "acme/s");
+  ASSERT_EQ(resumed.outcome(), "ok");
+  EXPECT_THAT((*resumed).blocks(), testing::ElementsAre("state", "more"));
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

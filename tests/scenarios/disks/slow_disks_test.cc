@@ -98,11 +98,60 @@ TEST_F(SlowDisks, ThatHangCountAsDownUntilTheyWorkAgain) {
     });
   };
   EXPECT_FALSE(within(5min, is_up));
+  EXPECT_EQ(std::ranges::count(report().nodes, "stalled", &ClusterReport::Node::state), 1);
+  EXPECT_EQ(report().nodes_up, 15);
   EXPECT_TRUE(may_stop(hung));
   EXPECT_TRUE(may_stop(*holders("s")[0]));
   EXPECT_TRUE(within(6min, is_up));
   EXPECT_TRUE(within(1min, [&] { return repair::is_safe(report().safety); }));
 }
+
+// Each commit of one machine of three takes so long that the node refuses pings, but it stays up.
+class CrawlingDisk : public SlowDisks, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    start_with_disks(three_racks());
+    session_ = fill("s", 1, 0);
+    crawling_ = holders_but(seed())[0];
+    crawling_->drive().delay_commits_by(GetParam() * 1ms);
+  }
+
+  std::optional<ScriptedSession> session_;
+  Node* crawling_ = nullptr;
+};
+
+TEST_P(CrawlingDisk, StopsNoCreate) {
+  for (int i = 0; i < 10; ++i) {
+    EXPECT_EQ(create(std::to_string(i)), "ok") << i;
+    run_for(i * i * 700ms);
+  }
+}
+
+TEST_P(CrawlingDisk, StopsNoWrites) {
+  for (int i = 0; i < 40; ++i) ASSERT_EQ(session_->append("more").outcome(), "ok") << i;
+}
+
+TEST_P(CrawlingDisk, StopsNoRevival) {
+  for (int i = 0; i < 3; ++i) {
+    power_cycle(holders_but(*crawling_));
+    run_for(1min);
+    EXPECT_EQ(resume_and_read("s"), written_["s"]);
+  }
+}
+
+TEST_P(CrawlingDisk, AllowsOnlyItsOwnStopUntilItRecovers) {
+  ASSERT_TRUE(session_->append("more").ok());
+  run_for(3s);
+  Node& healthy = *holders_but(*crawling_)[0];
+  EXPECT_FALSE(within(1min, [&] { return may_stop(healthy); }));
+  EXPECT_THAT(headline_of(report()), testing::HasSubstr("stalled disk"));
+  EXPECT_TRUE(within(1min, [&] { return may_stop(*crawling_); }));
+  run_for(1min);
+  crawling_->drive().delay_commits_by({});
+  EXPECT_TRUE(within(5s, [&] { return may_stop(healthy); }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, CrawlingDisk, testing::Values(2500, 3200, 5000));
 
 using SlowNodes = SlowDisks;
 

@@ -55,62 +55,17 @@ TEST_F(FewestRacks, LetASessionLeaveFullNodesWhileOneIsDead) {
   EXPECT_GT(bytes, cluster().shape().arena_bytes);
 }
 
-// Three machines lose power, and the session is revived on the first two.
-class AbsentThird : public Operated {
- protected:
-  void SetUp() override {
-    Shape shape = three_racks();
-    shape.disk_bytes = 4 * kMiB;
-    start(shape);
-    leave("s", 1, 0);
-    nodes_ = holders("s");
-    nodes_[2]->power_off();
-    power_cycle({nodes_[0], nodes_[1]});
-    run_for(30s);
-    ASSERT_TRUE(is_absent(open_extent(manifest("s")).slots(2)));
-  }
-  Result<ScriptedSession> resume() {
-    return ScriptedSession::resume(cluster().client("owner"), "s").wait();
-  }
-
-  std::vector<Node*> nodes_;
-};
-
-TEST_F(AbsentThird, MakesNoSessionLostWhileItsLastDiskIsOnlyOff) {
-  nodes_[0]->power_off();
-  nodes_[1]->power_off();
-  nodes_[1]->drive().set_image({});
-  nodes_[1]->power_on();
-  nodes_[2]->power_on();
-  run_for(30s);
-  EXPECT_TRUE(resume().is(ErrorCode::kLostForNow));
-  nodes_[0]->power_on();
-  run_for(30s);
-  expect_intact("s");
-}
-
-// The second machine's disk would be enough for another revival, if etcd lost this one (R18).
-TEST_F(AbsentThird, DoesNotCountAsToldOfARevival) {
-  nodes_[1]->power_off();
-  power_cycle({nodes_[0]});
-  nodes_[2]->power_on();
-  run_for(30s);
-  EXPECT_TRUE(resume().is(ErrorCode::kLostForNow));
-  nodes_[1]->power_on();
-  run_for(30s);
-  expect_intact("s");
-}
-
 struct Outage {
   int racks;
   uint32_t tolerance;
   int dead;
+  int zones = 0;
 };
 
 class DeadRacks : public Operated, public testing::WithParamInterface<Outage> {
  protected:
   void start_with(size_t disk_bytes = 0) {
-    Shape shape{.racks = GetParam().racks, .disk_bytes = disk_bytes};
+    Shape shape{.racks = GetParam().racks, .zones = GetParam().zones, .disk_bytes = disk_bytes};
     shape.server.founding.set_tolerance(GetParam().tolerance);
     shape.limits.extent_records = 3;
     shape.limits.unrolled_extent_records = 6;
@@ -133,6 +88,7 @@ class DeadRacks : public Operated, public testing::WithParamInterface<Outage> {
 
   void expect_the_full_tolerance() {
     ASSERT_TRUE(within(1min, [&] { return may_stop(*living_[0]); }));
+    EXPECT_TRUE(within(5min, [&] { return RepairTotals(report()).is_idle(); }));
     for (uint32_t i = 0; i < GetParam().tolerance; ++i) living_[i]->power_off();
     EXPECT_EQ(resume_and_read("s"), written_["s"]);
   }
@@ -199,7 +155,6 @@ TEST_P(DeadRacks, MayTakeThePlaceOfOthersInARevival) {
   for (size_t i = GetParam().tolerance; i < living_.size(); ++i) living_[i]->power_on();
   run_for(30s);
   EXPECT_EQ((*ScriptedSession::open(cluster().client("reader"), "s")).blocks(), written_["s"]);
-  ASSERT_TRUE(forget(cluster(), {living_.begin(), living_.begin() + GetParam().tolerance}));
   EXPECT_EQ(resume_and_read("s"), written_["s"]);
 }
 
@@ -241,12 +196,15 @@ TEST_P(DeadRacks, AreWhatARefusedCreateBlames) {
 }
 
 std::string name_of_outage(const testing::TestParamInfo<Outage>& info) {
-  return fmt::format("{}Of{}", info.param.dead, info.param.racks);
+  const auto [racks, tolerance, dead, zones] = info.param;
+  return fmt::format("{}Of{}", dead, racks) + (zones > 0 ? fmt::format("In{}Zones", zones) : "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Few, DeadRacks,
                          testing::Values(Outage{3, 1, 1}, Outage{5, 2, 1}, Outage{6, 2, 2},
-                                         Outage{9, 3, 1}, Outage{9, 3, 3}, Outage{10, 3, 3}),
+                                         Outage{9, 3, 1}, Outage{9, 3, 3}, Outage{10, 3, 3},
+                                         Outage{3, 1, 1, 3}, Outage{9, 3, 3, 3}, Outage{9, 3, 3, 8},
+                                         Outage{9, 3, 2, 9}, Outage{10, 3, 3, 8}),
                          name_of_outage);
 
 using RebootsBesideDeadRacks = DeadRacks;
@@ -266,7 +224,8 @@ TEST_P(RebootsBesideDeadRacks, LoseNothing) {
 
 INSTANTIATE_TEST_SUITE_P(Few, RebootsBesideDeadRacks,
                          testing::Values(Outage{5, 2, 1}, Outage{9, 3, 2}, Outage{9, 3, 3},
-                                         Outage{10, 3, 2}, Outage{10, 3, 3}),
+                                         Outage{10, 3, 2}, Outage{10, 3, 3}, Outage{9, 3, 3, 3},
+                                         Outage{9, 3, 3, 8}, Outage{10, 3, 3, 8}),
                          name_of_outage);
 
 }  // namespace

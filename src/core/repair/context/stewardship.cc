@@ -43,10 +43,10 @@ int votes_of(const wire::Extent& extent, const Membership& membership) {
 
 bool may_regain_a_majority(const wire::Extent& open, const Membership& membership) {
   const auto may_vote = [&](const wire::Slot& slot) {
-    const KnownMember* displaced =
-        membership.member_list().find_displaced(NodeId{slot.holder().node()});
-    return displaced ? displaced->member().incarnation() == slot.holder().incarnation()
-                     : voter_of(slot, membership) != nullptr;
+    const NodeId node{slot.holder().node()};
+    const KnownMember* displaced = membership.member_list().find_displaced(node);
+    const KnownMember* known = displaced ? displaced : membership.find(node);
+    return known && known->member().incarnation() == voter_in(slot);
   };
   return std::ranges::count_if(open.slots(), may_vote) >= majority_of(open);
 }
@@ -54,7 +54,7 @@ bool may_regain_a_majority(const wire::Extent& open, const Membership& membershi
 bool awaits_only_its_revival(const wire::Extent& open, const Membership& membership) {
   const auto cannot_testify = [&](const wire::Slot& slot) {
     const KnownMember* known = membership.find(NodeId{slot.holder().node()});
-    return !is_absent(slot) && (!known || !known->up || !known->member().has_disk());
+    return !known || !known->up || !known->member().has_disk();
   };
   return !may_regain_a_majority(open, membership) &&
          std::ranges::count_if(open.slots(), cannot_testify) <= open.code().tolerance();

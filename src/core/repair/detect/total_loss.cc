@@ -41,6 +41,7 @@ class TotalLoss : public Operation {
     if (!ctx_.membership.is_up(node)) return;
     wire::Request request;
     *request.mutable_peek()->mutable_slot() = slot_ref(extent(), slot);
+    request.mutable_peek()->mutable_slot()->clear_incarnation();  // No vote is wanted.
     questions_.emplace_back(node, request);
   }
 

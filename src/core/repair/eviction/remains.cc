@@ -30,10 +30,6 @@ class DeleteRemains : public Operation {
     losses_to_prove_[extent.id()] = extent.slots_size() - majority_of(extent) + 1;
     blanks_to_prove_[extent.id()] = static_cast<int>(extent.code().tolerance()) + 1;
     for (int slot = 0; slot < extent.slots_size(); ++slot) {
-      if (is_absent(extent.slots(slot))) {
-        --losses_to_prove_[extent.id()];
-        continue;
-      }
       const NodeId node{extent.slots(slot).holder().node()};
       if (ctx_.manifests.departures().has_left(node, read_.changed_at)) {
         --losses_to_prove_[extent.id()];
@@ -42,6 +38,7 @@ class DeleteRemains : public Operation {
       if (!ctx_.membership.is_up(node)) continue;
       wire::Request request;
       *request.mutable_peek()->mutable_slot() = slot_ref(extent, slot);
+      request.mutable_peek()->mutable_slot()->set_session(read_.manifest->name());
       questions_.emplace_back(node, request);
     }
   }

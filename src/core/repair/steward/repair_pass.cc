@@ -11,6 +11,7 @@
 #include "core/repair/rebuild/manifest_changes.h"
 #include "core/repair/rebuild/notices.h"
 #include "core/repair/rebuild/trim.h"
+#include "core/repair/rebuild/untold.h"
 #include "core/repair/rebuild/zones.h"
 #include "core/repair/tuning.h"
 
@@ -34,7 +35,7 @@ bool has_lost_most_voters(const RepairContext& ctx, const wire::Extent& open) {
   if (!may_regain_a_majority(open, ctx.membership)) return true;
   const auto may_vote_soon = [&](const wire::Slot& slot) {
     const KnownMember* known = ctx.membership.find(NodeId{slot.holder().node()});
-    return known && known->member().incarnation() == slot.holder().incarnation() &&
+    return known && known->member().incarnation() == voter_in(slot) &&
            ctx.now() - ctx.health.down_since(known->id()).value_or(ctx.now()) <
                kGraceAfterCleanStop;
   };
@@ -362,6 +363,8 @@ void RepairPass::take(NextStep step) {
     case kTidyUp:
     case kRest:
       if (plan_.grace_ends) schedule_.full_pass_by(*plan_.grace_ends);
+      if (!scan_->view().manifest().untold().empty() && scan_->end() == LogEndState::kKnown)
+        return tell_of_the_revival();
       schedule_.on_progress();
       return step == kTidyUp ? tidy_up() : end();
     case kEnd:
@@ -439,7 +442,7 @@ void RepairPass::note_new_extent() {
   const wire::Extent& open = open_extent(*read->manifest);
   const HoldingView* own = own_slot_if_unused(ctx_, open);
   if (ExtentId{open.id()} == known_.extent() || !own || own->last_record()) return;
-  if (std::ranges::any_of(open.slots(), is_absent)) return;
+  if (!std::ranges::all_of(open.slots(), was_agreed_to)) return;
   known_.set(ExtentId{open.id()}, open.mark(), ctx_.now());
   known_.note_empty(true, known_.news());
 }
@@ -504,6 +507,19 @@ void RepairPass::invite_guests() {
       repair_state_.spreading.is_due(ctx_.now()) && could_help(ctx_, scan_->view().manifest());
   schedule_.retry(ctx_.now(), ctx_.runtime.random);
   may_invite ? spread([this] { end(); }) : end();
+}
+
+void RepairPass::tell_of_the_revival() {
+  const auto then = [this](const Status& told) {
+    if (!told) condition_.set_obstacle(told.error().message);
+    if (!told) schedule_.on_setback();
+    retry_after_backoff();
+  };
+  // Like tasks, it holds up no other session, and gives way to news of a failure.
+  runs_tasks_ = true;
+  on_tasks_();
+  set_deadline([then] { then(no_answer_from_etcd()); });
+  step_ = finish_revival(ctx_, scan_->view().manifest(), length_of(scan_->mark()) > 0, then);
 }
 
 void RepairPass::tidy_up() {

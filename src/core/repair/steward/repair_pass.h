@@ -53,6 +53,7 @@ class RepairPass : public Operation {
   void on_tasks_ended();
   void make_last_changes();
   void invite_guests();
+  void tell_of_the_revival();
   void tidy_up();
   void spread(std::function<void()> then);
   bool has_changed() const;

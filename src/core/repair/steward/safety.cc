@@ -71,7 +71,7 @@ const char* why_remains_are_short(const SessionRepairState& state) {
 bool has_disks_to_revive(const wire::Extent& open, const Membership& membership) {
   const auto has_no_disk = [&](const wire::Slot& slot) {
     const KnownMember* known = membership.find(NodeId{slot.holder().node()});
-    return !is_absent(slot) && (!known || !known->member().has_disk());
+    return !known || !known->member().has_disk();
   };
   return std::ranges::count_if(open.slots(), has_no_disk) <= open.code().tolerance();
 }
@@ -185,6 +185,10 @@ class Survey : public Operation {
           sum.nodes_with_bad_links_size() < kMaxNamedInRefusal) {
         sum.add_nodes_with_bad_links(members_[i].name());
       }
+      if (!part.nodes_with_stalled_disks().empty() && !is_stopping(i) &&
+          sum.nodes_with_stalled_disks_size() < kMaxNamedInRefusal) {
+        sum.add_nodes_with_stalled_disks(members_[i].name());
+      }
       sum.set_epoch(mix(sum.epoch(), part.epoch()));
       if (part.has_margin()) lower_margin(static_cast<int>(part.margin()), sum);
       for (const auto& session : part.sessions()) name_session(session.name(), session.why(), sum);
@@ -259,7 +263,7 @@ bool is_certain(const wire::Safety& safety) {
   return safety.silent_nodes().empty() && safety.lagging_nodes().empty() &&
          safety.unchecked_sessions() == 0 && safety.unseen_racks() == 0 &&
          safety.nodes_with_wrong_clocks().empty() && safety.nodes_with_other_keys().empty() &&
-         safety.nodes_with_bad_links().empty();
+         safety.nodes_with_bad_links().empty() && safety.nodes_with_stalled_disks().empty();
 }
 
 bool is_whole(const wire::Safety& safety) {
@@ -291,6 +295,9 @@ std::string why_not_safe(const wire::Safety& safety, bool with_names) {
   add_nodes(safety.nodes_with_wrong_clocks(), kWrongClock);
   add_nodes(safety.nodes_with_other_keys(), kOtherKeys);
   add_nodes(safety.nodes_with_bad_links(), kBadLinks);
+  add_nodes(safety.nodes_with_stalled_disks(),
+            "its disk takes seconds to answer, so sessions cannot count on it: mend the disk, or "
+            "stop that node");
   // Several members may have yet to check the same session, so only its name can count it.
   const uint64_t known = safety.short_sessions() + safety.sessions_on_last_hope();
   if (known + safety.unchecked_sessions() + safety.sparing_nodes() > 0) {
@@ -353,7 +360,7 @@ OpenVotes open_votes_of(const wire::Manifest& manifest, const Membership& member
   return {.extent = ExtentId{open.id()},
           .margin = votes - majority_of(open),
           .bulk_parity = static_cast<int>(open.code().bulk_parity()),
-          .are_all_up = votes == open.slots_size(),
+          .are_all_up = votes == open.slots_size() && manifest.untold().empty(),
           .may_make_a_majority =
               may_regain_a_majority(open, membership) || has_disks_to_revive(open, membership)};
 }

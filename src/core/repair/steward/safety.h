@@ -63,7 +63,7 @@ struct OpenVotes {
   ExtentId extent{};
   int margin = 0;  // The votes beyond a majority.
   int bulk_parity = 0;
-  bool are_all_up = false;
+  bool are_all_up = false;           // And a resume needs no other nodes (R18).
   bool may_make_a_majority = false;  // Once nodes return, or by a revival.
 };
 OpenVotes open_votes_of(const wire::Manifest& manifest, const Membership& membership);

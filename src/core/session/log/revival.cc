@@ -78,17 +78,12 @@ class Revival : public Operation {
     }
   }
 
-  // If this fails, the first resume does it instead.
+  // If this fails, the steward or the first resume does it instead.
   void make_known(const wire::SessionView& revived) {
     if (revived.manifest().untold().empty()) return end(revived);
     step_ = tell_witnesses(context_.peers, revived, [this, revived](const Status& told) {
       if (!told) return end(revived);
-      wire::Request request;
-      wire::Drop& drop = *request.mutable_drop();
-      drop.set_session(manifest().name());
-      drop.set_session_id(manifest().id());
-      drop.set_recoveries(revived.manifest().recoveries());
-      drop.set_untold(true);
+      const wire::Request request = drop_of_untold(revived.manifest());
       step_ = context_.catalog_client.ask(request, [this, revived](const wire::Reply& reply) {
         end(reply.has_view() ? reply.view() : revived);
       });

@@ -11,6 +11,14 @@
 namespace shardkeep {
 namespace {
 
+bool was_absent(const wire::Witnesses& witnesses, int slot) {
+  return slot < witnesses.absent_nodes_size() && witnesses.absent_nodes(slot) != 0;
+}
+
+NodeId node_of(const wire::Witnesses& witnesses, int slot) {
+  return NodeId{was_absent(witnesses, slot) ? witnesses.absent_nodes(slot) : witnesses.nodes(slot)};
+}
+
 class Telling : public Operation {
  public:
   Telling(Peers& peers, wire::SessionView view, Callback<Ok> done)
@@ -19,9 +27,9 @@ class Telling : public Operation {
       const wire::Witnesses& witnesses = view_.manifest().untold(extent);
       int64_t& missing = missing_.emplace_back(int64_t{witnesses.tolerance()} + 1);
       for (int slot = 0; slot < witnesses.nodes_size(); ++slot) {
-        if (has_departed(view_, NodeId{witnesses.nodes(slot)})) {
+        if (has_departed(view_, node_of(witnesses, slot))) {
           --missing;
-        } else if (witnesses.nodes(slot) != 0) {
+        } else if (node_of(witnesses, slot) != NodeId{}) {
           tell(extent, slot);
         }
       }
@@ -41,7 +49,11 @@ class Telling : public Operation {
     end.mutable_slot()->set_extent(witnesses.extent());
     end.mutable_slot()->set_slot(slot);
     end.set_recoveries(view_.manifest().recoveries());
-    const NodeId node{witnesses.nodes(slot)};
+    if (was_absent(witnesses, slot)) {
+      end.mutable_slot()->set_incarnation(kAbsent);
+      end.mutable_slot()->set_session(view_.manifest().name());
+    }
+    const NodeId node = node_of(witnesses, slot);
     const auto on_reply = [=, this](const wire::Reply& reply) { note(extent, slot, reply); };
     ++awaited_;
     calls_[{extent, slot}] = ask_patiently(peers_, view_, node, request, on_reply);
@@ -85,6 +97,16 @@ class Telling : public Operation {
 
 Pending tell_witnesses(Peers& peers, wire::SessionView view, Callback<Ok> done) {
   return std::make_unique<Telling>(peers, std::move(view), std::move(done));
+}
+
+wire::Request drop_of_untold(const wire::Manifest& manifest) {
+  wire::Request request;
+  wire::Drop& drop = *request.mutable_drop();
+  drop.set_session(manifest.name());
+  drop.set_session_id(manifest.id());
+  drop.set_recoveries(manifest.recoveries());
+  drop.set_untold(true);
+  return request;
 }
 
 }  // namespace shardkeep
