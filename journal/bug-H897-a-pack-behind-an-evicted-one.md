@@ -1,0 +1,10 @@
+# H897: chunks behind an evicted pack stay hidden if the hole is filled beyond its end (open)
+
+**How it shows.** The pack of keys 0 to 3 is evicted, and a branch with 4 to 9 stays. A server saves 0 to 5. All ten are stored, but `find` gives six, and four are computed once more.
+Found by an independent test of the real programs, by a model. Release 0.3.0 does the same.
+
+**The cause.** The search leaves the new pack at key 6, and only key 4 leads into the branch. [L888's fix](bug-L888-a-hole-filled-beyond-its-end.md) posts only chunks that are behind a hole when they are saved.
+
+**The fix.** None yet, and none was built. A save could look for a pack at each of its keys, or each chunk of a branch could get a signpost. By reasoning, either costs a call to etcd for every chunk that is saved, to spare a rare recomputation.
+
+**Tests.** `test_chunks_behind_an_evicted_pack_are_found_once_it_is_saved_again`, an expected failure.
