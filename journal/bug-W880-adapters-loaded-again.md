@@ -18,7 +18,10 @@ in SGLang. And SGLang's `reset_tensors` was not seen as an update, so pages of r
 **What lost.** A private name for each load was built first, and passed the first three cases. It has the hole of the request before the flush. A new name at each flush too
 would need one more hook in each engine, and would still miss a silent reload.
 
-**The cost.** A server that is trained while it runs has only its own caches. So has an adapter that is replaced at the same path, which vLLM advises against anyway. A harmless call of your
+SGLang later got that hook after all, since the case that first showed [H620](bug-H620-clear-left-windows.md) expects an updated server to store again. It has no silent reload. From the first flush after an update
+it has random keys of its own (`test_it_gets_keys_of_its_own_at_the_first_flush_after_each_update`).
+
+**The cost.** A server of vLLM that is trained while it runs has only its own caches. So has an adapter that is replaced at the same path, which vLLM advises against anyway. A harmless call of your
 own to the workers ends a server's caching, with a warning.
 
 **Tests.** `test_an_adapter_that_is_trained_again_gets_other_keys` and its neighbours in `test_lmcache_connector.py`, `test_a_request_stores_nothing_once_its_adapter_has_been_replaced`,

@@ -176,6 +176,28 @@ def test_a_server_whose_weights_may_have_changed_neither_loads_nor_stores(
     assert backend.batch_set_v1(KEYS[1:2], tokens_of(0, 1), after(KEYS[:1])) == [is_harmless]
 
 
+def test_it_gets_keys_of_its_own_at_the_first_flush_after_each_update(start, monkeypatch):
+    updater = _updates.WeightUpdater
+    for call in ("begin_weight_update", "end_weight_update"):
+        monkeypatch.setattr(updater, call, lambda: None)
+    monkeypatch.setattr(_updates.scheduler, "clear_mm_embedding_cache", lambda: None)
+    monkeypatch.setattr("shardkeep.sglang._backend.WEIGHTS", _updates._Weights())
+    backend, flush = start(), _updates.scheduler.clear_mm_embedding_cache
+
+    def finds_and_stores(*calls):
+        for call in calls:
+            call()
+        found = backend.batch_exists(KEYS[:1], after([]))
+        return found, *backend.batch_set_v1(KEYS[:1], tokens_of(0, 1), after([]))
+
+    assert finds_and_stores() == (0, True)
+    for _ in range(2):
+        assert finds_and_stores(flush) == (1, True)
+        assert finds_and_stores(updater.begin_weight_update, flush) == (0, False)
+        assert finds_and_stores(updater.end_weight_update) == (0, False)
+        assert finds_and_stores(flush) == (0, True)
+
+
 def test_a_servers_switch_of_role_deletes_no_page(start):
     (backend := start()).batch_set_v1(KEYS[:2], tokens_of(0, 2), after([]))
     scheduler = Mock(disable_radix_cache=False)

@@ -162,9 +162,9 @@ def test_an_engine_whose_weights_were_updated_shares_no_page_with_the_others(
     updated, other, client = start(old), start(old), own_cluster.connect()
     other.generate(theirs := tokens(1, 40 * PAGE + 1), 1)
     until_stored(client, 40)
-    sessions = client.sessions()
     assert updated.call("update_weights_from_disk", model_path=str(new))[0]
     updated.generate(ours := tokens(2, 40 * PAGE + 1), 1)
     updated.settle()
-    assert client.sessions() == sessions
+    until_stored(client, 80)
     assert [updated.cached(theirs), other.cached(ours)] == [0, 0]
+    assert updated.cached(ours) == 40 * PAGE

@@ -33,7 +33,7 @@ _DOUBT = (
 )
 _REPLACED = "shardkeep: %s may have other weights now, so it has no KV cache: give them a new path"
 _UPDATED = (
-    "shardkeep: the weights may have changed, so this server neither loads nor stores any KV cache "
+    "shardkeep: the weights may have changed, so this server shares no KV cache with others "
     "until it is restarted"
 )
 

@@ -3,6 +3,7 @@
 
 from __future__ import annotations
 
+import hashlib
 from collections.abc import Callable, Sequence
 from typing import Any, NoReturn
 
@@ -128,11 +129,21 @@ def _before(extra_info: Any) -> list[str]:
 
 
 def _find(space: Space, keys: list[str], before: list[str] | None = None) -> list[bool]:
-    return [False] * len(keys) if WEIGHTS.are_updated else space.find(keys, before)
+    if (mark := WEIGHTS.mark) is None:
+        return [False] * len(keys)
+    return space.find(_marked(keys, mark), before and _marked(before, mark))
 
 
-def _move(how: Callable[..., list[bool]], space: Space, keys: list[str], *more: Any) -> list[bool]:
-    return [False] * len(keys) if WEIGHTS.are_updated else how(space, keys, *more)
+def _move(
+    how: Callable[..., list[bool]], space: Space, keys: list[str], pieces: Any, before: list[str]
+) -> list[bool]:
+    if (mark := WEIGHTS.mark) is None:
+        return [False] * len(keys)
+    return how(space, _marked(keys, mark), pieces, _marked(before, mark))
+
+
+def _marked(keys: list[str], mark: str) -> list[str]:
+    return [hashlib.sha256(f"{mark}{key}".encode()).hexdigest() for key in keys] if mark else keys
 
 
 def _ends_of_windows(space: Space, keys: list[str], window: int) -> set[int]:

@@ -1,17 +1,19 @@
 # mypy: disable-error-code="import-not-found"
-"""Tells whether a server's weights may have changed while it runs. It then has no use for the backend.
+"""Tells whether a server's weights may have changed while it runs.
 
 The fingerprint stands for the weights of the start, and SGLang tells no backend of an update. So the
-methods that every change passes through are wrapped. The new weights get no keys of their own,
-because SGLang's own caches may outlast the change.
+methods that every change passes through are wrapped. SGLang's own caches may outlast the change, so
+the server has no keys until it has flushed those. Then it gets keys that no other server has.
 """
 
 from __future__ import annotations
 
 import functools
+import uuid
 from collections.abc import Callable
 from typing import Any
 
+from sglang.srt.managers import scheduler
 from sglang.srt.managers.scheduler_components import weight_updater
 from sglang.srt.model_executor.model_runner import ModelRunner
 from sglang.srt.model_executor.model_runner_components.weight_updater import WeightUpdater
@@ -25,6 +27,9 @@ _HARMLESS_CHECKS = ("snapshot", "compare", "checksum", "raw_checksum")
 class _Weights:
     def __init__(self) -> None:
         self.are_updated = False
+        #: What to put into each key. With None, the server must neither load nor store.
+        self.mark: str | None = ""
+        self._is_being_trained = False
         if _were_updated():
             self._note_update()
         self._watch(weight_updater.SchedulerWeightUpdaterManager, "_observe_weight_load")
@@ -33,6 +38,9 @@ class _Weights:
         self._watch(WeightUpdater, "begin_weight_update")
         self._watch(WeightUpdater, "end_weight_update")
         self._watch(ModelRunner, "check_weights")
+        # Each flush that succeeds calls this, once the pages are gone and no transfer is left.
+        self._clear_embeddings = scheduler.clear_mm_embedding_cache
+        scheduler.clear_mm_embedding_cache = self._end_flush
 
     def _watch(self, owner: object, name: str) -> None:
         function: Callable[..., Any] = getattr(owner, name)
@@ -41,6 +49,8 @@ class _Weights:
         def watching(*arguments: Any, **options: Any) -> Any:
             if options.get("action") not in _HARMLESS_CHECKS:
                 self._note_update()
+            if name.endswith("_weight_update"):
+                self._is_being_trained = name.startswith("begin")
             return function(*arguments, **options)
 
         setattr(owner, name, watching)
@@ -48,7 +58,12 @@ class _Weights:
     def _note_update(self) -> None:
         if not self.are_updated:
             warn_of_an_update()
-        self.are_updated = True
+        self.are_updated, self.mark = True, None
+
+    def _end_flush(self) -> None:
+        self._clear_embeddings()
+        if self.mark is None and not self._is_being_trained:
+            self.mark = uuid.uuid4().hex
 
 
 def _were_updated() -> bool:
