@@ -159,6 +159,12 @@ def test_a_name_cannot_add_lines_to_a_listing_or_steer_a_terminal(shell):
     assert json.loads(usage)["sessions"][0]["name"] == name
 
 
+def test_a_name_that_is_not_utf_8_cannot_break_the_json(shell):
+    shell.up_small()
+    shell.run("put", os.fsdecode(b'a\xe9"b\xe9'), "-", stdin=b"x")
+    assert json.loads(shell.run("du", "--sessions", "--json"))["sessions"][0]["name"] == 'a"b'
+
+
 def test_rm_takes_each_name_as_it_is_and_goes_on_after_one_that_fails(shell):
     shell.up_small()
     for name in ("a", "b", "[a,b]", "c", "d"):

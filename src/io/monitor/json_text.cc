@@ -3,19 +3,24 @@
 #include <fmt/format.h>
 
 #include <boost/json/serialize.hpp>
-#include <boost/locale/encoding_utf.hpp>
+#include <boost/locale/utf.hpp>
 
 namespace shardkeep {
 
 // Boost escapes only the control characters below the space.
 std::string json_text(const boost::json::value& value) {
+  namespace utf = boost::locale::utf;
   std::string text;
-  for (const char32_t letter :
-       boost::locale::conv::utf_to_utf<char32_t>(boost::json::serialize(value))) {
-    if ((letter >= 0x7f && letter < 0xa0) || letter == 0x2028 || letter == 0x2029) {
+  const std::string raw = boost::json::serialize(value);
+  for (auto next = raw.begin(); next != raw.end();) {
+    const auto first = next;
+    char32_t letter = utf::utf_traits<char>::decode(next, raw.end());
+    if (letter == utf::illegal || letter == utf::incomplete) {
+      next = first + 1;  // The decoder may have taken a quote too.
+    } else if ((letter >= 0x7f && letter < 0xa0) || letter == 0x2028 || letter == 0x2029) {
       text += fmt::format("\\u{:04x}", static_cast<uint32_t>(letter));
     } else {
-      boost::locale::utf::utf_traits<char>::encode(letter, std::back_inserter(text));
+      utf::utf_traits<char>::encode(letter, std::back_inserter(text));
     }
   }
   return text;
