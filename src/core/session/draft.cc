@@ -172,7 +172,38 @@ class Publish : public Operation {
   Pending step_;
 };
 
+class DiscardUnoffered : public Operation {
+ public:
+  DiscardUnoffered(Context& context, const Log& log, Callback<Ok> done)
+      : context_(context), draft_(log.manifest()), done_(std::move(done)) {
+    // Another handle may have resumed the draft by its hidden name, and published it.
+    const log_end::DeleteIfUnused action{.mark = log.mark()};
+    step_ = find_log_end(context, log.view(), action, [this](const Result<LogEnd>& left) {
+      if (!left.is(ErrorCode::kNotFound)) return ask_etcd();
+      patience_ = nullptr;
+      finish(done_, Ok{});
+    });
+    patience_ = context.runtime.clock.after(kDiscardWaitsForNodes, [this] { ask_etcd(); });
+  }
+
+ private:
+  void ask_etcd() {
+    const Pending finished = std::move(patience_);
+    step_ = discard_draft(context_, draft_, [this](const Status& gone) { finish(done_, gone); });
+  }
+
+  Context& context_;
+  const wire::Manifest draft_;
+  Callback<Ok> done_;
+  Pending patience_;
+  Pending step_;
+};
+
 }  // namespace
+
+Pending discard_unoffered_draft(Context& context, const Log& log, Callback<Ok> done) {
+  return std::make_unique<DiscardUnoffered>(context, log, std::move(done));
+}
 
 Pending keep_draft_alive(Context& context, const Log& log, uint64_t coming_ttl_ms) {
   return std::make_unique<KeepAlive>(context, log, coming_ttl_ms);

@@ -19,4 +19,8 @@ namespace shardkeep {
                                     Duration timeout, std::function<void()> on_progress,
                                     std::function<void()> on_sent, Callback<Ok> done);
 
+// As discard_draft, for one that its creator has never tried to publish. It is deleted like a
+// session, because only that mark lets its nodes free it at once (R13).
+[[nodiscard]] Pending discard_unoffered_draft(Context& context, const Log& log, Callback<Ok> done);
+
 }  // namespace shardkeep

@@ -47,7 +47,8 @@ void Handle::start_as_creator(const wire::SessionView& view, const wire::Extent&
   const wire::Extent& open = open_extent(view.manifest());
   log_.advance(LogEnd{view, open.mark()});
   become_owner(HandleId{first.mark().owner()});
-  if (is_unpublished(view.manifest())) keeping_draft_ = keep_draft_alive(context_, log_);
+  is_an_unoffered_draft_ = is_unpublished(view.manifest());
+  if (is_an_unoffered_draft_) keeping_draft_ = keep_draft_alive(context_, log_);
   if (open.id() != first.id() && writer_->owner().is_open()) writer_->owner().retake();
 }
 
@@ -215,9 +216,17 @@ void Handle::set_ttl(std::chrono::milliseconds ttl, Duration timeout, Callback<O
   if (!writer_) return outbox_.post(std::move(done), read_only_error());
   if (ttl < 0ms) return outbox_.post(std::move(done), negative_ttl_error());
   const auto is_proposed = std::make_shared<bool>(false);
-  const auto conclude = [is_proposed, done = std::move(done)](const Status& outcome) {
+  const auto conclude = [is_proposed, ttl, &clock = context_.runtime.clock,
+                         began = context_.runtime.clock.now(),
+                         done = std::move(done)](const Status& outcome) {
     if (outcome || !*is_proposed) return done(outcome);
-    if (outcome.error().expired) return done(fenced_by(outcome.error()));
+    if (outcome.error().expired) {
+      // Half leaves room for a node whose clock is fast.
+      if (ttl == 0ms || (clock.now() - began) / 1ms < ttl.count() / 2)
+        return done(fenced_by(outcome.error()));
+      return done(
+          Error{ErrorCode::kInDoubt, "the session is gone, perhaps by the new time to live"});
+    }
     done(Error{ErrorCode::kInDoubt,
                "the time to live may or may not change, which needs etcd and "
                "the session's nodes: " +
@@ -236,6 +245,7 @@ void Handle::set_ttl(std::chrono::milliseconds ttl, Duration timeout, Callback<O
 void Handle::publish(Change barrier, bool replaces, Duration timeout, Callback<Ok> done) {
   if (!is_draft_name(log_.manifest().name()))
     return outbox_.post(std::move(done), no_draft_error());
+  is_an_unoffered_draft_ = false;
   const auto is_sent = std::make_shared<bool>(false);
   const auto conclude = [is_sent, done = std::move(done)](const Status& outcome) {
     if (outcome || !*is_sent || outcome.is(ErrorCode::kExists)) return done(outcome);
@@ -284,6 +294,10 @@ void Handle::discard(Duration timeout, Callback<Ok> done) {
       has_got_its_name_ |= outcome.is(ErrorCode::kInvalid);
       end(outcome);
     };
+    if (is_an_unoffered_draft_) {
+      on_discarded();  // So no publication can begin beside the deletion.
+      return discard_unoffered_draft(context_, log_, on_outcome);
+    }
     return discard_draft(context_, log_.manifest(), on_outcome,
                          [is_published] { *is_published = true; });
   });

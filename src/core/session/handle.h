@@ -113,7 +113,8 @@ class Handle {
   std::optional<Coalescer<Ok>> listing_;
   Pending listing_watch_;
   Pending keeping_draft_;
-  bool has_got_its_name_ = false;  // As a draft.
+  bool is_an_unoffered_draft_ = false;  // It has created one, and has never tried to publish it.
+  bool has_got_its_name_ = false;       // As a draft.
   Pending lending_log_;
   Pending confirming_gaps_;  // For the calls that answer from the log alone.
   std::map<StreamId, std::unique_ptr<Stream>> streams_;

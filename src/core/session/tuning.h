@@ -173,6 +173,8 @@ inline constexpr Duration kLapseWaitsForThePublisher = 500ms;
 // A resume or an open that finds a replacement decided waits this long for the heir's link, and
 // then goes on without it.
 inline constexpr Duration kOpeningWaitsForEtcd = 2s;
+// After this long, a discard does without the draft's nodes, which then free it a little later.
+inline constexpr Duration kDiscardWaitsForNodes = 250ms;
 // How often a draft's owner shows that it is still there. Several touches in a row may fail before
 // a steward gives the draft up.
 inline constexpr Duration kDraftTouchPeriod = 10s;

@@ -71,6 +71,28 @@ TEST(Draft, ThatIsDiscardedBeforeItsFirstWriteLeavesNoSlotAfterAMinute) {
   for (Node& node : s.nodes()) EXPECT_TRUE(node.server().store().sessions().empty()) << node.name();
 }
 
+TEST(Draft, ThatHasFilledTheClusterLeavesRoomOnceItIsDiscarded) {
+  Scenario s({.racks = 14, .arena_bytes = 256 * kKiB});
+  ScriptedSession other = *ScriptedSession::create(s.client("other"), "other");
+  ScriptedSession draft = s.create("owner", {.draft = true});
+  const std::string block(64 * kKiB, 'b');
+  std::string outcome = "ok";
+  while (outcome == "ok") outcome = draft.append(block, kCritical).outcome();
+  ASSERT_EQ(outcome, "full");
+  ASSERT_TRUE(discard(s, draft).ok());
+  EXPECT_EQ(other.append(block, kCritical).outcome(), "ok");
+}
+
+TEST(Draft, ThatAnotherHandleHasPublishedIsNotDiscardedByItsCreator) {
+  Scenario s;
+  const ScriptedSession draft = draft_of(s, "new");
+  const std::string hidden = draft.handle().log().manifest().name();
+  ASSERT_TRUE(publish(s, *ScriptedSession::resume(s.client("b"), hidden)).ok());
+  EXPECT_EQ(discard(s, draft).outcome(), "invalid");
+  EXPECT_EQ(discard(s, *s.resume("c")).outcome(), "invalid");
+  EXPECT_EQ(seen(s), "new");
+}
+
 TEST(Draft, WhoseCreationIsHeldUpUntilItsSlotsHaveGoneIsNotCreatedOnThem) {
   Scenario s;
   GatePtr late = s.hold(requests(Request::kCreate));

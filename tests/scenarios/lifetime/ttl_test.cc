@@ -34,6 +34,27 @@ TEST(SetTtl, AShorterOneRunsFromTheCallAndNotFromTheLastWrite) {
   }
 }
 
+TEST(SetTtl, ThatHasEndedTheSessionBeforeItsAnswerDoesNotFailForSure) {
+  Scenario s;
+  ScriptedSession a = s.create("a");
+  GatePtr late = s.hold(copies());
+  const auto set = a.set_ttl(1s);
+  ASSERT_TRUE(expires_within(s, 10s));
+  late.reset();
+  EXPECT_EQ(set.outcome(), "in_doubt");
+}
+
+TEST(SetTtl, ThatComesTooLateForTheOldOneIsFenced) {
+  Scenario s;
+  ScriptedSession a = s.create("a", {.ttl = 2s});
+  GatePtr late = s.hold(requests(Request::kPromise) & from(a.client().host()));
+  const auto set = a.set_ttl(1h);
+  ASSERT_TRUE(expires_within(s, 10s));
+  late.reset();
+  ASSERT_EQ(set.outcome(), "fenced");
+  EXPECT_TRUE(set.wait().error().expired);
+}
+
 TEST(SetTtl, EveryHandleShowsItAcrossRollsAndOwners) {
   Scenario s(with_extents_of(2));
   ScriptedSession a = s.create("a", {.critical_first = 1, .critical_last = 2, .ttl = 5s});
