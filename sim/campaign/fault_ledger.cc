@@ -73,6 +73,19 @@ bool FaultLedger::was_being_deleted(const std::string& session, Duration since) 
 
 std::shared_ptr<void> FaultLedger::disrupt() { return begin(disruptions_); }
 std::shared_ptr<void> FaultLedger::fill_etcd() { return begin(full_etcd_); }
+std::shared_ptr<void> FaultLedger::disturb_etcd() { return begin(disturbed_etcd_); }
+
+bool FaultLedger::has_etcd_refused_writes(Duration since) const {
+  return lasted_until(full_etcd_, since) || has_etcd_lacked_a_majority(since);
+}
+
+bool FaultLedger::has_etcd_lacked_a_majority(Duration since) const {
+  return without_a_majority_at_ >= since - kSlack;
+}
+
+bool FaultLedger::has_etcd_hidden_the_latest(Duration since) const {
+  return without_the_latest_at_ >= since - kSlack;
+}
 
 std::shared_ptr<void> FaultLedger::begin(Episodes& episodes) {
   ++episodes.in_progress;
@@ -162,6 +175,13 @@ Racks FaultLedger::within_reach(const Host& client, Duration since) const {
 void FaultLedger::watch() {
   for (const Node& node : cluster_.nodes()) {
     if (!node.is_answering()) note_silent(node);
+  }
+  Etcd& etcd = cluster_.etcd();
+  // Late commits stand for a leader that keeps changing.
+  if (disturbed_etcd_.in_progress > 0 &&
+      (!etcd.has_a_majority() || etcd.behaviour().late_chance > 0)) {
+    without_a_majority_at_ = cluster_.world().now();
+    if (!etcd.shows_the_latest()) without_the_latest_at_ = without_a_majority_at_;
   }
   std::erase_if(sent_a_deletion_, [this](ExtentId extent) {
     const std::string& session = session_of_.at(extent);

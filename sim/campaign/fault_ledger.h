@@ -25,10 +25,12 @@ class FaultLedger {
   void note_retired(const Node& node) { retired_.insert(node.host().index); }
   // It has been paused or down until now.
   void note_silent(const Node& node) { silent_at_[node.host().index] = cluster_.world().now(); }
-  // Notes a fault that is not confined to one rack: of etcd, of a client, or of the whole network.
+  // Notes a fault that is not confined to one rack: of a client, or of the whole network.
   [[nodiscard]] std::shared_ptr<void> disrupt();
   // etcd refuses writes until the result is dropped.
   [[nodiscard]] std::shared_ptr<void> fill_etcd();
+  // Members of etcd fail until the result is dropped. That counts only while it has no majority.
+  [[nodiscard]] std::shared_ptr<void> disturb_etcd();
   // Call this at an instant at which the session has all its fragments and votes, or does not
   // exist.
   void note_repaired(const std::string& session) { inherited_.erase(session); }
@@ -59,7 +61,10 @@ class FaultLedger {
   // that may have been silent. One that is given another slot and is destroyed again counts twice.
   int fragments_out(ExtentId extent, RecordId record, const Host& client, Duration since) const;
   bool was_disrupted(Duration since) const { return lasted_until(disruptions_, since); }
-  bool was_etcd_full(Duration since) const { return lasted_until(full_etcd_, since); }
+  // Each of these three implies those before it.
+  bool has_etcd_refused_writes(Duration since) const;
+  bool has_etcd_lacked_a_majority(Duration since) const;
+  bool has_etcd_hidden_the_latest(Duration since) const;
   // Whether some node has refused a request for lack of memory.
   bool was_short_of_room(Duration since) const;
   // Whether the extent that etcd has as the session's open one had been sent a mark that says
@@ -107,6 +112,9 @@ class FaultLedger {
   Duration short_of_room_at_ = -1h;
   Episodes disruptions_;
   Episodes full_etcd_;
+  Episodes disturbed_etcd_;
+  Duration without_a_majority_at_ = -1h;
+  Duration without_the_latest_at_ = -1h;
   Pending watch_;
 };
 

@@ -3,7 +3,6 @@
 
 #include "base/hash.h"
 #include "coding/checksum.h"
-#include "core/placement/code.h"
 #include "sim/campaign/contents.h"
 #include "sim/campaign/finality.h"
 #include "sim/campaign/limits.h"
@@ -94,13 +93,10 @@ void Oracle::check_listing(const Call& call, const TrackedHandle& tracked) {
 }
 
 // Within the tolerance, only a write that finds its nodes full has to wait for a roll. That takes a
-// write to etcd, and enough racks for a new extent.
+// write to etcd.
 bool Oracle::needed_an_impossible_roll(const Call& call) const {
-  const FaultLedger& ledger = ctx_.ledger;
-  if (!ledger.was_short_of_room(call.since)) return false;
-  return ledger.was_etcd_full(call.since) ||
-         std::ssize(ledger.within_reach(call.client.host(), call.since)) <
-             fewest_racks(ctx_.cluster.shape().server.founding);
+  return ctx_.ledger.was_short_of_room(call.since) &&
+         ctx_.ledger.has_etcd_refused_writes(call.since);
 }
 
 void Oracle::check_write(const Call& call, const Edit& change, ByteView bytes,
@@ -159,7 +155,7 @@ void Oracle::check_protection(const Call& call) {
   if (!handle->is_window_protected()) {
     // A steward cannot enter an extent whose roll etcd has yet to record (R6).
     const FaultLedger& ledger = ctx_.ledger;
-    if (!ledger.was_short_of_room(call.since) && !ledger.was_etcd_full(call.since))
+    if (!ledger.was_short_of_room(call.since) && !ledger.has_etcd_refused_writes(call.since))
       check_timeout(call);
     return;
   }
@@ -264,13 +260,32 @@ void Oracle::check_lost_end(const Call& call, const Error& error) {
           fmt::format("the end of the log is lost, with only {} racks out", racks.size()));
 }
 
+bool Oracle::has_waited_for_etcd(const Call& call) {
+  const FaultLedger& ledger = ctx_.ledger;
+  // A session whose deletion has been decided answers nobody until etcd has deleted it.
+  if (ledger.has_etcd_refused_writes(call.since) && ledger.was_being_deleted(name_, call.since))
+    return true;
+  if (!ledger.has_etcd_lacked_a_majority(call.since)) return false;
+  // Only a majority can say *not found*.
+  const auto is_gone = [&](const State& state) {
+    return !state.exists() || (call.tracked && !is_its_session(*call.tracked, state));
+  };
+  if (model_.could_see(call.number, is_gone)) return true;
+  // A handle that knows the session's nodes needs no member at all.
+  const HandlePtr handle = call.tracked ? call.tracked->handle.lock() : nullptr;
+  const auto latest = ctx_.cluster.manifest(name_);
+  const bool is_current =
+      handle && latest &&
+      handle->log().manifest().SerializeAsString() == latest->SerializeAsString();
+  return !is_current && ledger.has_etcd_hidden_the_latest(call.since);
+}
+
 // Failures within the tolerance may delay a call, but must not make it time out.
 void Oracle::check_timeout(const Call& call) {
   const FaultLedger& ledger = ctx_.ledger;
   if (ctx_.cluster.world().now() - call.since < kAmpleTime || ledger.was_disrupted(call.since))
     return;
-  // A session whose deletion has been decided answers nobody until etcd has deleted it.
-  if (ledger.was_etcd_full(call.since) && ledger.was_being_deleted(name_, call.since)) return;
+  if (has_waited_for_etcd(call)) return;
   Racks racks = ledger.without_votes(name_, call.client.host(), call.since);
   racks.insert(ledger.destroyed().begin(), ledger.destroyed().end());
   require(std::ssize(racks) > ctx_.tolerance(false), call,

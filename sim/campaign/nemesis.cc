@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/catalog/tuning.h"
 #include "core/store/format.h"
 #include "sim/cluster/script.h"
 #include "sim/world/match.h"
@@ -30,7 +31,9 @@ bool is_critical_step(const Packet& packet) {
          request.has_rebuild() || (request.has_accept() && request.accept().mark().closed());
 }
 
-bool is_disruptive(Fault fault) { return fault >= Fault::kSlowHost; }
+bool is_disruptive(Fault fault) {
+  return (fault >= Fault::kSlowHost && fault <= Fault::kBadNetwork) || fault == Fault::kClientPause;
+}
 
 bool fits(Racks racks, const Node& node, size_t allowance) {
   racks.insert(node.rack());
@@ -58,11 +61,20 @@ Nemesis::Nemesis(Cluster& cluster, const SeedConfig& config, FaultLedger& ledger
 void Nemesis::start() {
   cluster_.etcd().behaviour() = config_.etcd;
   if (config_.etcd.late_chance > 0)
-    heal_later(config_.round_length, [disrupt = ledger_.disrupt()] {});
+    heal_later(config_.round_length, [disturbed = ledger_.disturb_etcd()] {});
   if (!config_.faults.empty()) inject_later();
+  if (config_.etcd_is_busy) keep_etcd_busy();
+}
+
+void Nemesis::keep_etcd_busy() {
+  Etcd& etcd = cluster_.etcd();
+  if (etcd.has_a_majority()) etcd.commit({.writes = {{"/another program", "1"}}});
+  next_foreign_write_ = cluster_.world().scheduler().after(kCrowdedEtcdWriteGap * 2 / 3,
+                                                           [this] { keep_etcd_busy(); });
 }
 
 void Nemesis::stop() {
+  next_foreign_write_.reset();
   next_fault_.reset();
   targeted_fault_.reset();
   while (!active_faults_.empty()) heal(active_faults_.begin()->first);
@@ -100,6 +112,8 @@ void Nemesis::inject(Fault fault, Host* target) {
   // No fault lasts longer.
   if (is_disruptive(fault))
     heal_later(config_.longest_fault + 3s, [disrupt = ledger_.disrupt()] {});
+  if (fault == Fault::kEtcdOutage || fault == Fault::kEtcdElection)
+    heal_later(config_.longest_fault + 3s, [disturbed = ledger_.disturb_etcd()] {});
 
   switch (fault) {
     case Fault::kDisaster:
@@ -229,7 +243,7 @@ void Nemesis::restart_all() {
   if (chance(random_, 0.7)) return;
   trace_.say("FAULT etcd is frozen while they start");
   Etcd& etcd = cluster_.etcd();
-  heal_later(config_.longest_fault + 3s, [disrupt = ledger_.disrupt()] {});
+  heal_later(config_.longest_fault + 3s, [disturbed = ledger_.disturb_etcd()] {});
   for (int member = 0; member < etcd.size(); ++member) {
     etcd.freeze(member);
     heal_later(config_.longest_fault, [=, &etcd] { etcd.thaw(member); });

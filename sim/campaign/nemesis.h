@@ -25,6 +25,7 @@ class Nemesis {
     Pending timer;
   };
 
+  void keep_etcd_busy();
   void inject_later();
   void inject_at_critical_step(const Packet& packet);
   // At `target` if the fault suits that host, else at any.
@@ -74,6 +75,7 @@ class Nemesis {
   Operator& operator_;
   Trace& trace_;
   Random random_;
+  Pending next_foreign_write_;
   Pending next_fault_;  // Null while stopped.
   Pending targeted_fault_;
   std::map<uint64_t, ActiveFault> active_faults_;

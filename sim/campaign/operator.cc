@@ -7,8 +7,6 @@
 
 namespace shardkeep::sim {
 
-Operator::Operator(Cluster& cluster, FaultLedger& ledger) : cluster_(cluster), ledger_(ledger) {}
-
 void Operator::drain(const std::string& name) {
   wanted_.insert(name);
   check_and_steer();
@@ -20,7 +18,6 @@ void Operator::check_and_steer() {
   const wire::ClusterSettings settings = cluster_.settings();
   const std::set<std::string> drained(settings.repair().drained().begin(),
                                       settings.repair().drained().end());
-  disruption_ = drained.empty() && wanted_.empty() ? nullptr : ledger_.disrupt();
 
   wire::Request request;
   for (const std::string& name : wanted_) {

@@ -4,13 +4,13 @@
 #include <set>
 #include <string>
 
-#include "sim/campaign/fault_ledger.h"
+#include "sim/cluster/cluster.h"
 
 namespace shardkeep::sim {
 
 class Operator {
  public:
-  Operator(Cluster& cluster, FaultLedger& ledger);
+  explicit Operator(Cluster& cluster) : cluster_(cluster) {}
 
   // Of a node or of a rack. These return at once, and retry until etcd has the change.
   void drain(const std::string& name);
@@ -28,9 +28,7 @@ class Operator {
   Process& process();
 
   Cluster& cluster_;
-  FaultLedger& ledger_;
   std::set<std::string> wanted_;
-  std::shared_ptr<void> disruption_;  // With a rack drained, there may be too few for a new extent.
   Pending timer_;
   Process* process_ = nullptr;
 };

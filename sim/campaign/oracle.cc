@@ -153,9 +153,9 @@ void Oracle::remove(Client& client, Duration timeout, Then then) {
       require(model_.saw(call->number, is_absent), *call, "the session is still there");
     } else if (!status.is(ErrorCode::kInDoubt)) {
       require(model_.refused(call->number), *call, "it took effect all the same");
-      const bool met_a_full_etcd =
-          status.is(ErrorCode::kUnavailable) && ctx_.ledger.was_etcd_full(call->since);
-      if (!met_a_full_etcd) check_error(*call, status.error());
+      const bool needed_etcd =
+          status.is(ErrorCode::kUnavailable) && ctx_.ledger.has_etcd_refused_writes(call->since);
+      if (!needed_etcd) check_error(*call, status.error());
     }
     call->end(status, then);
   });

@@ -113,6 +113,7 @@ class Oracle {
   void check_bytes(const Call& call, uint32_t index, const Block& block);
   void check_error(const Call& call, const Error& error, std::optional<uint32_t> index = {});
   void check_lost_end(const Call& call, const Error& error);
+  bool has_waited_for_etcd(const Call& call);
   void check_timeout(const Call& call);
   void check_lost_block(const Call& call, uint32_t index, bool is_final);
   void check_finality(const Call& call, uint32_t index);

@@ -27,8 +27,7 @@ void trace_manifests(Cluster& cluster) {
   });
 }
 
-RunResult run_faults(uint64_t seed, std::ostream* trace) {
-  const SeedConfig config = draw_config(seed);
+RunResult run_faults(uint64_t seed, const SeedConfig& config, std::ostream* trace) {
   Cluster cluster(config.shape, seed);
   World& world = cluster.world();
   world.defer_jobs();
@@ -38,6 +37,10 @@ RunResult run_faults(uint64_t seed, std::ostream* trace) {
     trace_manifests(cluster);
   }
   furnish(cluster, config);
+  cluster.network().tap([&world](const Packet& packet) {
+    if (packet.request != nullptr && packet.request->further_hints_size() > 0)
+      world.counters().add("sim.batches_of_hints");
+  });
 
   OracleContext ctx(cluster);
   ctx.evictions.allow_skew(config.max_skew_ppm);
@@ -46,7 +49,7 @@ RunResult run_faults(uint64_t seed, std::ostream* trace) {
       ctx.verdict.violation("two slots of an extent are in one rack");
   });
   Workload workload(ctx, config);
-  Operator op(cluster, ctx.ledger);
+  Operator op(cluster);
   Nemesis nemesis(cluster, config, ctx.ledger, op);
   Mortals mortals(ctx, config);
   ConvergenceCheck convergence(ctx, config, workload);
@@ -72,14 +75,28 @@ RunResult run_faults(uint64_t seed, std::ostream* trace) {
   return result;
 }
 
+RunResult run_second(uint64_t seed, std::ostream* trace) {
+  switch (seed % kSeedsPerSecondRun) {
+    case 0:
+      return run_survivor(seed, trace);
+    case 1:
+      return run_drafts(seed, trace);
+    case 2:
+      return run_faults(seed, with_long_outages(draw_config(seed)), trace);
+    case 3:
+      return run_faults(seed, with_a_crowd(draw_config(seed)), trace);
+    default:
+      return {};
+  }
+}
+
 }  // namespace
 
 RunResult run_seed(uint64_t seed, std::ostream* trace) {
-  RunResult result = run_faults(seed, trace);
-  const uint64_t turn = seed % kSeedsPerSecondRun;
-  if (!result.violation.empty() || turn > 1) return result;
-  RunResult second = turn == 0 ? run_survivor(seed, trace) : run_drafts(seed, trace);
-  second.counters.merge(result.counters);
+  RunResult result = run_faults(seed, draw_config(seed), trace);
+  if (!result.violation.empty()) return result;
+  RunResult second = run_second(seed, trace);
+  for (const auto& [name, count] : result.counters) second.counters[name] += count;
   return second;
 }
 

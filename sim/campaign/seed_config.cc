@@ -202,6 +202,34 @@ SeedConfig draw_config(uint64_t seed) {
   return config;
 }
 
+SeedConfig with_long_outages(SeedConfig config) {
+  config.faults = {Fault::kEtcdOutage, Fault::kEtcdOutage,  Fault::kEtcdStaleCopy, Fault::kDrain,
+                   Fault::kDrain,      Fault::kClientCrash, Fault::kPause};
+  config.round_length = config.longest_fault = 30s;
+  config.fault_gap = 6s;
+  config.rounds = 1;
+  config.etcd.late_chance = 0;
+  config.procedure.reset();
+  return config;
+}
+
+SeedConfig with_a_crowd(SeedConfig config) {
+  config.etcd_is_busy = true;
+  config.sessions = 24;
+  config.clients = 1;
+  config.actions = {Action::kAppend, Action::kAppend, Action::kRead, Action::kResume,
+                    Action::kRemove};
+  config.round_length = 4s;
+  config.fault_gap = 1s;
+  config.actions_per_round = 1200;
+  config.rounds = 1;
+  config.max_block_bytes = 100;
+  config.largest_blocks = false;
+  config.shape.arena_bytes = kMiB;
+  config.procedure.reset();
+  return config;
+}
+
 std::string describe(const SeedConfig& config) {
   const Shape& shape = config.shape;
   return fmt::format(

@@ -28,12 +28,13 @@ enum class Fault : uint8_t {
   kDrain,
   kClientCrash,
   kEtcdFull,  // It excuses only calls that need to write to etcd.
-  // The faults from here on excuse a call that times out, however few racks are affected.
+  // The next five and kClientPause excuse a call that times out, however few racks are affected.
   kSlowHost,
   kPartition,      // Between random sets of hosts, often one way only.
   kFilter,         // Of one kind of request or reply.
   kHiddenHeaders,  // Of one extent, which leaves a gap in the log.
   kBadNetwork,
+  // These excuse only what needs etcd's majority, and only while that is missing.
   kEtcdOutage,
   kEtcdElection,
   kEtcdStaleCopy,
@@ -77,6 +78,7 @@ struct SeedConfig {
   Shape shape;
   NetworkConditions conditions;
   EtcdBehaviour etcd;
+  bool etcd_is_busy = false;  // Others write to it as fast as a large cluster would.
   uint64_t link_bytes_per_s = 0;
   int64_t max_skew_ppm = 0;
 
@@ -109,6 +111,11 @@ struct SeedConfig {
 };
 
 SeedConfig draw_config(uint64_t seed);
+// Variants of a seed's configuration, which reach what chance alone hardly ever does.
+// etcd's failures and drains outlast the calls, and no other fault excuses a timeout.
+SeedConfig with_long_outages(SeedConfig config);
+// So many sessions come and go that hints go in batches, and clerks group etcd's writes.
+SeedConfig with_a_crowd(SeedConfig config);
 std::string describe(const SeedConfig& config);
 
 }  // namespace shardkeep::sim

@@ -151,6 +151,22 @@ bool Etcd::has_quorum(int member) {
   return in_touch > size() / 2;
 }
 
+bool Etcd::has_a_majority() {
+  for (int member = 0; member < size(); ++member) {
+    if (has_quorum(member)) return true;
+  }
+  return false;
+}
+
+bool Etcd::shows_the_latest() {
+  bool answers = false;
+  for (int member = 0; member < size(); ++member) {
+    if (is_up(member) && members_[member].copy != keys_.revision()) return false;
+    answers |= is_up(member);
+  }
+  return answers;
+}
+
 void Etcd::catch_up(int index) {
   Member& member = members_[index];
   if (member.copy == keys_.revision() || member.copy_holds > 0) return;

@@ -60,6 +60,9 @@ class Etcd {
   void replace_with_empty_cluster();
 
   // The true state, for tests to inspect or change.
+  bool has_a_majority();
+  // Whether some member answers, and all that do have every commit.
+  bool shows_the_latest();
   const KeySpace& keys() const { return keys_; }
   KvReply commit(const KvTxn& txn);
   // Shows every transaction that changes something, as it commits.

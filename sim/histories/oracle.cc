@@ -127,7 +127,7 @@ void History::judge_error(Session& session, const char* call, const Error& error
   if (writes && ((is_lost && !is_end) || (fills_up_ && (call == std::string("a write") ||
                                                         what.find("full") != std::string::npos))))
     return;
-  if (writes && std::ssize(calm_racks(since)) < fewest_racks(cluster_.settings())) return;
+  if (writes && std::ssize(calm_racks(since)) < fewest_racks_to_go_on(cluster_.settings())) return;
   // With too few calm slots a write needs a roll, and that a majority of etcd.
   Etcd& etcd = cluster_.etcd();
   const wire::Extent& open = open_extent(*session.manifest);

@@ -533,13 +533,15 @@ plant(CompactionChangesVersions campaign core/session/records/table.cc
   [[header.block().version()}]] [[0}]])
 
 # R20
-plant(AnHeirOutlastsAResume BreakNoPromiseOfAReplacement core/session/log/proposer.cc
+plant(AnHeirOutlastsAResume campaign core/session/log/proposer.cc
   [[!deletion->for_the_heir ||]] [[true ||]])
 plant(ALapsedReplacementDeletesALostSession IsSparedEvenIfItsEndIsLost core/session/delete.cc
   [[if (!is_heir_due(]] [[if (false && !is_heir_due(]])
+plant(AResumeNeedsEtcdsMajority campaign core/session/sessions.cc
+  [[look_up(Freshness::kMaybeStale)]] [[look_up(Freshness::kLinearizable)]])
 plant(ALapsedHeirGetsTheName LeavesItsNameFreeWhenItExpires core/gateway/gateway.cc
   [[remove.has_tenure() &&]] [[false &&]])
-plant(AResumeWaitsForTheLink BreakNoPromiseOfAReplacement core/session/delete.cc
+plant(AResumeWaitsForTheLink UndoesNoResumeWhileEtcdIsFull core/session/delete.cc
   [[heirs_->on_decided(manifest().heir());]] [[;]])
 plant(AnHeirOf030IsWithdrawnFromItsLivePublisher StaysWhileItsPublisherLives
   core/repair/eviction/draft_sweeper.cc [[on_outcome, kDraftAbandonedAfter)]] [[on_outcome)]])
@@ -547,7 +549,7 @@ plant(ADeletionIgnoresAnHeir BreakNoPromiseOfAReplacement core/session/delete.cc
   [[reply.view().manifest().heir() == 0 ?]] [[reply.has_view() ?]])
 plant(ADiscardLeavesTheReplacedSession HasTakenEffectOnceADiscardCallsTheDraftPublished
   core/session/replacement.cc [[ see_it_named(reply.view().revision());]] [[ refuse();]])
-plant(ADraftWithALostBlockIsPublished BreakNoPromiseOfAReplacement core/session/read/wholeness.cc
+plant(ADraftWithALostBlockIsPublished campaign core/session/read/wholeness.cc
   [[version.size == 0 ||]] [[true ||]])
 plant(AReplacedSessionLeavesItsNameFree ReplacesOneSessionAfterAnotherAndLeavesNothingOnceItIsDeleted
   core/manifests/manifests.cc [[if (manifest.heir() == 0) return change;]] [[if (manifest.id() != 0) return change;]])

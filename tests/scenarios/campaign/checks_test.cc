@@ -123,22 +123,23 @@ TEST(Checks, FaultsAreForgivenOnlyOnceEveryCorruptFragmentHasBeenFound) {
       std::ranges::all_of(ArenaSnapshot(c.s).fragments(), &ArenaSnapshot::Fragment::intact));
 }
 
-TEST(Checks, AWriteToFullNodesMayTimeOutOnlyIfTooFewRacksAreUpForANewExtent) {
-  for (const bool is_a_rack_down : {true, false}) {
+TEST(Checks, AWriteToFullNodesMayTimeOutOnlyIfEtcdTakesNoWrite) {
+  for (const bool is_etcds_fault_known : {true, false}) {
     Shape shape{.racks = 5, .nodes_per_rack = 2, .arena_bytes = 64 * kKiB};
     shape.server.founding.set_tolerance(2);
     Checked c(shape);
     const TrackedHandlePtr owner = *c.create();
     for (Node& node : c.s.nodes()) {
-      if (is_a_rack_down && node.rack() == "rack-4") node.crash();
+      if (node.rack() == "rack-4") node.crash();
     }
-    // The ledger knows nothing of this, so it stands for a bug in the gateways.
+    // If the ledger knows nothing of this, it stands for a bug in the gateways.
+    const auto known = is_etcds_fault_known ? c.ctx.ledger.disturb_etcd() : nullptr;
     for (int member = 0; member < c.s.etcd().size(); ++member) c.s.etcd().freeze(member);
     c.s.wait(5s);
     std::string outcome = "ok";
     while (outcome == "ok") outcome = c.append(owner, 4 * kKiB);
     ASSERT_EQ(outcome, "unavailable");
-    EXPECT_EQ(c.violation().empty(), is_a_rack_down) << c.violation();
+    EXPECT_EQ(c.violation().empty(), is_etcds_fault_known) << c.violation();
   }
 }
 

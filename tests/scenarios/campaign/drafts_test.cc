@@ -7,7 +7,7 @@ namespace shardkeep::sim {
 namespace {
 
 TEST(DraftRuns, BreakNoPromiseOfAReplacement) {
-  for (uint64_t seed = 1; seed <= 100; ++seed) {
+  for (uint64_t seed = 1; seed <= 150; ++seed) {
     ASSERT_EQ(run_drafts(seed, nullptr).violation, "") << "seed " << seed;
   }
 }
