@@ -77,3 +77,22 @@ clients' own threads, and only 0.8 ms in the nodes, which ran at nice -10 and we
 Together these gave [2.07 and 2.02](storm-runs.md), which misses the promise of 2. `PowerFailure.ReadsKeepThePromise*` shows the bug in the simulator, with resumes on the working sessions' own slow processors.
 To close it, resumes would have to leave cores idle, which would slow them.
 A client's table of descriptors is its program's, and is left to grow.
+
+## An attempt to remove needless work (failed)
+
+In that test the cost is per message, and a window that meets a queue cuts its pieces smaller, which makes more messages. The resumes moved in 35,039 pieces, where 4,608 whole
+fragments would do. So pieces were kept whole, and streams were also made to wait while their own process had a read under way. All figures are simulated, with the tests' own seed.
+
+| | Usual p99, ms | During the resumes, ms | Ratio (at most 2) | The last resume ends, ms | Ratio on links alone (at most 1.2) |
+|---|--:|--:|--:|--:|--:|
+| As it is | 12.2 | 44.3 | 3.65 | 2,674 | 1.18 |
+| Whole fragments for streams | 12.2 | 27.9 | 2.30 | 256 | 1.35 |
+| Whole fragments for reads | 5.0 | 16.9 | 3.42 | 1,266 | 1.42 |
+| For both | 5.0 | 12.2 | 2.47 | 256 | 1.78 |
+| Streams wait for their process's reads | 12.2 | 29.7 | 2.45 | 3,917 | 1.18 |
+| That, with whole fragments for reads | 5.0 | 13.4 | 2.71 | 2,142 | 1.42 |
+
+None keeps the promise, so none was kept. Whole fragments also break the bound on links, because a read then waits behind larger pieces. The waiting helps only within one process, and
+in the real workload the resumes are other processes. The small pieces are real waste, though. A cure would have to tell a queue in front of a processor from one in front of a link, and keep pieces whole only for the first.
+
+The last column is `ReadsKeepTheirLatencyWhileLargerSessionsResume`. It gives 1.11 to 1.22 over seeds, so a change that only shifts its timing can fail it.

@@ -112,3 +112,26 @@ that was overwritten meanwhile is judged by the racks of the whole session.
 
 `RepairIsPacedWhileOtherSessionsWork` was inverted when repair's fixed pace gave way to a share of the node's thread. That was right, since the simulator has no such thread. But then nothing tested that
 a served read reaches the scheduler. `IdleTasks.RestForFourTimes*` does, and failed 20 of 20 runs without that line.
+
+## Closing the blind spots that a review of 0.3.0 listed
+
+| Blind spot | Now |
+|---|---|
+| Any drain, and any fault of etcd, excused every timeout | A drain excuses nothing. etcd excuses only [the calls that need what it lacked](../docs/testing/simulator.md), and a sixteenth of the seeds has outages that outlast the calls. The campaign catches a planted resume that needs etcd's majority |
+| A write to full nodes could time out with one rack too few for a new extent | That excuse is gone from the campaign, and histories count the racks on which a session can go on |
+| A deletion in progress excused a lapsed heir that got the name, in the oracle and in the model | Neither excuses it, and both have deletions that look for no heir |
+| No run reached clerks or batched hints | A sixteenth of the seeds has a crowd. 400 such runs sent 54,250 batches, made 36,354 groups, and found [W829](bug-W829-a-failed-set-ttl-took-effect.md) |
+
+Two excuses stay, because they are what is promised. A block that a truncation has brought back counts as bulk until that says *protected*. And in the audit a blackout between an owner's start and
+its call counts as a rival, since each of them cuts the power of all nodes, and a revival fences. Two are still wider than the promises: any fault of the network excuses a timeout in
+the campaign, though not in a history, and [a harmed disk](suspects-sessions.md) counts as faulty for the rest of its run.
+
+With one fix taken out, so many of 200 fresh runs with drafts failed (`--drafts --first 7300001`). A campaign of 2,000 seeds has 125 such runs, and CI requires it to find the first two.
+
+| Planted | Runs that failed |
+|---|--:|
+| L602: an heir outlasts a resume | 19 |
+| L607: a draft with a lost block is published | 56 |
+| L602: a deletion ignores an heir | 9 |
+| W825: a lapsed heir gets the name | 4 |
+| H824: a resume waits for the link | 3 |

@@ -32,8 +32,11 @@ Each story ran with 100 seeds. `Restless.*` keeps eight of each.
 | A drain never ends under a session that keeps rolling | A session with a window rolled every four writes, with 0 to 15 ms between writes | Each drain ended within a minute |
 | A cluster is not whole long after a partition | One to seven of 9 to 18 racks were cut off for 0 to 199 s, with writes under way | Each was whole within 65 s. The audit's one case stays unexplained |
 
-Three more were only reasoned about.
+Four more ran with 40 seeds each, and `Unsettled.*` keeps four.
 
-- **A copy is freed that has just become needed.** Something is always checked last ([freeing](freeing.md#what-remains)). The block was whole at that check, so the fault counts like one just after the freeing.
-- **A roll never ends.** After four passes that rolled, one does the other work, and the session is reported as stuck.
-- **No verdict while repair keeps changing the extent with the gap.** Each change is a step of a move, and a slot moves only after a failure, a drain or a rebalancing. It would take a new one every 3 s, and the read is then told *unavailable*, which is true.
+| Suspicion | What was tried | Result |
+|---|---|---|
+| A copy is freed that has just become needed | The release of a block's extra parity was held while two holders rebooted, and for up to 10 s more | Nothing was lost, and the block became whole. A third rack in that moment counts like one [just after the freeing](freeing.md#what-remains) |
+| A roll never ends | The steward alone could not reach one or two holders, and another rebooted | No roll came after the first 10 minutes |
+| No verdict while repair keeps changing the extent | Three holders rebooted, and another was drained every half second while a lost block was read. No header was missing | Each read got its verdict |
+| A starved client gets no verdict ([the audit](audit-of-0.3.0.md)) | 3 of 24 racks were dead and 9 frozen, and the client ran for a third of the time, in turns of 10 ms to 1 s | Each resume was *lost for now*. The audit's 53 calls stay unexplained, since the nodes and etcd were not starved here |

@@ -535,10 +535,12 @@ plant(CompactionChangesVersions campaign core/session/records/table.cc
 # R20
 plant(AnHeirOutlastsAResume campaign core/session/log/proposer.cc
   [[!deletion->for_the_heir ||]] [[true ||]])
-plant(ALapsedReplacementDeletesALostSession IsSparedEvenIfItsEndIsLost core/session/delete.cc
+plant(ALapsedReplacementDeletesALostSession ReplacesNoSessionWhoseEndIsLost core/session/delete.cc
   [[if (!is_heir_due(]] [[if (false && !is_heir_due(]])
 plant(AResumeNeedsEtcdsMajority campaign core/session/sessions.cc
   [[look_up(Freshness::kMaybeStale)]] [[look_up(Freshness::kLinearizable)]])
+plant(ASetTtlThatTookEffectFailsForSure ThatHasEndedTheSessionBeforeItsAnswerDoesNotFailForSure
+  core/session/handle.cc [[if (ttl == 0ms ||]] [[if (true ||]])
 plant(ALapsedHeirGetsTheName LeavesItsNameFreeWhenItExpires core/gateway/gateway.cc
   [[remove.has_tenure() &&]] [[false &&]])
 plant(AResumeWaitsForTheLink UndoesNoResumeWhileEtcdIsFull core/session/delete.cc

@@ -365,6 +365,42 @@ TEST_F(SilentTarget, IsNotResumedThroughAMemberOfEtcdThatLacksTheDecision) {
   EXPECT_THAT((*s.open("reader")).blocks(), testing::Contains("more"));
 }
 
+// The heir is on other nodes, so it outlives the old session's end.
+class LapsedHeirElsewhere : public SilentTarget {
+ protected:
+  void SetUp() override {
+    SilentTarget::SetUp();
+    for (Node* node : holders) node->start();
+    s.wait(2s);
+    ASSERT_TRUE(s.resume("next").ok());
+    Request late = publication_of(draft->handle().log().manifest());
+    late.mutable_publish()->set_replaces(true);
+    late.mutable_publish()->mutable_target()->set_session_id(id);
+    ask(s.client("relay"), s.nodes()[0], addressed(late, s.nodes()[0].id(), {}));
+    ASSERT_NE(s.manifest(kName)->heir(), 0);
+    holders = s.holders();
+  }
+  bool outlasts_the_loss_of_its_end() {
+    holders.resize(8);
+    power_cycle(holders);
+    s.wait(10s);
+    return seen(s).starts_with("lost") && s.manifest(kName).value_or(wire::Manifest()).id() == id;
+  }
+
+  const uint64_t id = owner.handle().log().manifest().id();
+};
+
+TEST_F(LapsedHeirElsewhere, ReplacesNoSessionWhoseEndIsLost) {
+  EXPECT_TRUE(outlasts_the_loss_of_its_end());
+  // A gateway would refuse the removal too, but not one of 0.3.0.
+  EXPECT_EQ(s.world().count("delete.without_a_mark"), 0);
+}
+
+TEST_F(LapsedHeirElsewhere, NorWhileTheSlotsThatRememberTheResumeAreSilent) {
+  for (size_t slot = 8; slot < holders.size(); ++slot) holders[slot]->crash();
+  EXPECT_TRUE(outlasts_the_loss_of_its_end());
+}
+
 void corrupt_three_slots(Scenario& s, const wire::Extent& extent) {
   std::vector<Node*> nodes = holders_of(s, extent);
   nodes.resize(3);

@@ -207,6 +207,17 @@ INSTANTIATE_TEST_SUITE_P(Few, DeadRacks,
                                          Outage{9, 3, 2, 9}, Outage{10, 3, 3, 8}),
                          name_of_outage);
 
+TEST_F(FewestRacks, ControlLoseNothingInTen) {
+  start({.racks = 10});
+  leave("s", 2, 0);
+  const std::vector<Node*> old = holders("s");
+  for (int slot = 0; slot < 5; ++slot) {
+    slot < 2 ? old[slot]->power_off() : power_cycle({old[slot]});
+    run_for(10min);
+  }
+  expect_intact("s");
+}
+
 using RebootsBesideDeadRacks = DeadRacks;
 
 TEST_P(RebootsBesideDeadRacks, LoseNothing) {
