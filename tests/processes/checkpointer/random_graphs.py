@@ -58,15 +58,26 @@ def update(rng, word, is_wide):
     return {"log": [word]} | {key: value for key, value in values.items() if rng.random() < 0.4}
 
 
-def random_graph(rng, failures, saver, is_wide, depth=0, alone=True):
+class Past:
+    """What the nodes of a story have done, whichever worker ran them."""
+
+    def __init__(self):
+        self.answers, self._failures = set(), set()
+
+    def ask(self, question):
+        self.answers.add((question, answer := interrupt(question)))
+        return answer
+
+    def fail_once(self, word):
+        if word not in self._failures:
+            self._failures.add(word)
+            raise ZeroDivisionError
+
+
+def random_graph(rng, past, saver, is_wide, depth=0, alone=True):
     """A chain of stages. Only a node that runs `alone` may fail, since that cancels its
     neighbours."""
     builder = StateGraph(Wide if is_wide else State)
-
-    def fail_once(word):
-        if word not in failures:
-            failures.add(word)
-            raise ZeroDivisionError
 
     def node(alone, then=None):
         name, kind, seed = f"n{depth}{len(builder.nodes)}", rng.random(), rng.random()
@@ -75,7 +86,7 @@ def random_graph(rng, failures, saver, is_wide, depth=0, alone=True):
             kind < 0.25 and depth < 2
         ):  # LangGraph lets a subgraph remember only if its calls take turns.
             inner = random_graph(
-                rng, failures, rng.choice([None, alone or None]), is_wide, depth + 1, alone
+                rng, past, rng.choice([None, alone or None]), is_wide, depth + 1, alone
             )
 
         def run(state):
@@ -89,10 +100,10 @@ def random_graph(rng, failures, saver, is_wide, depth=0, alone=True):
                 )
             for question in range((kind > 0.75) + (kind > (0.82 if is_wide else 0.92))):
                 if is_wide and alone and (question or kind > 0.95):
-                    fail_once(word)
-                word += interrupt(f"{word} asks {question}")
+                    past.fail_once(word)
+                word += past.ask(f"{word} asks {question}")
             if alone and 0.65 < kind < 0.78:
-                fail_once(word)
+                past.fail_once(word)
             values = update(random.Random(f"{seed}{word}"), word, is_wide)
             if is_wide and alone:
                 values["changed_by_nodes"] = extend(state.get("changed_by_nodes", []), [[word]])
@@ -144,9 +155,9 @@ def is_crowded(graph, state):
     return len(nodes) > 1 and any((it.metadata or {}).get("alone") for it in nodes)
 
 
-def random_function(rng, failures, saver, is_wide):
+def random_function(rng, past, saver, is_wide):
     rounds = [(rng.randint(1, 3), rng.random()) for _ in range(rng.randint(1, 4))]
-    inner = random_graph(rng, failures, rng.choice([None, True]), is_wide, depth=1)
+    inner = random_graph(rng, past, rng.choice([None, True]), is_wide, depth=1)
 
     @task
     def work(word):
@@ -158,7 +169,7 @@ def random_function(rng, failures, saver, is_wide):
         for width, kind in rounds:
             log += [done.result() for done in [work(f"{len(log)}" + "." * n) for n in range(width)]]
             log += (
-                [interrupt(f"after {len(log)}")]
+                [past.ask(f"after {len(log)}")]
                 if kind < 0.5
                 else inner.invoke({"log": []}, {"recursion_limit": 40})["log"]
                 if kind < 0.7

@@ -8,6 +8,7 @@ import os
 import random
 import re
 import uuid
+from collections import defaultdict
 from contextlib import nullcontext
 
 import pytest
@@ -15,7 +16,7 @@ import shardkeep
 from langchain_core.messages import BaseMessage
 from langgraph.graph import END
 from langgraph.types import Command, Interrupt, StateSnapshot
-from random_graphs import is_crowded, random_function, random_graph, update
+from random_graphs import Past, is_crowded, random_function, random_graph, update
 from reference_saver import Reference, without_langgraphs_own_faults
 from shardkeep.langgraph import ShardkeepSaver
 
@@ -60,15 +61,16 @@ def story(seed, savers, is_wide):
     """Yields what a user does and sees. Each call goes to one of the workers.
 
     A wide story also streams, deletes runs, repeats an answer after an error, and leaves out the id
-    of a lone question. The reference always gets the id, which says what the answer was meant for.
+    of a lone question, unless that has taken another answer. The reference always gets the id, which
+    says what the answer was meant for.
     """
-    rng, failures, thread = (
+    rng, nodes, thread = (
         random.Random(seed),
-        set(),
+        Past(),
         {"configurable": {"thread_id": uuid.uuid4().hex}},
     )
     make = random_function if seed % 5 == 4 else random_graph
-    workers = [make(random.Random(seed), failures, saver, is_wide) for saver in savers]
+    workers = [make(random.Random(seed), nodes, saver, is_wide) for saver in savers]
 
     def call(method, *arguments, **options):
         async def asynchronously():
@@ -83,6 +85,9 @@ def story(seed, savers, is_wide):
         )
         return list(result) if is_listing else result
 
+    def taken_by(id_):
+        return {answer for _, answer in sent[id_] & nodes.answers}
+
     def answer(method, given, *arguments, **options):
         """Our saver refuses some ids of questions that no longer wait. The reference ignores them."""
         draws = rng.getstate()
@@ -90,13 +95,13 @@ def story(seed, savers, is_wide):
             return call(method, given, *arguments, **options)
         except shardkeep.Invalid as error:
             named, is_old, _ = str(error).partition("have been answered")
-            if not is_old or any(it.id in named for it in state.interrupts):
+            if not is_old or not all(map(taken_by, re.findall("[0-9a-f]{32}", named))):
                 raise
         rng.setstate(draws)
         resume = {id_: it for id_, it in given.resume.items() if id_ not in named} | {"0" * 32: ""}
         return answer(method, Command(update=given.update, resume=resume), *arguments, **options)
 
-    state, history = call("get_state", thread), []
+    state, history, sent = call("get_state", thread), [], defaultdict(set)
     is_ours, failed, edited = isinstance(savers[0], ShardkeepSaver), None, set()
     runs = [f"{seed}.{turn}" for turn in range(20 if is_wide else 15)]
     for turn, run in enumerate(runs):
@@ -136,10 +141,13 @@ def story(seed, savers, is_wide):
             answers = {}  # The reference keeps a task's first result, even if it now has another.
         if failed and where == "thread":
             what, answers = "go on", failed
+        for asked in at.interrupts:
+            sent[asked.id].add((asked.value, answers.get(asked.id)))
         resume, failed = answers or None, None
         head = state.config["configurable"].get("checkpoint_id")
         is_lone = len(answers) == 1 and where == "thread" and not prunes and head not in edited
-        if is_wide and is_lone and rng.random() < 0.7 and is_ours:
+        is_open = all(taken_by(id_) <= {it} for id_, it in answers.items())
+        if is_wide and is_lone and rng.random() < 0.7 and is_ours and is_open:
             (resume,) = answers.values()
         if what in ("update", "copy", "command") or where == "subgraph":
             edited.add(head)  # An id and a bare answer differ after these.

@@ -186,6 +186,8 @@ def test_nor_does_one_whose_task_was_cancelled_while_its_subgraph_asked(saver):
             async for _, chunk in chunks:
                 if asked(chunk):
                     break
+        while len(asyncio.all_tasks()) > 1:  # The run ends in the background.
+            await asyncio.sleep(0.01)
         with pytest.raises(shardkeep.Unavailable):
             await graph.ainvoke(Command(resume="yes"), thread)
 
