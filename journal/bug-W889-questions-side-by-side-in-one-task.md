@@ -22,8 +22,12 @@ This replaced three special cases: the notes of retried tasks, those of twin cal
 **Wrong guesses.** That a retry's scratchpad counts its calls of tasks: LangGraph uses the first try's for those. That a named answer may follow its question to any new id: the random graphs showed that a
 replayed subgraph must ask again. That a coroutine's `cr_await` leads to all that it awaits: it ends at an async generator.
 
-**The cost.** A question on a strand without a name must have the same value in each run, and two there with equal values cannot be told apart. A tool's question must be shown again after its arguments were
-edited. The ids of both kinds differ from LangGraph's, and hold a hash of that value or those arguments, which an encrypting serialiser does not cover. Records of writes have the new fields `answers` and
+An independent attempt to break the fix found three more. Two tools that called the same inner tool had one name, so the outermost now counts. Equal calls were numbered as they arrived, and now by their place in
+the message. And a blocking function that an async node awaited had no strand, so its question could not be worded anew. The search for callers now crosses from its thread to that coroutine.
+It also found that a lone tool of 0.3.0 lost its answers if it reworded its questions, so the only call of a `ToolNode` now counts as the node's own code. And the digest of a value lacked its class.
+
+**The cost.** A question on a strand without a name must have the same value in each run, and two there with equal values cannot be told apart. The question of one of several tools must be shown again after its arguments were
+edited, or if 0.3.0 stored it in other words. The ids of both kinds differ from LangGraph's, and hold a hash of that value or those arguments, which an encrypting serialiser does not cover. Records of writes have the new fields `answers` and
 `pinned`, which older releases ignore. The saver relies on more of LangGraph's private names, and on the callbacks of asyncio's tasks.
 
 **Tests.** `test_questions_of_one_task.py` and `test_nor_to_another_call_of_interrupt_beside_its_own`. A try that fails early now keeps all its task's answers, so one older test expects its last answer to be taken where it was refused.

@@ -156,8 +156,9 @@ class Questions:
         return [
             answer
             for at in own
+            if (answered := self._log.header(at).get("answers"))
             for taken in self._values(at, RESUME)
-            for id_, answer in zip(self._log.header(at).get("answers", ()), taken)
+            for id_, answer in zip(answered, taken)
             if id_ in ids
         ]
 

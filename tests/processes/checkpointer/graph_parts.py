@@ -2,6 +2,7 @@
 
 import operator
 import uuid
+from dataclasses import dataclass
 from typing import Annotated, TypedDict
 
 import pytest
@@ -13,6 +14,16 @@ from langgraph.types import Command, interrupt
 
 class State(TypedDict):
     log: Annotated[list, operator.add]
+
+
+@dataclass
+class Approve:
+    order: int
+
+
+@dataclass
+class Reject:
+    order: int
 
 
 def new_thread():

@@ -14,7 +14,7 @@ from langchain_core.runnables.config import ContextThreadPoolExecutor
 from langchain_core.tools import StructuredTool
 from langgraph.func import task
 from langgraph.graph import MessagesState
-from langgraph.prebuilt import ToolNode
+from langgraph.prebuilt import ToolNode, ToolRuntime
 from langgraph.types import Command, RetryPolicy, interrupt
 from shardkeep.langgraph import ShardkeepSaver
 
@@ -108,6 +108,20 @@ def wrapping(race):
     return ToolNode([tool_of(lambda word: "")], wrap_tool_call=wrap, awrap_tool_call=awrap)
 
 
+def nesting(race):
+    def act(word: str):
+        tool_of(lambda role: race.ask(word)).invoke({"role": "boss"})
+
+    return ToolNode([tool_of(act)])
+
+
+def by_their_ids(race):
+    def act(word: str, runtime: ToolRuntime):
+        race.ask(WORDS[int(runtime.tool_call_id)])
+
+    return ToolNode([tool_of(act)])
+
+
 def by_itself(race):
     def threads(_):
         with ContextThreadPoolExecutor(len(WORDS)) as pool:
@@ -123,6 +137,8 @@ SIDE_BY_SIDE = {
     "tools": lambda race: ToolNode([tool_of(race.ask, race.aask)]),
     "blocking tools": lambda race: ToolNode([tool_of(race.ask)]),
     "wrapped tools": wrapping,
+    "nested tools": nesting,
+    "equal tools": by_their_ids,
     "own strands": by_itself,
     "batch": lambda race: (lambda _: [*WORDS]) | RunnableLambda(race.ask).map() | (lambda _: None),
 }
@@ -137,7 +153,7 @@ def test_questions_side_by_side_keep_their_answers_in_any_order(saver, shape, is
     race = Race(lambda word: [word, next(calls)])
     chat, ids = Chat(saver, SIDE_BY_SIDE[shape](race), is_async, is_named), set()
     race.order += WORDS
-    chat.begin(*WORDS)
+    chat.begin(*("same" if shape == "equal tools" else it for it in WORDS))
     for _ in WORDS:
         ids.add(chat.shown.id)
         word, chat.is_async = chat.shown.value[0], not chat.is_async
@@ -236,7 +252,10 @@ def test_a_retry_gives_no_answer_to_another_call(saver, callee, fails, is_async,
 
 @NAMED
 @pytest.mark.parametrize("is_async", [False, True, "events"])
-@pytest.mark.parametrize("shape", ["node", "runnable", "tool", "task", "subgraph", "metadata"])
+@pytest.mark.parametrize(
+    "shape",
+    ["node", "runnable", "tool", "task", "subgraph", "metadata", "blocking", "fresh arguments"],
+)
 def test_a_lone_question_may_be_worded_anew(saver, shape, is_async, is_named):
     got, calls = [], itertools.count()
 
@@ -253,6 +272,8 @@ def test_a_lone_question_may_be_worded_anew(saver, shape, is_async, is_named):
     node = {
         "node": ask,
         "runnable": RunnableLambda(str) | RunnableLambda(ask, aask),
+        "blocking": RunnableLambda(str) | RunnableLambda(ask),
+        "fresh arguments": RunnableLambda(lambda _: {"word": str(next(calls))}) | tool_of(ask),
         "tool": ToolNode([tool_of(ask, aask)]),
         "task": RunnableLambda(lambda _: task(ask)("pay").result(), call_a_task),
         "subgraph": chain(MessagesState, ask=ask).compile(),
@@ -290,3 +311,14 @@ def test_a_call_that_the_node_has_retried_by_itself_takes_a_bare_answer(saver):
     agent = chain(MessagesState, ask=ask).compile().with_retry(wait_exponential_jitter=False)
     chat = Chat(saver, agent, False)
     assert (chat.begin(), chat.answer("yes"), got) == (["pay"], [], ["yes"])
+
+
+@ASYNC
+def test_the_only_tool_call_may_be_edited_together_with_its_answer(saver, is_async):
+    got, calls = [], [{"name": "act", "args": {"word": "pay less"}, "id": "0"}]
+    chat = Chat(
+        saver, ToolNode([tool_of(lambda word: got.append((word, interrupt(word))))]), is_async
+    )
+    chat.begin("pay")
+    chat.send(Command(resume="yes", update={"messages": [AIMessage("", tool_calls=calls)]}))
+    assert got == [("pay less", "yes")]

@@ -7,7 +7,7 @@ from contextlib import aclosing, suppress
 import numpy
 import pytest
 import shardkeep
-from graph_parts import asked, asked_instead, asking, chain, new_thread, routed
+from graph_parts import Approve, Reject, asked, asked_instead, asking, chain, new_thread, routed
 from langchain_core.runnables import RunnableLambda
 from langgraph.errors import GraphInterrupt
 from langgraph.func import task
@@ -280,6 +280,16 @@ def test_a_second_answer_that_differs_is_refused_and_runs_nothing(saver, durabil
     graph.update_state(thread, None, "__copy__")
     graph.invoke(Command(resume="no"), thread)
     assert got == ["yes", "no"]
+
+
+def test_so_is_one_that_differs_only_in_its_class(saver):
+    graph = chain(pay=lambda it: interrupt("pay") and failing([ConnectionError()])(it))
+    graph, thread = graph.compile(saver), new_thread()
+    graph.invoke({"log": []}, thread)
+    with pytest.raises(ConnectionError):
+        graph.invoke(Command(resume=Approve(1)), thread)
+    with pytest.raises(shardkeep.Invalid, match="another answer"):
+        graph.invoke(Command(resume=Reject(1)), thread)
 
 
 @pytest.mark.parametrize("amount", [5, float("nan"), numpy.arange(3)], ids=str)
