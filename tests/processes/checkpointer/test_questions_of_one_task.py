@@ -322,3 +322,15 @@ def test_the_only_tool_call_may_be_edited_together_with_its_answer(saver, is_asy
     chat.begin("pay")
     chat.send(Command(resume="yes", update={"messages": [AIMessage("", tool_calls=calls)]}))
     assert got == [("pay less", "yes")]
+
+
+@pytest.mark.known_bug("W898", "assert race.got ==")
+@pytest.mark.parametrize("case", ["equal values", "control"])
+def test_equal_questions_of_a_nodes_own_threads_keep_their_answers(saver, case):
+    race = Race(lambda word: word if case == "control" else "sure?")
+    chat = Chat(saver, by_itself(race), False)
+    race.order += WORDS
+    chat.begin()
+    race.order += reversed(WORDS)
+    chat.answer("yes")
+    assert race.got == {("look", "yes")}
