@@ -18,6 +18,7 @@ def test_certs_keeps_an_authoritys_key_whose_certificate_is_missing(shell):
 def test_etcds_hosts_may_have_spaces_between_them(shell):
     said = shell.run("certs", "tls", "--etcd-hosts", "one , fd00:0::1").decode()
     assert "valid for one, fd00::1." in said  # Only an address is shortened.
+    assert "no host" in shell.run("certs", "tls", "--etcd-hosts", "one:2379", code=2)
 
 
 @pytest.mark.parametrize(

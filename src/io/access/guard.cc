@@ -18,12 +18,14 @@ bool has_expired(const Claims& claims) {
 }
 
 // Nodes know each other by certificate, so none would notice that another's clock or keys make it
-// refuse tokens. A survey therefore compares both (core/repair/steward/safety.cc).
-Responder telling_clock_and_keys(uint64_t keys, Responder respond) {
-  return [keys, respond = std::move(respond)](Reply reply, Bytes payload) {
+// refuse tokens. A survey therefore compares both (core/repair/steward/safety.cc). Nor would they
+// notice an expired certificate, since their connections stay open.
+Responder telling_credentials(uint64_t keys, bool is_trusted, Responder respond) {
+  return [keys, is_trusted, respond = std::move(respond)](Reply reply, Bytes payload) {
     if (reply.has_safety()) {
       reply.mutable_safety()->set_unix_s(time(nullptr));
       reply.mutable_safety()->set_token_keys(keys);
+      if (!is_trusted) reply.mutable_safety()->add_nodes_with_bad_certificates();
     }
     respond(reply, std::move(payload));
   };
@@ -93,7 +95,8 @@ class Guard::GuardedService final : public ConnectionService {
     if (!claims_ || claims_->tenant.empty()) {
       if (request.has_node_status()) {
         guard_.refresh_keys();
-        respond = telling_clock_and_keys(guard_.keys_.digest(), std::move(respond));
+        respond =
+            telling_credentials(guard_.keys_.digest(), guard_.is_trusted_(), std::move(respond));
       }
       if (claims_) respond = with_own_contacts(guard_.find_address_, std::move(respond));
       if (request.has_slot_limit()) return place(request, std::move(respond));

@@ -26,6 +26,7 @@ class Guard final : public Authenticator {
 
   std::unique_ptr<ConnectionService> admit(std::function<bool()> is_node) override;
   bool is_administrator(std::string_view token);
+  void report_certificate(std::function<bool()> is_trusted) { is_trusted_ = std::move(is_trusted); }
   // Only tokens state quotas, so this adds that of the last one with which the tenant has
   // connected.
   void add_quota(wire::UsagePage::Entry& tenant) const;
@@ -41,6 +42,7 @@ class Guard final : public Authenticator {
   Service& node_;
   const Storage& store_;
   FindAddress find_address_;
+  std::function<bool()> is_trusted_ = [] { return true; };
   std::filesystem::path keys_file_;
   WatchedFiles watch_;
   TokenKeys keys_;

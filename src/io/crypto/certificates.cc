@@ -124,13 +124,16 @@ Result<Identity> find_or_make_authority(const std::filesystem::path& folder) {
   return authority;
 }
 
+bool is_numeric(const std::string& host) {
+  in6_addr number{};
+  return inet_pton(AF_INET, host.c_str(), &number) == 1 ||
+         inet_pton(AF_INET6, host.c_str(), &number) == 1;
+}
+
 Extensions leaf_for(const std::vector<std::string>& hosts) {
   std::vector<std::string> names;
   for (const std::string& host : hosts) {
-    in6_addr number{};
-    const bool numeric = inet_pton(AF_INET, host.c_str(), &number) == 1 ||
-                         inet_pton(AF_INET6, host.c_str(), &number) == 1;
-    names.push_back((numeric ? "IP:" : "DNS:") + host);
+    names.push_back((is_numeric(host) ? "IP:" : "DNS:") + host);
   }
   return {{NID_basic_constraints, "critical,CA:FALSE"},
           {NID_key_usage, "critical,digitalSignature"},
@@ -156,6 +159,10 @@ std::string host_of(const GENERAL_NAME& name) {
 // A renewal keeps the hosts, because nodes would refuse an etcd whose certificate lacks them.
 Result<std::vector<std::string>> choose_etcd_hosts(const std::filesystem::path& folder,
                                                    const CertificateOptions& options) {
+  for (const std::string& host : options.etcd_hosts) {
+    if (!is_numeric(host) && host.find_first_of(":/ ") != std::string::npos)
+      return Error{ErrorCode::kInvalid, host + " is no host: leave out any scheme and port"};
+  }
   if (!options.etcd_hosts.empty()) return options.etcd_hosts;
   if (std::error_code ignored; exists(folder / "etcd.pem", ignored)) return etcd_hosts_in(folder);
   return std::vector<std::string>{"localhost", "127.0.0.1"};

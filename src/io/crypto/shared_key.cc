@@ -163,6 +163,11 @@ std::optional<SharedKey> Keyring::key_to_offer() {
   return time(nullptr) < expires_ ? own_ : std::nullopt;
 }
 
+bool Keyring::has_expired() {
+  const std::lock_guard lock(mutex_);
+  return time(nullptr) >= expires_;
+}
+
 std::optional<SharedKey> Keyring::key_to_accept(const SharedKey::Identity& identity) {
   const auto own = key_to_offer();
   if (!nodes_secret_ || !own || identity.issuer != own->identity.issuer) return std::nullopt;

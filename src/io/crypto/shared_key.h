@@ -35,6 +35,7 @@ class Keyring {
   static Keyring& of(const SSL_CTX* context);
 
   std::optional<SharedKey> key_to_offer();
+  bool has_expired();
 
   // Call it before a handshake with a node. If that turns out to be a full one, it fills `ticket`,
   // which proves nothing until the handshake has succeeded. Only then may it be kept.

@@ -139,6 +139,11 @@ bool Tls::wants_a_ticket() {
   return use && files_.size() == 1 && !Keyring::of(current_context().get()).key_to_offer();
 }
 
+bool Tls::is_trusted() {
+  const OpenSslUse use;
+  return use && !Keyring::of(current_context().get()).has_expired();
+}
+
 TlsSession Tls::start(const std::string& peer_name) {
   TlsSession session(SSL_new(current_context().get()));
   check(session != nullptr, "OpenSSL has memory for a session");

@@ -41,6 +41,8 @@ class Tls {
 
   // Whether a full handshake would bring a ticket, which later ones can use.
   bool wants_a_ticket();
+  // Whether a node would now accept its own certificate from a peer.
+  bool is_trusted();
 
  private:
   using Files = std::vector<std::filesystem::path>;  // The authority; a certificate; its key.

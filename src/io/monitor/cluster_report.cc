@@ -156,6 +156,9 @@ void sum_up(ClusterReport& cluster) {
   for (const std::string& name : cluster.safety.nodes_with_other_keys()) {
     cluster.alarms.push_back(fmt::format("{}: {}", name, repair::kOtherKeys));
   }
+  for (const std::string& name : cluster.safety.nodes_with_bad_certificates()) {
+    cluster.alarms.push_back(fmt::format("{}: {}", name, repair::kBadCertificate));
+  }
   for (const std::string& name : cluster.safety.nodes_with_bad_links()) {
     cluster.alarms.push_back(fmt::format("{}: {}", name, repair::kBadLinks));
   }

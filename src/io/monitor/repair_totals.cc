@@ -35,6 +35,9 @@ std::string why_not_known(const wire::Safety& safety) {
   if (!safety.nodes_with_other_keys().empty()) {
     return printable(safety.nodes_with_other_keys(0)) + " has other token keys";
   }
+  if (!safety.nodes_with_bad_certificates().empty()) {
+    return printable(safety.nodes_with_bad_certificates(0)) + " has no valid certificate";
+  }
   if (!safety.nodes_with_bad_links().empty()) {
     return printable(safety.nodes_with_bad_links(0)) + " cannot exchange large messages";
   }

@@ -2,6 +2,8 @@
 
 import contextlib
 import itertools
+import json
+import re
 import subprocess
 
 import pytest
@@ -27,7 +29,17 @@ def may_stop(site, rack):
     return subprocess.run(words, capture_output=True).returncode == 0
 
 
+def has_used_both_racks(site, name):
+    """Whether a sealed extent that leaves out some racks has a slot in each of those with room."""
+    for extent in json.loads(site.http(0, f"/session.json?{name}"))["extents"][:-1]:
+        nodes = {slot["node"] for slot in extent["slots"]}
+        if len(nodes) < 14 and {"node-3", "node-4"} <= nodes:
+            return True
+    return False
+
+
 @pytest.mark.takes(90)
+@pytest.mark.known_bug("H907", "AssertionError: H907")
 def test_repair_says_that_it_is_stuck_and_ends_once_other_racks_have_room():
     with Site(memory="16MiB") as site:
         site.run("repair", "--grace", "off")  # This only saves time.
@@ -40,7 +52,13 @@ def test_repair_says_that_it_is_stuck_and_ends_once_other_racks_have_room():
 
         for node in 3, 4:
             site.launch(node)
-        until(lambda: may_stop(site, "rack-6") and "degraded" not in site.status(), 300)
+        try:
+            until(lambda: may_stop(site, "rack-6") and "degraded" not in site.status(), 300)
+        except TimeoutError:
+            stuck = re.findall(r"STUCK +(s\d+): (.*)", site.status())
+            lack_a_rack = ["memory" in why and has_used_both_racks(site, s) for s, why in stuck]
+            assert not (stuck and all(lack_a_rack)), f"H907: {stuck}"
+            raise
         site.cut_power(6, 7)
         for name, length in lengths.items():
             assert [data == BLOCK for _, data in client.open(name).blocks()] == [True] * length

@@ -1,9 +1,9 @@
-"""One node has missed a change of `token.keys`. Nodes know each other by certificate, so only
-clients notice."""
+"""One node has missed a change of `token.keys` or of its certificate, and only clients notice."""
 
 import os
 import shutil
 import subprocess
+import urllib.error
 
 import pytest
 import shardkeep
@@ -54,3 +54,25 @@ def test_only_the_node_with_stale_keys_may_be_stopped_until_it_has_the_new_ones(
         until(lambda: site.may_stop("node-1"))
         site.kill(1)
         until(resumes)
+
+
+@pytest.mark.takes(20)
+def test_nodes_do_not_count_on_one_whose_certificate_has_expired():
+    def verdict():
+        try:
+            site.http(1, "/ok-to-stop/node-2")
+        except urllib.error.HTTPError as refusal:
+            return refusal.read().decode()
+        return "yes"
+
+    def sign_for(days):
+        sign = f"openssl x509 -in node.pem -CA ca.pem -CAkey ca.key -days {days} -out new"
+        subprocess.run(sign.split(), cwd=site.dir / "own", check=True)
+        os.replace(site.dir / "own" / "new", site.dir / "own" / "node.pem")
+
+    with TwoFolders(7000, racks=3) as site:
+        until(lambda: verdict() == "yes")
+        sign_for(-1)
+        until(lambda: "node-0: " in verdict())
+        sign_for(1)
+        until(lambda: verdict() == "yes")

@@ -181,14 +181,13 @@ class Survey : public Operation {
       sum.set_unreachable_sessions(sum.unreachable_sessions() + part.unreachable_sessions());
       sum.set_sessions_on_last_hope(sum.sessions_on_last_hope() + part.sessions_on_last_hope());
       sum.set_sparing_nodes(sum.sparing_nodes() + part.sparing_nodes());
-      if (!part.nodes_with_bad_links().empty() && !is_stopping(i) &&
-          sum.nodes_with_bad_links_size() < kMaxNamedInRefusal) {
-        sum.add_nodes_with_bad_links(members_[i].name());
-      }
-      if (!part.nodes_with_stalled_disks().empty() && !is_stopping(i) &&
-          sum.nodes_with_stalled_disks_size() < kMaxNamedInRefusal) {
-        sum.add_nodes_with_stalled_disks(members_[i].name());
-      }
+      const auto name_if_any = [&](const auto& of_part, auto* names) {
+        if (!of_part.empty() && !is_stopping(i) && names->size() < kMaxNamedInRefusal)
+          *names->Add() = members_[i].name();
+      };
+      name_if_any(part.nodes_with_bad_links(), sum.mutable_nodes_with_bad_links());
+      name_if_any(part.nodes_with_stalled_disks(), sum.mutable_nodes_with_stalled_disks());
+      name_if_any(part.nodes_with_bad_certificates(), sum.mutable_nodes_with_bad_certificates());
       sum.set_epoch(mix(sum.epoch(), part.epoch()));
       if (part.has_margin()) lower_margin(static_cast<int>(part.margin()), sum);
       for (const auto& session : part.sessions()) name_session(session.name(), session.why(), sum);
@@ -263,7 +262,8 @@ bool is_certain(const wire::Safety& safety) {
   return safety.silent_nodes().empty() && safety.lagging_nodes().empty() &&
          safety.unchecked_sessions() == 0 && safety.unseen_racks() == 0 &&
          safety.nodes_with_wrong_clocks().empty() && safety.nodes_with_other_keys().empty() &&
-         safety.nodes_with_bad_links().empty() && safety.nodes_with_stalled_disks().empty();
+         safety.nodes_with_bad_links().empty() && safety.nodes_with_stalled_disks().empty() &&
+         safety.nodes_with_bad_certificates().empty();
 }
 
 bool is_whole(const wire::Safety& safety) {
@@ -294,6 +294,7 @@ std::string why_not_safe(const wire::Safety& safety, bool with_names) {
   }
   add_nodes(safety.nodes_with_wrong_clocks(), kWrongClock);
   add_nodes(safety.nodes_with_other_keys(), kOtherKeys);
+  add_nodes(safety.nodes_with_bad_certificates(), kBadCertificate);
   add_nodes(safety.nodes_with_bad_links(), kBadLinks);
   add_nodes(safety.nodes_with_stalled_disks(),
             "its disk takes seconds to answer, so sessions cannot count on it: mend the disk, or "

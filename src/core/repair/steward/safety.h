@@ -34,6 +34,9 @@ inline constexpr const char* kBadLinks =
 inline constexpr const char* kOtherKeys =
     "token.keys differs from most nodes', so valid tokens may be refused or revoked ones accepted: "
     "copy the latest file to all nodes";
+inline constexpr const char* kBadCertificate =
+    "node.pem has expired, or ca.pem does not vouch for it, so new clients refuse the node: copy "
+    "the latest files to it";
 
 // Asks every member about the sessions of which it is the steward. `name` is that of a node or a
 // rack. An empty one asks whether any node may stop.
