@@ -32,7 +32,7 @@ class Memory : public ClusterTest {
   // An empty node has one entry, for what it knows of the catalog. That entry moves when it
   // changes, and may leave a hole in the index of free space.
   void expect_all_comes_back() {
-    constexpr uint64_t kEntryBytes = 32;
+    constexpr uint64_t kEntryBytes = 48;  // Any two entries take more.
     constexpr uint64_t kHoleBytes = 144;
     const auto is_empty = [&](const ClusterReport::Node& node) {
       const wire::MemoryUse& memory = node.report.memory();

@@ -66,8 +66,9 @@ def test_nodes_do_not_count_on_one_whose_certificate_has_expired():
         return "yes"
 
     def sign_for(days):
-        sign = f"openssl x509 -in node.pem -CA ca.pem -CAkey ca.key -days {days} -out new"
-        subprocess.run(sign.split(), cwd=site.dir / "own", check=True)
+        ask = "openssl x509 -x509toreq -in node.pem -key node.key -copy_extensions copy"
+        sign = f"openssl x509 -req -CA ca.pem -CAkey ca.key -copy_extensions copy -days {days}"
+        subprocess.run(f"{ask} | {sign} -out new", shell=True, cwd=site.dir / "own", check=True)
         os.replace(site.dir / "own" / "new", site.dir / "own" / "node.pem")
 
     with TwoFolders(7000, racks=3) as site:
