@@ -43,11 +43,13 @@ class History {
     size_t shortest = 0;  // Less than blocks.size() after a write in doubt.
     bool may_be_deleted = false, end_called_lost = false, recovered = false, end_excused = false,
          end_called_lost_for_good = false;
-    bool knows_only_its_seeds = false;  // Its client has restarted, and has had no answer since.
-    bool is_rolled_back = false;        // It has come from a snapshot, and is not recovered yet.
-    bool must_be_whole = false;         // Its slots have every write for that recovery to find.
-    bool is_intact = false;             // No node has lost anything since the snapshot either.
-    Forgotten forgotten = Forgotten::kNothing;
+    bool knows_only_its_seeds = false;    // Its client has restarted, and has had no answer since.
+    bool is_rolled_back = false;          // It has come from a snapshot, and is not recovered yet.
+    bool must_be_whole = false;           // Its slots have every write for that recovery to find.
+    bool is_intact = false;               // No node has lost anything since the snapshot either.
+    bool has_met_a_forget = false;        // Of a node that had one of its slots.
+    wire::Manifest undone;                // Its last manifest before the rollback.
+    uint64_t open_in_the_snapshot = 0;    // That extent's position.
     bool is_whole_unless_listed = false;  // Its last state before the rollback is known.
     int life = 0;                         // Rises when it expires or is recovered.
     int calls_left = 0;
@@ -182,6 +184,7 @@ class History {
   void find_in_the_snapshot(Session& session);
   // Runs the operator's command until it has recovered every session, beside all other faults.
   void accept_rollback(int era, uint64_t epoch_of_the_snapshot, Duration taken_at);
+  uint32_t blocks_in_no_arena(const Session& session);
   void on_rolled_back_manifest(Session& session, const wire::Manifest& manifest);
 
   template <typename T>
@@ -241,7 +244,7 @@ class History {
   int faults_made_ = 0, texts_made_ = 0, deaths_ = 0, partial_cuts_ = 0, strikes_left_ = 20;
   ptrdiff_t departed_ = 0;
   int era_ = 0;  // Rises when etcd is rolled back.
-  bool rolling_back_ = false, working_ = true, injecting_ = true;
+  bool rolling_back_ = false, working_ = true, injecting_ = true, has_forgotten_ = false;
   Revision backup_ = 0;
   Duration backup_at_{}, rolled_back_at_ = -1h;
   std::string violation_;

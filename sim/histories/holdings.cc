@@ -71,33 +71,30 @@ Holdings::Holdings(Cluster& cluster, const wire::Manifest& manifest,
   }
 }
 
-Forgotten forgotten_of(Cluster& cluster, const wire::Manifest& manifest) {
-  struct Tally {
-    int width = 0;
-    int voters_left = 0;
-    bool has_lost_a_slot = false;
-  };
-  std::map<uint64_t, Tally> extents;
-  for (const wire::Extent& extent : manifest.extents())
-    extents[extent.id()].width = extent.slots_size();
+bool has_a_forgotten_slot(Cluster& cluster, const wire::Manifest& manifest) {
+  bool has_one = false;
   for (Node& node : cluster.nodes()) {
-    if (!check_label(node.memory())) continue;
-    const bool is_forgotten = is_given_up(cluster, node);
+    if (!is_given_up(cluster, node) || !check_label(node.memory())) continue;
     scan_entries(node.memory(), [&](auto, const wire::StoredEntry& entry) {
-      if (entry.holding().session_id() != manifest.id()) return;
-      Tally& tally = extents[entry.extent()];
-      if (entry.holding().has_lineage()) tally.width = width_of(entry.holding().lineage().code());
-      tally.has_lost_a_slot |= is_forgotten;
-      tally.voters_left += !is_forgotten && entry.holding().incarnation() != 0 ? 1 : 0;
+      has_one |= entry.holding().session_id() == manifest.id();
     });
   }
-  Forgotten worst = Forgotten::kNothing;
-  for (const auto& [id, tally] : extents) {
-    if (!tally.has_lost_a_slot) continue;
-    worst = std::max(
-        worst, 2 * tally.voters_left > tally.width ? Forgotten::kASlot : Forgotten::kAMajority);
+  return has_one;
+}
+
+bool has_its_marks(Cluster& cluster, const wire::Manifest& manifest, uint64_t from) {
+  std::map<uint64_t, int> voters;
+  for (Node& node : cluster.nodes()) {
+    if (is_given_up(cluster, node) || !check_label(node.memory())) continue;
+    scan_entries(node.memory(), [&](auto, const wire::StoredEntry& entry) {
+      voters[entry.extent()] += entry.holding().incarnation() != 0 ? 1 : 0;
+    });
   }
-  return worst;
+  const auto has_its_mark = [&](const wire::Extent& extent) {
+    return extent.position() < from || voters[extent.id()] >= majority_of(extent);
+  };
+  return std::ranges::all_of(manifest.extents(), has_its_mark) &&
+         std::ranges::all_of(manifest.successors(), has_its_mark);
 }
 
 int Holdings::Record::margin_of(const std::set<uint32_t>& held, int needed) const {

@@ -29,8 +29,9 @@ struct Holdings {
   int least_spare_votes = 0;  // Of that and its reserved successors.
 };
 
-// What the nodes that an operator has given up take from a session, in any of its extents.
-enum class Forgotten : uint8_t { kNothing, kASlot, kAMajority };
-Forgotten forgotten_of(Cluster& cluster, const wire::Manifest& manifest);
+// Whether a node that an operator has given up has a slot of the session.
+bool has_a_forgotten_slot(Cluster& cluster, const wire::Manifest& manifest);
+// Whether the other nodes have a majority of the first slots of each extent from that position on.
+bool has_its_marks(Cluster& cluster, const wire::Manifest& manifest, uint64_t from);
 
 }  // namespace shardkeep::sim::histories

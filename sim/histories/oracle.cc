@@ -57,11 +57,12 @@ void History::excuse_the_departed() {
   };
   const auto departed = std::ranges::count_if(cluster_.nodes(), has_departed);
   if (std::exchange(departed_, departed) >= departed) return;
+  has_forgotten_ = true;
   for (Session& session : sessions_) {
     if (!session.manifest) continue;
     const Holdings held = on_all_nodes(session);
     session.end_excused |= held.least_spare_votes < 0;
-    session.forgotten = std::max(session.forgotten, forgotten_of(cluster_, *session.manifest));
+    session.has_met_a_forget |= has_a_forgotten_slot(cluster_, *session.manifest);
     for (uint32_t i = 0; i < session.blocks.size(); ++i)
       session.blocks[i].excused |= margin_of(held, session, i) < 0;
   }

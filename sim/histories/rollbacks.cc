@@ -101,7 +101,11 @@ void History::find_in_the_snapshot(Session& session) {
       session.is_whole_unless_listed && !session.end_excused && last_destruction_ < backup_at_;
   session.must_be_whole = session.is_intact || (session.is_whole_unless_listed && has_not_rolled &&
                                                 !session.end_excused);
-  if (!is_same) {
+  if (is_same) {
+    if (!session.is_rolled_back) session.undone = *before;
+    session.open_in_the_snapshot = open_extent(*session.manifest).position();
+  } else {
+    session.has_met_a_forget = has_forgotten_;  // What became of that life's slots is not known.
     reset(session);
     session.may_be_deleted = session.manifest.has_value();
   }
@@ -149,6 +153,15 @@ void History::accept_rollback(int era, uint64_t epoch_of_the_snapshot, Duration 
   });
 }
 
+// It goes by the undone manifest, so that no mistake of the retracing can excuse a block.
+uint32_t History::blocks_in_no_arena(const Session& session) {
+  const Holdings held(cluster_, session.undone, [](Node&) { return true; });
+  uint32_t blocks = 0;
+  for (uint32_t i = 0; i < session.blocks.size(); ++i)
+    blocks += margin_of(held, session, i) < 0 ? 1 : 0;
+  return blocks;
+}
+
 // A recovery must bring back the session's last state if it had everything to find, or if the
 // command does not list the session.
 void History::on_rolled_back_manifest(Session& session, const wire::Manifest& manifest) {
@@ -160,13 +173,17 @@ void History::on_rolled_back_manifest(Session& session, const wire::Manifest& ma
   consider_a_backup();
   if (awaits_recovery(manifest)) return;
   const bool is_undisturbed = last_destruction_ < rolled_back_at_;
-  if (session.forgotten == Forgotten::kAMajority) session.is_intact = session.must_be_whole = false;
+  if (session.has_met_a_forget &&
+      !has_its_marks(cluster_, session.undone, session.open_in_the_snapshot))
+    session.is_intact = session.must_be_whole = false;
   if (session.is_intact && is_undisturbed && manifest.was_cut_short())
     fail("wrong", "{} is listed as cut short, although it is all there", session.name);
-  if (session.is_intact && last_destruction_ < Duration{} &&
-      session.forgotten == Forgotten::kNothing && manifest.blocks_not_found() > 0)
+  if (session.is_intact && last_destruction_ < Duration{} && !session.has_met_a_forget &&
+      manifest.blocks_not_found() > 0)
     fail("wrong", "{} is said to lack blocks, although nothing was destroyed", session.name);
   if (session.must_be_whole && is_undisturbed) {
+    if (manifest.blocks_not_found() > blocks_in_no_arena(session))
+      fail("wrong", "{} is said to lack blocks that the nodes have", session.name);
     if (!was_retraced) fail("lost", "{} is given up, although it is all there", session.name);
   } else if (!session.is_whole_unless_listed || !is_undisturbed || manifest.was_cut_short()) {
     reset(session), session.recovered = true;

@@ -211,7 +211,8 @@ void History::read(Session& session, uint32_t index, std::function<void()> then,
     if (block.is_pinned && !got->info.critical)
       fail("wrong", "block {} of {} has become bulk", index, session.name);
     const auto lost_at = std::exchange(block.called_lost_at, {});
-    if (lost_at && !was_rolled_back(cluster_, *lost_at))
+    // A handle that has seen the header of an empty block has all of it, whatever the nodes have.
+    if (lost_at && !text.empty() && !was_rolled_back(cluster_, *lost_at))
       fail("returned", "block {} of {} was lost for good, and is back", index, session.name);
     if (!elsewhere) block.texts = {text};
     if (block.excused) excuse(session);
@@ -257,11 +258,10 @@ void History::on_deleted(Session& session) {
     fail("wrong", "{} has expired early", session.name);
   reset(session);
   session.manifest.reset();
-  session.recovered = false;
+  session.recovered = session.has_met_a_forget = false;
 }
 
 void History::reset(Session& session) {
-  session.forgotten = Forgotten::kNothing;
   ++session.life;
   session.blocks.clear();
   session.shortest = 0;

@@ -16,8 +16,8 @@ target_link_libraries(planted_scenarios INTERFACE ${scenario_libraries} GTest::g
 add_library(planted_campaign OBJECT EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/sim/main.cc)
 target_link_libraries(planted_campaign PUBLIC sim_histories sim_disks sim_rollbacks CLI11::CLI11)
 
-# `catcher` is "campaign", for its first 2,000 seeds, "histories" or "disks", for the first 400, or the name of a scenario.
-# A sixth argument is the text of an assertion that must stop that scenario.
+# `catcher` is "campaign", for its first 2,000 seeds, "histories", "disks" or "rollbacks", for the first 400,
+# or the name of a scenario. A sixth argument is the text of an assertion that must stop that scenario.
 function(plant name catcher file old new)
   set(bug ${CMAKE_CURRENT_BINARY_DIR}/${name})
   file(CONFIGURE OUTPUT ${bug}.old CONTENT "@old@" @ONLY)
@@ -43,9 +43,9 @@ function(plant name catcher file old new)
     add_test(NAME Planted.${name} COMMAND ${program} --histories --seeds 400 --max-failures 1
       --ignore status,stop,verdict)
     set(caught "seed [0-9]+ fails: (destroyed|lost|returned)")
-  elseif(catcher STREQUAL disks)
+  elseif(catcher STREQUAL disks OR catcher STREQUAL rollbacks)
     target_link_libraries(${program} PRIVATE planted_campaign)
-    add_test(NAME Planted.${name} COMMAND ${program} --disks --seeds 400 --max-failures 1)
+    add_test(NAME Planted.${name} COMMAND ${program} --${catcher} --seeds 400 --max-failures 1)
     set(caught "seed [0-9]+ fails")
   elseif(ARGN)
     target_link_libraries(${program} PRIVATE planted_scenarios)

@@ -84,6 +84,9 @@ plant(ARollbackSkipsALostExtent EndsASessionBeforeAnExtentThatWasLostAndNotDropp
   [[if (links.size() == 1) return true;]] [[if (!links.empty()) return true;]])
 plant(ALateVoteBeatsACut BeatTheVoteForAWriteThatARevivalHasDiscarded core/epoch/line.cc
   [[if (cut != cuts.end()) before.final_mark = cut->second;]] [[]])
+plant(ARollbackRevivesADiscardedWrite rollbacks core/epoch/line.cc
+  [[if (cut != cuts.end()) before.final_mark = cut->second;]] [[]])
+plant(ARollbackNeedsTheExtentOfEachRecovery rollbacks core/epoch/ancestry.cc [[if (!newest) return;]] [[return;]])
 plant(ASessionWithStrandedRecordsIsRecovered StillHoldsItBackAfterAnotherRollback core/epoch/procedure.cc
   [[awaits_recovery(manifest) && manifest.strands_records()]] [[false]])
 plant(ARetracedSessionsBlocksAreNotCounted NamesASessionThatLacksASealedExtentInEveryRun core/epoch/block_check.cc
