@@ -7,17 +7,24 @@ cluster was full. After a plain reboot, such sessions did not get their vote bac
 
 **Cause.** Each session needs a new extent, and its old slots stay with their data. The new ones had to fit the reserves, which are about 6% of an arena.
 
-**Fix.** The store adds up the slots that are open and have records, each with 160 bytes for what its successor has in addition. New data leaves that sum free, if it is
-more than the reserve for repair. A roll drops an empty slot, so none is kept for that.
+**The first fix** kept room for one more slot of each session whose open extent had records. A second independent test broke it in three ways. Empty sessions' slots grow
+when they roll. The first reboot used the room up, and a truncation, which a full cluster allows, then made the new slot stay too. And a full node took no note of a drop, so the stubs of dropped extents never went.
 
-**What is open.** The first reboot uses that room up. If the sessions then truncate, which a full cluster allows, their new slots stay too, and the next reboot is not repaired until
-there is memory. `status` says so, and `ok-to-stop` refuses. Keeping room for that would only move the limit by one reboot (reasoned). Empty sessions' slots grow too, so a cluster that is full of those is stuck at its
-first reboot. Keeping 160 bytes for each cured that on the real programs, but the 1,000 empty sessions of another test then no longer fitted, so it was taken back. `CrowdedRolls.Fit*` are the expected failures.
+**Fix.** The store adds up what each open slot may yet need, and new data leaves that free if it is more than the reserve for repair:
 
-**Options that lost** (reasoned). A larger reserve only moves the limit. Voting again in the old slots is what [epochs](epochs.md) forbid. With 96 bytes in place of 160, a
-second rollback recovered 181 of 251 sessions (simulated).
+| The open slot | Room |
+|---|---|
+| Has records | Two slots, each with 160 bytes for a lineage, cuts and notes |
+| Is empty after a roll | One |
+| Is a session's first, and empty | 160 bytes |
 
-**Cost** (reasoned). None for sessions with over 8 KB on each node. A node holds about half as many of the tiniest. A cluster that an earlier release has filled has no such
-room until sessions are removed or nodes added.
+Notes of drops may take that room. We had reasoned that a second slot would only move the limit by one reboot, which was wrong: the next owner drops an extent that has only
+truncations, so no third is needed. Six rounds of truncations and reboots pass (simulated).
+
+**Options that lost.** With the 160 bytes once and not for each slot, the third reboot was not repaired (simulated). With 96 bytes and one slot, a second rollback recovered 181 of 251
+sessions (simulated). A larger reserve only moves the limit. Voting again in the old slots is what [epochs](epochs.md) forbid. Refusing truncations would break a promise.
+
+**Cost** (reasoned). None for sessions with over 16 KB on each node. A node holds about a third as many of the tiniest as 0.3.0 did, and half as many empty ones, so two tests got larger arenas. A cluster
+that an earlier release has filled has no such room until sessions are removed or nodes added.
 
 **Tests.** `FullOfTinySessions.*`, `CrowdedRolls.*`, `RebootInAFullCluster.OfTinySessionsIsRepairedToo`.

@@ -27,7 +27,8 @@ RangeSet news_to(const HoldingState& slot, const RangeSet& positions) {
 bool store_with_drops(Storage& store, HoldingKey key, wire::Vote vote, const RangeSet& positions) {
   RangeSet dropped = numbers_in(vote.dropped());
   dropped.add(news_to(store.find(key)->state, positions));
-  if (store.free_bytes() < kRoomForDropNoteBytes || dropped.ranges().size() > kMaxDropNoteRanges)
+  if (store.room_for_notes() < kRoomForDropNoteBytes ||
+      dropped.ranges().size() > kMaxDropNoteRanges)
     return false;
   *vote.mutable_dropped() = ranges_of(dropped);
   return store.set_vote(key, vote);

@@ -70,7 +70,8 @@ void HoldingState::set_vote(const wire::Vote& vote) {
   has_vote_ = true;
   const wire::Mark& mark = vote.mark();
   has_abridged_successor_ = mark.has_successor() && mark.successor().extent().slots().empty();
-  is_open_and_written_ = mark.last_run().end() > 0 && !mark.closed() && !vote.ended();
+  is_over_ = mark.closed() || vote.ended();
+  is_written_ = mark.last_run().end() > 0;
 }
 
 }  // namespace shardkeep

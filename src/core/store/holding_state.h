@@ -21,8 +21,9 @@ class HoldingState {
   bool has_vote() const { return has_vote_; }
   // Whether the vote's mark names a successor without its slots.
   bool has_abridged_successor() const { return has_abridged_successor_; }
-  // Whether the vote is for an open extent with records, which a roll would not drop.
-  bool is_open_and_written() const { return is_open_and_written_; }
+  // Whether the slot votes in an open extent, and whether its mark has records.
+  bool is_open() const { return incarnation() != 0 && !is_over_; }
+  bool is_written() const { return is_written_; }
   bool is_its_vote(const wire::Vote& vote) const;
   size_t stored_bytes() const;
 
@@ -46,7 +47,8 @@ class HoldingState {
   uint16_t bytes_of_fields_above_ = 0;
   bool has_vote_ : 1 = false;
   bool has_abridged_successor_ : 1 = false;
-  bool is_open_and_written_ : 1 = false;
+  bool is_over_ : 1 = false;
+  bool is_written_ : 1 = false;
 };
 
 }  // namespace shardkeep

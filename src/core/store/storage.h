@@ -126,6 +126,8 @@ class Storage {
   // The largest contiguous part of that. A fragment must be contiguous, so a larger one fits only
   // if others can be moved out of its way.
   virtual uint64_t largest_free_bytes() const = 0;
+  // With the reserves that a note of drops may take, since it lets whole slots go.
+  virtual uint64_t room_for_notes() const { return free_bytes(); }
   virtual wire::MemoryUse memory_use() const = 0;
 
   UnlistedBytes& unlisted() { return unlisted_; }

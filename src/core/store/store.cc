@@ -174,10 +174,16 @@ bool Store::set_vote(HoldingKey key, const wire::Vote& vote) {
   return is_stored;
 }
 
-// One reboot, or a rollback of etcd, gives every session a new slot here beside the old one (R12).
+// A reboot, or a rollback of etcd, gives every session a new slot here, and the old one stays if it
+// has records (R12). A full node still takes a truncation, which makes the new one stay too. That
+// is all, because the owner drops an extent that has nothing else.
 void Store::count_successor(const Holding& holding, int sign) {
-  if (holding.state.is_open_and_written())
-    arena_.owe_to_rolls(sign * static_cast<int64_t>(holding.entry.size() + kGrowthOfASlotBytes));
+  const HoldingState& state = holding.state;
+  if (!state.is_open()) return;
+  const size_t slots = state.is_written() ? 2 : std::min<size_t>(state.position(), 1);
+  const size_t bytes =
+      std::max(slots * (holding.entry.size() + kGrowthOfASlotBytes), kGrowthOfASlotBytes);
+  arena_.owe_to_rolls(sign * static_cast<int64_t>(bytes));
 }
 
 bool Store::put(HoldingKey key, const wire::RecordHeader& header, const Bytes& fragment,

@@ -84,6 +84,7 @@ class Store final : public Storage {
   bool set_anchor(const wire::CatalogAnchor& anchor) override;
 
   uint64_t free_bytes() const override { return arena_.free_bytes(Purpose::kNewData); }
+  uint64_t room_for_notes() const override { return arena_.free_bytes(Purpose::kRepair); }
   uint64_t largest_free_bytes() const override {
     return arena_.largest_free_bytes(Purpose::kNewData);
   }

@@ -325,7 +325,8 @@ TEST_F(Fleet, ANodeThatJoinsAnEmptyClusterSetsOffNoBalancingOfLaterSessions) {
 }
 
 TEST_F(Fleet, NewNodesAndNewRacksTakeTheirShareAndThenNothingMoves) {
-  start({.racks = 15, .arena_bytes = 256 * kKiB});
+  // They stay less than half full, since a roll would otherwise choose emptier racks by itself.
+  start({.racks = 15, .arena_bytes = 320 * kKiB});
   for (int i = 0; i < 50; ++i) leave("s" + std::to_string(i), 0, 8);
   run_for(15s);
   Node& in_old_rack = cluster().add_node(cluster().nodes()[0].rack());

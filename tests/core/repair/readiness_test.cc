@@ -69,7 +69,7 @@ TEST_F(Readiness, ReplacingEveryMachineOrLosingEveryWitnessInTurnLosesNothing) {
 }
 
 TEST_F(Readiness, ANodeOfASmallClusterCatchesUpOnManySessionsWhileEtcdIsSlow) {
-  start({.racks = 14});
+  start({.racks = 14, .arena_bytes = 512 * kKiB});
   for (int i = 0; i < 1000; ++i) leave("s" + std::to_string(i), 0, 0);
   cluster().network().conditions().delay = 30ms;
   Node& node = *holders("s0")[0];

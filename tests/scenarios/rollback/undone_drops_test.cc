@@ -8,7 +8,9 @@ namespace {
 // Takes all memory that new data could have, as busy writers would.
 void fill_up(Node& node, uint64_t& extents, bool to_the_brim) {
   const Storage& store = node.server().store();
-  const auto room = [&] { return to_the_brim ? store.free_bytes() : store.largest_free_bytes(); };
+  const auto room = [&] {
+    return to_the_brim ? store.room_for_notes() : store.largest_free_bytes();
+  };
   Request request;
   wire::Agree& slot = *request.mutable_adopt()->mutable_slot();
   slot.set_session("filler");
