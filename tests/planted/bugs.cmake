@@ -451,7 +451,7 @@ plant(PassesStartWhateverTheMargin WaitForThoseWhoseBlocksHaveLessMargin core/re
 # Sessions with no holder
 plant(NobodyReportsASessionWithNoHolder campaign core/repair/repair.cc [[orphans_.report(report);]] [[]])
 plant(ASessionWithNoHolderNeverExpires campaign core/repair/detect/orphan_sweeper.cc
-  [[if (!ttl || awaits]] [[if (true || awaits]])
+  [[if (!ttl ||]] [[if (true ||]])
 plant(AStewardTakesTheTtlFromItsManifest AStewardWhoseManifestIsStaleGoesByTheMark
   core/repair/steward/repair_pass.cc [[ttl = time_to_live(scan_->view().manifest(), scan_->mark());]]
   [[ttl = time_to_live(scan_->view().manifest());]])
