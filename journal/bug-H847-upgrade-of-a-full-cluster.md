@@ -11,6 +11,7 @@
 |---|---|
 | Only the parity that the tolerance needs, and not the spare fragment | That is still a tenth more with 14 racks, against a reserve of 5% |
 | Ready in spite of them | `/readyz` would call blocks whole that do not have their tolerance |
+| Ready only on nodes that have kept their arena | No reboot would be misled, but the upgrade's last step would end without the parity that it waits for |
 | They stay bulk | No record says which release wrote it, and 0.3.0 has promised that such blocks are critical |
 
 The parity needs memory that the cluster does not have. So the upgrade's steps must ask for room first, or for freeing some afterwards.

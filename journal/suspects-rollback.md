@@ -24,3 +24,15 @@ If the recovery's nodes are all wiped, its writes are gone beyond any tolerance.
 | History 19003949 | It passes, but is another run by now. Its commit is not in the repository, so the old run cannot be traced |
 | 56838365650, 56838333863, history 56838294890 | They pass, which may only mean that their runs have changed |
 | 56838314581 | **It still fails.** One node has the last mark, and the recovery keeps its six blocks, while the salvage before it had another length. That fits [the earlier trace](long-runs-0.3.0.md). A salvage promises only a prefix, and the checker demands equal lengths. It is unchanged |
+
+## Nodes that grow with each replaced machine
+
+An independent test saw about 10 KB of heap for each machine that was replaced beside a killed `put`. These are measured on four real nodes:
+
+| Load | Growth of a node |
+|---|---|
+| 500 killed `put --replace` | 600 KiB, and next to nothing after the first 200 |
+| 140 machines, each at a new address | About 1 KiB each. `Peers` never drops an address |
+| Both together, 90 times | 14 KiB each, and 11 over the last 40 |
+
+So drafts leave nothing behind. Whether the third row levels off is not known, and its cause was not found.

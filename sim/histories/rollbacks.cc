@@ -102,6 +102,8 @@ void History::find_in_the_snapshot(Session& session) {
   session.must_be_whole = session.is_intact || (session.is_whole_unless_listed && has_not_rolled &&
                                                 !session.end_excused);
   if (is_same) {
+    // A snapshot from amid an earlier rollback keeps what that one had found missing.
+    session.is_intact &= !(awaits_recovery(*session.manifest) && session.manifest->was_cut_short());
     if (!session.is_rolled_back) session.undone = *before;
     session.open_in_the_snapshot = open_extent(*session.manifest).position();
   } else {
