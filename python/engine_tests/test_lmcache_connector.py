@@ -94,7 +94,8 @@ def test_an_adapter_that_is_trained_again_gets_other_keys(tmp_path, monkeypatch,
         train(folder)
         if case == "kept":  # This request still runs on the old weights.
             earlier.add(key_of(engine, lora_request=lora))
-        lora = LoRARequest("a", id_, path, load_inplace=bool(lora) and ids == (1, 1))
+        is_in_place = ids == (1, 1) and bool(lora or case != "hub")  # That one never has a key.
+        lora = LoRARequest("a", id_, path, load_inplace=is_in_place)
         EngineCore.add_lora(Mock(), lora)
         if case == "removed":
             shutil.rmtree(folder)
