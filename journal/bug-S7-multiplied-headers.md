@@ -17,9 +17,9 @@ steward first notes in the manifest that the extent is forged. From then on, onl
 if four of its copies were corrupt on running nodes, or if all had been silent and their slots have since moved for good. Both are
 beyond the tolerance. The note is a compare-and-swap on the slots that were listed, so a steward with an old manifest cannot make it.
 
-**What a tenant can still gain.** It can put each header on seven slots, and reboots then bring it to all 14, as they do with honest
-headers. That doubles its quota at most. With k = 3 it is 2 and 9 slots. security.md lists this, and
-`ThinHeaders.AreNotMultipliedIfEachIsOnSevenSlots` is its expected failure. Two cures were considered and not built. If headers were
+**What a tenant could still gain after that.** It can put each header on seven slots, and reboots then bring it to all 14, as they do with honest
+headers. That doubles its quota at most. With k = 3 it is 2 and 9 slots. 
+`ThinHeaders.AreNotMultipliedIfEachIsOnSevenSlots` shows it. Two cures were considered and not built. If headers were
 charged at a multiple, an honest tenant with tiny blocks would be stopped at as little as a third of its quota. If a rebooted node did
 not get every header, honest sessions would lose copies that they need.
 
@@ -29,6 +29,10 @@ without it (simulated). A stalled repair is worse than an exceeded quota.
 
 The traces showed two weaknesses that do not depend on headers, and which a next attempt must mend first. Bans of full nodes end between two passes, so four of them can take every turn
 of a rebuild. And a move never ends if its new node is full, and each of its two nodes has a fragment that the other lacks.
+
+**The fourth cure stayed.** It is the third, but only for extents in which a header has had fewer than its n copies with no failure to explain that. The steward notes this in the manifest, since its own
+repair removes the evidence. An honest extent gets the note only after corruption, and its headers then still have n copies, so full clusters are repaired as before. A header on seven slots now grows to ten, and one on
+ten to 14, as an honest one does. With nine racks, two still grow to five. That is about what k fragments of a block gain there, and an honest header with three corrupt copies needs it.
 
 **Tests.** `ThinHeaders.*`. The fix costs one write to etcd for each forged extent (reasoned). The note is a new field, which an
 earlier release ignores.

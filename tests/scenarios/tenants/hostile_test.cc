@@ -55,6 +55,14 @@ TEST_F(ThinHeaders, AreNotMultipliedAfterTheirHoldersHaveRebooted) {
   expect_within_the_quota();
 }
 
+// Seven copies are what an honest header has left if three of its ten were corrupt.
+TEST_F(ThinHeaders, AreNotMultipliedIfEachIsOnSevenSlots) {
+  fill_the_quota(7);
+  const uint64_t at_the_quota = header_bytes();
+  reboot_the_holders();
+  EXPECT_LE(header_bytes(), at_the_quota * 3 / 2);
+}
+
 // All nodes show the same certificate, so whoever can change packets may pass a steward's
 // connection to another node, without any key. If that node took the copy, the move would end, and
 // both it and the old holder would free the fragment.

@@ -231,6 +231,10 @@ void note_forgery(const Planning& planning) {
   const ExtentState& state = planning.state;
   if (state.has_a_forged_record && !state.extent.forged() && planning.scan.may_swap)
     planning.plan.changes.push_back({.kind = SlotChange::Kind::kNoteForgery, .extent = state.id});
+  if (state.has_a_thin_header && !state.extent.has_thin_headers() && planning.scan.may_swap) {
+    planning.plan.changes.push_back(
+        {.kind = SlotChange::Kind::kNoteThinHeaders, .extent = state.id});
+  }
 }
 
 void note_remains(const Planning& planning) {

@@ -16,14 +16,15 @@ namespace shardkeep::repair {
 // A change to one slot of a sealed extent (R13).
 struct SlotChange {
   enum class Kind : uint8_t {
-    kBegin,        // Names an incoming holder.
-    kRetire,       // The incoming holder becomes the holder.
-    kCancel,       // The incoming holder is removed.
-    kReverse,      // As kRetire, but the old holder is still named.
-    kVacate,       // The holder is removed, and none takes its place.
-    kRecall,       // A parked node becomes the incoming holder.
-    kUnpark,       // A parked node is removed, or all of them.
-    kNoteForgery,  // Concerns the whole extent, which may be the open one.
+    kBegin,            // Names an incoming holder.
+    kRetire,           // The incoming holder becomes the holder.
+    kCancel,           // The incoming holder is removed.
+    kReverse,          // As kRetire, but the old holder is still named.
+    kVacate,           // The holder is removed, and none takes its place.
+    kRecall,           // A parked node becomes the incoming holder.
+    kUnpark,           // A parked node is removed, or all of them.
+    kNoteForgery,      // Concerns the whole extent, which may be the open one.
+    kNoteThinHeaders,  // Likewise.
   };
 
   Kind kind = Kind::kBegin;

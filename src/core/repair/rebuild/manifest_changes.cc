@@ -68,6 +68,8 @@ class ChangeSlots : public Operation {
       if (change.kind == Kind::kNoteForgery) {
         extent_in(after_, raw(change.extent))->set_forged(true);
         ctx_.runtime.counters.add("repair.forged_extents");
+      } else if (change.kind == Kind::kNoteThinHeaders) {
+        extent_in(after_, raw(change.extent))->set_has_thin_headers(true);
       } else if (change.kind != Kind::kBegin) {
         end_move(slot_of(change), change);
       }
@@ -253,6 +255,7 @@ Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire:
   bool tells_all = unsealed.has_value();
   for (int i = 0; i < before.extents_size(); ++i) {
     tells_all |= before.extents(i).forged() != after.extents(i).forged();
+    tells_all |= before.extents(i).has_thin_headers() != after.extents(i).has_thin_headers();
     tells_all |= before.extents(i).slots_size() != after.extents(i).slots_size();
     for (int slot = 0; slot < before.extents(i).slots_size(); ++slot) {
       const wire::Slot& old = before.extents(i).slots(slot);
@@ -272,6 +275,10 @@ Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire:
       if (!extent || !have_same_slots(*extent, before.extents(i))) continue;
       if (after.extents(i).forged() && !extent->forged()) {
         extent->set_forged(true);
+        has_changed = true;
+      }
+      if (after.extents(i).has_thin_headers() && !extent->has_thin_headers()) {
+        extent->set_has_thin_headers(true);
         has_changed = true;
       }
       if (extent->mark().closed() && !have_same_slots(*extent, after.extents(i))) {

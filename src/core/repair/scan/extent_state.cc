@@ -70,6 +70,7 @@ void ExtentState::add(const ListedRecord& record) {
   if (racks_of(record.headers()) < headers_wanted() && was_spread(record))
     could_add |= ~record.headers() & ~guests;
   has_a_forged_record |= is_forged(record);
+  has_a_thin_header |= std::cmp_less((record.headers() | disturbed).count(), headers_wanted());
   holders_lack.header |= owed_header(record) & ~record.holders.header;
   incoming_lack.header |= owed_header(record) & ~record.incoming.header;
 
@@ -184,7 +185,10 @@ bool ExtentState::is_forged(const ListedRecord& record) const {
 }
 
 SlotMask ExtentState::owed_header(const ListedRecord& record) const {
-  return is_forged(record) || is_undecided(record.id) ? record.headers() : SlotMask().set();
+  const bool has_enough =
+      extent.has_thin_headers() && racks_of(record.headers()) >= headers_wanted();
+  return has_enough || is_forged(record) || is_undecided(record.id) ? record.headers()
+                                                                    : SlotMask().set();
 }
 
 bool ExtentState::needs_silent_nodes() const { return has_gap() || silent_may_have_a_lost_block; }

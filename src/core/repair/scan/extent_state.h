@@ -70,7 +70,8 @@ struct ExtentState {
   bool silent_may_have_a_lost_block = false;
   SlotMask remains;  // Has a fragment of a lost block that silent members may bring back.
   bool has_a_forged_record = false;
-  int most_wanted = 0;  // The highest n of a block that can be read.
+  bool has_a_thin_header = false;  // Only corruption or a modified client can explain it.
+  int most_wanted = 0;             // The highest n of a block that can be read.
   // The slots in which a node lacks a header of the log, or lacks a needed fragment that the slot's
   // other node has.
   ListedRecord::Slots holders_lack;
