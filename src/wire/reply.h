@@ -22,6 +22,10 @@ inline wire::Reply not_the_addressee() {
                   "another node has that address now, or the seeds have another cluster's id");
 }
 
+// The detail of UNAVAILABLE, for a request that a node has not even parsed.
+inline constexpr const char* kNoHeapLeft =
+    "this tenant's unanswered requests and unread replies take too much of this node's memory";
+
 // Whether a node says that it has no vote in the slot, and never will again (R8).
 inline bool says_gone(const wire::Reply& reply) {
   return reply.status() == wire::Reply::NO_SLOT || reply.status() == wire::Reply::WRONG_INCARNATION;

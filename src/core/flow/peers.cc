@@ -65,10 +65,12 @@ class Peer::Call : public Operation, public OrderedCall {
       peer.ordered_calls_.push_back(*this);
       peer.start_watching();
     }
-    auto handler = [&peer, caller = caller_, sent = sent, timed = prompt_](wire::Reply& reply) {
+    auto handler = [&peer, caller = caller_, sent = sent, timed = prompt_,
+                    is_ping = request.has_ping()](wire::Reply& reply) {
       const bool attended = caller->call != nullptr;
       if (attended) caller->call->end_answered();
       peer.on_reply(reply, sent);
+      if (!is_ping) peer.peers_.heap_refusals_.note(reply);
       if (timed && !peer.unreachable_) peer.peers_.rtt_.add(peer.last_heard_ - sent);
       if (timed) peer.on_prompt_reply(sent);
       if (!attended) return peer.on_unattended_reply();

@@ -13,6 +13,7 @@
 
 #include "base/runtime.h"
 #include "core/flow/base_delay.h"
+#include "core/flow/heap_refusals.h"
 #include "core/flow/rtt.h"
 #include "wire/transport.h"
 
@@ -160,6 +161,7 @@ class Peers {
   void set_cluster(ClusterId cluster) { cluster_ = cluster; }
 
   Runtime& runtime() { return runtime_; }
+  HeapRefusals& heap_refusals() { return heap_refusals_; }
   Transport& transport() { return transport_; }  // For calls that no verdict should rest on.
   void reconnect(const Address& seed) { transport_.reconnect(seed); }
 
@@ -216,6 +218,7 @@ class Peers {
 
   Runtime runtime_;
   Transport& transport_;
+  HeapRefusals heap_refusals_{runtime_.clock};
   RttEstimator rtt_;
   RttEstimator probe_rtt_;  // From a probe to the next sign of life.
   double budget_ = flow::kBudgetMessages;

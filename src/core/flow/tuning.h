@@ -190,4 +190,10 @@ inline constexpr Duration kFullFor = 500ms;
 // A refusal by a quota is remembered long enough for a waiting record to be refused several times.
 inline constexpr Duration kAtQuotaFor = 4 * kFullFor;
 
+// Calls end once so many requests in a row have been refused for the tenant's heap, over that long.
+// So a burst that passes fails none.
+inline constexpr int kFewestHeapRefusals = 3;
+inline constexpr Duration kHeapRefusalsFor = 1s;
+inline constexpr Duration kLongestGapInHeapRefusals = 2s;
+
 }  // namespace shardkeep::flow

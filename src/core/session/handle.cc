@@ -39,7 +39,9 @@ Handle::Handle(Context& context)
     : context_(context),
       outbox_(context.runtime.clock),
       lister_(context, log_),
-      reader_(context, log_, lister_, [this](auto done) { return confirm(std::move(done)); }) {}
+      reader_(context, log_, lister_, [this](auto done) { return confirm(std::move(done)); }),
+      refusals_(context.peers.heap_refusals().subscribe(
+          [this](const Error& why) { fail_all_calls(why); })) {}
 
 Handle::~Handle() = default;
 
@@ -409,6 +411,11 @@ void Handle::cancel(CallRange calls) {
     if (const auto call = calls_.find(id); call != calls_.end())
       finish(call->second.fail, cancelled);
   }
+}
+
+void Handle::fail_all_calls(const Error& error) {
+  if (writer_) writer_->cancel({1, next_id_}, error);
+  while (!calls_.empty()) finish(calls_.begin()->second.fail, error);
 }
 
 void Handle::close() {

@@ -95,6 +95,7 @@ class Handle {
   Pending finish_listing(Callback<Ok> done);
   void on_listing_ended(const Status& outcome);
   void on_discarded();
+  void fail_all_calls(const Error& error);
   void set_deadline(uint64_t id, Duration timeout);
   Pending confirm(Callback<Ok> done);
 
@@ -116,6 +117,7 @@ class Handle {
   bool is_an_unoffered_draft_ = false;  // It has created one, and has never tried to publish it.
   bool has_got_its_name_ = false;       // As a draft.
   Pending lending_log_;
+  Pending refusals_;
   Pending confirming_gaps_;  // For the calls that answer from the log alone.
   std::map<StreamId, std::unique_ptr<Stream>> streams_;
   std::map<StreamId, uint64_t> awaiting_;  // The latest call on each stream.

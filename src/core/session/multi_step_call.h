@@ -16,6 +16,9 @@ class MultiStepCall : public Operation {
       on_timeout_.message = context_.catalog_client.with_last_failure(on_timeout_.message, timeout);
       end(on_timeout_);
     });
+    refusals_ = context.peers.heap_refusals().subscribe([this](const Error& why) {
+      end(Error{on_timeout_.code, why.message});
+    });
   }
 
  protected:
@@ -35,6 +38,7 @@ class MultiStepCall : public Operation {
     stop_other_work();
     step_ = nullptr;
     deadline_ = nullptr;
+    refusals_ = nullptr;
     // A token may expire between two steps, and a refusal of the later one takes nothing back.
     if (result.is(ErrorCode::kDenied) && on_timeout_.code == ErrorCode::kInDoubt) {
       result = Error{ErrorCode::kInDoubt,
@@ -52,6 +56,7 @@ class MultiStepCall : public Operation {
  private:
   Callback<T> done_;
   Pending deadline_;
+  Pending refusals_;
 };
 
 }  // namespace shardkeep

@@ -19,9 +19,6 @@
 namespace shardkeep::net {
 namespace {
 
-constexpr const char* kNoHeapLeft =
-    "this tenant's unanswered requests and unread replies take too much of this node's memory";
-
 // A connection's class is not known until its first request, so the handshakes of TCP and TLS are
 // answered in the most urgent one.
 uint8_t first_mark(const ServerOptions& options) {

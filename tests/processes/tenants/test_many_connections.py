@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+import shardkeep
 from test_hostile_tenants import ByHand, MiB, SecureRig, field, fixed, parse, slot_refs
 
 LARGE = field(21, field(1, b"mallory/s"), fixed(2, b"12345678"), field(15) * 500_000)
@@ -50,11 +51,12 @@ def unfinished_piece(caller):
         (unfinished_piece, 150),
     ],
 )
+@pytest.mark.parametrize("quota", [(), ("--quota", "1MiB")], ids=["no_quota", "quota"])
 @pytest.mark.takes(30)
-def test_a_tenants_connections_together_take_a_bounded_heap(hoard, connections):
+def test_a_tenants_connections_together_take_a_bounded_heap(hoard, connections, quota):
     with SecureRig(26000, racks=3) as rig:
         status = Path(f"/proc/{rig.processes[0].pid}/status")
-        token = rig.token("--tenant", "mallory")
+        token = rig.token("--tenant", "mallory", *quota)
         callers = [ByHand(rig, 0, token) for _ in range(connections)]
         rig.connect(token).create("own").close()
         slots = slot_refs(callers[0].open_extent("mallory/own"))
@@ -74,6 +76,45 @@ def test_a_tenants_connections_together_take_a_bounded_heap(hoard, connections):
         list(ThreadPoolExecutor(12).map(ask, callers))
         assert peak_mib() - before < 512
         assert is_served(other)
+
+
+def hoard_all_the_heap(rig, node, token):
+    """Headers that never end, ever smaller, until not even a ping fits."""
+    probe, hoard = ByHand(rig, node, token), []
+    for size in [4 * MiB] * 64 + [128 << 10] * 40 + [40 << 10] * 100:
+        hoard.append(ByHand(rig, node, token))
+        hoard[-1].socket.sendall(prefix(size, 0))
+        if not is_served(probe) and size < 128 << 10:
+            return hoard
+    pytest.fail("the tenant is still served")
+
+
+@pytest.mark.takes(20)
+def test_a_tenant_beyond_its_heap_is_told_so_without_a_timeout():
+    with SecureRig(26000, racks=3) as rig:
+        token = rig.token("--tenant", "mallory")
+        client = rig.connect(token)
+        owner = client.create("s")
+        owner.append(b"first")
+        reader = client.open("s")
+        hoard = [caller for node in range(3) for caller in hoard_all_the_heap(rig, node, token)]
+        for call in (
+            lambda: reader.read(0),
+            lambda: owner.append(b"second"),
+            lambda: client.open("s"),
+            lambda: client.create("t"),
+            lambda: rig.connect(token).resume("s"),
+        ):
+            with pytest.raises(shardkeep.Unavailable, match="the nodes refuse this tenant"):
+                call()
+        for caller in hoard:
+            caller.replies.close()
+            caller.socket.close()
+        for node in range(3):
+            probe = ByHand(rig, node, token)
+            while not is_served(probe):
+                pass
+        assert client.resume("s").read(0) == b"first"
 
 
 class FewFiles(SecureRig):
