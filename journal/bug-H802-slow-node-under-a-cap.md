@@ -13,4 +13,7 @@ A model's review of `7c022a74` took it from the cost of L10's fix, and the simul
 **Cost and limit** (reasoned). That can still happen to a node with a longer queue, as it can without a cap. No node is judged if the allowance is over 45 s, which for blocks of 2 MB is a cap below 9 MB/s:
 a task that waits in a queue is given up after a minute anyway.
 
+**Below that cap** the node now judges itself. A cap delays only the start of a job, so a fetch that then takes 5 s, and eight times what the cap allows for its bytes, shows a slow link. The node ends the job and says so.
+A slow source can make a healthy node say that too, which costs it a minute in which spare slots are preferred. `CrawlingRepair.NorDoesItUnderAVeryLowCap` shows it.
+
 **Tests.** `CrawlingRepair.NorDoesItUnderAnOperatorsCap` fails without the fix. `CrawlingRepair.ACapMakesNoNodePassForSlow` guards the other side.

@@ -165,8 +165,8 @@ inline constexpr size_t kMostBytesWithoutHelp = 16 * kMiB;
 // longest one that another node has finished. The factor leaves room for the wait in rebuilder.cc.
 inline constexpr Duration kLeastWaitForTask = 5s;
 inline constexpr int kSlowTaskFactor = 8;
-// Under a cap, both waits grow by the time that it gives so many tasks. Beyond that long, no node
-// is judged.
+// Under a cap, both waits grow by the time that it gives so many tasks. Beyond that long, a node
+// is slow only if it says so itself.
 inline constexpr size_t kTasksAheadUnderACap = 16 * kTasksAtOnce;
 inline constexpr Duration kLongestAllowanceForACap = 45s;
 // Repair does without a slow node for this long, where it can. Then it tries that node again.

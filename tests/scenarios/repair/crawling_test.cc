@@ -102,6 +102,18 @@ TEST_F(CrawlingRepair, OneSlowNewHolderDoesNotHoldBackTheOthers) {
   EXPECT_EQ(unreadable_after_three_racks_and_three([](Node& node) { set_link(node, 125'000); }), 0);
 }
 
+// So low a cap could explain any wait that a steward sees.
+TEST_F(CrawlingRepair, NorDoesItUnderAVeryLowCap) {
+  const auto afflict = [this](Node& node) {
+    wire::Request request;
+    request.mutable_steer()->set_cap_bytes_per_s(4'000'000);
+    ASSERT_EQ(ask(cluster_->client("operator"), node, request).status(), wire::Reply::OK);
+    set_link(node, 125'000);
+  };
+  for (seed_ = 1; seed_ <= 4; ++seed_)
+    EXPECT_EQ(unreadable_after_three_racks_and_three(afflict), 0) << seed_;
+}
+
 TEST_F(CrawlingRepair, NorDoesItUnderAnOperatorsCap) {
   const auto afflict = [this](Node& node) {
     wire::Request request;

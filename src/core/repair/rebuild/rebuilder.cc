@@ -180,6 +180,14 @@ void Rebuilder::start(Job& job) {
   }
   job.began = ctx_.now();
   enter(job, Stage::kFetching);
+  // A cap delays only the start of a job, so only this node can tell a slow link from the cap.
+  if (ctx_.settings().cap_bytes_per_s() > 0 && job.rebuild.skips_slow()) {
+    const Duration wait = std::max(kLeastWaitForTask, kSlowTaskFactor * (next_start_ - ctx_.now()));
+    job.deadline = ctx_.runtime.clock.after(std::min(wait, kRebuildFetchTimeout), [this, &job] {
+      job.result.add_slow(raw(ctx_.self()));
+      end(job, Reply::NO_FRAGMENT);
+    });
+  }
   if (only_reads) return announce(job);
   job.decodes() ? decode(job) : copy(job);
 }
@@ -342,6 +350,7 @@ void Rebuilder::forward_fragment(Job& job, const wire::Rebuild::Site& site) {
   job.steps[site.slot()] =
       ctx_.peer(NodeId{site.node()}).call(request, [this, &job, &site](const Reply& reply) {
         if (reply.status() == Reply::FULL) job.result.add_full(site.node());
+        if (!reply.rebuilt().slow().empty()) job.result.add_slow(site.node());
         job.has_served_all &= reply.status() == Reply::OK;
         for (Record& record : job.records) record.offers.erase(site.slot());
         if (job.records.front().offers.empty())

@@ -141,11 +141,11 @@ class RunTasks : public Operation {
 
   // A task that serves a node of the usual speed leaves the slow ones to a later pass. One that
   // serves only slow nodes takes as long as they need, so that it ends however slow they are, and
-  // they stay slow meanwhile. Under a very low cap, no wait shows that a node is slow.
+  // they stay slow meanwhile.
   void spare_slow_holders(RepairTask& task) {
     if (ctx_.health.is_slow(task.node)) return ctx_.health.note_slow(task.node);
     wire::Rebuild& rebuild = *task.request.mutable_rebuild();
-    rebuild.set_skips_slow(allowance_for_the_cap(ctx_, rebuild) <= kLongestAllowanceForACap);
+    rebuild.set_skips_slow(true);
     auto& others = *rebuild.mutable_others();
     for (int i = others.size() - 1; i >= 0; --i) {
       if (!ctx_.health.is_slow(NodeId{others[i].node()})) continue;
@@ -158,7 +158,8 @@ class RunTasks : public Operation {
   void watch_oldest_task() {
     timer_ = nullptr;
     const auto oldest = std::ranges::find_if(calls_, [&](const auto& entry) {
-      return entry.second.is_timed && longest_task_ && !ctx_.health.is_slow(entry.second.node);
+      return entry.second.is_timed && entry.second.allowance <= kLongestAllowanceForACap &&
+             longest_task_ && !ctx_.health.is_slow(entry.second.node);
     });
     if (oldest == calls_.end()) return;
     const Time late = oldest->second.sent + oldest->second.allowance +
