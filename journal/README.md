@@ -246,6 +246,8 @@ These led to [epochs](epochs.md) and [the census](census.md). The entries call a
 - [L845](bug-L845-second-rollback-after-0.3.0.md): after a recovery by 0.3.0, a second rollback stranded writes.
 - [W844](bug-W844-stale-listing.md): a stale read of etcd hid sessions from a listing.
 - [suspects-rollback](suspects-rollback.md): suspects of freeing, rollbacks and old seeds.
+- [L848](bug-L848-rm-lost-and-late-nodes.md): `rm --lost` deleted a session whose nodes had all missed `accept-restore`.
+- [L849](bug-L849-recoveries-of-0.2.md): a rollback held back a session that 0.2.0 had recovered after the snapshot.
 
 ### Identity and membership
 
@@ -334,6 +336,11 @@ These led to [one rule before every free](freeing.md).
 - [H806](bug-H806-handover-of-a-busy-session.md): a busy session stayed unchecked, and held up every stop.
 - [L702](bug-L702-votes-beside-dead-racks.md): with two of nine racks dead, single reboots lost every session.
 - [W805](bug-W805-untold-witnesses-that-left.md): resumes waited for machines that had been replaced.
+- [H807](bug-H807-absent-slots-are-taken-late.md): resumes waited when machines of a small cluster took turns in being down.
+- [H810](bug-H810-creates-beside-a-crawling-disk.md): creates failed on three machines beside a disk with commits of 3.2 s.
+- [H907](bug-H907-the-last-room.md): repair cannot always use the last racks that have room (open).
+- [W808](bug-W808-untold-witnesses-outlast-repair.md): `ok-to-stop` allowed a stop after which resumes waited.
+- [W809](bug-W809-verdicts-beside-a-stalled-disk.md): `status` and `ok-to-stop` counted on a node whose disk was stalled.
 
 ### Zones
 
@@ -421,6 +428,8 @@ See [safe to stop](safe-to-stop.md).
 - [S602 and H607](bug-S602-H607-the-index-had-a-fixed-share.md): small blocks filled the index of a disk that was nearly empty.
 - [W705](bug-W705-parts-of-a-disk-go-unnoticed.md): `status` promised that disks without some of their files outlive a power cut.
 - [suspects-disks](suspects-disks.md): suspects about disks, and what a try showed.
+- [H869](bug-H869-a-false-map-of-free-space.md): a false entry in a disk's map of free space stopped its node.
+- [L870](bug-L870-an-old-copy-beneath-a-volume.md): an old copy beneath a late volume passed for its node.
 
 ### Drafts and replacements
 
@@ -431,6 +440,10 @@ See [safe to stop](safe-to-stop.md).
 - [W713](bug-W713-a-stale-etcd-made-a-session-lost.md): a stale read of etcd made a healthy session *lost*.
 - [L712](bug-L712-the-mark-decides-a-replacement.md): the replacement of a silent session undid a later resume.
 - [L823](bug-L823-a-replacement-undid-a-time-to-live.md): `put --replace` undid a change of the time to live.
+- [H830](bug-H830-a-discard-left-the-cluster-full.md): a discard left the cluster full for a moment.
+- [L828](bug-L828-a-waiting-heir-expired.md): a session was deleted for an heir that had expired.
+- [W825, H824 and L827](bug-W825-H824-the-closed-mark-says-who-inherits.md): three steps of a replacement did not go by the mark.
+- [W829](bug-W829-a-failed-set-ttl-took-effect.md): a `set_ttl` that had ended the session failed for sure.
 
 ### Reads, writes and pipelines
 
@@ -496,6 +509,8 @@ See [lateness](lateness.md).
 - [H19](bug-H19-revoked-token.md): a read with a revoked token waited for its deadline.
 - [S601](bug-S601-forged-mark.md): a forged mark led an administrator into another tenant's session.
 - [S604](bug-S604-many-connections.md): a tenant could exhaust a node's memory through many connections.
+- [L905](bug-L905-credentials-and-flags.md): `certs` destroyed an authority's key, and other mistakes passed in silence.
+- [W908](bug-W908-expired-certificates.md): nodes counted on a member whose certificate had expired.
 
 ### The C++ and Python libraries
 
@@ -535,6 +550,7 @@ See [lateness](lateness.md).
 - [L612](bug-L612-copied-folder.md): `down` of a copied folder destroyed the original.
 - [H616](bug-H616-rm-after-harm.md): `rm --lost` named nothing if interrupted, and `rm` could not delete a damaged publication.
 - [L822](bug-L822-an-empty-salvage-replaced-a-backup.md): the salvage of a wholly lost session replaced its backup.
+- [W906](bug-W906-a-name-broke-the-json.md): a session's name could break or forge the JSON of `du`.
 
 ### LangGraph: runs that overtake each other
 
@@ -560,6 +576,11 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [H887](bug-H887-an-answer-that-landed-late.md): an answer that was stored late fenced a later update.
 - [W889](bug-W889-questions-side-by-side-in-one-task.md): questions that one task asks side by side can swap their answers (open).
 - [W890](bug-W890-a-retry-under-a-later-id.md): a retry asks under the id of a later call (open).
+- [H891](bug-H891-a-question-under-other-metadata.md): a bare answer raised `KeyError` inside a tool with metadata of its own.
+- [H896](bug-H896-copies-and-comparisons.md): a wrapper stored another error, and equal answers counted as different.
+- [W894](bug-W894-events-around-invoke.md): an answer went astray after another runnable's events had shown its question.
+- [W895](bug-W895-an-answered-question-in-a-cancelled-task.md): the answer to a subgraph went to the node that called it.
+- [W898](bug-W898-equal-questions-of-unnamed-strands.md): equal questions of a node's own threads can swap their answers (open).
 
 ### LangGraph: pruning, deleting, copying and expiry
 
@@ -643,6 +664,9 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [W880](bug-W880-adapters-loaded-again.md): a LoRA adapter that was loaded again was answered from its old weights' chunks.
 - [W881](bug-W881-a-small-change-of-the-weights.md): a small change to the weights kept the fingerprint.
 - [W885](bug-W885-a-mount-during-a-start.md): weights that are mounted during an engine's start pass for the loaded ones (open).
+- [H897](bug-H897-a-pack-behind-an-evicted-one.md): chunks behind an evicted pack stay hidden if the hole is filled beyond its end (open).
+- [W892](bug-W892-other-hardware.md): servers with other hardware or attention backends shared their KV cache.
+- [W893](bug-W893-adapters-that-change-unseen.md): four more ways for a LoRA adapter to keep the chunks of other weights.
 
 ### The project's own tests
 
@@ -653,3 +677,4 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [T601](bug-T601-half-built-loop.md): a half-built event loop failed a test now and then.
 - [T770](bug-T770-restart-before-the-last-thread.md): tests restarted a node before its last thread had ended.
 - [T900](bug-T900-compacted-history-stopped-the-lab.md): a compaction of etcd stopped a run of the lab now and then.
+- [T904](bug-T904-ports-picked-by-chance.md): a test gave an engine a port that a local cluster had.

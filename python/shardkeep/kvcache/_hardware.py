@@ -1,3 +1,4 @@
+# mypy: disable-error-code="import-not-found"
 """What an engine computes on. That decides its kernels, and with them the bytes of its KV cache."""
 
 import platform
