@@ -135,3 +135,5 @@ With one fix taken out, so many of 200 fresh runs with drafts failed (`--drafts 
 | L602: a deletion ignores an heir | 9 |
 | W825: a lapsed heir gets the name | 4 |
 | H824: a resume waits for the link | 3 |
+
+Fresh seeds from 8400001 then ran with these checks: 4,000 of the campaign, 1,000 runs with drafts, 300 histories, 200 with disks and 200 with rollbacks. None failed.
