@@ -1,5 +1,6 @@
 """A cluster's or a node's data stays where it is, however its commands are ended or started."""
 
+import json
 import shutil
 import signal
 from pathlib import Path
@@ -46,6 +47,21 @@ def test_up_never_advises_to_delete_disks_and_starts_what_is_missing(shell):
     shell.run("up", "--detach", *WITH_DISKS)
     assert shell.record()["nodes"][1:] == cluster["nodes"][1:]
     assert shell.run("get", "s") == b"state"
+
+
+def test_up_starts_its_disks_without_their_logs_or_program_but_never_drops_tls(shell):
+    folder = shell.home / "c"
+    shell.run("up", "--detach", "--dir", folder, *WITH_DISKS)
+    cluster = shell.record(folder)
+    shell.stop_all(cluster["etcd"] + cluster["nodes"], signal.SIGKILL)
+    for node in cluster["nodes"]:
+        node["command"][0] = str(shell.home / "gone")
+    (folder / "cluster.json").write_text(json.dumps(cluster))
+    shutil.rmtree(folder / "logs")
+    shell.run("certs", "tls")
+    assert "no TLS" in shell.run("up", "--detach", "--dir", folder, "--tls=tls", code=2)
+    shell.run("up", "--detach", "--dir", folder)
+    shell.run("down", "--dir", folder)
 
 
 def test_no_command_for_a_copied_folder_touches_the_original(shell):

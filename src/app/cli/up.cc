@@ -208,10 +208,21 @@ void switch_on(LocalCluster& cluster, UpOptions& options, const StopSignals& sig
                                  options.dir, cluster.seeds_with_id()));
   }
   const bool was_off = cluster.is_switched_off();
-  fmt::print(stderr, "Starting the cluster in {} from its disks, as it was.\n", options.dir);
   const Command& command = cluster.nodes.front().command;
   const auto flag = std::ranges::find(command, "--tls");
+  if (flag == command.end() && !options.tls.empty()) {
+    throw FatalError(
+        ErrorCode::kInvalid,
+        fmt::format("the cluster in {} has no TLS: leave out --tls, or choose another --dir",
+                    options.dir));
+  }
+  fmt::print(stderr, "Starting the cluster in {} from its disks, as it was.\n", options.dir);
   options.tls = command.end() - flag > 1 ? flag[1] : "";
+  or_throw(make_directories(fs::path(options.dir) / "logs"));
+  for (LocalProcess& node : cluster.nodes) {
+    if (!fs::exists(node.command.front()))
+      node.command.front() = fs::read_symlink("/proc/self/exe");
+  }
   std::set<std::string> racks;
   for (const LocalProcess& node : cluster.nodes) racks.insert(node.rack);
   options.racks = static_cast<int>(racks.size());

@@ -118,7 +118,18 @@ bool DiskStore::set_vote(HoldingKey key, const wire::Vote& vote) {
 
 Bytes DiskStore::receive_buffer(size_t size, Purpose purpose) {
   const bool fits = pages_for(size) <= file_room(purpose) && index_room(purpose) > 0;
-  return size > 0 && size <= kMaxBlockBytes && fits ? cache_.allocate(size) : Bytes{};
+  return size > 0 && size <= kMaxBlockBytes && fits ? take_buffer(size) : Bytes{};
+}
+
+Bytes DiskStore::take_buffer(size_t size) {
+  Bytes buffer = cache_.allocate(size);
+  if (buffer.size() == 0) lacked_buffer_at_ = runtime_.clock.now();
+  return buffer;
+}
+
+bool DiskStore::lacks_only_buffers() const {
+  return lacked_buffer_at_ > runtime_.clock.now() - kBusyAfterLackOfBuffer &&
+         free_bytes() >= kMaxBlockBytes;
 }
 
 bool DiskStore::put(HoldingKey key, const wire::RecordHeader& header, const Bytes& fragment,
@@ -128,7 +139,7 @@ bool DiskStore::put(HoldingKey key, const wire::RecordHeader& header, const Byte
   if (pages_for(fragment.size()) > file_room(purpose)) return false;
   Bytes bytes = fragment;
   if (fragment.size() > 0 && !Cache::is_a_buffer(fragment)) {
-    bytes = cache_.allocate(fragment.size());
+    bytes = take_buffer(fragment.size());
     if (bytes.size() == 0) return false;
     copy_bytes(fragment.span, bytes.span);
   }

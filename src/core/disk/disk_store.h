@@ -94,6 +94,8 @@ class DiskStore final : public Storage {
   void flush();
 
   bool is_backlogged() const;
+  // Whether it has room, and has lately refused a fragment only because all buffers were in use.
+  bool lacks_only_buffers() const;
   Duration stalled_for() const;  // The age of the oldest read or commit that has not ended.
   // Whether it is stalled, or was during its last commit.
   bool is_unreliable() const;
@@ -158,6 +160,7 @@ class DiskStore final : public Storage {
   void count(HoldingKey key, const Record& record, int64_t times);
   void release_fragment(const FragmentName& name, Record& record);
   void release_record(const FragmentName& name, Record& record);
+  Bytes take_buffer(size_t size);
   void note_damage(HoldingKey key);
   void keep_in_cache(const FragmentName& name, const Bytes& bytes,
                      const wire::RecordHeader& header);
@@ -233,6 +236,7 @@ class DiskStore final : public Storage {
   uint64_t loan_of_commit_ = 0;  // What the latest one needs.
   std::optional<uint64_t> shrinking_to_;
   Cache cache_;
+  Time lacked_buffer_at_ = Time::min();
 
   // For the next commit.
   Fragments unplaced_;

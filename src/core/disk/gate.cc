@@ -123,6 +123,8 @@ void Gate::fetch_what_is_held(const wire::Release& release) {
 // A reader verifies the bytes of a plain Get, and concludes nothing from their being here.
 void Gate::answer(Call& call, Reply reply, Bytes payload) {
   const Scope& scope = call.scope;
+  // A caller would evict sessions to make room.
+  if (reply.status() == Reply::FULL && store_.lacks_only_buffers()) return call.respond(busy(), {});
   if (reply.has_vote()) reply.set_vote_on_disk(store_.vote_on_disk(scope.slot));
   if (reply.has_listing())
     store_.add_unreadable(scope.key(), scope.listed_from, *reply.mutable_listing());

@@ -23,6 +23,9 @@ inline constexpr uint64_t kLargestLoanStepBytes = 4 * kMiB;
 inline constexpr size_t kMaxUncommittedBytes = 64 * kMiB;
 // What buffers may take from the heap while all of the cache is being written or sent.
 inline constexpr size_t kMaxCacheOverflowBytes = 2 * kMaxUncommittedBytes;
+// A write that found no buffer is answered once its bytes have been skipped, which may take so
+// long.
+inline constexpr Duration kBusyAfterLackOfBuffer = 10s;
 // The cache's unit. Each cached fragment costs about a quarter of this on the heap.
 inline constexpr size_t kCacheCellBytes = kKiB;
 // A search for room in the cache spares at most so many fragments, which bounds its time.

@@ -383,6 +383,30 @@ TEST(Disks, AFlushCommitsTheLossOfAFragmentWhoseReadEndsDuringIt) {
   EXPECT_TRUE(store->has_ended(store->commit_of_everything()));
 }
 
+TEST(Disks, WhoseBuffersAreAllInUseAreBusyAndNotFull) {
+  Shape shape = with_disks({.racks = 14});
+  shape.disk_bytes = 256 * kMiB;
+  Scenario s(shape);
+  ScriptedSession a = s.create("a");
+  Node& node = *s.holders()[0];
+  Request request;
+  request.mutable_put()->mutable_slot()->set_extent(open_extent(*s.manifest(kName)).id());
+  request.mutable_put()->mutable_slot()->set_incarnation(raw(node.incarnation()));
+  std::vector<Bytes> arriving;
+  for (size_t size = kMaxBlockBytes; size >= kKiB;) {
+    if (arriving.emplace_back(node.server().receive_buffer_for(request, size)).size() == 0)
+      size /= 2;
+  }
+  std::set<wire::Reply::Status> answers;
+  s.network().tap([&](const Packet& packet) {
+    if (packet.reply) answers.insert(packet.reply->status());
+  });
+  EXPECT_TRUE(a.append(std::string(kMiB, 'x'), kCritical).ok());
+  s.wait(1s);
+  EXPECT_TRUE(answers.contains(wire::Reply::UNAVAILABLE));
+  EXPECT_FALSE(answers.contains(wire::Reply::FULL));
+}
+
 TEST(Disks, HoldTenTimesTheMemory) {
   Scenario s(with_disks({.racks = 14, .limits = {.extent_records = 50}}));
   ScriptedSession a = s.create("a");
