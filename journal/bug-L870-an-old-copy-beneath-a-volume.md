@@ -13,6 +13,10 @@ one rule to both before anything is written: a folder lies where its note says, 
 made the file `moved`. etcd's record binds every start that has not moved, whatever its id. A disk whose stamp is not etcd's leaves that alone until its node has registered.
 A node with a disk cannot know that it is new, so it refuses a doubtful name with the code that is tried again.
 
+An independent test of this fix, by a model, found three flaws, which are mended. A folder with the same path on both drives seemed to be in its place, so a place now includes
+the number of mounts above it. A copy hid a volume that only `/etc/fstab` knew yet. And a rollback of etcd to before a move locked the real node out, because a move
+was remembered for one start. The note and the member's record now have the time of the last move, and the later one counts. The note so no longer waits for etcd.
+
 | Option that lost | Why |
 |---|---|
 | Ask for the operator's word at every move | It is simpler still, but 0.3.0 let a folder be copied to a larger drive |
@@ -21,7 +25,7 @@ A node with a disk cannot know that it is new, so it refuses a doubtful name wit
 
 **Cost.** One field in a member's record. The note `disk-volume`, which was never released, is now `volumes`. A new node with a disk and a doubtful name exits with 6.
 
-**What it cannot tell.** A member is protected only once it has registered under this release. A copy without a newer note is refused only when it has reached etcd,
+**What it cannot tell.** A container cannot tell a new bind mount of its host from a missing one, so that move needs `moved`. A member is protected only once it has registered under this release. A copy without a newer note is refused only when it has reached etcd,
 and has by then used the arena. If the machine was not rebooted, that costs the node its votes, as a reboot would.
 
 **Tests.** `test_an_old_copy_beneath_the_volume_does_not_pass_for_the_node`, `test_a_folder_may_be_copied_to_a_volume_of_its_own` and

@@ -132,7 +132,7 @@ class Node {
   std::unique_ptr<Disk> open_disk() {
     volumes_.require_no_change(config_);
     auto disk = or_throw(open_drive(loop_, config_.disk_dir, config_.disk_bytes));
-    if (!identity().has_moved) or_throw(volumes_.write_note());
+    or_throw(volumes_.write_note());
     return disk;
   }
 
@@ -210,11 +210,7 @@ class Node {
 
   void announce_when_ready(int checks) {
     if (server_->lacks_its_volume()) give_way_to_the_member();
-    if (server_->ready()) {
-      const Status noted = identity().has_moved ? volumes_.write_note() : Ok{};
-      if (!noted) spdlog::warn(noted.error().message);
-      return spdlog::info("ready");
-    }
+    if (server_->ready()) return spdlog::info("ready");
     if (checks % kChecksPerComplaint == 0) {
       const wire::NodeReport report = server_->report();
       spdlog::warn("still waiting for etcd at {}{}", fmt::join(etcd_.listed(), ","),

@@ -83,11 +83,12 @@ std::vector<Mount> mounts_above(const fs::path& real) {
   return mounts;
 }
 
-std::vector<fs::path> listed_points_above(const fs::path& real) {
+std::vector<fs::path> listed_points_above(const fs::path& real, bool with_manual_ones) {
   std::vector<fs::path> points;
   const std::unique_ptr<FILE, int (*)(FILE*)> file(setmntent(_PATH_MNTTAB, "re"), endmntent);
   while (const mntent* entry = file ? getmntent(file.get()) : nullptr) {
     if (!fs::path(entry->mnt_dir).is_absolute()) continue;
+    if (!with_manual_ones && hasmntopt(entry, MNTOPT_NOAUTO) != nullptr) continue;
     const fs::path point = without_links(entry->mnt_dir);
     if (point == "/" || !contains(point, real)) continue;
     const fs::path source = entry->mnt_fsname;
@@ -101,11 +102,12 @@ bool is_there(const fs::path& file) {
   return fs::exists(file, error);
 }
 
+// The file may be an old copy, unless nothing mounts that volume at a boot.
 void require_listed_volumes(const fs::path& file) {
-  if (is_there(file)) return;
+  const bool is_missing = !is_there(file);
   const fs::path real = without_links(file.parent_path());
   const std::vector<Mount> mounts = mounts_above(real);
-  for (const fs::path& point : listed_points_above(real)) {
+  for (const fs::path& point : listed_points_above(real, is_missing)) {
     if (mounts.empty() || std::ranges::count(mounts, point, &Mount::point) > 0) continue;
     throw FatalError(ErrorCode::kUnavailable,
                      fmt::format("{} belongs on the volume {}, which is not mounted: mount it, or "
@@ -115,6 +117,8 @@ void require_listed_volumes(const fs::path& file) {
 }
 
 struct FolderPlace {
+  bool operator==(const FolderPlace&) const = default;
+
   // A container has the same mounts either way, but a missing one makes the path longer.
   bool has_gained_a_volume_since(const FolderPlace& earlier) const {
     return mounts > earlier.mounts ||
@@ -136,6 +140,8 @@ FolderPlace place_of(const fs::path& folder) {
 
 std::optional<FolderPlace> noted_place_of(const std::string& folder, const fs::path& note) {
   std::ifstream lines(note);
+  uint64_t moved_at_ms = 0;
+  lines >> moved_at_ms;
   FolderPlace place;
   for (std::string name; lines >> std::quoted(name) >> std::quoted(place.path) >> place.mounts;) {
     if (name == folder) return place;
@@ -146,11 +152,17 @@ std::optional<FolderPlace> noted_place_of(const std::string& folder, const fs::p
 }  // namespace
 
 Volumes::Volumes(const NodeConfig& config) : dir_(plain_path(config.dir)) {
-  require_listed_volumes(dir_ / "node-id");
+  const fs::path id = dir_ / "node-id";
+  if (config.disk_bytes > 0 || !is_there(id)) require_listed_volumes(id);
   if (config.disk_bytes == 0) return;
   require_listed_volumes(file_of_drive(config.disk_dir));
-  has_dir_moved_ = check_and_note(dir_ / "node-id");
-  place_of_dir_ = place_of(dir_).path;
+  std::ifstream(dir_ / kNote) >> moved_at_ms_;
+  if (check_and_note(id)) {
+    const uint64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+    moved_at_ms_ = std::max(moved_at_ms_ + 1, now_ms);
+  }
+  const auto [path, mounts] = place_of(dir_);
+  if (mounts > 0) place_of_dir_ = hash_of(fmt::format("{}{}", mounts, path));
   check_and_note(file_of_drive(config.disk_dir));
 }
 
@@ -164,15 +176,15 @@ bool Volumes::check_and_note(const fs::path& file) {
 
   if (is_there(dir_ / kMoved)) return true;
   const std::optional<FolderPlace> noted = noted_place_of(folder, dir_ / kNote);
-  if (!noted || noted->path == place.path) return false;
+  if (!noted || *noted == place) return false;
   if (is_there(file) && place.has_gained_a_volume_since(*noted)) return true;
   throw FatalError(not_mounted(folder));
 }
 
 void Volumes::describe(NodeIdentity& identity) const {
   identity.folder = note_.empty() ? 0 : hash_of(dir_.string());
-  identity.volume = place_of_dir_.empty() ? 0 : hash_of(place_of_dir_);
-  identity.has_moved = has_dir_moved_;
+  identity.volume = place_of_dir_;
+  identity.moved_at_ms = moved_at_ms_;
 }
 
 void Volumes::require_no_change(const NodeConfig& config) const {
@@ -182,8 +194,9 @@ void Volumes::require_no_change(const NodeConfig& config) const {
 
 Status Volumes::write_note() const {
   const auto noted = read_small_file(dir_ / kNote);
-  if ((noted ? *noted : "") != note_) {
-    if (Status written = replace_file(dir_ / kNote, note_, kPrivateIfNew); !written) return written;
+  const std::string text = fmt::format("{}\n{}", moved_at_ms_, note_);
+  if (!noted || *noted != text) {
+    if (Status written = replace_file(dir_ / kNote, text, kPrivateIfNew); !written) return written;
   }
   std::error_code error;
   fs::remove(dir_ / kMoved, error);

@@ -21,7 +21,6 @@ class Volumes {
   void describe(NodeIdentity& identity) const;
   // Throws FatalError if one was mounted meanwhile. An id from beneath must not pass for its.
   void require_no_change(const NodeConfig& config) const;
-  // After a move of `dir` this must wait until etcd has the new place, since it ends the move.
   Status write_note() const;
   // What to tell an operator if that folder is not in its place.
   Error not_mounted(const std::string& folder) const;
@@ -31,8 +30,8 @@ class Volumes {
 
   std::filesystem::path dir_;
   std::string note_;  // Empty without a disk.
-  std::string place_of_dir_;
-  bool has_dir_moved_ = false;
+  uint64_t place_of_dir_ = 0;
+  uint64_t moved_at_ms_ = 0;  // When `dir` last did.
 };
 
 }  // namespace shardkeep

@@ -32,7 +32,7 @@ void keep_addresses_of(const wire::Rumour& last, wire::Member& record) {
 }
 
 bool lacks_the_volume_of(const wire::Member& other, const wire::Member& self) {
-  return !self.has_moved() && !other.departed() && other.volume() != 0 &&
+  return self.moved_at_ms() <= other.moved_at_ms() && !other.departed() && other.volume() != 0 &&
          other.folder() == self.folder() && other.volume() != self.volume();
 }
 
@@ -90,7 +90,7 @@ void Registrar::register_self() {
       const bool is_silent =
           other.node() == silent_namesake_.node() && other.address() == silent_namesake_.address();
       if (may_be_running && !is_silent) return std::nullopt;
-      lacks_its_volume_ = lacks_the_volume_of(other, node_.self());
+      lacks_its_volume_ = !has_registered_ && lacks_the_volume_of(other, node_.self());
       if (lacks_its_volume_) return std::nullopt;
       node_.before_replacing(*predecessor_);
     }

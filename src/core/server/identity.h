@@ -25,7 +25,7 @@ struct NodeIdentity {
   ClusterId cluster_id{};  // It may be left at zero once the record has it.
   uint64_t folder = 0;     // These three are as in wire::Member, and may differ too.
   uint64_t volume = 0;
-  bool has_moved = false;
+  uint64_t moved_at_ms = 0;
 };
 
 // Blank before the node's first start.

@@ -58,7 +58,7 @@ wire::Member member_of(const NodeIdentity& identity, size_t capacity_bytes) {
   member.set_capacity_bytes(capacity_bytes);
   member.set_folder(identity.folder);
   member.set_volume(identity.volume);
-  member.set_has_moved(identity.has_moved);
+  member.set_moved_at_ms(identity.moved_at_ms);
   member.set_knows_absent_slots(true);
   return member;
 }

@@ -1,5 +1,6 @@
 """After a power cut, nodes start before their volume is mounted. No disk is harmed."""
 
+import base64
 import shutil
 import subprocess
 
@@ -165,6 +166,47 @@ def test_an_old_copy_beneath_the_volume_does_not_pass_for_the_node(tmp_path, cop
         site.mount()
         site.start(*site.racks)
         assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
+
+
+@pytest.mark.parametrize("key", ["dir", "disk-dir"])
+def test_nor_does_one_with_the_same_path_on_its_drive(tmp_path, key):
+    site = Machines(tmp_path, key)
+    site.unmount()
+    for drive in (site.point, site.volume):
+        subprocess.check_call(["mount", "-t", "tmpfs", "drive", drive])
+    with site:
+        site.stop(*site.racks)
+        subprocess.check_call(["cp", "-aT", site.point, site.volume])
+        site.mount()
+        site.start(*site.racks)
+        assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
+
+
+@pytest.mark.parametrize("key", ["dir", "disk-dir"])
+def test_nor_does_one_beneath_a_volume_that_only_fstab_knows_yet(tmp_path, key):
+    site = Machines(tmp_path, key)
+    site.unmount()
+    with site:
+        site.stop(0)
+        set_fstab(tmp_path, f"{site.volume} {site.point} none bind 0 0\n")
+        site.launch(0)
+        assert not site.is_ready(0, 120) and site.processes[0].poll() == 6
+
+
+def test_a_record_in_etcd_from_before_a_move_does_not_lock_the_node_out(tmp_path):
+    with Machines(tmp_path, "dir") as site:
+        site.stop(0)
+        stored = site.etcd("kv/range", key=b"\0", range_end=b"\0")["kvs"]
+        pairs = [
+            [base64.b64decode(item.get(part, "")) for part in ("key", "value")] for item in stored
+        ]
+        [(key, value)] = [pair for pair in pairs if pair[0].endswith(b"node-0")]
+        subprocess.check_call(["cp", "-a", site.point / "node-0", tmp_path / "copy"])
+        subprocess.check_call(["mount", "--bind", tmp_path / "copy", site.point / "node-0"])
+        site.start(0)
+        site.stop(0)
+        site.etcd("kv/put", key=key, value=value)
+        site.start(0)
 
 
 def test_a_name_that_is_written_as_a_number_does_not_end_the_wait(tmp_path):
