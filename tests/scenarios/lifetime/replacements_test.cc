@@ -3,6 +3,7 @@
 #include "core/session/replacement.h"
 #include "core/session/tuning.h"
 #include "core/store/format.h"
+#include "tests/bugs/known_bug.h"
 #include "tests/scenarios/lifetime/drafts.h"
 #include "tests/scenarios/rollback.h"
 
@@ -203,6 +204,21 @@ TEST_F(HeirWithoutATenure, StaysWhileItsPublisherLives) {
   EXPECT_EQ(seen(s), "live");
 }
 
+TEST_F(HeirWithoutATenure, OutlastsALongPauseOfItsPublisher) {
+  KNOWN_BUG("L832", "not_found");
+  stale_copies.clear();
+  no_hints.reset();
+  const ScriptedSession last_owner = *s.resume("next");
+  deliver_the_request();
+  s.wait(3min);
+  Future<LogEnd> end(s.world());
+  const Pending deletion =
+      find_log_end(s.client("woken").context(), last_owner.handle().log().view(), log_end::Delete{},
+                   end.callback());
+  ASSERT_FALSE(end.ok());
+  EXPECT_EQ(seen(s), "new");
+}
+
 // etcd stops taking writes once the old session's mark is closed.
 class WithoutItsLastStep : public testing::TestWithParam<bool> {};
 
@@ -349,6 +365,33 @@ TEST_F(SilentTarget, StaysIfItsHeirIsLostMeanwhile) {
   s.wait(5min);
   EXPECT_EQ(seen(s), "old");
   EXPECT_EQ(keys_in_etcd(s), 1);
+}
+
+TEST_F(SilentTarget, StaysIfItsHeirLosesBlocksMeanwhile) {
+  KNOWN_BUG("L831", "lost");
+  draft = draft_of(s, "bulk", {.critical_first = 0, .critical_last = 0});
+  std::vector<Node*> nodes = holders_of(s, draft->handle().log().manifest().extents(0));
+  nodes.resize(3);
+  publish_in_doubt();
+  power_cycle(nodes);
+  for (Node* node : holders) node->start();
+  s.wait(5min);
+  EXPECT_EQ(seen(s), "old");
+}
+
+TEST_F(SilentTarget, StaysIfARollbackBringsItsLostHeirBack) {
+  KNOWN_BUG("L831", "after_the_rollback");
+  std::vector<Node*> nodes = holders_of(s, draft->handle().log().manifest().extents(0));
+  nodes.resize(8);
+  publish_in_doubt();
+  const Revision snapshot = s.etcd().keys().revision();
+  power_cycle(nodes);
+  for (Node* node : holders) node->start();
+  s.wait(5min);
+  ASSERT_EQ(seen(s), "old");
+  go_through_a_rollback(s, snapshot);
+  const std::string after_the_rollback = seen(s);
+  EXPECT_EQ(after_the_rollback, "old");
 }
 
 TEST_F(SilentTarget, IsNotResumedThroughAMemberOfEtcdThatLacksTheDecision) {
