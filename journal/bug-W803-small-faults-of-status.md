@@ -11,3 +11,5 @@ Independent tests of the real programs, by models, found them in `7c022a74`.
 **Cost.** A cluster with only a few evictable sessions gets that alert when they are gone, at a tenth free.
 
 A node was also said to be silent about a `tolerance` that is not the cluster's. That did not show: it raises an alarm, which its log and `status` print.
+
+**With disks** more could still be used than there is, after revivals. Their slots may take the index beyond its room, and the figure counted pages that it wanted and the file did not have. `UsedSpace.*` tests that it no longer does.

@@ -11,6 +11,7 @@
 #include "sim/campaign/campaign.h"
 #include "sim/campaign/drafts.h"
 #include "sim/campaign/rare_branches.h"
+#include "sim/campaign/wear.h"
 #include "sim/disks/run.h"
 #include "sim/histories/run.h"
 #include "sim/rollbacks/run.h"
@@ -75,6 +76,7 @@ int main(int argc, char** argv) {
   bool runs_histories = false;
   bool has_disks = false;
   bool rolls_back = false;
+  bool wears = false;
   bool only_drafts = false;
   histories::Options options;
 
@@ -101,11 +103,14 @@ int main(int argc, char** argv) {
           ->excludes(long_ones, with_disks);
   app.add_flag("--drafts", only_drafts, "Run only the drafts that compete for one name")
       ->excludes(long_ones, with_disks, with_rollbacks);
+  app.add_flag("--wear", wears, "Disturb repair again and again in a large cluster")
+      ->excludes(long_ones, with_disks, with_rollbacks);
   CLI11_PARSE(app, argc, argv);
 
   options.tells_story = trace;
   campaign.run = [&](uint64_t number) {
     if (only_drafts) return run_drafts(number, trace ? &std::cout : nullptr);
+    if (wears) return run_wear(number, trace ? &std::cout : nullptr);
     if (rolls_back) return rollbacks::run_seed(number, trace ? &std::cout : nullptr);
     if (has_disks) return disks::run_seed(number, trace ? &std::cout : nullptr);
     return runs_histories ? histories::run_history(number, options)

@@ -49,5 +49,7 @@ else()
     COMMAND ${YIELDING} $<TARGET_FILE:shardkeep-sim> --disks --seeds 200)
   add_test(NAME Rollbacks.TwoHundredSeedsAmongPowerCutsAndMaintenanceLoseNothing
     COMMAND ${YIELDING} $<TARGET_FILE:shardkeep-sim> --rollbacks --seeds 200)
+  add_test(NAME Wear.AHundredSeedsInLargeClustersAreRepaired
+    COMMAND ${YIELDING} $<TARGET_FILE:shardkeep-sim> --wear --seeds 100)
   add_subdirectory(planted)
 endif()

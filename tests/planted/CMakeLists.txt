@@ -16,9 +16,8 @@ target_link_libraries(planted_scenarios INTERFACE ${scenario_libraries} GTest::g
 add_library(planted_campaign OBJECT EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/sim/main.cc)
 target_link_libraries(planted_campaign PUBLIC sim_histories sim_disks sim_rollbacks CLI11::CLI11)
 
-# `catcher` is "campaign", for its first 2,000 seeds, "histories", "disks" or "rollbacks", for the first 400,
-# or the name of a scenario. A sixth argument is the text of an assertion that must stop that scenario.
-function(plant name catcher file old new)
+# Call this again for a bug that needs a change in a second file.
+function(substitute program name file old new)
   set(bug ${CMAKE_CURRENT_BINARY_DIR}/${name})
   file(CONFIGURE OUTPUT ${bug}.old CONTENT "@old@" @ONLY)
   file(CONFIGURE OUTPUT ${bug}.new CONTENT "@new@" @ONLY)
@@ -26,9 +25,17 @@ function(plant name catcher file old new)
   set(script ${CMAKE_CURRENT_SOURCE_DIR}/substitute.cmake)
   add_custom_command(OUTPUT ${bug}.cc DEPENDS ${source} ${script} ${bug}.old ${bug}.new
     COMMAND ${CMAKE_COMMAND} -DSOURCE=${source} -DBUG=${bug} -DOUTPUT=${bug}.cc -P ${script})
+  target_sources(${program} PRIVATE ${bug}.cc)
+endfunction()
 
+# `catcher` is "campaign", for its first 2,000 seeds, "histories", "disks" or "rollbacks", for the first 400,
+# or the name of a scenario.
+# It may also be "wear", for the first 1,000.
+# A sixth argument is the text of an assertion that must stop that scenario.
+function(plant name catcher file old new)
   set(program planted-${name})
-  add_executable(${program} EXCLUDE_FROM_ALL ${bug}.cc)
+  add_executable(${program} EXCLUDE_FROM_ALL)
+  substitute(${program} ${name} ${file} "${old}" "${new}")
   add_dependencies(planted-bugs ${program})
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_compile_options(${program} PRIVATE -w -O1 -g0)
@@ -43,6 +50,10 @@ function(plant name catcher file old new)
     add_test(NAME Planted.${name} COMMAND ${program} --histories --seeds 400 --max-failures 1
       --ignore status,stop,verdict)
     set(caught "seed [0-9]+ fails: (destroyed|lost|returned)")
+  elseif(catcher STREQUAL wear)
+    target_link_libraries(${program} PRIVATE planted_campaign)
+    add_test(NAME Planted.${name} COMMAND ${program} --wear --seeds 1000 --max-failures 1)
+    set(caught "seed [0-9]+ fails")
   elseif(catcher STREQUAL disks OR catcher STREQUAL rollbacks)
     target_link_libraries(${program} PRIVATE planted_campaign)
     add_test(NAME Planted.${name} COMMAND ${program} --${catcher} --seeds 400 --max-failures 1)

@@ -564,3 +564,17 @@ plant(APublishedDraftIsDiscarded HasTakenEffectOnceADiscardCallsTheDraftPublishe
 # R11, after a jam
 plant(AJamCountsAsAHoldersSilence NorAHolderWhoseConnectionComesBackLongAfterTheJam core/flow/peers.cc
   [[clock.now() - kPatienceInAJam;]] [[clock.now();]])
+
+# Absent slots (R3)
+plant(AnAbsentSlotIsToldWithoutAStamp CountsAsToldOfARevivalOnlyWithANewStamp core/server/absent_slots.cc
+  [[if (!stamper_) return true;]] [[return true;]])
+
+# The fixes of L601, L608 and H511
+plant(AStewardTrustsItsCopyOfTheManifest wear core/repair/context/manifest_doubts.cc
+  [[if (ctx_.cache.is_current_as_of(session, time)) return;]] [[return;]])
+plant(ANewOwnerOwesNoParity wear core/session/write/protection.cc
+  [[if (may_have_returned_blocks(log_.table().size())) on_blocks_returned();]] [[]])
+plant(APlanIgnoresTheHeadersOfLostBlocks wear core/repair/scan/extent_state.cc
+  [[is_lost ? headers_needed_of(record, leaving)]] [[is_lost ? SlotMask()]])
+substitute(planted-APlanIgnoresTheHeadersOfLostBlocks ARefusalEndsThePass core/repair/steward/repair_pass.cc
+  [[schedule_.has_setback() ? then(no_clearance())]] [[false ? then(no_clearance())]])

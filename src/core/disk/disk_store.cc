@@ -305,7 +305,9 @@ wire::MemoryUse DiskStore::memory_use() const {
   use.set_capacity_bytes(disk_->file_bytes() + disk_->index_bytes());
   use.set_free_bytes(free_bytes());
   use.set_fragment_bytes(sums_.file_bytes + stranded_bytes_);
-  use.set_header_bytes(std::min(sums_.index_bytes, index_share(Purpose::kNewData)) + needed_loan());
+  // After revivals, the index may want more pages than the file has left.
+  const uint64_t loan = std::min(needed_loan(), lent_.free_bytes() + free_map_.free_bytes());
+  use.set_header_bytes(std::min(sums_.index_bytes, index_share(Purpose::kNewData)) + loan);
   use.set_index_bytes(kHeapOfAHoldingBytes * holdings_.size() + 2 * loaded_bytes_ +
                       kHeapOfAnEntryBytes * (cache_.fragments() + free_map_.ranges().size()));
   use.set_fragments(sums_.fragments);

@@ -1,6 +1,7 @@
 // One of three machines is down while a session gets a new extent, and takes its slot later (R3).
 #include "core/membership/registrar.h"
 #include "tests/scenarios/operated.h"
+#include "wire/reply.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -214,6 +215,20 @@ TEST_F(AbsentThird, SupportsNoSecondRevivalIfEtcdLosesTheFirst) {
   nodes_[2]->power_on();
   run_for(30s);
   EXPECT_EQ(open_extent(manifest("s")).id(), extent_.id());
+}
+
+TEST_F(AbsentThird, CountsAsToldOfARevivalOnlyWithANewStamp) {
+  start_with(4 * kMiB);
+  revive_without_the_third();
+  nodes_[2]->power_on();
+  run_for(1min);
+  const std::string key = fmt::format("disks/{:016x}", raw(nodes_[2]->id()));
+  const auto before = copy_of_etcd(key).at(0).value;
+  Request request;
+  *request.mutable_end()->mutable_slot() = slot_ref(extent_, 2);
+  request.mutable_end()->set_recoveries(2);
+  ASSERT_TRUE(within(1s, [&] { return says_gone(ask(*nodes_[2], request)); }));
+  EXPECT_NE(copy_of_etcd(key).at(0).value, before);
 }
 
 // That release tells no slot without an incarnation, and takes none for a witness.
