@@ -208,7 +208,7 @@ plant(SlotsThatWereFreedAfterTheReadCountAsGone IsNotLostForSlotsThatWereFreedAf
 plant(ASlotVotesAfterItHasTestified CannotCompleteAMajorityAfterTheyHaveTestified
   core/holder/holder.cc [[vote.set_ended(true);]] [[]])
 plant(ADeletionWithoutAMarkFencesNobody FencesAnOwnerInASuccessorThatEtcdHasOnlyReserved
-  core/session/delete.cc [[return end_votes_unless_lapsed(all);]] [[return erase();]])
+  core/session/delete.cc [[return end_votes_unless_lapsed(all);]] [[return erase({});]])
 plant(ARecoveryDoesNotWaitForSilentSlots DecidesARecovery core/paxos/testimony.cc
   [[if ((open.silent | open.unchecked).any()) return {Kind::kAwait, 0};]] [[]])
 plant(AForgottenNodeKeepsItsVotes JoinAgainButNeverVoteInTheirOldSlots core/membership/membership.cc

@@ -64,6 +64,8 @@ Record Record::parse(std::string_view value) {
   for (int i = 1; i < stored.bounds_size(); i += 2) {
     record.ranges.push_back({stored.bounds(i - 1), stored.bounds(i)});
   }
+  // Only a false entry has a fragment that lies nowhere.
+  if (record.size > 0 && !record.is_in_index && record.ranges.empty()) record.has_fragment = false;
   return record;
 }
 
