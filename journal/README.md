@@ -341,6 +341,8 @@ These led to [one rule before every free](freeing.md).
 - [H907](bug-H907-the-last-room.md): repair cannot always use the last racks that have room (open).
 - [W808](bug-W808-untold-witnesses-outlast-repair.md): `ok-to-stop` allowed a stop after which resumes waited.
 - [W809](bug-W809-verdicts-beside-a-stalled-disk.md): `status` and `ok-to-stop` counted on a node whose disk was stalled.
+- [H812](bug-H812-unused-shares-of-a-quota.md): a tenant is full at three fifths of its quota.
+- [S811](bug-S811-a-quick-refusal-for-the-heap.md): a tenant beyond its heap waited out every timeout.
 
 ### Zones
 
@@ -430,6 +432,7 @@ See [safe to stop](safe-to-stop.md).
 - [suspects-disks](suspects-disks.md): suspects about disks, and what a try showed.
 - [H869](bug-H869-a-false-map-of-free-space.md): a false entry in a disk's map of free space stopped its node.
 - [L870](bug-L870-an-old-copy-beneath-a-volume.md): an old copy beneath a late volume passed for its node.
+- [W873](bug-W873-a-busy-cache-was-called-full.md): a busy cache was called full.
 
 ### Drafts and replacements
 
@@ -444,6 +447,7 @@ See [safe to stop](safe-to-stop.md).
 - [L828](bug-L828-a-waiting-heir-expired.md): a session was deleted for an heir that had expired.
 - [W825, H824 and L827](bug-W825-H824-the-closed-mark-says-who-inherits.md): three steps of a replacement did not go by the mark.
 - [W829](bug-W829-a-failed-set-ttl-took-effect.md): a `set_ttl` that had ended the session failed for sure.
+- [L831 and L832](bug-L831-L832-heirs-that-wait.md): two ways in which a replacement that waits loses a session (open).
 
 ### Reads, writes and pipelines
 
@@ -574,13 +578,13 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [W618](bug-W618-unserialisable-value.md): after a value that could not be serialised, an answer went to an earlier question.
 - [W730](bug-W730-answer-without-a-write.md): `invoke(None)` gave the last answer to the next question too.
 - [H887](bug-H887-an-answer-that-landed-late.md): an answer that was stored late fenced a later update.
-- [W889](bug-W889-questions-side-by-side-in-one-task.md): questions that one task asks side by side can swap their answers (open).
-- [W890](bug-W890-a-retry-under-a-later-id.md): a retry asks under the id of a later call (open).
 - [H891](bug-H891-a-question-under-other-metadata.md): a bare answer raised `KeyError` inside a tool with metadata of its own.
 - [H896](bug-H896-copies-and-comparisons.md): a wrapper stored another error, and equal answers counted as different.
 - [W894](bug-W894-events-around-invoke.md): an answer went astray after another runnable's events had shown its question.
 - [W895](bug-W895-an-answered-question-in-a-cancelled-task.md): the answer to a subgraph went to the node that called it.
 - [W898](bug-W898-equal-questions-of-unnamed-strands.md): equal questions of a node's own threads can swap their answers (open).
+- [W889](bug-W889-questions-side-by-side-in-one-task.md): questions that one task asked side by side swapped their answers.
+- [W890](bug-W890-a-retry-under-a-later-id.md): a retry asked under the id of a later call.
 
 ### LangGraph: pruning, deleting, copying and expiry
 
@@ -663,10 +667,10 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [L888](bug-L888-a-hole-filled-beyond-its-end.md): chunks behind a hole stayed hidden if it was filled beyond its end.
 - [W880](bug-W880-adapters-loaded-again.md): a LoRA adapter that was loaded again was answered from its old weights' chunks.
 - [W881](bug-W881-a-small-change-of-the-weights.md): a small change to the weights kept the fingerprint.
-- [W885](bug-W885-a-mount-during-a-start.md): weights that are mounted during an engine's start pass for the loaded ones (open).
 - [H897](bug-H897-a-pack-behind-an-evicted-one.md): chunks behind an evicted pack stay hidden if the hole is filled beyond its end (open).
 - [W892](bug-W892-other-hardware.md): servers with other hardware or attention backends shared their KV cache.
 - [W893](bug-W893-adapters-that-change-unseen.md): four more ways for a LoRA adapter to keep the chunks of other weights.
+- [W885](bug-W885-a-mount-during-a-start.md): weights that were mounted during an engine's start passed for the loaded ones.
 
 ### The project's own tests
 
@@ -678,3 +682,4 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [T770](bug-T770-restart-before-the-last-thread.md): tests restarted a node before its last thread had ended.
 - [T900](bug-T900-compacted-history-stopped-the-lab.md): a compaction of etcd stopped a run of the lab now and then.
 - [T904](bug-T904-ports-picked-by-chance.md): a test gave an engine a port that a local cluster had.
+- [checking-rollbacks](checking-rollbacks.md): whether random runs see the bugs of rollbacks.
