@@ -683,3 +683,4 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [T900](bug-T900-compacted-history-stopped-the-lab.md): a compaction of etcd stopped a run of the lab now and then.
 - [T904](bug-T904-ports-picked-by-chance.md): a test gave an engine a port that a local cluster had.
 - [checking-rollbacks](checking-rollbacks.md): whether random runs see the bugs of rollbacks.
+- [wear](wear.md): random runs that find L601, L608 and H511.
