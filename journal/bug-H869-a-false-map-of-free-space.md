@@ -19,4 +19,4 @@ wins back the pages of a record that the index has lost.
 
 **Cost.** The node pauses while it reads all records. A false entry that keeps the sum shows only when its range is freed, and may cost fragments until then, which their checksums reveal.
 
-**Tests.** `FalseMap.*`. The fuzzer of the index no longer excuses an assertion. It then found a record whose fragment lay nowhere, which now counts as having none.
+**Tests.** `FalseMap.*`. The fuzzer of the index no longer excuses an assertion. It then found a record whose fragment lay nowhere, which now counts as having none. It also hung on a slot with the highest number, and such slots are now left out.

@@ -77,7 +77,7 @@ Status DiskStore::read_label(const ArenaOwner& owner) {
 void DiskStore::read_holdings() {
   disk_->scan(kHoldingPrefix, [&](std::string_view key, std::string_view value) {
     wire::DiskHolding stored;
-    if (!parse(value, stored)) return;
+    if (!parse(value, stored) || holding_in(key).slot >= kMaxSlots) return;
     Holding& holding = add_holding(holding_in(key), stored.state());
     holding.generation = ++generations_;
     holding.sums = {stored.records(), stored.fragments(), stored.file_bytes(), stored.index_bytes(),
