@@ -264,7 +264,7 @@ class Wear {
   Random random_;
   Cluster cluster_;
   FaultLedger ledger_{cluster_};
-  Operator operator_{cluster_, ledger_};
+  Operator operator_{cluster_};
   std::set<std::string> harmed_racks_;  // In this episode.
   std::vector<Node*> frozen_;
   std::set<NodeId> known_holders_;
