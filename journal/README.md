@@ -248,6 +248,7 @@ These led to [epochs](epochs.md) and [the census](census.md). The entries call a
 - [suspects-rollback](suspects-rollback.md): suspects of freeing, rollbacks and old seeds.
 - [L848](bug-L848-rm-lost-and-late-nodes.md): `rm --lost` deleted a session whose nodes had all missed `accept-restore`.
 - [L849](bug-L849-recoveries-of-0.2.md): a rollback held back a session that 0.2.0 had recovered after the snapshot.
+- [L850 and W851](bug-L850-late-nodes-again.md): a rollback still misjudges late nodes and kept sessions (open).
 
 ### Identity and membership
 

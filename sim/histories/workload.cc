@@ -211,8 +211,7 @@ void History::read(Session& session, uint32_t index, std::function<void()> then,
     if (block.is_pinned && !got->info.critical)
       fail("wrong", "block {} of {} has become bulk", index, session.name);
     const auto lost_at = std::exchange(block.called_lost_at, {});
-    // A handle that has seen the header of an empty block has all of it, whatever the nodes have.
-    if (lost_at && !text.empty() && !was_rolled_back(cluster_, *lost_at))
+    if (lost_at && !was_rolled_back(cluster_, *lost_at))
       fail("returned", "block {} of {} was lost for good, and is back", index, session.name);
     if (!elsewhere) block.texts = {text};
     if (block.excused) excuse(session);

@@ -1,0 +1,14 @@
+# L850 and W851: a rollback still misjudges late nodes and kept sessions (open)
+
+**Found by** an independent test of the fixes of [L848](bug-L848-rm-lost-and-late-nodes.md) and [L724](bug-L724-rollback-amid-an-upgrade.md), by a model. No fix has been tried.
+
+| How it shows | Cause |
+|---|---|
+| In a second epoch, a session on late nodes is *lost* | The nodes have replaced their roster with the snapshot's |
+| The same in the first, if the members that saw the joins have rebooted | One that was down vouches with its stale roster |
+| The program of 0.3.0 calls it *lost*, and any `rm` deletes it at once | Only the client looks at the manifest's note |
+| A later session is called kept, although most of its holders have rebooted | The command asks whether the nodes spare, and not what they have |
+
+The roster has now failed twice, so it should go. A session that no member has would then be *lost* only once the operator says so.
+
+**Tests.** `test_late_nodes.py` and `test_kept_sessions.py` are expected to fail. The third row has no test here.
