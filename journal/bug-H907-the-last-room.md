@@ -21,3 +21,4 @@ sessions of 40 blocks of 50,000 bytes, no grace, and an outage of 30 s.
 Neither was kept. The cure would be to move such fragments back.
 
 **Test.** That test. Its timeout is expected only if each stuck session lacks memory, and has a narrow extent in both racks.
+An independent reading, by a model, found that wider than the bug, since it does not ask who has the short blocks' fragments.

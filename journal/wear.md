@@ -14,5 +14,3 @@
 **What failed.** L608 showed in 0 of 80 seeds until repair was given time to trim before the truncation. H511 showed in 0 of 200 until half of the sessions started with lost blocks.
 
 **One false alarm.** Seed 56 asked `ok-to-stop` while a truncation was still in progress, and blamed the yes for a block that this then made critical. No promise covers that block before the truncation returns. The owner now dies first.
-
-**A narrower excuse.** The campaign let a write to full nodes time out whenever fewer than the fewest racks were up. Since absent slots, it may do so only if too few are up to go on at all.
