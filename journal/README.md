@@ -685,3 +685,4 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [T904](bug-T904-ports-picked-by-chance.md): a test gave an engine a port that a local cluster had.
 - [checking-rollbacks](checking-rollbacks.md): whether random runs see the bugs of rollbacks.
 - [wear](wear.md): random runs that find L601, L608 and H511.
+- [L910](bug-L910-two-untraced-histories.md): two fresh histories fail (open).

@@ -82,7 +82,7 @@ plant(ARollbackOverlooksMovedSlots FindsASessionWhoseSlotsHaveAllMovedTwice core
   [[enter_holders(extent, trace.slots, members);]] [[enter_holders(extent, {}, members);]])
 plant(ARollbackSkipsALostExtent EndsASessionBeforeAnExtentThatWasLostAndNotDropped core/epoch/line.cc
   [[if (links.size() == 1) return true;]] [[if (!links.empty()) return true;]])
-plant(ALateVoteBeatsACut BeatTheVoteForAWriteThatARevivalHasDiscarded core/epoch/line.cc
+plant(ALateVoteBeatsACut FollowMoreRevivalsThanOneOfThemHasRoomFor core/epoch/line.cc
   [[if (cut != cuts.end()) before.final_mark = cut->second;]] [[]])
 plant(ARollbackRevivesADiscardedWrite rollbacks core/epoch/line.cc
   [[if (cut != cuts.end()) before.final_mark = cut->second;]] [[]])

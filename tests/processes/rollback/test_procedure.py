@@ -113,8 +113,8 @@ def test_the_operator_can_switch_to_a_newer_snapshot_of_etcd(case):
 @pytest.mark.takes(60)
 def test_sessions_that_have_not_moved_open_after_a_rollback_in_a_well_filled_cluster():
     """With names of this length, a full node has no room for a vote that grows."""
-    # It showed with 2 MiB. Since then each of a session's two slots has grown by 96 bytes.
-    with Site(3, memory="2688KiB") as site:
+    # These sessions fill 93% of the room for new data.
+    with Site(3, memory="4032KiB") as site:
         client, names = site.connect(30), [str(i).zfill(37) for i in range(3400)]
 
         def create(name):

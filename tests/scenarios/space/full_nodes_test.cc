@@ -1,4 +1,5 @@
 // Truncations, rolls and compaction on nodes that have no room.
+#include "core/store/format.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -77,6 +78,13 @@ TEST(FullNodes, TheClosedMarksOfManyRollsDoNotUseUpAFullNodesRoomForVotes) {
     EXPECT_EQ(open_extent(*s.manifest(name)).position(), 1) << name;
     EXPECT_EQ(ScriptedSession::resume(s.client("b"), name).outcome(), "ok") << name;
   }
+  int successors = 0;
+  for (Node& node : s.nodes()) {
+    scan_entries(node.memory(), [&](auto, const wire::StoredEntry& entry) {
+      successors += entry.holding().vote().mark().has_successor() ? 1 : 0;
+    });
+  }
+  EXPECT_LT(successors, 4 * kSessions) << "of eight for each session";
 }
 
 TEST(FullNodes, ARollThatWasLeftHalfDoneStopsNothingOnAFullCluster) {
