@@ -6,6 +6,7 @@
 |---|---|---|
 | `certs` overwrote a `ca.key` that had no `ca.pem` beside it | It looked only for the certificate | It refuses |
 | `keys --add=false` retired keys, and `token --admin=false` made an administrator | The flag's presence chose the action | Such flags take no other value |
+| `token --admin=` and `keys --retire=`, as a script with an unset variable writes them, counted as given | CLI11 drops an empty value | Every command refuses `--name=` |
 | `--etcd-hosts "a, b"` made a certificate for " b" | Nothing trimmed the list | It is trimmed |
 | `--min-idle nan` was accepted | CLI11's range compares with `<` and `>` | One validator refuses it for all flags |
 | Python's export into an unbuffered `NamedTemporaryFile` succeeded, cut short, as the disk filled | Only a raw file's short writes were finished, and this is a proxy | The file behind the method counts |
@@ -14,4 +15,4 @@
 
 **What remains.** `rm a -- -x` is refused with a clear error, since CLI11 leaves a command at `--` once its arguments are filled. `rm -- a -x` works.
 
-**Tests.** `test_credentials.py` and `test_an_export_is_whole_if_the_file_behind_a_proxy_takes_only_parts`. All ten cases fail without the fixes.
+**Tests.** `test_credentials.py` and `test_an_export_is_whole_if_the_file_behind_a_proxy_takes_only_parts`. All their cases fail without the fixes.

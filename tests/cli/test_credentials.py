@@ -24,11 +24,12 @@ def test_etcds_hosts_may_have_spaces_between_them(shell):
 @pytest.mark.parametrize(
     "words", ["keys tls --add", "keys tls --retire", "token tls --admin", "repair --pause"]
 )
-def test_a_flag_that_chooses_the_action_cannot_be_false(shell, words):
+@pytest.mark.parametrize("value", ["false", ""])
+def test_a_flag_that_chooses_the_action_cannot_be_false_or_empty(shell, words, value):
     shell.run("certs", "tls")
     shell.run("keys", "tls", "--add")
     before = files_in(shell.home / "tls")
-    assert words.split("--")[1] in shell.run(*f"{words}=false".split(), code=2)
+    assert words.split("--")[1] in shell.run(*f"{words}={value}".split(), code=2)
     assert files_in(shell.home / "tls") == before
 
 

@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <span>
+#include <string_view>
 
 #include "app/cli/commands.h"
 #include "app/cli/paths.h"
@@ -502,6 +504,17 @@ void allow_many_connections() {
   setrlimit(RLIMIT_NOFILE, &files);
 }
 
+// A script writes `--replace=` when its variable is unset. CLI11 would take such a flag as given,
+// and the next word as such an option's value.
+void refuse_empty_values(std::span<char* const> words) {
+  for (const std::string_view word : words) {
+    if (word == "--") return;
+    if (word.starts_with("--") && word.find('=') == word.size() - 1) {
+      throw CLI::ValidationError(std::string(word), "nothing follows the '='");
+    }
+  }
+}
+
 int run(int argc, char** argv) {
   CLI::App app("shardkeep keeps the state of long-running sessions alive when racks fail.",
                "shardkeep");
@@ -530,6 +543,7 @@ int run(int argc, char** argv) {
   allow_many_connections();
   log_to_standard_error();
   try {
+    refuse_empty_values({argv, argv + argc});
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : exit_code(ErrorCode::kInvalid);
