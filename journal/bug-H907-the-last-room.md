@@ -22,3 +22,4 @@ Neither was kept. The cure would be to move such fragments back.
 
 **Test.** That test. Its timeout is expected only if each stuck session lacks memory, and has a narrow extent in both racks.
 An independent reading, by a model, found that wider than the bug, since it does not ask who has the short blocks' fragments.
+No report tells that. So the test also demands what follows from it: at least three racks have no room, and every block reads right.

@@ -38,6 +38,17 @@ def has_used_both_racks(site, name):
     return False
 
 
+def full_racks(site):
+    nodes = json.loads(site.http(0, "/status.json"))["nodes"]
+    roomy = [node for node in nodes if node["capacity_bytes"] - node["used_bytes"] >= len(BLOCK)]
+    return 14 - len({node["rack"] for node in roomy})
+
+
+def check_blocks(client, lengths):
+    for name, length in lengths.items():
+        assert [data == BLOCK for _, data in client.open(name).blocks()] == [True] * length
+
+
 @pytest.mark.takes(90)
 @pytest.mark.known_bug("H907", "AssertionError: H907")
 def test_repair_says_that_it_is_stuck_and_ends_once_other_racks_have_room():
@@ -57,8 +68,9 @@ def test_repair_says_that_it_is_stuck_and_ends_once_other_racks_have_room():
         except TimeoutError:
             stuck = re.findall(r"STUCK +(s\d+): (.*)", site.status())
             lack_a_rack = ["memory" in why and has_used_both_racks(site, s) for s, why in stuck]
-            assert not (stuck and all(lack_a_rack)), f"H907: {stuck}"
+            check_blocks(client, lengths)
+            # A short block is in at most 11 racks, and H907 leaves no room in any other.
+            assert not (stuck and all(lack_a_rack) and full_racks(site) >= 3), f"H907: {stuck}"
             raise
         site.cut_power(6, 7)
-        for name, length in lengths.items():
-            assert [data == BLOCK for _, data in client.open(name).blocks()] == [True] * length
+        check_blocks(client, lengths)
