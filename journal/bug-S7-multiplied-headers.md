@@ -34,5 +34,8 @@ of a rebuild. And a move never ends if its new node is full, and each of its two
 repair removes the evidence. An honest extent gets the note only after corruption, and its headers then still have n copies, so full clusters are repaired as before. A header on seven slots now grows to ten, and one on
 ten to 14, as an honest one does. With nine racks, two still grow to five. That is about what k fragments of a block gain there, and an honest header with three corrupt copies needs it.
 
+**So it stays open on nine racks.** `ThinHeadersOnNineRacks.AreNotMultipliedIfEachIsOnTwoSlots` stores 22.5 MB with a quota of 9.4 MB (simulated). Repair cannot tell those headers from honest
+ones, so a cure has to charge for the missing copies when they are written. That is the option that lost above.
+
 **Tests.** `ThinHeaders.*`. The fix costs one write to etcd for each forged extent (reasoned). The note is a new field, which an
 earlier release ignores.

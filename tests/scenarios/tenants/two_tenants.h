@@ -23,7 +23,7 @@ inline constexpr uint64_t kMallorysQuota = kRacks * 512 * kKiB;
 // administrator, and all others are "acme".
 class TwoTenants : public testing::Test {
  protected:
-  TwoTenants() {
+  explicit TwoTenants(int racks = kRacks) : cluster_({.racks = racks, .arena_bytes = 16 * kMiB}) {
     check(keys_.add_key().ok() && keys_.save(folder_.path / "keys").ok(), "keys can be made");
     for (Node& node : cluster_.nodes()) guard(node);
   }
@@ -98,7 +98,7 @@ class TwoTenants : public testing::Test {
     return mark;
   }
 
-  Cluster cluster_{{.racks = kRacks, .arena_bytes = 16 * kMiB}};
+  Cluster cluster_;
   TemporaryFolder folder_;
   TokenKeys keys_;
   std::map<Node*, std::unique_ptr<Guard>> guard_of_;
@@ -110,6 +110,8 @@ class TwoTenants : public testing::Test {
 // A tenant fills its quota with headers that have fewer than the ten copies which repair aims for.
 class ThinHeaders : public TwoTenants {
  protected:
+  explicit ThinHeaders(int racks = kRacks) : TwoTenants(racks) {}
+
   void fill_the_quota(int copies = 1) {
     const wire::Extent extent = mallory_creates("mallory/s");
     wire::Mark mark = first_mark();
@@ -144,7 +146,8 @@ class ThinHeaders : public TwoTenants {
   void expect_within_the_quota() {
     const uint64_t stored = header_bytes();
     // The documents allow 256 KiB more on each node, and half as much again through repair.
-    EXPECT_LE(stored, (kMallorysQuota + kRacks * 256 * kKiB) * 3 / 2) << "quota " << kMallorysQuota;
+    const uint64_t slack = cluster_.nodes().size() * 256 * kKiB;
+    EXPECT_LE(stored, (kMallorysQuota + slack) * 3 / 2) << "quota " << kMallorysQuota;
   }
 };
 
