@@ -119,3 +119,32 @@ The model of H71 took a refused write for a timely one, and no longer does.
 - **H70** stays open for drops after which TCP waits long (`RisingLoad.GoodputHoldsWhenTcpBacksOff`).
 - **H71** stays open for the seeds with late writes, which were not traced, and for the refusals at twice the load, which the fix has brought (`RisingLoad.WritesAre*`).
   `RisingLoad.MostOverloadsOfTheNodesLeaveNoWriteLate` guards what was gained. The rule by which writes give way to reads has been patched twice, and needs a new design.
+
+## One more attempt at each
+
+All figures are simulated, on `b6b1868a`. No change was kept.
+
+**H70.** The guess was that the client's own pieces overflow its machine's queue. The opposite guess was that pieces which wait for TCP leave the window idle.
+
+| Change | Worst goodput in %, seeds 1 to 8, with drops sent again after 1 s |
+|---|---|
+| None | 65, 45, 85, 89, 89, 52, 60, 86 |
+| A flow may always have 16 pieces due | 61, 95, 77, 85, 72, 54, 84, 70 |
+| Always 32 | 89, 71, 63, 65, 50, 69, 61, 52 |
+| Reactions cost no more under strain | 47, 74, 51, 49, 57, 49, 62, 64 |
+| At most 32 pieces due | 38, 47, 64, 60, 56, 66, 71, 60 |
+| At most 16 | 93, 98, 96, 97, 98, 96, 98, 87 |
+
+That supports the first guess: the window counts bytes and delay, and this queue holds 100 packets. But a fixed 16 only fits the model's queue, and would
+cut the largest window from 64 MiB to 8. A cure needs a bound on pieces that shrinks with drops, which was not built.
+
+**H71.** The guess was that a few waiting reads pass for an overload, and hold the writes back or have them refused.
+
+| Change | Of 24 seeds, those with refusals at twice the load | Writes refused in them | Seeds with late writes after eight times the load |
+|---|---|---|---|
+| None | 6 | 52 | 2 |
+| Writes give way only to 16 waiting reads | 5 | 60 | 2 |
+| Writes are refused early only beside 64 waiting reads | 6 | 52 | 2 |
+
+The guess was wrong, since the refusals are the same when they need 64 waiting reads. In seeds 21 and 22, all 15 sessions' writes are still late 10 s after only twice
+the load, with or without these changes. Those two are the ones to trace next.
