@@ -39,8 +39,9 @@ def has_used_both_racks(site, name):
 
 
 def full_racks(site):
+    """A node that refuses repair still has about 280 KB that are not counted as used."""
     nodes = json.loads(site.http(0, "/status.json"))["nodes"]
-    roomy = [node for node in nodes if node["capacity_bytes"] - node["used_bytes"] >= len(BLOCK)]
+    roomy = [node for node in nodes if node["capacity_bytes"] - node["used_bytes"] >= 2**20]
     return 14 - len({node["rack"] for node in roomy})
 
 
