@@ -17,3 +17,8 @@ but the transport, the guard and the holder all know only an empty buffer.
 
 It failed if the program had moved or the folder of logs was deleted, and it dropped `--tls` if the cluster had none. It now uses its own program in place of one that is gone,
 makes the folder, and refuses that flag: `test_up_starts_its_disks_without_their_logs_or_program_but_never_drops_tls`.
+
+## H915: that fix hid nodes from `down`
+
+An independent test of the operator's tools, by a model, moved the program while two nodes ran. `up` then rewrote their recorded command lines, by which `down` finds them, so they went on running.
+Now no command line changes. `up` and `restart` start another program under the old one: `test_down_stops_old_and_new_nodes_after_the_program_has_moved`.

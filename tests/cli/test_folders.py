@@ -64,6 +64,26 @@ def test_up_starts_its_disks_without_their_logs_or_program_but_never_drops_tls(s
     shell.run("down", "--dir", folder)
 
 
+@pytest.mark.parametrize("verb", ["up", "restart"])
+def test_down_stops_old_and_new_nodes_after_the_program_has_moved(shell, verb):
+    shell.run("up", "--detach", "--dir", "c", *WITH_DISKS)
+    cluster, moved = shell.record(shell.home / "c"), shell.home / "moved"
+    shell.stop_all(cluster["nodes"], signal.SIGKILL)
+    moved.symlink_to(cluster["nodes"][0]["command"][0])
+    for node in cluster["nodes"]:
+        node["command"][0] = str(moved)
+    (shell.home / "c/cluster.json").write_text(json.dumps(cluster))
+    shell.run("up", "--detach", "--dir", "c")
+    name = cluster["nodes"][0]["name"]
+    shell.run("kill", "--dir", "c", name)
+    moved.unlink()
+    shell.run(verb, "--dir", "c", "--detach" if verb == "up" else name)
+    nodes = shell.record(shell.home / "c")["nodes"]
+    assert all(shell.runs(node) for node in nodes)
+    shell.run("down", "--dir", "c")
+    assert not any(shell.runs(node) for node in nodes)
+
+
 def test_no_command_for_a_copied_folder_touches_the_original(shell):
     original, copy = shell.home / "original", shell.home / "copy"
     store(shell, original, *WITH_DISKS)

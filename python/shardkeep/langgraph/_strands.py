@@ -68,9 +68,9 @@ def strand_of(callers: Iterable[FrameType], parts: set[int]) -> Strand | None:
             arguments = it["tool_input"] if given is None else given
             tool = it["self"].name, arguments, 0, it["tool_call_id"] or it["run_manager"].run_id
         if function in ("ToolNode._run_one", "ToolNode._arun_one"):
-            if {_ONE_CALL, id(frame.f_locals["self"])} <= parts:
-                return OWN
             call = frame.f_locals["call"]
+            if {_ONE_CALL, id(frame.f_locals["self"])} <= parts:
+                return Strand(digest_of(call["name"]))
             tool = call["name"], call["args"], _equal_calls_before(frame.f_locals), call["id"]
     return tool and Strand(digest_of(tool[:3]), tool[3])
 

@@ -29,7 +29,7 @@ Command command_of(const std::filesystem::path& process) {
 
 }  // namespace
 
-pid_t spawn(const Command& command, const std::filesystem::path& log) {
+pid_t spawn(const std::string& program, const Command& command, const std::filesystem::path& log) {
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
   posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
@@ -49,7 +49,8 @@ pid_t spawn(const Command& command, const std::filesystem::path& log) {
   for (const std::string& word : command) words.push_back(const_cast<char*>(word.c_str()));
   words.push_back(nullptr);
   pid_t process = 0;
-  const int error = posix_spawn(&process, words[0], &files, &attributes, words.data(), environ);
+  const int error =
+      posix_spawnp(&process, program.c_str(), &files, &attributes, words.data(), environ);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&files);
   if (error == 0) return process;

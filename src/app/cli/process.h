@@ -13,8 +13,8 @@ namespace shardkeep::cli {
 
 using Command = std::vector<std::string>;
 
-// Starts it in a session of its own, with its output in `log`.
-pid_t spawn(const Command& command, const std::filesystem::path& log);
+// Starts `program` with this command line, in a session of its own and with its output in `log`.
+pid_t spawn(const std::string& program, const Command& command, const std::filesystem::path& log);
 
 // The processes that run exactly one of these commands. A remembered pid is not enough: the node
 // may have been restarted by hand, and the number may have been reused.

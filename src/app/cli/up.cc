@@ -154,10 +154,19 @@ void await(const std::function<bool()>& is_ready, const LocalCluster& cluster,
   }
 }
 
+// A process is known by its command line, so that stays the same even if its program has moved.
+void start_process(LocalProcess& process) {
+  fs::path program = process.command.front();
+  if (!fs::exists(program)) {
+    const bool is_node = !process.rack.empty();
+    program = is_node ? fs::read_symlink("/proc/self/exe") : program.filename();
+  }
+  process.pid = spawn(program, process.command, process.log);
+}
+
 void spawn_all(std::vector<LocalProcess>& processes) {
   for (LocalProcess& process : processes) {
-    if (process.pid == 0 || !process.is_running())
-      process.pid = spawn(process.command, process.log);
+    if (process.pid == 0 || !process.is_running()) start_process(process);
   }
 }
 
@@ -219,10 +228,6 @@ void switch_on(LocalCluster& cluster, UpOptions& options, const StopSignals& sig
   fmt::print(stderr, "Starting the cluster in {} from its disks, as it was.\n", options.dir);
   options.tls = command.end() - flag > 1 ? flag[1] : "";
   or_throw(make_directories(fs::path(options.dir) / "logs"));
-  for (LocalProcess& node : cluster.nodes) {
-    if (!fs::exists(node.command.front()))
-      node.command.front() = fs::read_symlink("/proc/self/exe");
-  }
   std::set<std::string> racks;
   for (const LocalProcess& node : cluster.nodes) racks.insert(node.rack);
   options.racks = static_cast<int>(racks.size());
@@ -379,7 +384,7 @@ void run_restart(const std::string& dir, const std::vector<std::string>& names) 
     for (LocalProcess* node : nodes) {
       std::error_code no_log;
       fs::rename(node->log, node->log + ".old", no_log);
-      node->pid = spawn(node->command, node->log);
+      start_process(*node);
     }
     cluster.save(fs::path(dir) / kReadyFile);
     EventLoop loop;

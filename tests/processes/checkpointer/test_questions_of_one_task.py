@@ -3,7 +3,8 @@
 import asyncio
 import itertools
 import threading
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from typing import Annotated
 
 import pytest
 import shardkeep
@@ -11,7 +12,7 @@ from graph_parts import asked, chain, new_thread
 from langchain_core.messages import AIMessage
 from langchain_core.runnables import RunnableLambda
 from langchain_core.runnables.config import ContextThreadPoolExecutor
-from langchain_core.tools import StructuredTool
+from langchain_core.tools import InjectedToolArg, StructuredTool
 from langgraph.func import task
 from langgraph.graph import MessagesState
 from langgraph.prebuilt import ToolNode, ToolRuntime
@@ -334,3 +335,86 @@ def test_equal_questions_of_a_nodes_own_threads_keep_their_answers(saver, case):
     race.order += reversed(WORDS)
     chat.answer("yes")
     assert race.got == {("look", "yes")}
+
+
+@NAMED
+def test_the_only_tool_call_takes_no_answer_that_another_tool_was_given(saver, is_named):
+    got, calls = [], [{"name": "pay", "args": {"word": "pay"}, "id": "0"}]
+    act = tool_of(lambda word: got.append((word, interrupt(word))))
+    chat = Chat(saver, ToolNode([act, act.model_copy(update={"name": "pay"})]), False, is_named)
+    chat.begin("look")
+    chat.graph.update_state(chat.thread, {"messages": [AIMessage("", tool_calls=calls)]}, "first")
+    with suppress(shardkeep.Unavailable):
+        chat.answer("yes")
+    assert (chat.send(None), got) == (["pay"], [])
+
+
+def injected(race):
+    async def act(word: Annotated[str, InjectedToolArg]):
+        await race.aask(word)
+
+    async def node(_):
+        await asyncio.gather(*(tool_of(None, act).ainvoke({"word": it}) for it in WORDS))
+
+    return node
+
+
+@pytest.mark.known_bug("W912", "assert race.got ==")
+@pytest.mark.parametrize("case", ["another order", "control"])
+def test_calls_that_differ_in_an_injected_argument_keep_their_answers(saver, case):
+    race = Race()
+    chat = Chat(saver, injected(race), True, True)
+    race.order += WORDS
+    chat.begin()
+    word = chat.shown.value
+    race.order += WORDS if case == "control" else [*WORDS[1:], WORDS[0]]
+    chat.answer("yes")
+    assert race.got == {(word, "yes")}
+
+
+@pytest.mark.known_bug("W911", "assert got ==")
+@pytest.mark.parametrize("case", ["reversed", "control"])
+def test_tools_that_ask_through_a_subgraph_keep_their_answers(saver, case):
+    got, order, moved = set(), [], threading.Condition()
+    subgraph = chain(dict, ask=lambda it: {"answer": interrupt(it["word"])}).compile()
+
+    def act(word: str):
+        with moved:
+            assert moved.wait_for(lambda: order[0] == word, 120)
+            del order[0]
+            moved.notify_all()
+            try:
+                got.add((word, subgraph.invoke({"word": word})["answer"]))
+            finally:
+                assert moved.wait_for(lambda: not order, 120)
+
+    chat = Chat(saver, ToolNode([tool_of(act)]), False, True)
+    order += WORDS
+    chat.begin(*WORDS)
+    order += WORDS if case == "control" else reversed(WORDS)
+    with suppress(shardkeep.Unavailable):
+        chat.answer("yes")
+    assert got == {("look", "yes")}
+
+
+@pytest.mark.known_bug("W913", "assert got ==")
+@pytest.mark.parametrize("case", ["reversed", "control"])
+def test_tasks_that_a_nodes_own_coroutines_gather_keep_their_answers(saver, case):
+    got, order = [], ["look", "pay"]
+
+    @task
+    async def ask(word):
+        got.append((word, interrupt(word)))
+
+    async def branch(word):
+        await asyncio.gather(ask(word))
+
+    async def node(_):
+        await asyncio.gather(*map(branch, order))
+
+    chat = Chat(saver, node, True, True)
+    word = chat.begin()[0]
+    if case != "control":
+        order.reverse()
+    chat.answer("yes")
+    assert got == [(word, "yes")]
