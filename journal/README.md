@@ -585,6 +585,7 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [W895](bug-W895-an-answered-question-in-a-cancelled-task.md): the answer to a subgraph went to the node that called it.
 - [W898](bug-W898-equal-questions-of-unnamed-strands.md): equal questions of a node's own threads can swap their answers (open).
 - [W889](bug-W889-questions-side-by-side-in-one-task.md): questions that one task asked side by side swapped their answers.
+- [W911 to W914](bug-W911-W914-questions-side-by-side.md): more ways to do so, three of them open.
 - [W890](bug-W890-a-retry-under-a-later-id.md): a retry asked under the id of a later call.
 
 ### LangGraph: pruning, deleting, copying and expiry

@@ -183,3 +183,34 @@ its calls were timely again, and the aim is 10. Eight clusters with TLS ran side
 
 So most of it came before those two fixes, which add a second at most. Nobody has traced it. Under a rising load, the first and the third of these commits
 [both miss the aims](bug-H70-H71-overload.md). [H1's entry](bug-H1-starved-readers.md#goodput-and-recovery-under-overload) has runs with single fixes switched off.
+
+## The fixes after 0.3.0
+
+**Three runs show no cost beyond their scatter.** None of the 18 had a violation, a failed call or a block lost within its tolerance.
+
+0.3.0 (`7c022a74`) and `6e94200e` took turns on a virtual machine with 32 cores, with no warm-up. Each run was `tools/lab run workloads/NAME.toml --quick --seed N`, with
+seeds 88401 to 88403, and the storms had `--tls`. These are all the runs. The host was not quiet: in 0.3.0's first turn the cores waited twice as long for it as in any other.
+Later fixes, to replacements and rollbacks, are not measured.
+
+| storm-fast | `7c022a74` | `6e94200e` |
+|---|---|---|
+| Ready, slowest, ms | 332, 386, 400 | 369, 355, 312 |
+| The same over wire time | 1.70, 1.95, 2.05 | 1.89, 1.80, 1.60 |
+| Ready, median, ms | 143, 135, 130 | 149, 128, 120 |
+| Others' reads in the worst 5 s | 2.75, 1.90, 2.51 | 2.14, 2.05, 1.71 |
+
+| storm-pages | `7c022a74` | `6e94200e` |
+|---|---|---|
+| Ready, slowest, ms | 452, 410, 461 | 454, 409, 471 |
+| The same over wire time | 1.75, 1.58, 1.78 | 1.75, 1.57, 1.82 |
+| Ready, median, ms | 125, 92, 120 | 103, 102, 129 |
+| Others' reads in the worst 5 s | 2.00, 1.64, 1.95 | 1.79, 1.39, 1.84 |
+| Repair over its wire time | 46, 55, 56 | 51, 105, 52 |
+
+| write-cost | `7c022a74` | `6e94200e` |
+|---|---|---|
+| Appends, MB/s | 4,241, 5,153, 6,157 | 5,535, 5,188, 5,143 |
+| Their p99, ms | 17.7, 13.4, 10.1 | 12.3, 13.5, 13.9 |
+| Processor seconds for each GiB | 4.33, 4.07, 4.05 | 4.07, 4.02, 4.08 |
+
+Memory for each byte stored is the same. Nobody has traced the one repair that took twice as long.
