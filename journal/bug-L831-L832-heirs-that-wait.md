@@ -10,3 +10,9 @@ deletes the old session all the same, and the name is free. Never withdrawing su
 The fix stays, since L827 lost acknowledged writes with no old program running.
 
 **Tests.** `SilentTarget.StaysIfItsHeirLosesBlocksMeanwhile`, `SilentTarget.StaysIfARollbackBringsItsLostHeirBack` and `HeirWithoutATenure.OutlastsALongPauseOfItsPublisher` are expected to fail.
+
+## A later attempt, which was not kept
+
+Whoever finished a replacement ran the publisher's `check_wholeness`, and repair no longer withdrew the heir of a silent 0.3.0 client. That cured L832's story and L831's
+without a rollback. But an independent test, by a model, cut the power of three of the heir's racks while the replacement was in doubt. `resume` then raised *lost for now*, twice
+of twice, because the check waits for bulk blocks. The attempt also brought W825 back for heirs of 0.3.0.
