@@ -148,7 +148,7 @@ void Cluster::revive(const Names& names) {
   std::vector<Address> nodes;
   for (cli::LocalProcess* process : find(names)) {
     if (ended_.erase(process->name) > 0) {
-      process->pid = cli::spawn(process->command, process->log);
+      process->pid = cli::spawn(process->command.front(), process->command, process->log);
     } else {
       kill(process->pid, SIGCONT);
     }
