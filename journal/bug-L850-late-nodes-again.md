@@ -17,7 +17,7 @@ The roster has now failed twice, so it should go. A session that no member has w
 
 **L850.** The roster was removed, so that only `--without-newer-nodes` made a vanished session *lost*. Until then its open extent stayed out of the epoch, which 0.3.0 understands too.
 That held in an independent test, by a model, of second rollbacks, reboots and 0.3.0's commands. But every session that had been deleted since the snapshot was then *lost for now*,
-so `rm --lost` and `put --replace` failed on it.
+so `rm --lost` and `put --replace` failed on it. A snapshot taken during a replacement also had to wait for that flag.
 
 **W851.** A check of each later session's fragments still called 12 and 17 of 200 destroyed sessions kept, after the cluster had grown from three racks to six. It took the width of
 the code from the racks in the restored etcd.

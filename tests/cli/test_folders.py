@@ -68,7 +68,7 @@ def test_up_starts_its_disks_without_their_logs_or_program_but_never_drops_tls(s
 def test_down_stops_old_and_new_nodes_after_the_program_has_moved(shell, verb):
     shell.run("up", "--detach", "--dir", "c", *WITH_DISKS)
     cluster, moved = shell.record(shell.home / "c"), shell.home / "moved"
-    shell.stop_all(cluster["nodes"], signal.SIGKILL)
+    shell.run("kill", "--dir", "c", *(node["name"] for node in cluster["nodes"]))
     moved.symlink_to(cluster["nodes"][0]["command"][0])
     for node in cluster["nodes"]:
         node["command"][0] = str(moved)
