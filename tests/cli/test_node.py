@@ -1,8 +1,10 @@
+import fcntl
 import json
 import os
 import shutil
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -203,3 +205,20 @@ def test_a_damaged_id_is_not_replaced_silently(shell):
     (shell.home / "d").mkdir()
     (shell.home / "d/node-id").write_text("12ab")
     assert "damaged" in shell.run("node", "--rack", "r", "--dir", "d", "--arena", "a", code=2)
+
+
+def test_an_arena_is_free_once_its_node_has_exited_although_a_monitor_reads_its_memory(shell):
+    node = shell.up_small()["nodes"][0]
+    shell.stop(node)
+    for _ in range(30):
+        process = shell.start_other(*node["command"])
+        shell.until_ready([node])
+        pages = [f"/proc/{process.pid}/smaps_rollup"] * 10_000
+        monitor = subprocess.Popen(
+            ["cat", *pages], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+        )
+        with monitor, open(node["arena"], "rb") as arena:
+            time.sleep(0.03)
+            process.kill()
+            process.wait()
+            fcntl.flock(arena, fcntl.LOCK_EX | fcntl.LOCK_NB)

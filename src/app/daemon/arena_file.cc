@@ -81,11 +81,11 @@ void allocate(const File& file, const std::filesystem::path& path, size_t bytes,
                   unused_arenas_beside(path)));
 }
 
-void prepare(const File& file, const std::filesystem::path& path, size_t bytes) {
+void prepare(const File& lock, const File& file, const std::filesystem::path& path, size_t bytes) {
   const auto refuse = [&](ErrorCode code, std::string_view why) {
     return FatalError(code, fmt::format("the arena {} {}", path.string(), why));
   };
-  if (!file.try_lock()) {
+  if (!lock.try_lock() || !lock.is_at(path)) {
     throw refuse(ErrorCode::kExists,
                  "is in use by another process: stop it, or give this node an --arena of its own");
   }
@@ -117,8 +117,9 @@ std::filesystem::path default_arena_path(NodeId node) {
 }
 
 ArenaFile::ArenaFile(const std::filesystem::path& path, size_t bytes)
-    : file_(or_throw(File::open(path, O_RDWR | O_CREAT | O_NOFOLLOW))) {
-  prepare(file_, path, bytes);
+    : lock_(or_throw(File::open(path, O_RDWR | O_CREAT | O_NOFOLLOW))),
+      file_(or_throw(File::open(path, O_RDWR | O_NOFOLLOW))) {
+  prepare(lock_, file_, path, bytes);
   void* memory = map_aligned(file_, bytes, MAP_POPULATE);
   if (memory == MAP_FAILED) throw FatalError(file_error("map", path));
   madvise(memory, bytes, MADV_DONTDUMP);  // Keeps users' data out of core dumps.

@@ -24,6 +24,7 @@ class ArenaFile {
   bool is_at(const std::filesystem::path& path) const { return file_.is_at(path); }
 
  private:
+  File lock_;  // Never mapped: a reader of /proc can keep a mapping, and its lock, past our exit.
   File file_;
   ByteSpan memory_;
 };
