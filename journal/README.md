@@ -424,6 +424,8 @@ See [safe to stop](safe-to-stop.md).
 - [H605](bug-H605-passing-errors-were-invalid.md): a file system that was full for a moment kept a node down.
 - [H609](bug-H609-no-revival-with-few-racks.md): nothing revived while one of three machines stayed dead.
 - [H610](bug-H610-holds-were-weighed-by-the-slot.md): with disks, one overwrite ended the stream of a large session.
+- [H916](bug-H916-a-lock-outlives-its-node.md): a node that had exited still held its arena.
+- [H917](bug-H917-a-silent-peer-keeps-workers.md): a silent peer kept a client's workers alive.
 - [H903](bug-H903-an-index-outgrows-its-room.md): a disk's index can outgrow its room.
 - [H615](bug-H615-a-start-sized-the-disk-too-early.md): a start enlarged a disk that it then refused, and refused a size that fitted.
 - [H804](bug-H804-needless-revival.md): a partition and one reboot fenced owners whose sessions had their majority.

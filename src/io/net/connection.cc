@@ -163,11 +163,12 @@ void Connection::count_received() {
   }
 }
 
-// The handshakes stay on the loop, and are over once bytes have come. A background connection must
-// keep to the turns that it is given.
+// Only a socket on which bytes have come since it was last lent: the handshakes stay on the loop,
+// and a silent peer needs no worker. A background connection must keep to its turns.
 bool Connection::lend_reader() {
-  if (workers_ == nullptr || read_bytes_ == 0 || is_background_) return false;
+  if (workers_ == nullptr || read_bytes_ == read_bytes_when_lent_ || is_background_) return false;
   if (!workers_->would_watch(bytes_for_a_worker())) return false;
+  read_bytes_when_lent_ = read_bytes_;
   const bool waits = std::exchange(is_drained_, false) && !stream_->holds_input();
   watch_ = workers_->watch({.socket = stream_->lend_socket(),
                             .step = [this] { return read_on_a_worker(); },

@@ -127,6 +127,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // While `watch_` is set, its steps have the reader and these.
   bool is_drained_ = false;
   uint64_t read_bytes_ = 0;
+  uint64_t read_bytes_when_lent_ = 0;
   bool is_malformed_ = false;
   int read_error_ = 0;
   std::optional<std::chrono::system_clock::time_point> last_stamp_;

@@ -122,7 +122,9 @@ TEST_F(WatchedSocket, APeerThatHangsUpInAPayloadFailsTheCalls) {
 }
 
 TEST_F(WatchedSocket, ASilentPeerKeepsNoWorkerAliveAndIsStillHeard) {
+  const uint64_t watches = count("threads.watches");
   run_until([&] { return count("threads.stopped") == count("threads.started"); });
+  EXPECT_LE(count("threads.watches"), watches + 1) << "it was lent again and again";
   say(reply_to(1, sent));
   EXPECT_EQ(await(calls[0]).status(), wire::Reply::OK);
   EXPECT_TRUE(received[0] == sent);
