@@ -15,3 +15,8 @@ notes the manifest's final mark too. That counts only if a later extent is joine
 **Cost** (reasoned). About 40 bytes in each such slot.
 
 **Test.** `test_it_is_followed_whatever_that_release_did_between_two_failures`.
+
+**That test failed once in CI,** with a block *lost* before any rollback. It wipes two of three nodes at a tolerance of 1, and took for granted that the third has every
+block. But two copies acknowledge a write. With the third node paused during the writes, 0.2.0 itself calls 16 sessions *lost*, before the upgrade. So the test
+now waits until repair counts three copies of every block, and all its assertions stand. With the pause, it then passed 16 of 16 runs. Two options lost: accepting *lost*
+as a session's contents, since a rollback holds such a session back, and waiting for the margins without their count, which failed 1 of 10 runs.

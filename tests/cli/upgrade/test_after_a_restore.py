@@ -45,6 +45,21 @@ def roll(shell, node):
     shell.start_nodes([node])
 
 
+def give_every_block(shell, names, survivor):
+    """Two copies of three acknowledge a write. A restart makes repair look for the third at once."""
+    contents = b"".join(shell.run("get", name) for name in names)
+    blocks = sum(map(contents.count, b"-ao"))  # Each block has one of these.
+
+    def has_all_copies():
+        repair = shell.status()["repair"]
+        return repair["idle"] and repair["blocks_by_margin"] == {"2": blocks}
+
+    shell.stop(survivor)
+    shell.until(lambda: shell.status()["nodes_up"] == 2)
+    shell.start_nodes([survivor])
+    shell.until(has_all_copies)
+
+
 def test_sessions_stay_as_that_restore_left_them_and_outlast_the_next(shell):
     shell.program = program_of(OLD)
     cluster = shell.up_small()
@@ -105,6 +120,8 @@ def test_it_is_followed_whatever_that_release_did_between_two_failures(shell, re
     snapshot = take_snapshot(shell, member, "snapshot")
     for step in range(3):
         if step > 0:
+            if rebooted == 2:
+                give_every_block(shell, names, nodes[(step + 1) % 3])
             shell.power_off(nodes[step - 1 :][:rebooted])
             shell.start_nodes(nodes[step - 1 :][:rebooted])
             for name in names:
