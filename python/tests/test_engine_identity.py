@@ -57,6 +57,14 @@ def test_an_engine_whose_files_changed_while_it_started_shares_with_no_other(sta
     assert len({before, during, after}) == 3 and start() == after
 
 
+@pytest.mark.parametrize("change", ["echo new >", "rm"])
+def test_so_does_one_whose_weights_in_a_subfolder_changed(start, tmp_path, change):
+    (tmp_path / "site/v1/audio").mkdir()
+    (tmp_path / "site/v1/audio/model.safetensors").write_text("old")
+    before, during, after = start(), start(f"{change} site/v1/audio/model.safetensors"), start()
+    assert len({before, during, after}) == 3 and start() == after
+
+
 def test_files_beside_the_model_may_come_and_go(start):
     assert start("touch site/log && rm -r site/v2") == start("cat site/current/* > copy") == start()
 
@@ -90,6 +98,15 @@ def test_an_adapter_that_has_lost_one_of_its_files_may_have_other_weights(tmp_pa
     assert (files := LoadedFiles(str(tmp_path))).identify()
     (tmp_path / name).unlink()
     assert files.identify() is None
+
+
+def test_an_adapter_stays_shared_while_its_trainer_adds_checkpoints(tmp_path):
+    for name in ("adapter_config.json", "adapter_model.safetensors"):
+        (tmp_path / name).write_text(name)
+    before = (files := LoadedFiles(str(tmp_path))).identify()
+    (tmp_path / "checkpoint-2").mkdir()
+    (tmp_path / "checkpoint-2" / name).write_text("later")
+    assert before and files.identify() == before
 
 
 @pytest.mark.parametrize("has_revision", [False, True])

@@ -5,7 +5,7 @@ from __future__ import annotations
 import hashlib
 import json
 import os
-from collections.abc import Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -26,7 +26,7 @@ def fingerprint(model: str, revision: str | None, layout: Mapping[str, object]) 
     files in its folder. `layout` has the engine's own facts, such as its version and data types.
     """
     contents = digests_of(model) if os.path.isdir(model) else {}
-    if not revision and not any(Path(name).suffix in _WEIGHTS for name in contents):
+    if not revision and not _has_weights(name for name in contents if os.sep not in name):
         raise Invalid(
             f"the model {model!r} is not a folder with weights, so they cannot be identified: set "
             '"revision" to a string that changes whenever they do, such as their commit'
@@ -36,15 +36,48 @@ def fingerprint(model: str, revision: str | None, layout: Mapping[str, object]) 
 
 
 def files_of(path: str) -> list[Path]:
-    """The file of that name, or those in the folder."""
-    entries = Path(path).iterdir() if os.path.isdir(path) else [Path(path)]
-    return [entry for entry in entries if os.path.isfile(entry)]
+    return [entry for entry in entries_of(path) if os.path.isfile(entry)]
+
+
+def entries_of(path: str) -> list[Path]:
+    """The file or folder of that name, and the folder's files. A model has its subfolders too.
+
+    An engine reads only the top of a LoRA adapter, and any other folder may be as large as /.
+    """
+    top = Path(path)
+    if not os.path.isdir(path):
+        return [top]
+    files = [entry for entry in top.iterdir() if os.path.isfile(entry)]
+    names = {file.name for file in files}
+    is_model = "config.json" in names or (
+        _has_weights(names) and "adapter_config.json" not in names
+    )
+    return [top, *files, *(_below(top, ()) if is_model else ())]
+
+
+def _below(folder: Path, above: tuple[Path, ...]) -> Iterator[Path]:
+    """It leaves out what the engine may not read either, and what tools note in each copy."""
+    way = (*above, folder.resolve())
+    for entry in folder.iterdir():
+        if entry.name.startswith(".") or entry.name == "__pycache__":
+            continue
+        if os.path.isdir(entry) and os.access(entry, os.R_OK):
+            if not any(step.is_relative_to(entry.resolve()) for step in way):  # A link back up.
+                yield entry
+                yield from _below(entry, way)
+        elif above and os.path.isfile(entry) and os.access(entry, os.R_OK):
+            yield entry
+
+
+def _has_weights(names: Iterable[str]) -> bool:
+    return any(Path(name).suffix in _WEIGHTS for name in names)
 
 
 @needing_descriptors()
 def digests_of(path: str) -> dict[str, str]:
+    folder = Path(path) if os.path.isdir(path) else Path(path).parent
     with ThreadPoolExecutor(_THREADS, "shardkeep-hash") as pool:
-        return {file.name: _digest(file, pool) for file in files_of(path)}
+        return {str(file.relative_to(folder)): _digest(file, pool) for file in files_of(path)}
 
 
 def _digest(path: Path, pool: ThreadPoolExecutor) -> str:

@@ -19,7 +19,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from ._fingerprint import files_of
+from ._fingerprint import entries_of, files_of
 from ._settings import values_of_callers
 
 # So many folders above a model may have been swapped whenever they and their own folders changed.
@@ -110,7 +110,7 @@ def _has_changed(path: str, since: float) -> bool:
     try:
         return os.path.exists(path) and any(
             each.stat().st_ctime >= since or _leads_elsewhere(each.absolute(), since)
-            for each in (Path(path), *files_of(path))
+            for each in entries_of(path)
         )
     except FileNotFoundError:
         return True
