@@ -134,6 +134,7 @@ def test_a_get_writes_through_links_and_keeps_the_permissions(shell):
     assert sorted(path.name for path in old.parent.iterdir()) == ["created", "link", "old"]
     with open(shell.home / "output", "w+b") as output:
         assert shell.start("get", "s", "/dev/stdout", stdout=output).wait() == 0
+        output.seek(0)
         assert output.read() == b"new"
 
 

@@ -7,6 +7,7 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <charconv>
 #include <random>
 #include <vector>
 
@@ -34,17 +35,40 @@ bool copy_access_list(const fs::path& from, int to) {
   return fremovexattr(to, kAccessList) == 0 || errno == ENODATA || errno == ENOTSUP;
 }
 
+// It stops at a link in /proc. That stands for an open descriptor, whose owner would not see a new
+// file.
+fs::path end_of_links(fs::path path) {
+  std::error_code error;
+  for (int links = 0; links < kMostLinks && fs::is_symlink(path, error); ++links) {
+    if (fs::canonical(folder_of(path), error).string().starts_with("/proc/")) break;
+    path = folder_of(path) / fs::read_symlink(path, error);
+  }
+  return path;
+}
+
+// The descriptor that a path such as /dev/stdout stands for, if a shell has redirected it to a
+// file. To open that anew would erase what `>>` keeps, or what earlier commands have written.
+std::optional<int> redirected_descriptor(const fs::path& path) {
+  const std::string name = end_of_links(path).filename();
+  int descriptor = -1;
+  std::from_chars(name.data(), name.data() + name.size(), descriptor);
+  std::error_code error;
+  const bool is_ours = fs::is_regular_file(path, error) &&
+                       fs::equivalent(path, fmt::format("/proc/self/fd/{}", descriptor), error);
+  if (is_ours && (descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO ||
+                  (fcntl(descriptor, F_GETFL) & O_APPEND) != 0)) {
+    return descriptor;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<fs::path> replaceable_file(fs::path path) {
   // The kernel may refuse to follow a link, such as another user's in /tmp. That must still hold.
   if (struct stat about{}; stat(path.c_str(), &about) != 0 && errno != ENOENT) return std::nullopt;
+  path = end_of_links(path);
   std::error_code error;
-  for (int links = 0; links < kMostLinks && fs::is_symlink(path, error); ++links) {
-    // A link in /proc stands for an open descriptor, whose owner would not see a new file.
-    if (fs::canonical(folder_of(path), error).string().starts_with("/proc/")) return std::nullopt;
-    path = folder_of(path) / fs::read_symlink(path, error);
-  }
   const fs::file_status status = fs::symlink_status(path, error);
   if (!path.has_filename() || (fs::exists(status) && !fs::is_regular_file(status)))
     return std::nullopt;
@@ -58,7 +82,11 @@ bool flush_to_disk(int descriptor) { return fsync(descriptor) == 0 || errno == E
 bool OutputFile::open(const fs::path& path, Permissions permissions) {
   constexpr int kToWrite = O_WRONLY | O_CLOEXEC;
   const auto target = replaceable_file(path);
-  if (!target) return adopt(::open(path.c_str(), kToWrite | O_TRUNC));
+  if (!target) {
+    const std::optional<int> redirected = redirected_descriptor(path);
+    return adopt(redirected ? fcntl(*redirected, F_DUPFD_CLOEXEC, 0)
+                            : ::open(path.c_str(), kToWrite | O_TRUNC));
+  }
   std::error_code no_folder;
   target_ = fs::absolute(*target, no_folder);
   if (no_folder) return false;

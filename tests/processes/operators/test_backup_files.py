@@ -72,6 +72,20 @@ def test_an_export_to_a_descriptors_path_reaches_the_open_file(site, tmp_path, b
         assert client.import_session("copy", file).read(0) == client.open("s").read(0)
 
 
+@pytest.mark.parametrize(
+    ("path", "mode"), [("/dev/stdout", "ab"), ("/dev/stdout", "wb"), ("/dev/fd/{}", "ab")]
+)
+@by_each
+def test_a_backup_to_a_redirected_output_keeps_what_others_write(site, tmp_path, by, path, mode):
+    back_up(site, by, tmp_path / "alone")
+    with (tmp_path / "log").open(mode, buffering=0) as log:
+        log.write(b"before")
+        back_up(site, by, path.format(log.fileno()), stdout=log, pass_fds=[log.fileno()])
+        log.write(b"after")
+    is_whole = Path(log.name).read_bytes() == b"before%bafter" % (tmp_path / "alone").read_bytes()
+    assert is_whole
+
+
 @by_each
 def test_a_backup_keeps_the_owner_and_the_group_of_the_file_that_it_replaces(site, tmp_path, by):
     file = tmp_path / "s.skx"
