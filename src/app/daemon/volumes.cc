@@ -138,15 +138,33 @@ FolderPlace place_of(const fs::path& folder) {
   return {mounts.empty() ? "" : mounts.back().place_of(real).path, mounts.size()};
 }
 
-std::optional<FolderPlace> noted_place_of(const std::string& folder, const fs::path& note) {
+struct NotedFolder {
+  std::string name;
+  FolderPlace place;
+};
+
+// `dir` and then `disk_dir`, as they were at the last start.
+std::vector<NotedFolder> folders_in(const fs::path& note) {
   std::ifstream lines(note);
   uint64_t moved_at_ms = 0;
   lines >> moved_at_ms;
-  FolderPlace place;
-  for (std::string name; lines >> std::quoted(name) >> std::quoted(place.path) >> place.mounts;) {
-    if (name == folder) return place;
-  }
-  return std::nullopt;
+  std::vector<NotedFolder> folders;
+  NotedFolder next;
+  while (lines >> std::quoted(next.name) >> std::quoted(next.place.path) >> next.place.mounts)
+    folders.push_back(next);
+  return folders;
+}
+
+// A disk that is missing from a new path is not blank. It is elsewhere, and has the node's votes.
+void require_disk_at_a_new_path(const fs::path& dir, const std::string& disk_dir) {
+  const std::vector<NotedFolder> noted = folders_in(dir / kNote);
+  if (noted.empty() || noted.back().name == disk_dir) return;
+  if (is_there(file_of_drive(disk_dir)) || is_there(dir / kMoved)) return;
+  throw FatalError(
+      ErrorCode::kUnavailable,
+      fmt::format("this node's disk was in {}, and is not in {}: correct --disk-dir, or move that "
+                  "folder. If its data is gone for good, create the file {}",
+                  noted.back().name, disk_dir, (dir / kMoved).string()));
 }
 
 }  // namespace
@@ -156,6 +174,7 @@ Volumes::Volumes(const NodeConfig& config) : dir_(plain_path(config.dir)) {
   if (config.disk_bytes > 0 || !is_there(id)) require_listed_volumes(id);
   if (config.disk_bytes == 0) return;
   require_listed_volumes(file_of_drive(config.disk_dir));
+  require_disk_at_a_new_path(dir_, plain_path(config.disk_dir));
   std::ifstream(dir_ / kNote) >> moved_at_ms_;
   if (check_and_note(id)) {
     const uint64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
@@ -175,9 +194,10 @@ bool Volumes::check_and_note(const fs::path& file) {
   note_ += line.str();
 
   if (is_there(dir_ / kMoved)) return true;
-  const std::optional<FolderPlace> noted = noted_place_of(folder, dir_ / kNote);
-  if (!noted || *noted == place) return false;
-  if (is_there(file) && place.has_gained_a_volume_since(*noted)) return true;
+  const std::vector<NotedFolder> folders = folders_in(dir_ / kNote);
+  const auto noted = std::ranges::find(folders, folder, &NotedFolder::name);
+  if (noted == folders.end() || noted->place == place) return false;
+  if (is_there(file) && place.has_gained_a_volume_since(noted->place)) return true;
   throw FatalError(not_mounted(folder));
 }
 

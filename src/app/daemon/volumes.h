@@ -15,7 +15,8 @@ namespace shardkeep {
 
 class Volumes {
  public:
-  // Throws FatalError if the note or /etc/fstab has a volume that is not mounted. Writes nothing.
+  // Throws FatalError if the note or /etc/fstab has a volume that is not mounted, or if the note
+  // has the disk in another folder. Writes nothing.
   explicit Volumes(const NodeConfig& config);
 
   void describe(NodeIdentity& identity) const;
