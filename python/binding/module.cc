@@ -70,7 +70,14 @@ T must(Result<T> result) {
   return *std::move(result);
 }
 
-// Other clients may use names that are not UTF-8.
+// Other clients may use names that are not UTF-8. As a file's name, each leads back to its bytes.
+nb::object to_name(const std::string& name) {
+  return nb::steal(PyUnicode_DecodeUTF8(name.data(), std::ssize(name), "surrogateescape"));
+}
+
+std::string name_in(const nb::bytes& name) { return {name.c_str(), name.size()}; }
+
+// A message may quote such a name, and must still be fit to print.
 nb::object to_text(const std::string& text) {
   return nb::steal(PyUnicode_DecodeUTF8(text.data(), std::ssize(text), "backslashreplace"));
 }
@@ -88,7 +95,7 @@ nb::object to_info(const BlockInfo& info) {
   static const nb::handle version = PyUnicode_InternFromString("version");
   static const auto new_tuple = reinterpret_cast<newfunc>(PyType_GetSlot(&PyTuple_Type, Py_tp_new));
   const nb::tuple arguments =
-      nb::make_tuple(nb::make_tuple(info.index, info.size, info.critical, to_text(info.name)));
+      nb::make_tuple(nb::make_tuple(info.index, info.size, info.critical, to_name(info.name)));
   auto made =
       nb::steal(new_tuple(reinterpret_cast<PyTypeObject*>(type.ptr()), arguments.ptr(), nullptr));
   if (!made.is_valid()) throw nb::python_error();
@@ -98,7 +105,7 @@ nb::object to_info(const BlockInfo& info) {
 
 nb::object to_names(const std::vector<std::string>& names) {
   nb::list list;
-  for (const std::string& name : names) list.append(to_text(name));
+  for (const std::string& name : names) list.append(to_name(name));
   return list;
 }
 
@@ -234,18 +241,17 @@ Call create(BoundClient& client, const std::string& name, uint32_t critical_firs
                                            call.ending<Session>(to_session)));
 }
 
-Call resume(BoundClient& client, const std::string& name, TimeoutMs timeout) {
+Call resume(BoundClient& client, const nb::bytes& name, TimeoutMs timeout) {
   Call call;
   return call.started(
-      client->resume_async(name, timeout_of(timeout), call.ending<Session>(to_session)));
+      client->resume_async(name_in(name), timeout_of(timeout), call.ending<Session>(to_session)));
 }
 
-Call open(BoundClient& client, const std::string& name, bool salvage, bool touch,
-          TimeoutMs timeout) {
+Call open(BoundClient& client, const nb::bytes& name, bool salvage, bool touch, TimeoutMs timeout) {
   Call call;
-  return call.started(
-      client->open_async(name, {.salvage = salvage, .touch = touch, .timeout = timeout_of(timeout)},
-                         call.ending<Session>(to_session)));
+  return call.started(client->open_async(
+      name_in(name), {.salvage = salvage, .touch = touch, .timeout = timeout_of(timeout)},
+      call.ending<Session>(to_session)));
 }
 
 Call sessions(BoundClient& client, const std::string& prefix, TimeoutMs timeout) {
@@ -254,15 +260,15 @@ Call sessions(BoundClient& client, const std::string& prefix, TimeoutMs timeout)
                                              call.ending<std::vector<std::string>>(to_names)));
 }
 
-Call remove(BoundClient& client, const std::string& name, TimeoutMs timeout) {
+Call remove(BoundClient& client, const nb::bytes& name, TimeoutMs timeout) {
   Call call;
-  return call.started(
-      client->remove_async(name, {.timeout = timeout_of(timeout)}, call.ending<Ok>(to_none)));
+  return call.started(client->remove_async(name_in(name), {.timeout = timeout_of(timeout)},
+                                           call.ending<Ok>(to_none)));
 }
 
 nb::object to_lost(const LostSessions& lost) {
   nb::dict undecided;
-  for (const auto& [name, why] : lost.undecided) undecided[to_text(name)] = to_exception(why);
+  for (const auto& [name, why] : lost.undecided) undecided[to_name(name)] = to_exception(why);
   return nb::make_tuple(to_names(lost.removed), undecided);
 }
 
@@ -275,7 +281,7 @@ Call remove_lost(BoundClient& client, const std::string& prefix, TimeoutMs timeo
 nb::object to_usage(const Usage& usage) {
   nb::list parts;
   for (const auto& [name, bytes, quota] : usage.parts)
-    parts.append(nb::make_tuple(to_text(name), bytes, quota));
+    parts.append(nb::make_tuple(to_name(name), bytes, quota));
   return nb::make_tuple(usage.bytes, usage.quota_bytes, parts, usage.silent_nodes);
 }
 
@@ -540,7 +546,7 @@ void bind_session(nb::module_& module) {
       .def("stream", stream)
       .def("await_listing", await_listing)
       .def("list", list)
-      .def("name", [](BoundSession& session) { return to_text(session->name()); })
+      .def("name", [](BoundSession& session) { return to_name(session->name()); })
       .def("created_at",
            [](BoundSession& session) {
              const auto time = session->created_at();
@@ -554,7 +560,8 @@ void bind_session(nb::module_& module) {
            })
       .def("size", [](BoundSession& session) { return session->size(); })
       .def("info", [](BoundSession& s, uint32_t index) { return to_info(must(s->info(index))); })
-      .def("find", [](BoundSession& s, const std::string& name) { return must(s->find(name)); })
+      .def("find",
+           [](BoundSession& s, const nb::bytes& name) { return must(s->find(name_in(name))); })
       .def("close", [](BoundSession& session) {
         if (!session.is_inherited()) session->close();
       });

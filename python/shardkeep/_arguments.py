@@ -37,6 +37,16 @@ def text(value: str, what: str) -> str:
     return value
 
 
+def stored_name(value: str) -> bytes:
+    """Another client may have stored one that is not UTF-8. It is listed with surrogates."""
+    if not isinstance(value, str):
+        raise _wrong_type("name", "a str", value)
+    try:
+        return value.encode(errors="surrogateescape")
+    except UnicodeEncodeError as error:
+        raise Invalid("name is not valid Unicode") from error
+
+
 def block_name(value: str | None) -> str:
     return "" if value is None else text(value, "name")
 

@@ -114,7 +114,7 @@ class Client(ClientBase):
         """Becomes the session's owner. From then on the old owner can neither write nor read."""
         return Opening(
             self._opened(
-                lambda: self._native.resume(check.text(name, "name"), check.timeout(timeout))
+                lambda: self._native.resume(check.stored_name(name), check.timeout(timeout))
             )
         )
 
@@ -134,7 +134,7 @@ class Client(ClientBase):
 
         def start() -> _native.Call[_native.Session]:
             flags = check.flag(salvage, "salvage"), check.flag(touch, "touch")
-            return self._native.open(check.text(name, "name"), *flags, check.timeout(timeout))
+            return self._native.open(check.stored_name(name), *flags, check.timeout(timeout))
 
         return Opening(self._opened(start))
 
@@ -180,7 +180,7 @@ class Client(ClientBase):
         While silent nodes could be serving it, this raises LostForNow and names them.
         """
         return await self._wait(
-            lambda: self._native.remove(check.text(name, "name"), check.timeout(timeout))
+            lambda: self._native.remove(check.stored_name(name), check.timeout(timeout))
         )
 
     async def delete_lost(
@@ -543,7 +543,7 @@ class Session(SessionBase[Blocks]):
     async def find(self, name: str, *, timeout: Seconds | None = None) -> int:
         """The index of the block with this name. Raises NotFound if there is none."""
         await self._listed(timeout)
-        return self._native.find(check.text(name, "name"))
+        return self._native.find(check.stored_name(name))
 
     async def info(self, index: int, *, timeout: Seconds | None = None) -> BlockInfo:
         """Describes a block without reading it."""

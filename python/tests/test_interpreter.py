@@ -81,7 +81,7 @@ def test_no_python_code_runs_while_an_error_is_being_converted(session):
     find, called = session._native.find, []
     sys.setprofile(lambda frame, event, _: event == "call" and called.append(frame.f_code.co_name))
     try:
-        find("missing")
+        find(b"missing")
     except shardkeep.NotFound:
         called.append("the handler")
     finally:
