@@ -166,6 +166,14 @@ def test_a_name_that_is_not_utf_8_cannot_break_the_json(shell):
     assert json.loads(shell.run("du", "--sessions", "--json"))["sessions"][0]["name"] == 'a"b'
 
 
+def test_rm_takes_every_word_after_two_dashes_for_a_name(shell):
+    shell.up_small()
+    for name in ("a", "-x", "--version", "ls", "--", "kept"):
+        shell.run("put", "--", name, "-")
+    shell.run("rm", "a", "--", "--version", "-x", "ls", "--")
+    assert shell.run("ls") == b"kept\n"
+
+
 def test_rm_takes_each_name_as_it_is_and_goes_on_after_one_that_fails(shell):
     shell.up_small()
     for name in ("a", "b", "[a,b]", "c", "d"):

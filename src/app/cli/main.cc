@@ -338,12 +338,17 @@ void add_ls_and_rm(CLI::App& app, Invocation& in) {
   ls.callback([&in] { run_ls(in.client, in.session, in.list); });
 
   CLI::App& rm = add_client_command(app, in, "rm", "Fence the owners of sessions, and delete them");
-  auto* first = rm.add_option("SESSION", in.session, "One or more");
+  auto* first = rm.add_option("SESSION", in.session, "The session");
   auto* lost = rm.add_flag("--lost", in.only_lost,
                            "Instead, all whose end is lost for good; prints their names")
                    ->excludes(first);
   rm.add_option("--prefix", in.list.prefix, "Only sessions that start with it")->needs(lost);
   rm.allow_extras();  // An option with many values would take the name "[a,b]" for a and b.
+  // CLI11 leaves a command at "--" unless an argument is still missing. This one always is.
+  rm.validate_positionals();
+  rm.add_option("...")->description("Further sessions")->check([](const std::string&) {
+    return "it is left as an extra";
+  });
   rm.callback([&in, &rm, first] {
     if (!in.only_lost && first->empty()) throw CLI::RequiredError("SESSION or --lost");
     std::vector<std::string> names{in.session};
