@@ -153,6 +153,21 @@ def test_a_backend_that_is_attached_after_an_update_knows_of_it(notes):
     assert _updates._Weights().are_updated == bool(notes)
 
 
+@pytest.mark.parametrize("weights", ["untouched", "being_trained", "released", "resumed"])
+def test_so_does_one_that_is_attached_within_an_update_or_after_a_release(weights):
+    self = object.__new__(_updates.scheduler.Scheduler)
+    manager = object.__new__(_updates.weight_updater.SchedulerWeightUpdaterManager)
+    self.weight_updater, manager._session = manager, None
+    if weights == "being_trained":
+        manager._session = _updates.weight_updater._WeightUpdateSession(selector="all")
+    if weights != "resumed":
+        manager.stashed_model_static_state = {} if weights == "released" else None
+    watcher = _updates._Weights()
+    assert watcher.mark == ("" if weights == "untouched" else None)
+    watcher._end_flush()
+    assert (watcher.mark is None) == (weights == "being_trained")
+
+
 @pytest.mark.parametrize(
     ("owner", "call", "action"),
     [

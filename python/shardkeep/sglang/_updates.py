@@ -29,8 +29,14 @@ class _Weights:
         self.are_updated = False
         #: What to put into each key. With None, the server must neither load nor store.
         self.mark: str | None = ""
-        self._is_being_trained = False
-        if _were_updated():
+        # A running scheduler may attach the backend, when it is too late to watch.
+        managers = [
+            caller.weight_updater
+            for caller in values_of_callers("self")
+            if isinstance(caller, scheduler.Scheduler) and hasattr(caller, "weight_updater")
+        ]
+        self._is_being_trained = any(manager._session for manager in managers)
+        if self._is_being_trained or any(map(_were_released, managers)) or _were_updated():
             self._note_update()
         self._watch(weight_updater.SchedulerWeightUpdaterManager, "_observe_weight_load")
         self._watch(weight_updater, "_export_static_state")  # Before their memory is released.
@@ -66,8 +72,13 @@ class _Weights:
             self.mark = uuid.uuid4().hex
 
 
+def _were_released(manager: Any) -> bool:
+    """The attribute is None at first, is set by a release, and is deleted by the resumption."""
+    return getattr(manager, "stashed_model_static_state", True) is not None
+
+
 def _were_updated() -> bool:
-    """A running scheduler may attach the backend. Each update has left a note on its model."""
+    """Each update that has ended has left a note on the scheduler's model."""
     workers = (getattr(caller, "tp_worker", None) for caller in values_of_callers("self"))
     runners = (getattr(worker, "model_runner", None) for worker in workers)
     return any(hasattr(getattr(each, "model", None), "_weights_invalid_error") for each in runners)
