@@ -119,6 +119,22 @@ def test_an_adapter_that_is_replaced_and_not_loaded_has_no_key_twice(tmp_path, m
     assert waiting.max_offload_tokens == 0
 
 
+@pytest.mark.parametrize("is_busy", [True, False])
+def test_adapters_that_swap_under_a_request_have_no_key_twice(tmp_path, monkeypatch, is_busy):
+    """vLLM keeps what that request computes with either, and offers it with later requests."""
+    monkeypatch.setattr(lmcache_mp_connector.LMCacheMPConnector, "build_connector_meta", Mock())
+    engine, paths = connector(), [tmp_path / "old", tmp_path / "new"]
+    for path in (*paths, *paths):
+        if not path.exists():
+            train(path)
+        EngineCore.add_lora(Mock(), LoRARequest("a", 1, str(path), load_inplace=True))
+        engine.build_connector_meta(SimpleNamespace(scheduled_new_reqs=[]))
+        keys = {key_of(engine, lora_request=LoRARequest("a", 1, str(path))) for _ in range(2)}
+        assert len(keys) == (2 if is_busy and paths[1].exists() else 1)
+        if not is_busy:
+            engine.request_trackers.clear()
+
+
 def test_an_adapter_that_each_step_reads_from_a_hub_has_no_key_twice():
     engine, lora = connector(), LoRARequest("a", 1, "hub/adapter", load_inplace=True)
     assert key_of(engine, lora_request=lora) != key_of(engine, lora_request=lora)

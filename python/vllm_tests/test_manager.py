@@ -9,10 +9,12 @@ import inspect
 import json
 import random
 import re
+import sys
 import time
 import uuid
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import faults
 import pytest
@@ -216,6 +218,32 @@ def test_a_request_stores_nothing_once_its_adapter_has_been_replaced(scheduler, 
     server.store = lambda *computed: weights.touch() or store(*computed)
     server.turn("abc", lora)
     assert stored(cluster) == []
+
+
+@pytest.mark.parametrize("is_busy", [True, False])
+def test_adapters_that_swap_under_a_request_store_no_more(scheduler, monkeypatch, is_busy):
+    """vLLM keeps what that request computes with either, and offers it with later requests."""
+
+    def load(lora):
+        core.EngineCore.add_lora(None, SimpleNamespace(**vars(lora), load_inplace=True))
+
+    monkeypatch.setitem(sys.modules, "vllm.v1.engine.core", core := Mock())
+    old, new = (
+        SimpleNamespace(lora_path=str(Path(module.__file__).parent), lora_int_id=1)
+        for module in (json, re)
+    )
+    server = scheduler()
+    load(old)
+    if is_busy:
+        store = server.store
+        server.store = lambda *computed: load(new) or store(*computed)
+        server.turn("ab", old)
+        server.store = store
+    for lora, text in ((new, "new"), (old, "old")):
+        load(lora)
+        server.turn(text, lora)
+    hits = [scheduler().turn("new", new), scheduler().turn("old", old)]
+    assert hits == ([0, 0] if is_busy else [3, 3])
 
 
 def test_a_part_of_a_chunk_does_not_hide_the_answer_behind_it(scheduler):

@@ -84,16 +84,16 @@ class LoadedFiles:
         """None from the time that the files are replaced, as the engine may have either version."""
         with suppress(OSError):
             if (versions := versions_of(self._path)) and versions != self._versions:
-                self._doubt()
+                self.doubt()
             is_shared = versions or (self._has_revision and not _is_gone(self._path))
             return self._digests and (self._digests if is_shared else self._private_name)
         return None
 
     def note_another_load(self) -> None:
         if not (self.identify() and self._versions):  # A hub may have other weights by now.
-            self._doubt()
+            self.doubt()
 
-    def _doubt(self) -> None:
+    def doubt(self) -> None:
         if self._digests:
             _logger.warning(_REPLACED, self._path)
         self._digests = None

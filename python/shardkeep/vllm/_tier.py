@@ -46,9 +46,9 @@ class TierBase(SecondaryTierManager):
     ):
         super().__init__(**of_vllm)
         self.locality = Locality.REMOTE
-        # The adapter of each request that has not begun, as its keys come later.
-        self._arrived: dict[str, Any] = {}
-        self._running: dict[str, tuple[Any, str]] = {}  # Each one's adapter and variant.
+        self._adapters: dict[str, Any] = {}  # Of each request, until it has finished.
+        self._arrived: set[str] = set()  # Those that have not begun, as their keys come later.
+        self._running: dict[str, str] = {}  # The variant of each that may load and store.
         config = self._offloading_spec.config
         blocks = config.cache.blocks_per_chunk
         self._chunk_tokens = {group.tokens_per_block * blocks for group in config.groups}
@@ -76,10 +76,13 @@ class TierBase(SecondaryTierManager):
     def _arrive(self, req_context: Any) -> None:
         """vLLM does not pass the request's adapter on, but its scheduler has the request."""
         adapters = (getattr(each, "lora_request", None) for each in values_of_callers("request"))
-        lora = self._arrived[req_context.req_id] = next(adapters, None)
+        lora = self._adapters[req_context.req_id] = next(adapters, None)
+        self._arrived.add(req_context.req_id)
         self._weights.variant(lora)  # It must see the files before a worker reads them.
 
     def _end_all(self) -> None:
+        for lora in self._adapters.values():
+            self._weights.variant(lora)
         while self._running:
             self._store.end(self._running.popitem()[0])
 
@@ -87,12 +90,13 @@ class TierBase(SecondaryTierManager):
         """The request's id. The first call begins the request."""
         request: str = req_context.req_id
         if request in self._arrived:
-            variant = self._weights.variant(lora := self._arrived.pop(request))
+            self._arrived.remove(request)
+            variant = self._weights.variant(self._adapters[request])
             ends = self._ends_of(req_context).items()
             prompt = {_key(key).prefix: end for key, end in ends if self._is_whole(end)}
             if variant is not None:
                 self._store.begin(request, prompt, variant)
-                self._running[request] = lora, variant
+                self._running[request] = variant
         return request
 
     def _is_whole(self, end: int) -> bool:
@@ -101,8 +105,8 @@ class TierBase(SecondaryTierManager):
         return end > 0 and any(end % tokens == 0 for tokens in self._chunk_tokens)
 
     def _end_if_its_weights_changed(self, request: str) -> None:
-        lora, variant = self._running.get(request, (None, ""))
-        if lora and self._weights.variant(lora) != variant:
+        lora = request in self._running and self._adapters[request]
+        if lora and self._weights.variant(lora) != self._running[request]:
             del self._running[request]
             self._store.end(request)
 
@@ -133,7 +137,8 @@ class TierBase(SecondaryTierManager):
         ]
 
     def on_request_finished(self, req_context: Any) -> None:
-        self._arrived.pop(req_context.req_id, None)
+        self._adapters.pop(req_context.req_id, None)
+        self._arrived.discard(req_context.req_id)
         self._running.pop(req_context.req_id, None)
         self._store.end(req_context.req_id)
 

@@ -35,7 +35,8 @@ def _before(name: str, note: Callable[..., None]) -> None:
 class Weights:
     """vLLM tells no connector of an update, so this wraps the engine's calls to its workers.
 
-    `on_update` is called before each. It must keep the requests in progress from storing more.
+    `on_update` is called before each. It must keep the requests in progress from storing more, and
+    each of those that goes on must still be passed to `variant`, then or at its next step.
     Weights that may have changed get no new name, since vLLM's own caches outlast the change.
     """
 
@@ -53,10 +54,13 @@ class Weights:
 
         A worker may read an adapter again at any step, so ask again before storing what it made.
         """
-        is_anothers = (
-            lora and self._paths.setdefault(lora.lora_int_id, lora.lora_path) != lora.lora_path
-        )
-        if self._are_updated or is_anothers:
+        if self._are_updated:
+            return None
+        if lora and self._paths.setdefault(lora.lora_int_id, lora.lora_path) != lora.lora_path:
+            # It runs on the other path's weights, or has a worker read its own over those. vLLM
+            # keeps the results, and would offer them with later requests for either path.
+            self._files_at(lora.lora_path).doubt()
+            self._files_at(self._paths[lora.lora_int_id]).doubt()
             return None
         if getattr(lora, "load_inplace", False):  # The workers read it anew at each of its steps.
             self._files_at(lora.lora_path).note_another_load()
@@ -75,9 +79,9 @@ class Weights:
         ):  # Each API server asks for the same.
             if path in self._adapters:
                 self._adapters[path].note_another_load()
-            if id_ in self._paths:
+            was_loaded, self._paths[id_] = id_ in self._paths, path
+            if was_loaded:
                 self._on_update()
-            self._paths[id_] = path
         self._files_at(path).identify()
 
     def _note_call(self, method: Any, *arguments: Any, **options: Any) -> None:
