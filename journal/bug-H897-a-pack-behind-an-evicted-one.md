@@ -6,5 +6,7 @@ Found by an independent test of the real programs, by a model. Release 0.3.0 doe
 **The cause.** The search leaves the new pack at key 6, and only key 4 leads into the branch. [L888's fix](bug-L888-a-hole-filled-beyond-its-end.md) posts only chunks that are behind a hole when they are saved.
 
 **The fix.** None yet, and none was built. A save could look for a pack at each of its keys, or each chunk of a branch could get a signpost. By reasoning, either costs a call to etcd for every chunk that is saved, to spare a rare recomputation.
+A third way, also only reasoned, is one note for each branch under the head of the pack that it leaves. That adds a kind of stored session, which must be renewed with the
+branch, and a listing to each search that ends at a pack's end. The miss mends itself with the next save, so it was left.
 
 **Tests.** `test_chunks_behind_an_evicted_pack_are_found_once_it_is_saved_again`, an expected failure.

@@ -263,6 +263,17 @@ void refuse_doubtful_names_if_new(const NodeConfig& config) {
                                config.doubt_about_names, config.dir));
 }
 
+// Until its volume is mounted, `dir` may be a link to nothing, or lie in a folder that is root's.
+// The service would not try again after *invalid*.
+void require_writable_dir(const std::string& dir) {
+  Status usable = make_directories(dir);
+  if (usable && faccessat(AT_FDCWD, dir.c_str(), W_OK, AT_EACCESS) != 0)
+    usable = file_error("write to", dir);
+  if (!usable.is(ErrorCode::kInvalid)) return;
+  throw FatalError(ErrorCode::kUnavailable,
+                   usable.error().message + ". If it belongs on a volume, mount that");
+}
+
 }  // namespace
 
 void run_node(const NodeConfig& given) {
@@ -277,6 +288,7 @@ void run_node(const NodeConfig& given) {
 
   auto tls = or_throw(config.tls.empty() ? std::shared_ptr<Tls>() : Tls::for_node(config.tls));
 
+  if (config.disk_bytes > 0) require_writable_dir(config.dir);
   Node(std::move(config), std::move(volumes), std::move(tls)).run();
 }
 

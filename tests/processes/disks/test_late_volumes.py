@@ -62,6 +62,15 @@ class Containers(Machines):
         super()._spawn(name, *command)
 
 
+class Unprivileged(Machines):
+    """The nodes are bound by the modes of folders."""
+
+    def _spawn(self, name, *command):
+        if name in self.racks:
+            command = ("setpriv", "--bounding-set=-dac_override", "--inh-caps=-all", *command)
+        super()._spawn(name, *command)
+
+
 def set_fstab(scratch, text):
     (scratch / "etc").mkdir()
     (scratch / "etc/fstab").write_text(text)
@@ -94,6 +103,25 @@ def test_a_node_waits_for_the_volume_of_its_identity(tmp_path, is_listed):
             (tmp_path / "link").symlink_to(site.point)
             set_fstab(tmp_path, f"{site.volume} {tmp_path}/link/ none bind 0 0\n")
         assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
+
+
+@pytest.mark.parametrize("found", ["a_link_to_nothing", "no_folder", "a_read_only_folder"])
+def test_so_does_one_that_cannot_write_there_meanwhile(tmp_path, found):
+    site = Unprivileged(tmp_path, "dir")
+    for i in site.racks:
+        (site.point / f"node-{i}").mkdir()
+        if found == "a_link_to_nothing":
+            site.flags[i]["dir"] = tmp_path / f"link-{i}"
+            site.flags[i]["dir"].symlink_to(site.point / f"node-{i}")
+
+    def forbid_writes():
+        for i in site.racks if found == "a_read_only_folder" else ():
+            (site.point / f"node-{i}").mkdir(0o555)
+        site.point.chmod(0o555)
+
+    with site:
+        outcomes = site.outcomes_after_a_boot_without_the_volume(forbid_writes)
+        assert outcomes == ALL_THERE_AND_WORTH_RETRYING
 
 
 @pytest.mark.parametrize("key", ["dir", "disk-dir"])
