@@ -92,25 +92,26 @@ inline const wire::Extent& open_extent(const wire::Manifest& manifest) {
 inline uint64_t epoch_of(const wire::Manifest& manifest) {
   return std::max(manifest.retraced_in(), open_extent(manifest).epoch());
 }
-// Whether a rollback of etcd has ended the session's votes, and its recovery is still to come (R8).
-// Until then no caller is told that it is lost, and nothing of it expires, is evicted or is freed.
-inline bool awaits_recovery(const wire::Manifest& manifest) {
-  return open_extent(manifest).epoch() < manifest.retraced_in();
-}
 // Whether no member had anything of the session when it was retraced. Nodes that were late for that
 // may have all of it. So it neither expires nor can be recovered. It is kept until it is deleted,
 // and each run of the command looks again.
 inline bool has_vanished(const wire::Manifest& manifest) {
   return manifest.retraced_in() != 0 && manifest.vanished_at() == manifest.recoveries();
 }
-// Such a session is only *lost for now*, until all nodes are back or the operator gives them up.
+// Such a session is only *lost for now*, until the operator gives those nodes up. Its open extent
+// stays out of the epoch till then, which keeps release 0.3.0 too from calling it *lost*.
 inline bool awaits_late_nodes(const wire::Manifest& manifest) {
-  return has_vanished(manifest) && manifest.may_be_on_late_nodes();
+  return has_vanished(manifest) && open_extent(manifest).epoch() < manifest.retraced_in();
 }
 inline constexpr const char* kAwaitsLateNodes =
     "no member had anything of it when etcd was rolled back, but nodes that joined after the "
     "snapshot may. Start those, and run `shardkeep accept-restore` again. If there are none, add "
     "--without-newer-nodes";
+// Whether a rollback of etcd has ended the session's votes, and its recovery is still to come (R8).
+// Until then no caller is told that it is lost, and nothing of it expires, is evicted or is freed.
+inline bool awaits_recovery(const wire::Manifest& manifest) {
+  return !has_vanished(manifest) && open_extent(manifest).epoch() < manifest.retraced_in();
+}
 
 // Returns null if the manifest has no such extent.
 const wire::Extent* find_extent(const wire::Manifest& manifest, ExtentId id);

@@ -38,7 +38,8 @@ size_t print_losses(const epoch::Acceptance& outcome) {
   }
   for (const std::string& name : outcome.lost) {
     print(name, outcome.lost_for_now.contains(name)
-                    ? fmt::format("lost for now, as {}", kAwaitsLateNodes)
+                    ? fmt::format("lost for now, as {}. If it was deleted, `shardkeep rm` removes it",
+                                  kAwaitsLateNodes)
                     : "lost, as nothing is left of it; `shardkeep rm` removes it");
   }
   for (const auto& [name, why] : outcome.unreadable) print(name, why);

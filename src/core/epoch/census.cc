@@ -1,6 +1,5 @@
 #include "core/epoch/census.h"
 
-#include "core/epoch/roster.h"
 #include "core/epoch/tuning.h"
 #include "wire/reply.h"
 
@@ -30,7 +29,6 @@ void Census::on_members(const wire::Reply& reply) {
     if (ids_.insert(node).second) paused_.emplace("", Listing{.member = entry.member()});
     addresses_.emplace(node, entry.member().address());
   }
-  for (const NodeId node : ids_) roster_ += share_in_a_roster(node);
   reading_members_ = nullptr;
   deadline_ = nullptr;
   tell();
@@ -82,7 +80,6 @@ void Census::on_page(NodeId node, const wire::Reply& reply) {
     silent_.insert(listing.member.name());
     failure_ = {ErrorCode::kUnavailable, "some nodes have not answered"};
   }
-  if (const uint64_t roster = reply.holdings().roster_before()) rosters_before_.insert(roster);
   if (reply.has_holdings()) do_all_spare_ &= reply.holdings().spares();
   for (const auto& holding : reply.holdings().entries()) {
     sink_ ? sink_(holding.state())

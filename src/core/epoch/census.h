@@ -32,8 +32,6 @@ class Census {
 
   const std::set<NodeId>& members() const { return ids_; }
   const std::map<NodeId, Address>& addresses() const { return addresses_; }
-  // Whether the members are known to be just those from before the rollback.
-  bool has_all_members() const { return rosters_before_ == std::set{roster_}; }
   bool do_all_spare() const { return do_all_spare_; }
   const std::optional<Error>& failure() const { return failure_; }
   const std::set<std::string>& silent_members() const { return silent_; }
@@ -66,8 +64,6 @@ class Census {
   std::map<NodeId, Address> addresses_;
   std::set<std::string> silent_;
   bool do_all_spare_ = true;
-  uint64_t roster_ = 0;
-  std::set<uint64_t> rosters_before_;
   std::multimap<std::string, Listing> paused_;  // By the first session that is not complete.
   std::map<NodeId, Question> asked_;
   std::map<std::string, Findings> findings_;

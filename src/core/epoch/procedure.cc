@@ -162,7 +162,8 @@ class Procedure : public Operation {
     has_census_served_ = static_cast<bool>(findings);
     if (!findings && await_a_census_.contains(name)) return await_members(name, findings.error());
     ask(name, {}, [this, name, findings = std::move(findings)](const wire::SessionView& old) {
-      const bool is_given_up = awaits_late_nodes(old.manifest()) && findings && !may_lack_nodes();
+      const bool is_given_up =
+          awaits_late_nodes(old.manifest()) && findings && options_.without_newer_nodes;
       if (is_retraced(old.manifest()) && !has_turned_up(old.manifest(), findings) && !is_given_up)
         return on_retraced(name, old.manifest());
       if (findings) return carry_over(name, old, *findings);
@@ -204,10 +205,6 @@ class Procedure : public Operation {
     return epoch_of(manifest) == result_.epoch;
   }
 
-  bool may_lack_nodes() const {
-    return !options_.without_newer_nodes && !census_->has_all_members();
-  }
-
   void ask(const std::string& name, wire::Request request,
            std::function<void(const wire::SessionView&)> then) {
     request.set_from_era(result_.epoch);
@@ -232,11 +229,11 @@ class Procedure : public Operation {
   void carry_over(const std::string& name, const wire::SessionView& old, Findings findings) {
     Retraced retraced = retrace(old.manifest(), findings[SessionId{old.manifest().id()}],
                                 census_->members(), result_.epoch);
-    if (has_vanished(retraced.manifest) && may_lack_nodes()) {
-      // A resume on those nodes may have cancelled its replacement.
-      if (retraced.manifest.heir() != 0) return await_newer_nodes(name);
-      retraced.manifest.set_may_be_on_late_nodes(true);
-    }
+    if (has_vanished(retraced.manifest) && options_.without_newer_nodes)
+      give_up_late_nodes(retraced.manifest);
+    // A resume on those nodes may have cancelled its replacement.
+    if (awaits_late_nodes(retraced.manifest) && retraced.manifest.heir() != 0)
+      return await_newer_nodes(name);
     if (!awaits_recovery(retraced.manifest) || retraced.manifest.heir() != 0)
       return replace(name, old.revision(), std::move(retraced.manifest));
     if (retraced.gives_something_up && !options_.without_newer_nodes)

@@ -90,9 +90,7 @@ Retraced retrace(const wire::Manifest& snapshot, const Traces& traces,
   manifest.set_strands_records(line.strands_records ||
                                (awaits_recovery(snapshot) && snapshot.strands_records()));
   manifest.clear_blocks_not_found();
-  manifest.clear_may_be_on_late_nodes();
-  // A session of which nothing is left stays lost. It has most likely been deleted.
-  last_extent(manifest).set_epoch(is_anything_left ? 0 : epoch);
+  last_extent(manifest).clear_epoch();
   manifest.set_vanished_at(is_anything_left ? 0 : manifest.recoveries());
   // With a count of its own, a stand-in makes the extent before it a cut. No vote has that end.
   if (is_anything_left && open_extent(manifest).id() != last.extent.id())
@@ -102,6 +100,10 @@ Retraced retrace(const wire::Manifest& snapshot, const Traces& traces,
   wire::Mark end = is_written ? last.trace.mark() : open.mark();
   return {std::move(manifest), std::move(end),
           is_anything_left && (line.is_cut_short || lacks_slots), lacks_a_slot};
+}
+
+void give_up_late_nodes(wire::Manifest& vanished) {
+  last_extent(vanished).set_epoch(vanished.retraced_in());
 }
 
 }  // namespace shardkeep::epoch

@@ -20,4 +20,7 @@ struct Retraced {
 Retraced retrace(const wire::Manifest& snapshot, const Traces& traces,
                  const std::set<NodeId>& members, uint64_t epoch);
 
+// Makes a session that has vanished *lost*. Only the operator can know that no node is missing.
+void give_up_late_nodes(wire::Manifest& vanished);
+
 }  // namespace shardkeep::epoch

@@ -40,7 +40,6 @@ void RollbackService::handle(const wire::Request& request, Responder respond) {
       set_sparing(store_, false);
     Reply reply;
     *reply.mutable_holdings() = list_holdings(store_, request.list_holdings());
-    reply.mutable_holdings()->set_roster_before(store_.anchor().roster_before());
     reply.mutable_holdings()->set_spares(store_.anchor().spares());
     return respond(reply, {});
   }

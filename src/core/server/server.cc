@@ -8,7 +8,6 @@
 #include "core/catalog/write_probe.h"
 #include "core/disk/gate.h"
 #include "core/disk/tuning.h"
-#include "core/epoch/roster.h"
 #include "core/epoch/service.h"
 #include "core/gateway/gateway.h"
 #include "core/gateway/tuning.h"
@@ -168,7 +167,6 @@ struct Server::Roles {
   std::optional<Stamper> stamper;
   std::optional<AbsentSlots> absent_slots;
   std::optional<UsageService> usage;
-  uint64_t roster_version = 0;  // That of the member list when its roster was last summed.
 };
 
 Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transport,
@@ -319,15 +317,8 @@ void Server::record_cluster() {
 void Server::save_anchor() {
   CatalogStamp stamp = catalog_.stamp();
   stamp.etcd = 0;  // That is kept on the disk.
+  if (stamp == stamp_of(store_->anchor())) return;
   wire::CatalogAnchor anchor = store_->anchor();
-  if (stamp.epoch != anchor.epoch()) anchor.set_roster_before(anchor.roster());
-  if (ready() && !stamp.went_back) {
-    const MemberList& members = roles_->membership.member_list();
-    if (std::exchange(roles_->roster_version, members.members_version()) !=
-        members.members_version())
-      anchor.set_roster(epoch::roster_of(members));
-  }
-  if (stamp == stamp_of(anchor) && anchor.roster() == store_->anchor().roster()) return;
   anchor.set_cluster(raw(stamp.cluster));
   anchor.set_revision(stamp.revision);
   anchor.set_went_back(stamp.went_back);
