@@ -124,4 +124,7 @@ async def restore(cluster: Cluster, snapshot: str, *options: str) -> dict[str, s
     await asyncio.to_thread(subprocess.run, [tool, *words], check=True, capture_output=True)
     cluster.start([member])
     printed = await asyncio.to_thread(cluster.ask, "accept-restore", timeout_s=60)
+    if ": lost for now" in printed:  # Every node runs, so these were deleted.
+        words = ["accept-restore", "--without-newer-nodes"]
+        printed = await asyncio.to_thread(cluster.ask, *words, timeout_s=60)
     return dict(line.split(": ", 1) for line in printed.splitlines() if ": " in line)

@@ -18,3 +18,5 @@ To let a late node object protects nothing while it is still off. A refusal in `
 or if the nodes ran 0.3.0 until the rollback.
 
 **Tests.** `LateNodes.LoseNothingToARemovalOfLostSessions`, and the three after it.
+
+The roster was [removed later](bug-L850-late-nodes-again.md).

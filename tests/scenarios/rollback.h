@@ -41,6 +41,8 @@ inline epoch::Acceptance go_through_a_rollback(Scenario& s, Revision backup) {
   epoch::Acceptance acceptance = *accept_rollback(s);
   if (acceptance.awaits_newer_nodes || !acceptance.held_back.empty())
     acceptance = *accept_rollback(s, {.without_newer_nodes = true});
+  if (!acceptance.lost_for_now.empty())
+    acceptance.lost_for_now = (*accept_rollback(s, {.without_newer_nodes = true})).lost_for_now;
   EXPECT_THAT(acceptance.left, testing::IsEmpty());
   return acceptance;
 }

@@ -30,7 +30,7 @@ def move_to_late_nodes(site: Site, absent: tuple[int, ...] = ()) -> None:
     with site.connect(30).create("s") as session:
         session.append(BLOCKS[0])
     site.start(*absent)
-    time.sleep(3)  # Each node saves its roster once a second.
+    time.sleep(3)  # Each node saves its anchor once a second.
     save_snapshot(site, "older")
     save_snapshot(site, "newer")
     site.stop(*absent)
@@ -58,7 +58,6 @@ def bring_back_late_nodes(site: Site) -> None:
 
 @pytest.mark.parametrize("case", ["another_snapshot", "even_if_unnoticed", "control_in_one_epoch"])
 @pytest.mark.takes(25)
-@pytest.mark.known_bug("L850", r"AssertionError: assert \('Lost', 'NotFound'\)")
 def test_rm_lost_spares_a_session_on_late_nodes_in_a_second_epoch(case):
     with Site(3) as site:
         move_to_late_nodes_and_roll_back(site)
@@ -75,7 +74,6 @@ def test_rm_lost_spares_a_session_on_late_nodes_in_a_second_epoch(case):
 
 @pytest.mark.parametrize("absent", [(6,), ()], ids=["one_was_down", "control_where_none_was"])
 @pytest.mark.takes(25)
-@pytest.mark.known_bug("L850", r"AssertionError: assert \('Lost', 'NotFound'\)")
 def test_a_member_that_missed_the_joins_does_not_vouch_that_there_were_none(absent):
     """The members that saw them have rebooted."""
     with Site(3) as site:
