@@ -37,25 +37,27 @@ size_t print_losses(const epoch::Acceptance& outcome) {
       print(name, fate_of(name) + "the nodes have later writes that cannot be joined to its log");
   }
   for (const std::string& name : outcome.lost) {
-    print(name, outcome.lost_for_now.contains(name)
-                    ? fmt::format("lost for now, as {}. If it was deleted, `shardkeep rm` removes it",
-                                  kAwaitsLateNodes)
-                    : "lost, as nothing is left of it; `shardkeep rm` removes it");
+    print(name,
+          outcome.lost_for_now.contains(name)
+              ? fmt::format("lost for now, as {}. If it was deleted, `shardkeep rm` removes it",
+                            kAwaitsLateNodes)
+              : "lost, as nothing is left of it; `shardkeep rm` removes it");
   }
   for (const auto& [name, why] : outcome.unreadable) print(name, why);
   return named.size();
 }
 
 void print_later_sessions(const epoch::Acceptance& outcome, bool are_freed) {
-  const char* kept =
-      outcome.later_may_lack_parts ? "perhaps only partly there" : "kept on the nodes";
-  for (const std::string& name : outcome.later)
+  for (const std::string& name : outcome.later) {
+    const char* kept = outcome.later_may_lack_parts.contains(name) ? "perhaps only partly there"
+                                                                   : "kept on the nodes";
     fmt::print("Not in the snapshot, and {}: {}\n", are_freed ? "given up" : kept, escaped(name));
+  }
   if (outcome.later.empty() || are_freed) return;
-  if (outcome.later_may_lack_parts) {
+  if (!outcome.later_may_lack_parts.empty()) {
     fmt::print(
-        "Some nodes keep nothing of such sessions. They have joined or rebooted since the "
-        "rollback, or have freed them, as the accept-restore of 0.3.0 makes them do.\n");
+        "Not all of those could be shown to be whole. Their nodes may be off, may have rebooted, "
+        "or may have freed them, as the accept-restore of 0.3.0 makes them do.\n");
   }
   fmt::print(
       "Only a rollback to a newer snapshot can bring those back. To free their space, run this "

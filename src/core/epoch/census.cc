@@ -82,7 +82,7 @@ void Census::on_page(NodeId node, const wire::Reply& reply) {
   }
   if (reply.has_holdings()) do_all_spare_ &= reply.holdings().spares();
   for (const auto& holding : reply.holdings().entries()) {
-    sink_ ? sink_(holding.state())
+    sink_ ? sink_(holding)
           : add_finding(findings_[holding.state().session()], listing.member, holding);
   }
   if (reply.holdings().has_next()) {

@@ -16,7 +16,7 @@ namespace shardkeep::epoch {
 
 class Census {
  public:
-  using Sink = std::function<void(const wire::StoredHolding&)>;
+  using Sink = std::function<void(const wire::Holdings::Entry&)>;
 
   // `on_news` runs whenever `reach` may have another answer. It may destroy the census.
   // With a `sink`, the holdings go there as they arrive, and there is nothing to take.

@@ -21,27 +21,53 @@ wire::Holdings::Entry entry_of(HoldingKey key, const HoldingView& holding) {
   return entry;
 }
 
-wire::Holdings list_spared(const Storage& store, const std::string& from) {
+// Only the manifest had the code of a first extent. But a fragment is a `k`th of its block, rounded
+// up. It goes by the first fragment that tells, or else by the last record.
+uint32_t highest_k_in(Storage& store, HoldingKey key) {
+  const auto told_by = [&](const std::optional<RecordInfo>& record) -> uint32_t {
+    if (!record || !record->has_fragment || record->fragment_bytes < 2) return 0;
+    const auto header = store.header(key, record->id);
+    return header ? (header->block().size() - 1) / (record->fragment_bytes - 1) : 0;
+  };
+  const HoldingView& holding = *store.find(key);
+  std::optional<RecordInfo> record = holding.record_from({});
+  for (size_t i = 0; record && i < kRecordsExaminedForTheCode; ++i) {
+    if (const uint32_t k = told_by(record)) return k;
+    record = holding.record_after(record->id);
+  }
+  const std::optional<RecordId> last = holding.last_record();
+  return last ? told_by(holding.record_from(*last)) : 0;
+}
+
+wire::Holdings::Entry spared_entry(Storage& store, const std::string& session, uint64_t id) {
+  wire::Holdings::Entry entry;
+  entry.mutable_state()->set_session(session);
+  entry.mutable_state()->set_session_id(id);
+  for (const HoldingKey key : store.sessions().at(session)) {
+    const HoldingState& state = store.find(key)->state;
+    if (state.session_id() == id && state.position() == 0 && entry.highest_k() == 0)
+      entry.set_highest_k(highest_k_in(store, key));
+  }
+  return entry;
+}
+
+}  // namespace
+
+wire::Holdings list_spared(Storage& store, const std::string& from) {
   wire::Holdings page;
   const auto& sessions = store.sessions();
   auto at = store.anchor().spares() ? sessions.lower_bound(from) : sessions.end();
   for (size_t examined = 0; at != sessions.end() && examined < kHoldingsExaminedPerPage; ++at) {
     const auto& [session, keys] = *at;
     examined += keys.size();
-    for (const uint64_t id : spared_ids(store, session)) {
-      wire::StoredHolding& state = *page.add_entries()->mutable_state();
-      state.set_session(session);
-      state.set_session_id(id);
-    }
+    for (const uint64_t id : spared_ids(store, session))
+      *page.add_entries() = spared_entry(store, session, id);
   }
   if (at != sessions.end()) page.mutable_next()->set_session(at->first);
   return page;
 }
 
-}  // namespace
-
 wire::Holdings list_holdings(const Storage& store, const wire::ListHoldings& from) {
-  if (from.scope() != wire::ListHoldings::ALL) return list_spared(store, from.session());
   wire::Holdings page;
   size_t bytes = 0;
   const auto& sessions = store.sessions();

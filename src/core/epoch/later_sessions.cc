@@ -1,6 +1,7 @@
 #include "core/epoch/later_sessions.h"
 
 #include "core/epoch/census.h"
+#include "core/epoch/later_check.h"
 #include "wire/draft.h"
 
 namespace shardkeep::epoch {
@@ -24,8 +25,12 @@ class Search : public Operation {
 
  private:
   void ask_all(ListHoldings::Scope scope) {
-    const auto note = [this](const wire::StoredHolding& held) {
-      if (!is_in_etcd_(held)) found_.names.emplace(public_name(held.session()));
+    const auto note = [this](const wire::Holdings::Entry& entry) {
+      const wire::StoredHolding& held = entry.state();
+      if (is_in_etcd_(held)) return;
+      found_.names.emplace(public_name(held.session()));
+      uint32_t& highest_k = spared_[held.session()][SessionId{held.session_id()}];
+      highest_k = std::max(highest_k, entry.highest_k());
     };
     census_.emplace(
         context_, epoch_, patience_, [this, scope] { go_on(scope); }, scope, note);
@@ -34,10 +39,20 @@ class Search : public Operation {
   void go_on(ListHoldings::Scope scope) {
     if (!census_->reach_the_end()) return;
     found_.error = census_->failure();
-    if (scope == ListHoldings::SPARED) found_.may_lack_parts = !census_->do_all_spare();
-    if (scope == ListHoldings::SPARED && !found_.error && (gives_them_up_ || found_.names.empty()))
-      return ask_all(ListHoldings::END_SPARING);
-    finish(done_, std::move(found_));
+    found_.may_lack_parts = found_.names;
+    if (scope != ListHoldings::SPARED || found_.error) return finish(done_, std::move(found_));
+    if (gives_them_up_ || found_.names.empty()) return ask_all(ListHoldings::END_SPARING);
+    // A member that spares nothing may free its slots at any moment.
+    census_->do_all_spare() ? check() : finish(done_, std::move(found_));
+  }
+
+  void check() {
+    const auto on_checked = [this](const std::set<std::string>& doubtful) {
+      found_.may_lack_parts.clear();
+      for (const std::string& name : doubtful) found_.may_lack_parts.emplace(public_name(name));
+      finish(done_, std::move(found_));
+    };
+    checking_ = check_later_sessions(context_, epoch_, patience_, std::move(spared_), on_checked);
   }
 
   Context& context_;
@@ -47,7 +62,9 @@ class Search : public Operation {
   const std::function<bool(const wire::StoredHolding&)> is_in_etcd_;
   std::function<void(LaterSessions)> done_;
   LaterSessions found_;
+  SparedSessions spared_;
   std::optional<Census> census_;
+  Pending checking_;
 };
 
 }  // namespace

@@ -9,9 +9,9 @@
 namespace shardkeep::epoch {
 
 struct LaterSessions {
-  std::set<std::string> names;  // As their users know them.
-  std::optional<Error> error;   // Some member may have more, and may go on sparing.
-  bool may_lack_parts = false;  // Some member spares nothing, and so may have freed its slots.
+  std::set<std::string> names;           // As their users know them.
+  std::optional<Error> error;            // Some member may have more, and may go on sparing.
+  std::set<std::string> may_lack_parts;  // Those of them that were not shown to be whole.
 };
 
 [[nodiscard]] Pending find_later_sessions(

@@ -25,7 +25,7 @@ struct Acceptance {
   std::map<std::string, std::string> unreadable;  // With why. Their manifests are damaged, say.
   // Sessions that etcd lacks. The nodes keep them, unless the options say otherwise.
   std::set<std::string> later;
-  bool later_may_lack_parts = false;
+  std::set<std::string> later_may_lack_parts;
   std::string later_error;  // Why not all of them could be listed, or given up.
 
   // What keeps the procedure from its end: the sessions that are left, each with why, and the nodes

@@ -36,10 +36,12 @@ bool RollbackService::serves(const wire::Request& request) {
 
 void RollbackService::handle(const wire::Request& request, Responder respond) {
   if (request.has_list_holdings()) {
-    if (request.list_holdings().scope() == wire::ListHoldings::END_SPARING)
-      set_sparing(store_, false);
+    const wire::ListHoldings& from = request.list_holdings();
+    if (from.scope() == wire::ListHoldings::END_SPARING) set_sparing(store_, false);
     Reply reply;
-    *reply.mutable_holdings() = list_holdings(store_, request.list_holdings());
+    *reply.mutable_holdings() = from.scope() == wire::ListHoldings::ALL
+                                    ? list_holdings(store_, from)
+                                    : list_spared(store_, from.session());
     reply.mutable_holdings()->set_spares(store_.anchor().spares());
     return respond(reply, {});
   }

@@ -7,8 +7,10 @@ namespace shardkeep::epoch {
 
 // A page of a node's holdings ends beyond this. The command keeps one of each member in memory.
 inline constexpr size_t kHoldingsPageBytes = 32 * kKiB;
-// A page of the spared sessions ends after so many holdings, which takes about a millisecond.
+// A page of the spared sessions ends after so many holdings, which takes a few milliseconds.
 inline constexpr size_t kHoldingsExaminedPerPage = 512;
+// So many records of a spared session are searched for a fragment that shows its code.
+inline constexpr size_t kRecordsExaminedForTheCode = 32;
 // The pages that it asks for at once, which take less than a second at 100 Mbit/s, and how long a
 // member may take before it counts as silent.
 inline constexpr size_t kPagesAtOnce = 256;

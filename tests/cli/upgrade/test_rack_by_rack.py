@@ -94,7 +94,7 @@ def test_a_rollback_amid_an_upgrade_frees_no_session_that_the_snapshot_lacks(she
     cluster = shell.up_small()
     nodes, (member,) = cluster["nodes"], cluster["etcd"]
     older = take_snapshot(shell, member, "older")
-    shell.run("put", "later", "-", "--critical", stdin=b"a")
+    shell.run("put", "later", "-", "--critical", stdin=b"data")
     for node in nodes[:upgraded]:
         upgrade(shell, node)
     newer = take_snapshot(shell, member, "newer")
@@ -111,7 +111,7 @@ def test_a_rollback_amid_an_upgrade_frees_no_session_that_the_snapshot_lacks(she
 
     restore_etcd(shell, member, newer, "newer")
     assert b"Sessions recovered: 1. Lost: 0." in shell.run("accept-restore")
-    assert shell.run("get", "later") == b"a"
+    assert shell.run("get", "later") == b"data"
 
 
 def test_no_session_is_said_to_be_kept_after_the_last_releases_command(shell):

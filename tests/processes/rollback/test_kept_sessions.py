@@ -26,7 +26,6 @@ def check_the_word(site: Site, said: str) -> None:
 
 
 @pytest.mark.parametrize("rebooted", [(1, 2), ()], ids=["two_reboots", "control_without_any"])
-@pytest.mark.known_bug("W851", 'assert "Lost: 0." in outcome')
 def test_no_session_is_called_kept_unless_it_has_survived_the_reboots(rebooted):
     with Site(3) as site:
         write_between_two_snapshots(site)

@@ -177,6 +177,45 @@ TEST_F(Safeguard, LetsANewerSnapshotBringSuchASessionBack) {
   EXPECT_THAT(recovered_blocks(s), ElementsAre("0", "1", "2"));
 }
 
+TEST_F(Safeguard, CallsSuchASessionKeptOnlyIfItIsWhole) {
+  written = 1000;  // A block of one byte does not show its code.
+  append(create("short"), 1);
+  append(create("long"), 7);
+  ScriptedSession compacted = create("compacted");
+  append(compacted, 5);
+  ASSERT_TRUE(compacted.truncate(0).ok());
+  append(compacted, 3);
+  s.wait(1min);
+  roll_back();
+  EXPECT_THAT((*accept_rollback(s)).later_may_lack_parts, IsEmpty());
+  lose_the_extent_at(1);
+  const epoch::Acceptance acceptance = *accept_rollback(s);
+  EXPECT_THAT(acceptance.later, ElementsAre("compacted", "long", "short"));
+  EXPECT_THAT(acceptance.later_may_lack_parts, ElementsAre("long"));
+}
+
+// The members' three slots of six may look like all slots of a narrower code.
+TEST_F(Safeguard, CallsNoSessionKeptOfWhichHalfIsOnNodesThatTheSnapshotLacks) {
+  std::vector<Node*> newer;
+  for (const char* rack : {"x", "y", "z"}) newer.push_back(&s.add_node(rack));
+  s.wait(1min);
+  std::set<std::string> names;
+  for (int i = 0; i < 300; ++i) {
+    ScriptedSession session = create(*names.insert(std::to_string(i)).first);
+    const int bytes = std::array{0, 1, 100}[i % 3];
+    ASSERT_TRUE(bytes == 0 || session.append(std::string(bytes, 'a'), kCritical).ok());
+    session.close();
+  }
+  for (Node* node : newer) node->crash();
+  roll_back();
+  EXPECT_EQ((*accept_rollback(s)).later_may_lack_parts, names);
+  start_all_that_are_down(s);
+  s.wait(1min);
+  const epoch::Acceptance acceptance = *accept_rollback(s);
+  for (int i = 2; i < 300; i += 3)
+    EXPECT_FALSE(acceptance.later_may_lack_parts.contains(std::to_string(i)));
+}
+
 TEST_F(Safeguard, SparesSuchASessionEvenIfItIsEmpty) {
   create(kName);
   const KeySpace newer = s.etcd().keys();
@@ -369,7 +408,7 @@ TEST_F(LateNodes, LoseNothingToARemovalOfLostSessions) {
   expect_that_the_next_run_recovers_it();
 }
 
-TEST_F(LateNodes, AreAwaitedIfNoMemberRemembersTheOthers) {
+TEST_F(LateNodes, AreAwaitedAfterTheMembersHaveRebooted) {
   stay_off_during_the_first_run({}, /*others_reboot=*/true);
   expect_that_it_is_only_lost_for_now();
 }
@@ -381,17 +420,51 @@ TEST_F(LateNodes, AreNotAwaitedOnceTheOperatorGivesThemUp) {
   EXPECT_THAT(remove_lost(), ElementsAre(kName));
 }
 
-TEST_F(LateNodes, ProveADeletedSessionLostOnceTheyAreBack) {
+TEST_F(LateNodes, AreAwaitedInASecondEpoch) {
+  stay_off_during_the_first_run();
+  s.wait(1min);
+  roll_back();
+  EXPECT_THAT((*accept_rollback(s)).lost_for_now, ElementsAre(kName));
+  expect_that_it_is_only_lost_for_now();
+  start_all_that_are_down(s);
+  s.wait(1min);
+  expect_that_the_next_run_recovers_it();
+}
+
+// The rollback has fenced the old owner, so there is nothing to wait for.
+TEST_F(LateNodes, DoNotUndoAReplacementThatWasMadeWhileTheyWereOff) {
+  stay_off_during_the_first_run();
+  ScriptedSession draft = create(kName, {.draft = true});
+  append(draft, 1);
+  const Future<Ok> published(s.world());
+  draft.handle().publish({.kind = Change::Kind::kNothing}, /*replaces=*/true, kScriptTimeout,
+                         published.callback());
+  ASSERT_TRUE(published.ok());
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("3"));
+  start_all_that_are_down(s);
+  s.wait(1min);
+  const epoch::Acceptance again = *accept_rollback(s);
+  EXPECT_THAT(listed_in(again), IsEmpty());
+  EXPECT_THAT(again.later, ElementsAre(kName));
+  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("3"));
+}
+
+TEST_F(LateNodes, LeaveADeletedSessionToTheOperatorEvenOnceTheyAreBack) {
   append(create(kName), 1);
+  append(create("other"), 1);
   back_up();
   Node& newer = s.add_node("newer");
-  ASSERT_TRUE(ScriptedSession::remove(s.client("a"), kName).ok());
+  for (const std::string& name : {kName, std::string("other")})
+    ASSERT_TRUE(ScriptedSession::remove(s.client("a"), name).ok());
   s.wait(1min);
   newer.crash();
   roll_back();
-  EXPECT_THAT((*accept_rollback(s)).lost_for_now, ElementsAre(kName));
+  EXPECT_EQ((*accept_rollback(s)).lost_for_now.size(), 2);
+  ASSERT_TRUE(ScriptedSession::remove(s.client("a"), "other").ok());
   newer.start();
-  EXPECT_THAT((*accept_rollback(s)).lost_for_now, IsEmpty());
+  EXPECT_THAT((*accept_rollback(s)).lost_for_now, ElementsAre(kName));  // There may be more.
+  EXPECT_THAT(remove_lost(), IsEmpty());
+  EXPECT_THAT((*accept_rollback(s, {.without_newer_nodes = true})).lost_for_now, IsEmpty());
   EXPECT_THAT(remove_lost(), ElementsAre(kName));
 }
 
@@ -421,7 +494,9 @@ TEST_F(Safeguard, ListsNoSessionWhoseHeirIsInTheSnapshot) {
     ASSERT_TRUE(published.ok());
     s.wait(1min);
     roll_back();
-    const epoch::Acceptance acceptance = *accept_rollback(s);
+    // A resume on newer nodes might have cancelled the replacement.
+    EXPECT_THAT((*accept_rollback(s)).lack_parts, testing::SizeIs(1));
+    const epoch::Acceptance acceptance = *accept_rollback(s, {.without_newer_nodes = true});
     EXPECT_THAT(acceptance.lost, IsEmpty());
     EXPECT_THAT(acceptance.left, IsEmpty());
     EXPECT_THAT(recovered_blocks(s), ElementsAre(std::to_string(written - 1)));
