@@ -40,6 +40,9 @@ def test_a_renamed_private_name_is_an_error_at_import(script, tmp_path, private)
     assert refusal == "" if private == "a_control" else f"{private} in " in refusal
 
 
-def test_the_package_asks_for_the_release_that_is_tested():
-    (wanted,) = (it for it in metadata.requires("shardkeep") if it.startswith("langgraph"))
-    assert wanted.partition(";")[0].strip() == f"langgraph=={metadata.version('langgraph')}"
+@pytest.mark.parametrize(
+    "name, bound", [("langgraph", "=="), ("langgraph-prebuilt", "=="), ("langchain-core", "~=")]
+)
+def test_the_package_asks_for_the_release_that_is_tested(name, bound):
+    wanted = [it.partition(";")[0].strip() for it in metadata.requires("shardkeep")]
+    assert f"{name}{bound}{metadata.version(name)}" in wanted
