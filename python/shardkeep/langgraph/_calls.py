@@ -1,15 +1,15 @@
-"""Gives each call of `interrupt` an id that no other question gets, and the answer with that id.
+"""An answer or a stored result goes only to the call that it was for.
 
 LangGraph knows a call by how many its task has made before, be it of `interrupt`, of a subgraph or
 of another task. That number changes if calls run side by side, or if the task is retried. So here
-each try of a task counts anew, and each of its strands (_strands.py) by itself. A question's route
-has those counts, from the top graph down. Where they all agree with LangGraph's, so does its id.
+each try of a task counts anew, and each of its strands (_strands.py) by itself. On a strand without
+an order, only calls with equal contents count together: a question's value, or a callee's input.
+
+A question's route has those counts, from the top graph down, and its id follows from that. Where
+they all agree with LangGraph's, so does the id. _numbers.py does the same for callees.
 
 Say that two tools ask "look?" and "pay?". LangGraph gives both one id, and its answer to the one
 that is faster next time. Here each id has its tool's name and arguments in it.
-
-If no order can be relied on, a question's value stands for its route. That is so on a strand
-without a name, and in a task that asks on while an earlier question of its strand has no answer.
 """
 
 import functools
@@ -17,27 +17,33 @@ import sys
 import threading
 from collections import Counter
 from collections.abc import Callable
-from types import FrameType
+from contextvars import ContextVar
 from typing import Any, NamedTuple
 
 from langgraph._internal._constants import CONFIG_KEY_SCRATCHPAD
 from langgraph._internal._scratchpad import PregelScratchpad
 from langgraph.config import get_config
 from langgraph.errors import GraphInterrupt
+from langgraph.pregel import Pregel, _runner
 from langgraph.types import Interrupt, _interrupt_id, _validate_resume
 
 from ._addressee import Site
 from ._delivery import Courier, TaskRecord
 from ._fixed_values import copy_of
-from ._strands import OWN, Strand, callers_of, digest_of, parts_of, strand_of, waiting_for
+from ._log import digest
+from ._numbers import Call, Caller
+from ._strands import Strand, Strands, callers_of, digest_of
+
+_NUMBER_OF_THE_TASK: ContextVar[int] = ContextVar("shardkeep_number_of_the_task")
 
 
 class _Route(NamedTuple):
     steps: str = ""
     is_langgraphs: bool = True  # It counts alike.
+    is_ordered: bool = True  # So is each strand on it.
 
 
-def take_over(loop: Any, courier: Courier, route: _Route | None = _Route()) -> None:  # noqa: B008
+def take_over(loop: Any, courier: Courier, route: _Route = _Route()) -> None:  # noqa: B008
     """From now on the loop's tasks get our scratchpads, and so do all that they call."""
     if not hasattr(loop, "shardkeep_route"):
         loop.__class__ = _with_our_tasks(loop.__class__)
@@ -53,7 +59,8 @@ def _with_our_tasks(base: Any) -> type:
 
         @tasks.setter
         def tasks(self, of_a_step: dict[str, Any]) -> None:
-            tasks = _Tasks(*self.shardkeep_route)
+            courier, route = self.shardkeep_route
+            tasks = _Tasks(courier, route, _place_of_writes(self))
             for id_, task in of_a_step.items():
                 tasks[id_] = task
             self._shardkeep_tasks = tasks
@@ -61,12 +68,17 @@ def _with_our_tasks(base: Any) -> type:
     return WithOurTasks
 
 
+def _place_of_writes(loop: Any) -> tuple[str, str] | None:
+    space = digest(loop.config["configurable"].get("checkpoint_ns") or "")
+    return (space, loop.checkpoint["id"]) if loop.checkpointer else None
+
+
 class _Tasks(dict[str, Any]):
     """Those of one step."""
 
-    def __init__(self, courier: Courier, route: _Route | None):
-        self._courier, self._route = courier, route
-        self._called: dict[object, _Route | None] = {}  # By the caller's path and its count.
+    def __init__(self, courier: Courier, route: _Route, writes: tuple[str, str] | None):
+        self._courier, self._route, self._writes = courier, route, writes
+        self._called: dict[object, _Route] = {}  # By the caller's path and the callee's number.
 
     def __setitem__(self, id_: str, task: Any) -> None:
         keys, route = task.config["configurable"], self._called.get(task.path[1:3], self._route)
@@ -75,7 +87,7 @@ class _Tasks(dict[str, Any]):
             step=given.step,
             stop=given.stop,
             get_null_resume=given.get_null_resume,
-            resume=_Task(task, route, self._courier, self._called),
+            resume=_Task(task, route, self._courier, self._called, self._writes),
         )
         super().__setitem__(id_, task)
 
@@ -86,7 +98,9 @@ class _Scratchpad(PregelScratchpad):
     def __init__(self, **fields: Any):
         it = _Try(fields["resume"])
         fields.update(
-            interrupt_counter=it.ask, subgraph_counter=it.call_subgraph, call_counter=_call_task
+            interrupt_counter=it.ask,
+            subgraph_counter=it.call_subgraph,
+            call_counter=_NUMBER_OF_THE_TASK.get,
         )
         super().__init__(**fields)
 
@@ -95,11 +109,18 @@ class _Task(list[Any]):
     """What the tries of a task share. To LangGraph it is the list of the task's answers."""
 
     def __init__(
-        self, task: Any, route: _Route | None, courier: Courier, called: dict[object, _Route | None]
+        self,
+        task: Any,
+        route: _Route,
+        courier: Courier,
+        called: dict[object, _Route],
+        writes: tuple[str, str] | None,
     ):
         keys = task.config["configurable"]
         self.given, self.namespace = keys[CONFIG_KEY_SCRATCHPAD], keys["checkpoint_ns"]
-        self.path, self.parts = task.path, parts_of(task)
+        self.path, self.strands = task.path, Strands(task)
+        self.as_caller = Caller(self.namespace, writes)
+        self.counts: Counter[object] = Counter()  # Of the calls of all its tries.
         self.route, self.courier, self.called = route, courier, called
         self.lock = threading.Lock()
         super().__init__(self.given.resume)
@@ -123,34 +144,34 @@ class _Task(list[Any]):
 class _Try:
     def __init__(self, task: _Task):
         self._task = task
-        self._strands: list[Strand] = []
         self._counts: Counter[object] = Counter()
         self._asked: dict[str, Any] = {}  # The values, by id.
-        self._stopped: set[Strand | None] = set()  # By a question without an answer.
+        self._stopped: set[Strand] = set()  # By a question without an answer.
 
     def call_subgraph(self) -> int:
-        caller = sys._getframe(1)
-        strand = strand_of(callers_of(caller), self._task.parts)
-        count, route = self._call(self._task.given.subgraph_counter, strand)
-        take_over(caller.f_locals["self"], self._task.courier, route)
-        return count
+        caller, task = sys._getframe(1), self._task
+        selves = (it.f_locals.get("self") for it in callers_of(caller))
+        loop, graph = caller.f_locals["self"], next(it for it in selves if isinstance(it, Pregel))
+        contents = graph.name, sorted(loop.nodes), loop.input
+        strand = task.strands.of(caller)
+        with task.lock:
+            call, route = self._call(task.given.subgraph_counter, strand, contents)
+            number = task.courier.delivery.claims.number_of(call, task.as_caller)
+        take_over(loop, task.courier, route)
+        return number
 
-    def call_task(self, caller: FrameType) -> int:
-        task = self._task
-        # An async graph counts a moment after the call, when the caller may be out of sight.
-        result = caller.f_locals.get("destination")
-        if callers := list(waiting_for(result) if result else callers_of(caller)):
-            strand = strand_of(callers, task.parts)
-        else:
-            strand = OWN if _is_in_a_node() else None
-        count, route = self._call(task.given.call_counter, strand)
-        task.called[task.path, count] = route
-        return count
+    def call_task(self, function: Any, arguments: Any) -> int:
+        task, contents = self._task, (getattr(function, "__name__", ""), arguments)
+        strand = task.strands.of(sys._getframe(1))
+        with task.lock:
+            call, route = self._call(task.given.call_counter, strand, contents)
+        task.called[task.path, call.number_as_a_task] = route
+        return call.number_as_a_task
 
     def ask(self) -> int:
         """`interrupt` calls this for the index of its answer. Without one it asks its question."""
         caller, task = sys._getframe(1), self._task
-        strand, given = strand_of(callers_of(caller), task.parts), caller.f_locals
+        strand, given = task.strands.of(caller), caller.f_locals
         value, adapter = given["value"], given["adapter"]
         with task.lock:
             site, ids = self._site_of(strand, value), task.record.answered
@@ -172,32 +193,35 @@ class _Try:
         schema = adapter.json_schema() if adapter else given["response_schema"]
         raise GraphInterrupt((Interrupt(value=value, id=site.id, response_schema=schema),))
 
-    def _call(self, counter: Callable[[], int], strand: Strand | None) -> tuple[int, _Route | None]:
-        with self._task.lock:
-            count, number = counter(), self._counts[counter, strand]
-            self._counts[counter, strand] += 1
-            if not (route := self._route_of(strand)):
-                return count, None
-        return count, _Route(f"{route.steps}{number}/", route.is_langgraphs and number == count)
+    def _call(
+        self, counter: Callable[[], int], strand: Strand, contents: object
+    ) -> tuple[Call, _Route]:
+        task = self._task
+        step = strand.name if strand.is_ordered else f"{strand.name}={digest_of(contents)}."
+        arrival, key = counter(), (counter, step)
+        number, in_all_tries = self._counts[key], task.counts[key]
+        self._counts[key] += 1
+        task.counts[key] += 1
+        is_old = task.as_caller.writes in task.courier.delivery.claims.unrecorded
+        is_plain = strand.is_main and number == (arrival if is_old else in_all_tries)
+        route = _Route(
+            f"{task.route.steps}{step}{number}/",
+            task.route.is_langgraphs and number == arrival and not step,
+            task.route.is_ordered and strand.is_ordered,
+        )
+        name = digest(step, number, in_all_tries)
+        return Call(name, arrival, number if is_plain else None), route
 
-    def _route_of(self, strand: Strand | None) -> _Route | None:
-        if not (strand and (route := self._task.route)):
-            return None
-        if strand == OWN:
-            return route
-        if strand not in self._strands:
-            self._strands.append(strand)
-        equal = [it for it in self._strands if it.name == strand.name]
-        return _Route(f"{route.steps}{strand.name}.{equal.index(strand)}.", is_langgraphs=False)
-
-    def _site_of(self, strand: Strand | None, value: Any) -> Site:
-        path, record = self._task.namespace, self._task.record
-        if strand and strand in self._stopped and not record.is_unordered:
+    def _site_of(self, strand: Strand, value: Any) -> Site:
+        path, record, route = self._task.namespace, self._task.record, self._task.route
+        has_order = route.is_ordered and strand.is_ordered
+        if strand.is_ordered and strand in self._stopped and not record.is_unordered:
             record.pinned = record.pinned | {id_: digest_of(it) for id_, it in self._asked.items()}
             record.is_unordered = True
-        route = None if record.is_unordered else self._route_of(strand)
-        words = digest_of(value) if record.pinned or not route else ""
-        steps, is_langgraphs = route or _Route(f"={words}", is_langgraphs=False)
+        has_order &= not record.is_unordered
+        words = digest_of(value) if record.pinned or not has_order else ""
+        steps = route.steps + strand.name + ("" if has_order else f"={words}")
+        is_langgraphs = route.is_langgraphs and steps == route.steps
         number = self._counts[steps]
         ids = [id_ for id_, it in record.pinned.items() if it == words]
         if is_langgraphs and number == len(self._asked):
@@ -206,12 +230,20 @@ class _Try:
         return Site(path, number, steps, next(it for it in ids if it not in self._asked))
 
 
-def _call_task() -> int:
-    """For this call LangGraph uses the scratchpad of the first try, whichever is running."""
-    running: _Try = get_config()["configurable"][CONFIG_KEY_SCRATCHPAD].interrupt_counter.__self__
-    return running.call_task(sys._getframe(1))
+def _numbering(call: Callable[..., Any]) -> Callable[..., Any]:
+    """An async graph counts a task later, when its caller is out of sight. And it uses the first
+    try's scratchpad, whichever is running. So the number is found here, and goes in the context."""
+
+    @functools.wraps(call)
+    def numbered(task: Any, function: Any, arguments: Any, **options: Any) -> Any:
+        running: Any = get_config()["configurable"].get(CONFIG_KEY_SCRATCHPAD)
+        if isinstance(running, _Scratchpad):  # Graphs with other savers stay as they are.
+            ask: Any = running.interrupt_counter
+            _NUMBER_OF_THE_TASK.set(ask.__self__.call_task(function, arguments))
+        return call(task, function, arguments, **options)
+
+    return numbered
 
 
-def _is_in_a_node() -> bool:
-    """As opposed to a tool or another runnable that the node has called."""
-    return "seq:step:1" in getattr(get_config().get("callbacks"), "tags", ())
+for _name in ("_call", "_acall"):
+    setattr(_runner, _name, _numbering(getattr(_runner, _name)))

@@ -25,6 +25,7 @@ from langgraph.types import _interrupt_id
 from .. import Unavailable
 from ._addressee import Addressee, Site
 from ._answers import questions_in
+from ._numbers import Claims
 from ._strands import digest_of
 from ._thread import NULL_TASK
 
@@ -74,6 +75,7 @@ class Delivery:
         self.receipted = 0  # So many of those are on a stored receipt.
         self.sites: dict[str, Site] = {}  # Of the run's own questions, by id.
         self.tasks: dict[str, TaskRecord] = {}
+        self.claims = Claims()
         self.unstored: set[str] = set()  # The ids of those that it has asked, and not yet stored.
         self._sends: set[str] = set()
 

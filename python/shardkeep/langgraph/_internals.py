@@ -17,7 +17,7 @@ _STREAMING = "stream put_writes after_tick"
 _KEYS = "CONFIG_KEY_SCRATCHPAD CONFIG_KEY_RESUME_MAP"
 _ASKING = """CONFIG_KEY_SCRATCHPAD interrupt_counter _interrupt_id _validate_resume get_null_resume
     resume value adapter response_schema"""
-_OF_A_TOOL = "tool_input filtered_tool_input tool_call_id run_manager"
+_OF_A_TOOL = "tool_input filtered_tool_input tool_call_id"
 
 _NAMES_IN = {
     "langgraph.pregel._loop:PregelLoop": _LOOP,
@@ -31,11 +31,12 @@ _NAMES_IN = {
     "langgraph.pregel._algo:prepare_single_task": f"{_KEYS} CONFIG_KEY_CHECKPOINT_MAP",
     "langgraph.pregel._retry:run_with_retry": "task _reset_interrupt_counter",
     "langgraph.pregel._retry:arun_with_retry": "task _reset_interrupt_counter",
+    "langgraph.pregel._runner:PregelRunner": "_call _acall",
     "langgraph.pregel._runner:_call": "call_counter",
-    "langgraph.pregel._runner:_acall_impl": "call_counter destination",
+    "langgraph.pregel._runner:_acall_impl": "call_counter",
     "langgraph.types:interrupt": _ASKING,
-    "langgraph.prebuilt.tool_node:ToolNode._run_one": "call tool_runtime",
-    "langgraph.prebuilt.tool_node:ToolNode._arun_one": "call tool_runtime",
+    "langgraph.prebuilt.tool_node:ToolNode._run_one": "call",
+    "langgraph.prebuilt.tool_node:ToolNode._arun_one": "call",
     "langgraph.prebuilt.tool_node:ToolNode": "_parse_input",
     "langchain_core.runnables.config:run_in_executor": "wrapper func",
     "langchain_core.tools.base:BaseTool.run": _OF_A_TOOL,

@@ -70,6 +70,8 @@ def read(
         load = _contents.loader(serde, thread, space, named or head, even_if_spared=is_a_walk)
         if not (thread and run.runtime):
             return load
+        if begins:
+            run.delivery.claims.spaces = set(thread.spaces())
         questions = Questions(serde, thread, space, named or head)
         return lambda: start(load(), questions, lambda: Turns(serde, thread, questions))
 
@@ -82,6 +84,9 @@ def read(
             loaded = _start_of(run, loaded, questions, turns)
         if loaded:
             note_tasks(run.delivery, questions)
+            run.delivery.claims.note(questions.headers())
+            if questions.lacks_stops():
+                run.delivery.claims.unrecorded.add((space, loaded.checkpoint["id"]))
         # A loop that names its checkpoint then reads the head too, only to compare them.
         if loaded and run.answer and not run.answer.ids and space not in run.spaces_read:
             turns().note_streamed(run.delivery)

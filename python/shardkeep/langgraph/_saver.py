@@ -199,6 +199,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
                 has_tried = not thread.has(space, id_)
                 with run.writing(thread):
                     store_receipt(thread, run.delivery, run.id, contents[-1].get("run_id"))
+                    run.delivery.claims.store(thread, run.id, contents[-1].get("run_id"))
                     _contents.store_checkpoint(
                         self.serde, fixed, thread, run, *contents, new_versions
                     )

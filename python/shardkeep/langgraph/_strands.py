@@ -1,8 +1,8 @@
 """Tells the strands of a task apart: the parts of it that may run side by side.
 
-Only the calls of one strand come in the same order in each run. The node's own code is one strand,
-with all that it calls or awaits directly. Each tool call beside it is another. A thread or a
-coroutine that the node starts by itself has no name by which the next run could know it.
+Only two kinds make their calls in the same order in each run: the node's own code, with all that
+it calls or awaits directly, and each tool call that the task's input asks for. Whatever is not
+proven to be one of those has no order. It may have a tool's name, which others may share.
 """
 
 import asyncio
@@ -10,12 +10,16 @@ import dataclasses
 import gc
 import inspect
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections import Counter
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from types import AsyncGeneratorType, CoroutineType, FrameType
 from typing import Any, NamedTuple
 
+from langchain_core.messages import BaseMessage
 from langgraph.checkpoint.serde.jsonplus import JsonPlusSerializer
+from langgraph.config import get_config
+from langgraph.prebuilt import ToolNode
 from pydantic import BaseModel
 
 from ._log import digest
@@ -29,58 +33,78 @@ _RUNNERS = {
 }
 # Python awaits through these, and only its collector tells what they wrap.
 _WRAPPERS = "async_generator_asend", "anext_awaitable", "coroutine_wrapper"
-_ONE_CALL = -1  # Among the parts of a ToolNode's task that has nothing to run side by side.
+_LIBRARIES = "langgraph.", "langchain_core."
+_ANY_TOOL_NODE = ToolNode([])
 _LONGEST_WAIT_S = 30
 _PAUSE_S = 0.0005
 
 
 class Strand(NamedTuple):
-    name: str  # The same in each run. Two equal tool calls share it.
-    call: object = None  # Tells those apart within one run.
+    name: str  # The same in each run.
+    is_ordered: bool = False
+    is_main: bool = False  # The task's other strands all start from it.
 
 
-OWN = Strand("")
+class Strands:
+    """Those of one task. Its tool calls are named before it runs, as a tool may change its own."""
+
+    def __init__(self, task: Any):
+        node = getattr(task.proc, "steps", [task.proc])[0]
+        self._parts = {id(it) for it in (task, node, getattr(node, "func", None)) if it is not None}
+        self._tools: list[tuple[Any, Strand]] = []
+        calls, seen = _tool_calls(node, task.input), Counter[str]()
+        if len(calls) == 1 and isinstance(node, ToolNode):
+            self._tools.append((calls[0], Strand(_name_of(calls[0]["name"]), True, True)))
+            return
+        for call in calls:
+            seen[name := _name_of(call["name"], call["args"])] += 1
+            self._tools.append((call, Strand(f"{name}{seen[name]}.", is_ordered=True)))
+
+    def of(self, caller: FrameType) -> Strand:
+        """Of tools that call each other, the outermost counts."""
+        strand = Strand("")
+        for frame in callers_of(caller):
+            module, function = frame.f_globals.get("__name__", ""), frame.f_code.co_qualname
+            if module in _RUNNERS and id(frame.f_locals.get(_RUNNERS[module])) in self._parts:
+                return Strand("", is_ordered=True, is_main=True)
+            if function in ("BaseTool.run", "BaseTool.arun"):
+                it = frame.f_locals
+                given = it["filtered_tool_input"]
+                arguments = it["tool_input"] if given is None else given
+                name, listed = (
+                    _name_of(it["self"].name, arguments),
+                    self._with_id(it["tool_call_id"]),
+                )
+                # A blocking tool may outlive the coroutine that shows its ToolNode.
+                strand = listed if listed.name.startswith(name) else Strand(name)
+            if function in ("ToolNode._run_one", "ToolNode._arun_one"):
+                call = frame.f_locals["call"]
+                unlisted = Strand(_name_of(call["name"], call["args"]))
+                strand = next((it for other, it in self._tools if other is call), unlisted)
+        return strand if strand.is_ordered else Strand(self._tool_above() + strand.name)
+
+    def _tool_above(self) -> str:
+        """The name of the tool call that has started this thread or coroutine, if one has."""
+        id_ = None
+        with suppress(RuntimeError):  # A thread may have been given its config by hand.
+            id_ = get_config().get("metadata", {}).get("lc_tool_call_id")
+        return self._with_id(id_).name
+
+    def _with_id(self, id_: object) -> Strand:
+        found = [it for call, it in self._tools if id_ and call.get("id") == id_]
+        return found[0] if len(found) == 1 else Strand("")
 
 
-def parts_of(task: Any) -> set[int]:
-    """The ids of the task, and of the objects that stand for its node."""
-    node = getattr(task.proc, "steps", [task.proc])[0]
-    parts = {id(it) for it in (task, node, getattr(node, "func", None)) if it is not None}
-    return parts | {_ONE_CALL} if len(_tool_calls(node, task.input)) == 1 else parts
+def _name_of(*tool_call: object) -> str:
+    return f"{digest_of(tool_call)}."
 
 
 def _tool_calls(node: Any, given: Any) -> list[Any]:
-    with suppress(Exception):  # It is no ToolNode, or there is no message.
-        return list(node._parse_input(given)[0])
+    """A node that is no ToolNode may hand its input to one."""
+    with suppress(Exception):  # There is no message.
+        calls = (node if isinstance(node, ToolNode) else _ANY_TOOL_NODE)._parse_input(given)[0]
+        return [it for it in calls if {"name", "args"} <= it.keys()]
     return []
-
-
-def strand_of(callers: Iterable[FrameType], parts: set[int]) -> Strand | None:
-    """None if it has no name. Of tools that call each other, the outermost counts."""
-    tool = None
-    for frame in callers:
-        module, function = frame.f_globals.get("__name__", ""), frame.f_code.co_qualname
-        if module in _RUNNERS and id(frame.f_locals.get(_RUNNERS[module])) in parts:
-            return OWN
-        if function in ("BaseTool.run", "BaseTool.arun"):
-            it = frame.f_locals
-            given = it["filtered_tool_input"]
-            arguments = it["tool_input"] if given is None else given
-            tool = it["self"].name, arguments, 0, it["tool_call_id"] or it["run_manager"].run_id
-        if function in ("ToolNode._run_one", "ToolNode._arun_one"):
-            call = frame.f_locals["call"]
-            if {_ONE_CALL, id(frame.f_locals["self"])} <= parts:
-                return Strand(digest_of(call["name"]))
-            tool = call["name"], call["args"], _equal_calls_before(frame.f_locals), call["id"]
-    return tool and Strand(digest_of(tool[:3]), tool[3])
-
-
-def _equal_calls_before(running: Mapping[str, Any]) -> int:
-    """In the model's message, whose ids may be new in each run."""
-    call = running["call"]
-    calls = _tool_calls(running["self"], running["tool_runtime"].state)
-    equal = [it["id"] for it in calls if (it["name"], it["args"]) == (call["name"], call["args"])]
-    return equal.index(call["id"]) if call["id"] in equal else 0
 
 
 def callers_of(frame: FrameType | None) -> Iterator[FrameType]:
@@ -96,7 +120,7 @@ def callers_of(frame: FrameType | None) -> Iterator[FrameType]:
         if is_awaited and frame.f_code.co_qualname == "_WorkItem.run":
             task = _awaited_for(frame.f_locals["self"].future)
         frame = None if frame is outermost else frame.f_back
-    yield from waiting_for(task)
+    yield from _waiting_for(task)
 
 
 def _awaited_for(job: Any) -> Any:
@@ -111,12 +135,17 @@ def _awaited_for(job: Any) -> Any:
     return None
 
 
-def waiting_for(future: Any) -> Iterator[FrameType]:
-    """The callers of the coroutine that awaits this future directly, if one does."""
+def _waiting_for(future: Any) -> Iterator[FrameType]:
+    """The callers of the library's coroutine that awaits this future, if one does.
+
+    That awaits it from its start. A node may or may not have come to await a task of its own.
+    """
     for callback, _ in getattr(future, "_callbacks", None) or ():
         if isinstance(task := getattr(callback, "__self__", None), asyncio.Task):
-            yield from _frames_in(task.get_coro())
-            yield from waiting_for(task)
+            frames = list(_frames_in(task.get_coro()))
+            if frames and frames[0].f_globals.get("__name__", "").startswith(_LIBRARIES):
+                yield from frames
+                yield from _waiting_for(task)
             return
 
 
@@ -131,7 +160,10 @@ def _frames_in(awaited: Any) -> Iterator[FrameType]:
 
 def digest_of(value: object) -> str:
     """It is the same in each process, and once the value has been stored and read."""
-    return digest(_spelt_out(value))
+    try:
+        return digest(_spelt_out(value))
+    except RecursionError:  # A task may be given an object that contains itself.
+        return digest(type(value).__qualname__)
 
 
 def _spelt_out(value: Any) -> object:
@@ -142,6 +174,8 @@ def _spelt_out(value: Any) -> object:
     if isinstance(value, Mapping | set | frozenset):
         items = value.items() if isinstance(value, Mapping) else value
         return tuple(sorted(map(digest_of, items)))
+    if isinstance(value, BaseMessage):  # A graph gives it a random id, in place.
+        return type(value).__qualname__, _spelt_out(dict(value) | {"id": None})
     if isinstance(value, BaseModel):
         return type(value).__qualname__, _spelt_out(dict(value))
     if dataclasses.is_dataclass(value):

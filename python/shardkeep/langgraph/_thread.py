@@ -23,8 +23,9 @@ from ._log import Log, Turn, digest
 
 TOP = digest("")
 NULL_TASK = "00000000-0000-0000-0000-000000000000"  # It writes what a run is given as a Command.
-# These stand in place of a task, in records without writes (_turns.py).
+# These stand in place of a task, in records without writes (_turns.py, _numbers.py).
 BREAKPOINT = "breakpoint"
+CLAIM = "claim"
 RECEIPT = "receipt"
 
 # A walk through ancestors reads this many records ahead for each that it has passed, so its round

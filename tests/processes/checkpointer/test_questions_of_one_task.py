@@ -8,11 +8,12 @@ from typing import Annotated
 
 import pytest
 import shardkeep
-from graph_parts import asked, chain, new_thread
+from chats import Chat, tool_of
+from graph_parts import chain
 from langchain_core.messages import AIMessage
 from langchain_core.runnables import RunnableLambda
 from langchain_core.runnables.config import ContextThreadPoolExecutor
-from langchain_core.tools import InjectedToolArg, StructuredTool
+from langchain_core.tools import InjectedToolArg
 from langgraph.func import task
 from langgraph.graph import MessagesState
 from langgraph.prebuilt import ToolNode, ToolRuntime
@@ -29,36 +30,6 @@ ASYNC = pytest.mark.parametrize("is_async", [False, True], ids=["sync", "async"]
 def saver():
     with shardkeep.LocalCluster(racks=9, memory="64MiB") as cluster:
         yield ShardkeepSaver(cluster.connect(timeout=60))
-
-
-class Chat:
-    def __init__(self, saver, node, is_async, is_named=False, **options):
-        builder = chain(MessagesState, first=lambda _: None).add_edge("first", "act")
-        self.graph = builder.add_node("act", node, **options).compile(saver)
-        self.thread, self.is_async, self.is_named = new_thread(), is_async, is_named
-
-    def begin(self, *words):
-        calls = [{"name": "act", "args": {"word": it}, "id": str(n)} for n, it in enumerate(words)]
-        return self.send({"messages": [AIMessage("", tool_calls=calls)]})
-
-    def answer(self, answer):
-        return self.send(Command(resume={self.shown.id: answer} if self.is_named else answer))
-
-    def send(self, given):
-        if self.is_async == "events":
-            result = asyncio.run(self._by_events(given))
-        elif self.is_async:
-            result = asyncio.run(self.graph.ainvoke(given, self.thread))
-        else:
-            result = self.graph.invoke(given, self.thread)
-        self.shown = result.get("__interrupt__", [None])[0]
-        return asked(result)
-
-    async def _by_events(self, given):
-        async for _ in self.graph.astream_events(given, self.thread):
-            pass
-        waiting = (await self.graph.aget_state(self.thread)).interrupts
-        return {"__interrupt__": waiting} if waiting else {}
 
 
 class Race:
@@ -93,10 +64,6 @@ class Race:
             del self.order[0]
             self._moved.notify_all()
             yield
-
-
-def tool_of(function=None, coroutine=None):
-    return StructuredTool.from_function(function, coroutine, name="act", description="Asks first.")
 
 
 def wrapping(race):
@@ -359,7 +326,6 @@ def injected(race):
     return node
 
 
-@pytest.mark.known_bug("W912", "assert race.got ==")
 @pytest.mark.parametrize("case", ["another order", "control"])
 def test_calls_that_differ_in_an_injected_argument_keep_their_answers(saver, case):
     race = Race()
@@ -372,7 +338,6 @@ def test_calls_that_differ_in_an_injected_argument_keep_their_answers(saver, cas
     assert race.got == {(word, "yes")}
 
 
-@pytest.mark.known_bug("W911", "assert got ==")
 @pytest.mark.parametrize("case", ["reversed", "control"])
 def test_tools_that_ask_through_a_subgraph_keep_their_answers(saver, case):
     got, order, moved = set(), [], threading.Condition()
@@ -392,12 +357,10 @@ def test_tools_that_ask_through_a_subgraph_keep_their_answers(saver, case):
     order += WORDS
     chat.begin(*WORDS)
     order += WORDS if case == "control" else reversed(WORDS)
-    with suppress(shardkeep.Unavailable):
-        chat.answer("yes")
+    chat.answer("yes")
     assert got == {("look", "yes")}
 
 
-@pytest.mark.known_bug("W913", "assert got ==")
 @pytest.mark.parametrize("case", ["reversed", "control"])
 def test_tasks_that_a_nodes_own_coroutines_gather_keep_their_answers(saver, case):
     got, order = [], ["look", "pay"]
@@ -418,3 +381,60 @@ def test_tasks_that_a_nodes_own_coroutines_gather_keep_their_answers(saver, case
         order.reverse()
     chat.answer("yes")
     assert got == [(word, "yes")]
+
+
+@pytest.mark.parametrize("case", ["awaited later", "control"])
+def test_a_nodes_own_task_takes_no_answer_of_the_node_whenever_it_is_awaited(saver, case):
+    got, is_late = [], []
+
+    async def ask(word):
+        got.append((word, interrupt(word)))
+
+    async def node(_):
+        own = asyncio.create_task(ask("look"))
+        if is_late:
+            await asyncio.wait([own])
+        await own
+        await ask("pay")
+
+    chat = Chat(saver, node, True)
+    assert chat.begin() == ["look"]
+    is_late += [True] * (case != "control")
+    assert chat.answer("to look") == ["pay"]
+    is_late.clear()
+    assert (chat.answer("to pay"), set(got)) == ([], {("look", "to look"), ("pay", "to pay")})
+
+
+def test_equal_calls_of_two_tool_nodes_keep_their_answers(saver):
+    async def act(runtime: ToolRuntime):
+        await race.aask(runtime.state["word"])
+
+    async def node(_):
+        tools, call = ToolNode([tool_of(None, act)]), {"name": "act", "args": {}}
+        messages = {it: AIMessage("", tool_calls=[call | {"id": it}]) for it in WORDS}
+        states = [{"word": word, "messages": [it]} for word, it in messages.items()]
+        await asyncio.gather(*map(tools.ainvoke, states))
+
+    race = Race()
+    chat = Chat(saver, node, True, True)
+    race.order += WORDS
+    (word,) = chat.begin()
+    race.order += [*WORDS[1:], WORDS[0]]
+    chat.answer("yes")
+    assert race.got == {(word, "yes")}
+
+
+@NAMED
+@pytest.mark.parametrize("is_wrapped", [False, True], ids=["node", "wrapped"])
+def test_one_of_several_tools_may_change_an_argument_in_place(saver, is_wrapped, is_named):
+    got, keys = [], itertools.count()
+
+    def act(word: dict):
+        word["order"]["key"] = next(keys)
+        got.append((word["order"]["item"], interrupt(word["order"]["item"])))
+
+    tools = ToolNode([tool_of(act)])
+    chat = Chat(saver, (lambda it: tools.invoke(it)) if is_wrapped else tools, False, is_named)
+    assert chat.begin({"order": {"item": "look"}}, {"order": {"item": "pay"}}) == ["look"]
+    assert (chat.answer("to look"), chat.answer("to pay")) == (["pay"], [])
+    assert set(got) == {("look", "to look"), ("pay", "to pay")}
