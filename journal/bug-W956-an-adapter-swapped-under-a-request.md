@@ -6,7 +6,8 @@
 next turn, a server that had only ever had the first version loaded 384 tokens and answered wrongly, three times in three.
 
 **Cause.** The rest of that answer was computed with the new weights. The tier stopped storing it, but vLLM kept it under the old path, and offered
-it once that path was back. By reading, the new path is in danger too: the old request makes a worker read its own path again, after an eviction, or at each step in vLLM 0.32.
+it once that path was back. The new path is in danger too: the old request makes a worker read its own path again, after an eviction, or at each step in vLLM 0.32.
+The same test showed the latter, with no rollback, three times in three.
 
 **Fix.** If a request's id stands for another path than its own, neither path has a cache until the server is restarted. The tier checks
 all its requests at a swap. LMCache's connector already did so at each step.

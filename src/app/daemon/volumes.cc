@@ -167,12 +167,25 @@ void require_disk_at_a_new_path(const fs::path& dir, const std::string& disk_dir
                   noted.back().name, disk_dir, (dir / kMoved).string()));
 }
 
+// Nor may the setting just go missing. The node would deny what its disk still has.
+void require_no_disk_left(const fs::path& dir) {
+  const std::vector<NotedFolder> noted = folders_in(dir / kNote);
+  if (noted.empty() || !is_there(file_of_drive(noted.back().name))) return;
+  throw FatalError(ErrorCode::kInvalid,
+                   fmt::format("this node has a disk in {}: give it --disk again, or empty that "
+                               "folder, which gives up the fragments in it",
+                               noted.back().name));
+}
+
 }  // namespace
 
 Volumes::Volumes(const NodeConfig& config) : dir_(plain_path(config.dir)) {
   const fs::path id = dir_ / "node-id";
   if (config.disk_bytes > 0 || !is_there(id)) require_listed_volumes(id);
-  if (config.disk_bytes == 0) return;
+  if (config.disk_bytes == 0) {
+    require_no_disk_left(dir_);
+    return;
+  }
   require_listed_volumes(file_of_drive(config.disk_dir));
   require_disk_at_a_new_path(dir_, plain_path(config.disk_dir));
   std::ifstream(dir_ / kNote) >> moved_at_ms_;

@@ -1,5 +1,7 @@
 """Nodes are given another path for their disks. A mistake in that must not cost them their votes."""
 
+import shutil
+
 import pytest
 import rig
 
@@ -47,3 +49,13 @@ def test_a_node_starts_blank_at_another_path_on_the_operators_word(site, tmp_pat
     site.flags[0]["disk-dir"] = tmp_path / "second"
     site.start(0)
     assert f"the disk in {tmp_path}/second" in site.log(0)
+
+
+def test_a_node_starts_without_its_disk_only_once_that_is_emptied(site, tmp_path):
+    site.stop(0)
+    site.flags[0].clear()
+    site.launch(0)
+    assert not site.is_ready(0, 120) and site.processes[0].poll() == 2
+    assert f"has a disk in {tmp_path}/first/node-0" in site.log(0)
+    shutil.rmtree(tmp_path / "first/node-0")
+    site.start(0)
