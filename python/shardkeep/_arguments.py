@@ -132,6 +132,8 @@ def _view_of(value: Buffer) -> memoryview:
             raise
     if _is_a_slice_of_no_memory(value):
         raise ValueError("the tensor has no memory of its own: for a DTensor, give its to_local()")
+    if hasattr(value, "is_neg") and value.is_neg():  # DLPack would drop the sign.
+        raise ValueError("the tensor's memory has the opposite of its values: see resolve_neg()")
     try:
         return tensor_bytes(value.__dlpack__(max_version=(1, 0), copy=False))
     except TypeError:  # It predates these arguments.
