@@ -471,6 +471,7 @@ See [safe to stop](safe-to-stop.md).
 - [W608](bug-W608-a-streams-version-and-a-namesakes-expiry.md): a stream's version was too old, and a deleted session was called expired.
 - [W622](bug-W622-a-write-took-a-refused-ones-place.md): in C++, a write took the index of a refused one.
 - [W623](bug-W623-a-salvage-called-a-healthy-block-lost.md): a salvaged handle called a healthy block lost.
+- [W918 and H919](bug-W918-H919-salvage-beside-an-owner.md): so did one beside a compaction, and its stream has no hold (open).
 - [W711](bug-W711-an-overloaded-batch-was-stored-in-part.md): a batch that was refused as overloaded was stored in part.
 
 ### Overload, and other sessions' latency

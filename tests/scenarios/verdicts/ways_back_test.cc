@@ -71,6 +71,15 @@ TEST_F(CompactedBlock, IsNotCalledLostWithoutItsHeadersWhileItsOwnerMayWriteItAn
   expect_it_to_come_back(true);
 }
 
+TEST_F(CompactedBlock, IsNotCalledLostByAHandleThatWasSalvagedDuringTheMove) {
+  until_it_is_read();
+  ScriptedSession salvaged = *ScriptedSession::open(s.client("b"), kName, {.salvage = true});
+  copy.reset();
+  s.wait(1min);
+  EXPECT_EQ(salvaged.read(0).outcome(), "unavailable");
+  EXPECT_EQ(read_block(s), "ok");
+}
+
 // `info` and `list` answer as `find` does, from what the handle knows.
 TEST_F(CompactedBlock, IsNotCalledLostByAHandleWhoseMarkIsOlderThanTheMove) {
   GatePtr announcement =

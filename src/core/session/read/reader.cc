@@ -260,12 +260,13 @@ class Reader::Read : public Fetch, Backlog::Call {
   void conclude() {
     const wire::Extent* extent = find_extent(log_.manifest(), version_->extent);
     if (extent && has_unlisted_holders(*extent)) {
-      return end(lost_for_now("its holders have changed too often to ask all the earlier ones"));
+      return end_with_loss(
+          lost_for_now("its holders have changed too often to ask all the earlier ones"));
     }
     if (!log_.is_being_compacted(version_->place.position)) return end_with_loss(lost());
     Clock& clock = reader_.context_.runtime.clock;
     if (request_.is_for_a_move || clock.now() - wanted_since_ >= flow::kSilenceBeforeLost) {
-      return end(
+      return end_with_loss(
           lost_for_now("too few nodes have it, but the session's owner was copying it and may yet "
                        "write it anew: "
                        "if that process has gone, resume the session"));
