@@ -248,7 +248,8 @@ These led to [epochs](epochs.md) and [the census](census.md). The entries call a
 - [suspects-rollback](suspects-rollback.md): suspects of freeing, rollbacks and old seeds.
 - [L848](bug-L848-rm-lost-and-late-nodes.md): `rm --lost` deleted a session whose nodes had all missed `accept-restore`.
 - [L849](bug-L849-recoveries-of-0.2.md): a rollback held back a session that 0.2.0 had recovered after the snapshot.
-- [L850 and W851](bug-L850-late-nodes-again.md): a rollback still misjudges late nodes and kept sessions (open).
+- [L850](bug-L850-late-nodes-again.md): only the operator can say that no late node has a session.
+- [W851](bug-W851-destroyed-sessions-called-kept.md): `accept-restore` called a later session kept, although it was destroyed.
 
 ### Identity and membership
 
@@ -277,6 +278,7 @@ Which cluster a node or a client belongs to, and which nodes are members. See [i
 - [H611](bug-H611-wait-for-a-forgotten-node.md): each restart waited 90 s for a forgotten node.
 - [H703](bug-H703-borrowed-addresses.md): a new machine at a node's address ended that node's votes.
 - [L769](bug-L769-volume-of-the-identity.md): a node whose own folder was not mounted replaced itself.
+- [H916](bug-H916-a-lock-outlives-its-node.md): a node that had exited still held its arena.
 
 ### The critical window
 
@@ -424,8 +426,6 @@ See [safe to stop](safe-to-stop.md).
 - [H605](bug-H605-passing-errors-were-invalid.md): a file system that was full for a moment kept a node down.
 - [H609](bug-H609-no-revival-with-few-racks.md): nothing revived while one of three machines stayed dead.
 - [H610](bug-H610-holds-were-weighed-by-the-slot.md): with disks, one overwrite ended the stream of a large session.
-- [H916](bug-H916-a-lock-outlives-its-node.md): a node that had exited still held its arena.
-- [H917](bug-H917-a-silent-peer-keeps-workers.md): a silent peer kept a client's workers alive.
 - [H903](bug-H903-an-index-outgrows-its-room.md): a disk's index can outgrow its room.
 - [H615](bug-H615-a-start-sized-the-disk-too-early.md): a start enlarged a disk that it then refused, and refused a size that fitted.
 - [H804](bug-H804-needless-revival.md): a partition and one reboot fenced owners whose sessions had their majority.
@@ -436,6 +436,8 @@ See [safe to stop](safe-to-stop.md).
 - [H869](bug-H869-a-false-map-of-free-space.md): a false entry in a disk's map of free space stopped its node.
 - [L870](bug-L870-an-old-copy-beneath-a-volume.md): an old copy beneath a late volume passed for its node.
 - [W873](bug-W873-a-busy-cache-was-called-full.md): a busy cache was called full.
+- [L952](bug-L952-a-wrong-disk-dir.md): a wrong `disk_dir` made every session *lost*.
+- [H957](bug-H957-a-late-volume-kept-a-node-down.md): a node that could not write beneath its late volume stayed down.
 
 ### Drafts and replacements
 
@@ -542,6 +544,9 @@ See [lateness](lateness.md).
 - [H614](bug-H614-advice-split-the-callers-mapping.md): a mapping could not grow after a restore into it.
 - [H622](bug-H622-calls-in-exit-handlers.md): with TLS, calls in an exit handler timed out.
 - [W901](bug-W901-small-answers-of-the-client.md): three small wrong answers of the client and the command line.
+- [H917](bug-H917-a-silent-peer-keeps-workers.md): a silent peer kept a client's workers alive.
+- [W953](bug-W953-names-that-are-not-utf-8.md): Python listed a name that is not UTF-8 as another session's.
+- [W958](bug-W958-a-negated-tensor.md): a lazily negated tensor was stored with the opposite sign.
 
 ### The command line
 
@@ -559,6 +564,8 @@ See [lateness](lateness.md).
 - [H616](bug-H616-rm-after-harm.md): `rm --lost` named nothing if interrupted, and `rm` could not delete a damaged publication.
 - [L822](bug-L822-an-empty-salvage-replaced-a-backup.md): the salvage of a wholly lost session replaced its backup.
 - [W906](bug-W906-a-name-broke-the-json.md): a session's name could break or forge the JSON of `du`.
+- [L951](bug-L951-a-redirected-output.md): `get s /dev/stdout >> log` emptied the log.
+- [H954](bug-H954-rm-and-two-dashes.md): `rm a -- -x` was refused.
 
 ### LangGraph: runs that overtake each other
 
@@ -588,7 +595,7 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [W895](bug-W895-an-answered-question-in-a-cancelled-task.md): the answer to a subgraph went to the node that called it.
 - [W898](bug-W898-equal-questions-of-unnamed-strands.md): equal questions of a node's own threads can swap their answers (open).
 - [W889](bug-W889-questions-side-by-side-in-one-task.md): questions that one task asked side by side swapped their answers.
-- [W911 to W914](bug-W911-W914-questions-side-by-side.md): more ways to do so, three of them open.
+- [W911 to W914](bug-W911-W914-questions-side-by-side.md): more ways to do so, and to get another call's result (W960, H961).
 - [W890](bug-W890-a-retry-under-a-later-id.md): a retry asked under the id of a later call.
 
 ### LangGraph: pruning, deleting, copying and expiry
@@ -676,6 +683,9 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [W892](bug-W892-other-hardware.md): servers with other hardware or attention backends shared their KV cache.
 - [W893](bug-W893-adapters-that-change-unseen.md): four more ways for a LoRA adapter to keep the chunks of other weights.
 - [W885](bug-W885-a-mount-during-a-start.md): weights that were mounted during an engine's start passed for the loaded ones.
+- [W950](bug-W950-subfolders-of-a-model.md): models that differed only in a subfolder shared their KV cache.
+- [W955](bug-W955-sglang-attached-within-an-update.md): SGLang's backend, attached late, could miss a change of the weights.
+- [W956](bug-W956-an-adapter-swapped-under-a-request.md): rolling a LoRA adapter back gave other servers wrong tokens.
 
 ### The project's own tests
 
