@@ -20,7 +20,7 @@ byte requested_for = NONE, renewed_for = NONE;
 
 /* For the assertions only. */
 bool has_publisher_ended, was_resumed_later, was_incomplete, is_deleted;
-bool was_named_for[3];
+bool was_named_for[6];
 bool named_since_the_deletion; /* By a late request, which then takes effect after it. */
 
 #ifdef BUG_LINKS_A_LAPSED_HEIR
@@ -58,6 +58,15 @@ inline close_if_due() {
   atomic { if :: !is_closed && is_due -> assert(!was_resumed_later); is_closed = true :: else fi }
 }
 
+/* Whoever has found the heir whole earlier may still be about to close the mark. */
+inline cancel_if_due() {
+#ifdef BUG_WITHDRAWS_A_DUE_HEIR
+  skip
+#else
+  atomic { if :: !is_closed && tenure == seen -> tenure++ :: else fi }
+#endif
+}
+
 #ifdef BUG_WITHDRAWS_A_RENEWED_HEIR
 #define has_lapsed heir_of != NONE
 #else
@@ -68,7 +77,7 @@ inline settle() {
   seen = heir_of;
   if
   :: seen != NONE ->
-     close_if_due();
+     if :: is_whole -> close_if_due() :: else -> cancel_if_due() fi;
      if
      :: is_closed -> remove_the_old()
      :: else -> atomic { if :: has_lapsed -> withdraw() :: else fi }

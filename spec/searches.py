@@ -242,6 +242,7 @@ PLANTED = [
     DRAFTS.planted("BUG_REFUSAL_UNRECORDED", "a draft is published after it was refused"),
     REPLACE.planted("BUG_HEIR_OF_ANY_TENURE", "a replacement outlasts a later resume"),
     REPLACE.planted("BUG_WITHDRAWS_A_RENEWED_HEIR", "a late withdrawal leaves the name free"),
+    REPLACE.planted("BUG_WITHDRAWS_A_DUE_HEIR", "a session is deleted for an heir that has gone"),
     REPLACE.planted("BUG_DELETION_IGNORES_THE_HEIR", "a deletion gives the name to an heir"),
     REPLACE.planted("BUG_LINKS_A_LAPSED_HEIR", "an expiry gives the name to a cancelled draft"),
     REPLACE.planted("BUG_FOLLOWS_A_LAPSED_HEIR", "a resume gets a draft that is then withdrawn"),

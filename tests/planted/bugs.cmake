@@ -538,7 +538,7 @@ plant(CompactionChangesVersions campaign core/session/records/table.cc
 # R20
 plant(AnHeirOutlastsAResume campaign core/session/log/proposer.cc
   [[!deletion->for_the_heir ||]] [[true ||]])
-plant(ALapsedReplacementDeletesALostSession ReplacesNoSessionWhoseEndIsLost core/session/delete.cc
+plant(ALapsedReplacementDeletesALostSession NorDoesADeletionThatWasBegunForIt core/session/delete.cc
   [[if (!is_heir_due(]] [[if (false && !is_heir_due(]])
 plant(AResumeNeedsEtcdsMajority campaign core/session/sessions.cc
   [[look_up(Freshness::kMaybeStale)]] [[look_up(Freshness::kLinearizable)]])
@@ -549,7 +549,7 @@ plant(ALapsedHeirGetsTheName LeavesItsNameFreeWhenItExpires core/gateway/gateway
 plant(AResumeWaitsForTheLink UndoesNoResumeWhileEtcdIsFull core/session/delete.cc
   [[heirs_->on_decided(manifest().heir());]] [[;]])
 plant(AnHeirOf030IsWithdrawnFromItsLivePublisher StaysWhileItsPublisherLives
-  core/repair/eviction/draft_sweeper.cc [[on_outcome, kDraftAbandonedAfter)]] [[on_outcome)]])
+  core/repair/eviction/draft_sweeper.cc [[after = kDraftAbandonedAfter,]] [[after = {},]])
 plant(ADeletionIgnoresAnHeir BreakNoPromiseOfAReplacement core/session/delete.cc
   [[reply.view().manifest().heir() == 0 ?]] [[reply.has_view() ?]])
 plant(ADiscardLeavesTheReplacedSession HasTakenEffectOnceADiscardCallsTheDraftPublished

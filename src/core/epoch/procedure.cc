@@ -44,10 +44,11 @@ class EraseCall : public MultiStepCall<wire::SessionView> {
       step_ = context.catalog_client.erase(manifest, ExtentId{open_extent(manifest).id()}, on_left);
       return;
     }
-    step_ = settle_replacement(context, manifest, [=, this](const Status& settled) {
+    const auto on_settled = [=, this](const Status& settled) {
       if (!settled) return end(settled.error());
       step_ = context_.catalog_client.reload(manifest, Freshness::kLogged, on_left);
-    });
+    };
+    step_ = settle_replacement(context, manifest, on_settled, {.awaits_the_heir = true});
   }
 };
 
@@ -234,16 +235,17 @@ class Procedure : public Operation {
     // A resume on those nodes may have cancelled its replacement.
     if (awaits_late_nodes(retraced.manifest) && retraced.manifest.heir() != 0)
       return await_newer_nodes(name);
-    if (!awaits_recovery(retraced.manifest) || retraced.manifest.heir() != 0)
+    if (!awaits_recovery(retraced.manifest))
       return replace(name, old.revision(), std::move(retraced.manifest));
-    if (retraced.gives_something_up && !options_.without_newer_nodes)
-      return await_newer_nodes(name);
+    // A session that has been replaced since lacks parts too.
+    const bool may_wait = !options_.without_newer_nodes && retraced.manifest.heir() == 0;
+    if (retraced.gives_something_up && may_wait) return await_newer_nodes(name);
     // The check does not rest on the retracing's reasons, so it catches that one's mistakes too.
-    auto on_counted = [this, name, revision = old.revision(), lacks_a_slot = retraced.lacks_a_slot,
+    auto on_counted = [this, name, may_wait, revision = old.revision(),
+                       lacks_a_slot = retraced.lacks_a_slot,
                        manifest = retraced.manifest](const Result<uint32_t>& missing) mutable {
       if (!missing) return put_off(name, missing.error().message);
-      if (*missing > 0 && lacks_a_slot && !options_.without_newer_nodes)
-        return await_newer_nodes(name);
+      if (*missing > 0 && lacks_a_slot && may_wait) return await_newer_nodes(name);
       manifest.set_blocks_not_found(*missing);
       replace(name, revision, std::move(manifest));
     };
@@ -287,14 +289,24 @@ class Procedure : public Operation {
     needs_a_word ? hold_back(name, shown) : recover(name, shown);
   }
 
-  // Unless the session has been resumed since (R20), the name is the heir's, and so is what the
-  // operator is told of it. Otherwise the next round recovers it.
+  // Unless the session has been resumed since, or the heir is no longer whole (R20), the name is
+  // the heir's, and so is what the operator is told of it. Otherwise the next round recovers it.
   void finish_replacement(const std::string& name, const wire::Manifest& manifest) {
     const auto on_erased = [this, name](const Result<wire::SessionView>& left) {
       if (left.is(ErrorCode::kNotFound)) return settle(name);
+      if (left && left->manifest().heir() == 0) strike_out(std::string(public_name(name)));
       put_off(name, left ? "its manifest has changed in etcd" : left.error().message);
     };
     working_[name] = std::make_unique<EraseCall>(context_, manifest, options_.patience, on_erased);
+  }
+
+  // What was listed under this name was true of an heir that has not got it.
+  void strike_out(const std::string& shown) {
+    result_.lost.erase(shown);
+    result_.lost_for_now.erase(shown);
+    result_.held_back.erase(shown);
+    result_.cut_short.erase(shown);
+    result_.incomplete.erase(shown);
   }
 
   void hold_back(const std::string& name, const std::string& shown) {

@@ -75,7 +75,8 @@ class DeleteSession : public MultiStepCall<Ok> {
     const bool is_of_any_tenure =
         !heirs_ ||
         (heirs_->is_publisher && !manifest().has_heir_of_tenure() && manifest().heir() != 0);
-    const log_end::Delete action{.for_the_heir = !is_of_any_tenure};
+    const log_end::Delete action{.for_the_heir = !is_of_any_tenure,
+                                 .if_due = heirs_ ? heirs_->if_due : log_end::IfDue::kClose};
     step_ = find_log_end(context_, view_, action, [this](const Result<LogEnd>& left) {
       if (left && heirs_) return on_decided(*left);
       if (left) return end(Error{ErrorCode::kUnavailable, "the node gave an unexpected answer"});
@@ -86,7 +87,7 @@ class DeleteSession : public MultiStepCall<Ok> {
   }
 
   void on_decided(const LogEnd& left) {
-    if (!left.mark.deletion()) return finish(heirs_->on_lapsed, tenure_of(left.mark));
+    if (!left.mark.deletion()) return spare(left.mark, /*has_an_end=*/true);
     view_ = left.view;
     if (is_heir_due(manifest(), left.mark)) heirs_->on_decided(manifest().heir());
     if (!view_.has_unsealed()) return erase(left.mark);
@@ -94,6 +95,10 @@ class DeleteSession : public MultiStepCall<Ok> {
       sealed ? erase(last) : conclude(sealed.error());
     };
     step_ = context_.catalog_client.seal(manifest(), view_.unsealed(), on_sealed);
+  }
+
+  void spare(const wire::Mark& mark, bool has_an_end) {
+    finish(heirs_->on_spared, Spared{tenure_of(mark), is_heir_due(manifest(), mark), has_an_end});
   }
 
   // A recovery opens another extent, which leads here again, or makes the removal fail.
@@ -145,9 +150,10 @@ class DeleteSession : public MultiStepCall<Ok> {
   void end_votes_unless_lapsed(const Testimonies& all) {
     const wire::Mark& latest = latest_mark(all);
     if (!heirs_ || latest.deletion()) return end_votes(latest);
-    if (!is_heir_due(manifest(), latest)) return finish(heirs_->on_lapsed, tenure_of(latest));
+    if (!is_heir_due(manifest(), latest)) return spare(latest, /*has_an_end=*/false);
     if (!heirs_->is_publisher && all.front().silent.any())
       return end(awaited_error(view_, all.front()));
+    if (heirs_->if_due != log_end::IfDue::kClose) return spare(latest, /*has_an_end=*/false);
     end_votes(latest);
   }
 

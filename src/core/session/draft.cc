@@ -120,16 +120,16 @@ class Publish : public Operation {
 
   // A resume that has come first has met this call, and so may be undone.
   void inherit(const wire::SessionView& holder) {
-    const auto renew = [this, lapse = lapse_in(holder.manifest())](uint64_t tenure) {
+    const auto renew = [this, lapse = lapse_in(holder.manifest())](const Spared& spared) {
       wire::Request request;
       *request.mutable_publish() = lapse;
-      request.mutable_publish()->mutable_lapse()->set_renewed_for(tenure);
+      request.mutable_publish()->mutable_lapse()->set_renewed_for(spared.tenure);
       step_ = context_.catalog_client.ask(std::move(request), [this](const wire::Reply& reply) {
         if (reply.status() == wire::Reply::NOT_FOUND) return find_target();
         reply.has_view() ? replace(reply.view()) : finish(done_, error_of(reply));
       });
     };
-    const ForTheHeir how{.is_publisher = true, .on_lapsed = renew};
+    const ForTheHeir how{.is_publisher = true, .on_spared = renew};
     step_ = delete_for_the_heir(context_, holder, how, [this](const Status& deleted) {
       is_its_target_gone_ = deleted.ok();
       deleted ? find_target() : finish(done_, deleted);

@@ -1,12 +1,14 @@
 #include "core/session/replacement.h"
 
 #include "core/paxos/rounds.h"
-#include "core/session/log/log_end.h"
+#include "core/session/read/wholeness.h"
 #include "core/session/tuning.h"
 #include "wire/draft.h"
 
 namespace shardkeep {
 namespace {
+
+using log_end::IfDue;
 
 std::string name_of_the_heir(const wire::Manifest& session) {
   return draft_name(public_name(session.name()), session.heir());
@@ -18,98 +20,79 @@ Error not_replaced_yet(const Error& why) {
           "the session is being replaced, and the old one cannot be deleted yet: " + why.message};
 }
 
-// Deletes a session for another's draft, which may have waited for long. That is touched first, so
-// its time to live runs from here, and no session is deleted for one that is gone or lost. Then
-// `on_unfit` runs in place of `done`, and must end the operation.
-class GiveWayToTheHeir : public Operation {
+// The heir may have waited for long, so it gets the check that its publisher gave it. Its time to
+// live runs from then. Ends with kLost if it is gone, or will never be whole.
+class CheckTheHeir : public Operation {
  public:
-  GiveWayToTheHeir(Context& context, wire::SessionView view, ForTheHeir how,
-                   std::function<void()> on_unfit, Callback<Ok> done)
-      : context_(context),
-        view_(std::move(view)),
-        how_(std::move(how)),
-        on_unfit_(std::move(on_unfit)),
-        done_(std::move(done)) {
-    // After a rollback of etcd, the heir has yet to be recovered too.
-    awaits_recovery(view_.manifest()) ? close() : find_the_heir();
+  CheckTheHeir(Context& context, const wire::Manifest& session, std::function<void()> on_progress,
+               Callback<Ok> done)
+      : done_(std::move(done)) {
+    const auto on_heir = [=, this, &context](const Result<wire::SessionView>& heir) {
+      if (!heir) return end(heir);
+      step_ = check_wholeness(context, *heir, on_progress, [this](const auto& now) { end(now); });
+    };
+    step_ =
+        context.catalog_client.lookup(name_of_the_heir(session), Freshness::kMaybeStale, on_heir);
   }
 
  private:
-  void find_the_heir() {
-    const auto on_heir = [this](const Result<wire::SessionView>& heir) {
-      heir ? touch(*heir) : fail(heir.error());
-    };
-    step_ = context_.catalog_client.lookup(name_of_the_heir(view_.manifest()),
-                                           Freshness::kMaybeStale, on_heir);
+  void end(const Result<wire::SessionView>& heir) {
+    if (heir ? heir->manifest().was_cut_short() : heir.is(ErrorCode::kNotFound))
+      return finish(done_, Error{ErrorCode::kLost, "its heir is gone, or was cut short"});
+    finish(done_, heir ? Status(Ok{}) : heir.error());
   }
 
-  // The touches of an heir of 0.3.0 must go on showing whether its owner lives.
-  void touch(const wire::SessionView& heir) {
-    log_end::Action action = log_end::Touch{};
-    if (!view_.manifest().has_heir_of_tenure()) action = log_end::Observe{};
-    step_ = find_log_end(context_, heir, action,
-                         [this](const Result<LogEnd>& end) { end ? close() : fail(end.error()); });
-  }
-
-  void fail(const Error& why) {
-    const bool is_final = why.code == ErrorCode::kNotFound || why.code == ErrorCode::kLost;
-    is_final ? finish(on_unfit_) : finish(done_, not_replaced_yet(why));
-  }
-
-  void close() {
-    step_ = delete_for_the_heir(context_, view_, how_, [this](const Status& gone) {
-      finish(done_, gone ? gone : not_replaced_yet(gone.error()));
-    });
-  }
-
-  Context& context_;
-  const wire::SessionView view_;
-  const ForTheHeir how_;
-  std::function<void()> on_unfit_;
   Callback<Ok> done_;
   Pending step_;
 };
 
 class SettleReplacement : public Operation {
  public:
-  SettleReplacement(Context& context, wire::Manifest session, Duration owner_is_gone_after,
+  SettleReplacement(Context& context, const wire::Manifest& session, Settling how,
                     Callback<Ok> done)
-      : context_(context),
-        session_(std::move(session)),
-        owner_is_gone_after_(owner_is_gone_after),
-        done_(std::move(done)) {
+      : context_(context), how_(std::move(how)), done_(std::move(done)) {
     context.runtime.counters.add("drafts.replacements_met");
     // While etcd takes no writes, the old owner is left to go on.
-    step_ = context.catalog_client.reload(session_, Freshness::kWritable, [this](const auto& view) {
+    step_ = context.catalog_client.reload(session, Freshness::kWritable, [this](const auto& view) {
       if (!view) return end(view.is(ErrorCode::kNotFound) ? Status(Ok{}) : view.error());
-      session_ = view->manifest();
-      session_.heir() == 0 ? end(Ok{}) : close(*view);
+      view_ = *view;
+      if (manifest().heir() == 0) return end(Ok{});
+      ask_the_mark(IfDue::kOnlyLook, [this](const Spared& spared) {
+        spared.is_heir_due ? check_the_heir() : decide(IfDue::kCancel);
+      });
     });
   }
 
  private:
-  void close(const wire::SessionView& view) {
-    const auto on_lapsed = [this](uint64_t) {
-      step_ = context_.runtime.clock.after(kLapseWaitsForThePublisher, [this] {
-        session_.has_heir_of_tenure() ? withdraw() : find_the_heir();
-      });
-    };
-    step_ = std::make_unique<GiveWayToTheHeir>(
-        context_, view, ForTheHeir{.on_lapsed = on_lapsed},
-        std::bind_front(&SettleReplacement::on_unfit, this, view),
-        [this](const Status& gone) { end(gone); });
+  const wire::Manifest& manifest() const { return view_.manifest(); }
+
+  void ask_the_mark(IfDue if_due, std::function<void(Spared)> on_spared) {
+    const ForTheHeir how{.if_due = if_due, .on_spared = std::move(on_spared)};
+    step_ = delete_for_the_heir(context_, view_, how, [this](const Status& gone) {
+      end(gone ? gone : not_replaced_yet(gone.error()));
+    });
   }
 
-  // A replacement that is decided stands, and a look at the session's mark finishes it.
-  void on_unfit(const wire::SessionView& view) {
-    step_ = find_log_end(context_, view, log_end::Observe{}, [this](const Result<LogEnd>& left) {
-      if (left || left.is(ErrorCode::kLost)) return withdraw();
-      end(left.is(ErrorCode::kNotFound) ? Status(Ok{}) : not_replaced_yet(left.error()));
+  void check_the_heir() {
+    const auto on_checked = [this](const Status& whole) {
+      if (whole) return decide(IfDue::kClose);
+      const bool goes = how_.awaits_the_heir ? whole.is(ErrorCode::kLost) : whole.is_loss();
+      goes ? decide(IfDue::kCancel) : end(not_replaced_yet(whole.error()));
+    };
+    step_ = std::make_unique<CheckTheHeir>(context_, manifest(), how_.on_progress, on_checked);
+  }
+
+  // An heir is withdrawn only once its tenure has ended, so nobody closes the mark for it later.
+  void decide(IfDue if_due) {
+    ask_the_mark(if_due, [this](const Spared&) {
+      step_ = context_.runtime.clock.after(kLapseWaitsForThePublisher, [this] {
+        manifest().has_heir_of_tenure() ? withdraw() : find_the_heir();
+      });
     });
   }
 
   void find_the_heir() {
-    const std::string name = name_of_the_heir(session_);
+    const std::string name = name_of_the_heir(manifest());
     step_ =
         context_.catalog_client.lookup(name, Freshness::kLinearizable, [this](const auto& heir) {
           if (heir) return withdraw_if_abandoned(*heir);
@@ -120,7 +103,8 @@ class SettleReplacement : public Operation {
   void withdraw_if_abandoned(const wire::SessionView& heir) {
     slots_ = std::make_unique<Slots>(context_.peers, heir);
     step_ = peek_round(*slots_, [this](const Tally& tally) {
-      if (std::cmp_greater_equal(tally.untouched_ms, owner_is_gone_after_ / 1ms)) return withdraw();
+      if (std::cmp_greater_equal(tally.untouched_ms, how_.owner_is_gone_after / 1ms))
+        return withdraw();
       end(Error{ErrorCode::kUnavailable, "the draft's owner may still replace the session"});
     });
   }
@@ -128,7 +112,7 @@ class SettleReplacement : public Operation {
   void withdraw() {
     context_.runtime.counters.add("drafts.lapses_met");
     wire::Request request;
-    *request.mutable_publish() = lapse_in(session_);
+    *request.mutable_publish() = lapse_in(manifest());
     step_ = context_.catalog_client.ask(std::move(request), [this](const wire::Reply& reply) {
       const bool is_done = reply.has_view() || reply.status() == wire::Reply::NOT_FOUND;
       end(is_done ? Status(Ok{}) : error_of(reply));
@@ -141,9 +125,9 @@ class SettleReplacement : public Operation {
   }
 
   Context& context_;
-  wire::Manifest session_;
-  const Duration owner_is_gone_after_;
+  const Settling how_;
   Callback<Ok> done_;
+  wire::SessionView view_;
   std::unique_ptr<Slots> slots_;  // The heir's.
   Pending step_;
 };
@@ -165,21 +149,42 @@ class LookUp : public Operation {
   }
 
   void take(Result<wire::SessionView> view) {
-    without_the_link_ = nullptr;
+    patience_ = nullptr;
     if (!view || view->manifest().heir() == 0) return end(std::move(view));
-    if (is_for_opening_) return decide(*view);
+    if (is_for_opening_) return ask_the_mark(*view, IfDue::kOnlyLook);
     step_ = settle_replacement(context_, view->manifest(), [this](const Status& settled) {
       settled ? look(Freshness::kLinearizable) : end(settled.error());
     });
   }
 
-  void decide(const wire::SessionView& view) {
-    const ForTheHeir how{.on_lapsed = [this, view](uint64_t) { end(view); },
+  void ask_the_mark(const wire::SessionView& view, IfDue if_due) {
+    const auto on_spared = [=, this](const Spared& spared) {
+      if (spared.is_heir_due && if_due == IfDue::kOnlyLook)
+        return check_the_heir(view, spared.has_an_end);
+      step_ = context_.runtime.clock.after(kOpeningWaitsForARenewal, [=, this] { end(view); });
+    };
+    const ForTheHeir how{.if_due = if_due,
+                         .on_spared = on_spared,
                          .on_decided = std::bind_front(&LookUp::await_the_link, this)};
-    const auto on_unfit = [this, view] { end(view); };
-    step_ = std::make_unique<GiveWayToTheHeir>(
-        context_, view, how, on_unfit,
-        [this](const Status& gone) { gone ? look(Freshness::kLinearizable) : end(gone.error()); });
+    step_ = delete_for_the_heir(context_, view, how, [this](const Status& gone) {
+      gone ? look(Freshness::kLinearizable) : end(not_replaced_yet(gone.error()));
+    });
+  }
+
+  // Nothing is decided yet, so a session that can be opened need not wait for its heir's nodes.
+  void check_the_heir(const wire::SessionView& view, bool can_be_opened) {
+    const auto be_patient = [=, this] {
+      if (!can_be_opened) return;
+      patience_ = context_.runtime.clock.after(kOpeningWaitsForTheHeir, [=, this] { end(view); });
+    };
+    const auto on_checked = [=, this](const Status& whole) {
+      patience_ = nullptr;
+      if (whole) return ask_the_mark(view, IfDue::kClose);
+      if (can_be_opened || whole.is(ErrorCode::kLost)) return end(view);
+      end(not_replaced_yet(whole.error()));
+    };
+    be_patient();
+    step_ = std::make_unique<CheckTheHeir>(context_, view.manifest(), be_patient, on_checked);
   }
 
   void await_the_link(uint64_t heir) {
@@ -188,15 +193,15 @@ class LookUp : public Operation {
       context_.runtime.counters.add("drafts.heirs_followed");
       take(std::move(view));
     };
-    without_the_link_ = context_.runtime.clock.after(kOpeningWaitsForEtcd, [=, this] {
-      without_the_link_ =
+    patience_ = context_.runtime.clock.after(kOpeningWaitsForEtcd, [=, this] {
+      patience_ =
           context_.catalog_client.lookup(draft_name(name_, heir), Freshness::kMaybeStale, on_heir);
     });
   }
 
   void end(Result<wire::SessionView> view) {
     step_ = nullptr;
-    without_the_link_ = nullptr;
+    patience_ = nullptr;
     finish(done_, std::move(view));
   }
 
@@ -204,7 +209,7 @@ class LookUp : public Operation {
   const std::string name_;
   const bool is_for_opening_;
   Callback<wire::SessionView> done_;
-  Pending without_the_link_;
+  Pending patience_;
   Pending step_;
 };
 
@@ -274,9 +279,8 @@ Pending look_up_for_opening(Context& context, const std::string& name, Freshness
 }
 
 Pending settle_replacement(Context& context, const wire::Manifest& session, Callback<Ok> done,
-                           Duration owner_is_gone_after) {
-  return std::make_unique<SettleReplacement>(context, session, owner_is_gone_after,
-                                             std::move(done));
+                           Settling how) {
+  return std::make_unique<SettleReplacement>(context, session, std::move(how), std::move(done));
 }
 
 wire::Request publication_of(const wire::Manifest& draft) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/session/context/context.h"
+#include "core/session/log/log_end.h"
 
 namespace shardkeep {
 
@@ -11,27 +12,43 @@ namespace shardkeep {
                                                 Freshness freshness,
                                                 Callback<wire::SessionView> done);
 
-// The same for a resume or an open, which must not depend on a write to etcd. So the result may
-// have an heir that has lapsed, or be one that is decided and has no link yet.
+// The same for a resume or an open, which must depend neither on a write to etcd nor on an heir's
+// nodes. So the result may have an heir that has lapsed or is not known to be whole, or be one that
+// is decided and has no link yet.
 [[nodiscard]] Pending look_up_for_opening(Context& context, const std::string& name,
                                           Freshness freshness, Callback<wire::SessionView> done);
 
-// Deletes the session for its heir, or makes that a draft again if the session has been resumed
-// since. A publisher of 0.3.0 would delete the session all the same. So while its draft has been
-// touched within `owner_is_gone_after`, it stays the heir, and this ends with kUnavailable.
+struct Settling {
+  // An heir that cannot be read for now stays, and the result is that error. Otherwise it goes.
+  bool awaits_the_heir = false;
+  // A publisher of 0.3.0 would delete the session even for an heir that has gone. So while its
+  // draft has been touched within this time, it stays the heir, and the result is kUnavailable.
+  Duration owner_is_gone_after{};
+  std::function<void()> on_progress = [] {};  // See check_wholeness.
+};
+// Deletes the session for its heir, or makes that a draft again if it is no longer whole, or the
+// session has been resumed since.
 [[nodiscard]] Pending settle_replacement(Context& context, const wire::Manifest& session,
-                                         Callback<Ok> done, Duration owner_is_gone_after = {});
+                                         Callback<Ok> done, Settling how = {});
+
+// What is known of a session that was not deleted for its heir.
+struct Spared {
+  uint64_t tenure = 0;
+  bool is_heir_due = false;
+  bool has_an_end = false;  // Without one, the tenure is only the latest that a slot remembers.
+};
 
 struct ForTheHeir {
   // If the end is lost, all others await every slot, since a silent one may remember a resume.
   bool is_publisher = false;
-  // If the heir's tenure has ended, this gets a later one in place of `done`, and must end the
-  // operation.
-  std::function<void(uint64_t tenure)> on_lapsed;
+  log_end::IfDue if_due = log_end::IfDue::kClose;
+  // Runs in place of `done`, and must end the operation.
+  std::function<void(Spared)> on_spared;
   // The mark is closed, so the name is this heir's, and etcd is about to be told.
   std::function<void(uint64_t heir)> on_decided = [](uint64_t) {};
 };
-// Deletes this very session, so that its heir gets the name.
+// Deletes this very session, so that its heir gets the name. One whose mark is closed already is
+// deleted whatever `if_due` says.
 [[nodiscard]] Pending delete_for_the_heir(Context& context, const wire::SessionView& view,
                                           ForTheHeir how, Callback<Ok> done);
 

@@ -170,9 +170,13 @@ inline constexpr uint64_t kLeastWeightOfABlockBytes = uint64_t{64} << 10;
 // Whoever finds that a replacement has lapsed gives a live publisher this long to renew it. Resumes
 // in quick succession would otherwise starve it.
 inline constexpr Duration kLapseWaitsForThePublisher = 500ms;
+// So does a resume or an open, for about as long as a write to etcd and two rounds may take.
+inline constexpr Duration kOpeningWaitsForARenewal = 50ms;
 // A resume or an open that finds a replacement decided waits this long for the heir's link, and
 // then goes on without it.
 inline constexpr Duration kOpeningWaitsForEtcd = 2s;
+// One that finds it undecided opens the old session if the heir's check stalls for this long.
+inline constexpr Duration kOpeningWaitsForTheHeir = 2s;
 // After this long, a discard does without the draft's nodes, which then free it a little later.
 inline constexpr Duration kDiscardWaitsForNodes = 250ms;
 // How often a draft's owner shows that it is still there. Several touches in a row may fail before

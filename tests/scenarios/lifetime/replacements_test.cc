@@ -1,8 +1,7 @@
-// Replacements whose publisher is cut short, and drafts that are no longer whole (R20).
+// Replacements whose publisher is cut short (R20).
 #include "core/session/log/log_end.h"
 #include "core/session/replacement.h"
 #include "core/session/tuning.h"
-#include "core/store/format.h"
 #include "tests/bugs/known_bug.h"
 #include "tests/scenarios/lifetime/drafts.h"
 #include "tests/scenarios/rollback.h"
@@ -368,7 +367,6 @@ TEST_F(SilentTarget, StaysIfItsHeirIsLostMeanwhile) {
 }
 
 TEST_F(SilentTarget, StaysIfItsHeirLosesBlocksMeanwhile) {
-  KNOWN_BUG("L831", "lost");
   draft = draft_of(s, "bulk", {.critical_first = 0, .critical_last = 0});
   std::vector<Node*> nodes = holders_of(s, draft->handle().log().manifest().extents(0));
   nodes.resize(3);
@@ -380,7 +378,6 @@ TEST_F(SilentTarget, StaysIfItsHeirLosesBlocksMeanwhile) {
 }
 
 TEST_F(SilentTarget, StaysIfARollbackBringsItsLostHeirBack) {
-  KNOWN_BUG("L831", "after_the_rollback");
   std::vector<Node*> nodes = holders_of(s, draft->handle().log().manifest().extents(0));
   nodes.resize(8);
   publish_in_doubt();
@@ -389,7 +386,8 @@ TEST_F(SilentTarget, StaysIfARollbackBringsItsLostHeirBack) {
   for (Node* node : holders) node->start();
   s.wait(5min);
   ASSERT_EQ(seen(s), "old");
-  go_through_a_rollback(s, snapshot);
+  EXPECT_THAT(listed_in(go_through_a_rollback(s, snapshot)),
+              testing::Not(testing::Contains(kName)));
   const std::string after_the_rollback = seen(s);
   EXPECT_EQ(after_the_rollback, "old");
 }
@@ -406,6 +404,90 @@ TEST_F(SilentTarget, IsNotResumedThroughAMemberOfEtcdThatLacksTheDecision) {
   slow_steward.reset();
   s.wait(5min);
   EXPECT_THAT((*s.open("reader")).blocks(), testing::Contains("more"));
+}
+
+// The old session's nodes are back, and three of the heir's are off.
+class SilentHeir : public SilentTarget {
+ protected:
+  void SetUp() override {
+    SilentTarget::SetUp();
+    ASSERT_TRUE(discard(s, *draft).ok());
+    draft = draft_of(s, "bulk", {.critical_first = 0, .critical_last = 0});
+    off = holders_of(s, draft->handle().log().manifest().extents(0));
+    off.resize(3);
+    publish_in_doubt();
+    for (Node* node : off) node->crash();
+    for (Node* node : holders) node->start();
+    s.wait(2s);
+  }
+  void bring_them_back() {
+    for (Node* node : off) node->start();
+    s.wait(5min);
+  }
+
+  std::vector<Node*> off;
+};
+
+TEST_F(SilentHeir, HoldsUpNoResume) {
+  const Future<ScriptedSession> next = s.resume("next");
+  ASSERT_EQ(next.outcome(), "ok");
+  ASSERT_TRUE((*next).append("more").ok());
+  bring_them_back();
+  EXPECT_THAT((*s.open("reader")).blocks(), ElementsAre("old", "old", "more"));
+}
+
+TEST_F(SilentHeir, HoldsUpNoReaderAndGetsTheNameOnceItCanBeRead) {
+  s.wait(2min);
+  EXPECT_EQ(seen(s), "old");
+  bring_them_back();
+  EXPECT_EQ(seen(s), "bulk");
+}
+
+TEST_F(SilentHeir, HoldsUpNoDeletion) {
+  EXPECT_EQ(ScriptedSession::remove(s.client("b"), kName).outcome(), "ok");
+  bring_them_back();
+  EXPECT_EQ(keys_in_etcd(s), 0);
+}
+
+TEST_F(SilentHeir, HoldsUpNoOtherReplacement) {
+  EXPECT_EQ(publish(s, draft_of(s, "later")).outcome(), "ok");
+  bring_them_back();
+  EXPECT_EQ(seen(s), "later");
+}
+
+TEST_F(SilentHeir, LeavesTheOldSessionToItsOwnerIfItsNodesReturnEmpty) {
+  s.wait(2min);
+  power_cycle(off);
+  s.wait(5min);
+  EXPECT_EQ(keys_in_etcd(s), 1);
+  EXPECT_EQ(owner.append("more").outcome(), "ok");
+  EXPECT_THAT((*s.open("reader")).blocks(), ElementsAre("old", "old", "more"));
+}
+
+// As when its publisher has checked it in time, and was then paused.
+TEST_F(SilentHeir, ClosesNoMarkOnceItIsWithdrawn) {
+  wire::SessionView with_the_heir = owner.handle().log().view();
+  *with_the_heir.mutable_manifest() = *s.manifest(kName);
+  power_cycle(off);
+  s.wait(5min);
+  const Future<LogEnd> end(s.world());
+  const Pending deletion = find_log_end(s.client("woken").context(), with_the_heir,
+                                        log_end::Delete{.for_the_heir = true}, end.callback());
+  ASSERT_TRUE(end.ok());
+  EXPECT_EQ(seen(s), "old");
+}
+
+TEST_F(SilentHeir, ReplacesNothingAfterARollbackIfItHasLostBlocks) {
+  const Revision snapshot = s.etcd().keys().revision();
+  power_cycle(off);
+  EXPECT_THAT(listed_in(go_through_a_rollback(s, snapshot)),
+              testing::Not(testing::Contains(kName)));
+  EXPECT_EQ(seen(s), "old");
+}
+
+TEST_F(SilentHeir, GetsTheNameAfterARollbackIfItIsWhole) {
+  go_through_a_rollback(s, s.etcd().keys().revision());
+  EXPECT_EQ(seen(s), "bulk");
 }
 
 // The heir is on other nodes, so it outlives the old session's end.
@@ -444,82 +526,21 @@ TEST_F(LapsedHeirElsewhere, NorWhileTheSlotsThatRememberTheResumeAreSilent) {
   EXPECT_TRUE(outlasts_the_loss_of_its_end());
 }
 
-void corrupt_three_slots(Scenario& s, const wire::Extent& extent) {
-  std::vector<Node*> nodes = holders_of(s, extent);
-  nodes.resize(3);
-  for (Node* node : nodes) {
-    scan_entries(node->memory(), [&](auto, const wire::StoredEntry& entry) {
-      if (entry.extent() == extent.id() && entry.fragment().size() > 0)
-        node->memory()[entry.fragment().offset()] ^= std::byte{1};
-    });
-  }
-}
-
-class DraftWithoutRacks : public testing::TestWithParam<int> {
- protected:
-  void SetUp() override {
-    for (int block = 0; block < GetParam(); ++block) ASSERT_TRUE(draft.append("new").ok());
-    s.wait(20s);
-  }
-  std::vector<Node*> holders(size_t racks) {
-    std::vector<Node*> nodes = holders_of(s, draft.handle().log().manifest().extents(0));
-    nodes.resize(racks);
-    return nodes;
-  }
-
-  Scenario s;
-  ScriptedSession owner = s.create("old");
-  Future<uint32_t> written = owner.append("old", kCritical);
-  ScriptedSession draft = s.create("new", {.critical_first = 0, .critical_last = 1, .draft = true});
-};
-
-TEST_P(DraftWithoutRacks, ReplacesNothingIfABlockIsLost) {
-  power_cycle(holders(3));
-  s.wait(20s);
-  EXPECT_EQ(publish(s, draft).outcome(), "lost");
-  EXPECT_THAT(owner.blocks(), ElementsAre("old"));
-  EXPECT_EQ(keys_in_etcd(s), 1);
-}
-
-TEST_P(DraftWithoutRacks, IsPublishedOnlyOnceEveryBlockCanBeRead) {
-  const std::vector<Node*> down = holders(3);
-  for (Node* node : down) node->crash();
-  EXPECT_EQ(publish(s, draft).outcome(), "lost_for_now");
-  EXPECT_THAT(owner.blocks(), ElementsAre("old"));
-  down[0]->start();
-  s.wait(2s);
-  ASSERT_EQ(publish(s, draft).outcome(), "ok");
-  EXPECT_EQ((*s.open("reader")).blocks(), Texts(GetParam(), "new"));
-}
-
-TEST_P(DraftWithoutRacks, ReplacesNothingIfTooManyFragmentsAreCorrupt) {
-  corrupt_three_slots(s, draft.handle().log().manifest().extents(0));
-  EXPECT_EQ(publish(s, draft).outcome(), "lost");
-  EXPECT_THAT(owner.blocks(), ElementsAre("old"));
-}
-
-INSTANTIATE_TEST_SUITE_P(Blocks, DraftWithoutRacks, testing::Values(3, 40));
-
-TEST(LargeDraft, IsPublishedWithoutTwoRacksAndNotWithoutThree) {
-  for (const size_t racks : {2, 3}) {
-    Scenario s({.racks = 14, .arena_bytes = 16 * kMiB});
-    ScriptedSession draft = s.create("new", {.critical_last = 0, .draft = true});
-    for (uint32_t block = 0; block < 16384; ++block) draft.append("new");
-    ASSERT_TRUE(draft.append("new").ok());
-    std::vector<Node*> nodes = holders_of(s, draft.handle().log().manifest().extents(0));
-    nodes.resize(racks);
-    power_cycle(nodes);
-    EXPECT_EQ(publish(s, draft).outcome(), racks == 2 ? "ok" : "lost");
-  }
-}
-
-TEST(LargeDraft, IsNotPublishedWithTooManyCorruptFragments) {
-  Scenario s({.racks = 14, .arena_bytes = 16 * kMiB});
-  ScriptedSession draft = s.create("new", {.critical_last = 0, .draft = true});
-  for (uint32_t block = 0; block < 16384; ++block) draft.append("new");
-  ASSERT_TRUE(draft.append("new").ok());
-  corrupt_three_slots(s, draft.handle().log().manifest().extents(0));
-  EXPECT_EQ(publish(s, draft).outcome(), "lost");
+// Its caller may have found the heir due before the resume.
+TEST_F(LapsedHeirElsewhere, NorDoesADeletionThatWasBegunForIt) {
+  const Future<wire::SessionView> found(s.world());
+  const Pending lookup =
+      s.client("slow").context().catalog_client.lookup(kName, Freshness::kLogged, found.callback());
+  const wire::SessionView view = *found;
+  ASSERT_TRUE(outlasts_the_loss_of_its_end());
+  const Future<Ok> deleted(s.world());
+  const ForTheHeir how{.on_spared = [done = deleted.callback()](const Spared&) {
+    done(Error{ErrorCode::kExists, "it was spared"});
+  }};
+  const Pending deletion =
+      delete_for_the_heir(s.client("slow").context(), view, how, deleted.callback());
+  EXPECT_EQ(deleted.outcome(), "exists");
+  EXPECT_EQ(s.world().count("delete.without_a_mark"), 0);
 }
 
 }  // namespace

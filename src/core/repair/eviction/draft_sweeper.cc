@@ -48,7 +48,15 @@ void DraftSweeper::visit(const std::string& session) {
     const auto on_outcome = [this, session](const Status& settled) {
       if (settled) ctx_.cache.refresh({session});
     };
-    watch.step = settle_replacement(ctx_.client, manifest, on_outcome, kDraftAbandonedAfter);
+    // The check of a large heir must not be begun again for ever.
+    const auto put_off_the_next_visit = [this, session, &watch] {
+      watch.timer =
+          ctx_.runtime.clock.after(kDraftVisitPeriod, [this, session] { visit(session); });
+    };
+    const Settling how{.awaits_the_heir = true,
+                       .owner_is_gone_after = kDraftAbandonedAfter,
+                       .on_progress = put_off_the_next_visit};
+    watch.step = settle_replacement(ctx_.client, manifest, on_outcome, how);
     return;
   }
   if (!may_regain_a_majority(open_extent(manifest), ctx_.membership)) return give_up(session);

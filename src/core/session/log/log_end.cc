@@ -56,6 +56,10 @@ class FindLogEnd : public Operation {
   }
   bool deletes() const { return is<Delete, DeleteIfUnused>(); }
   bool is_for_the_heir() const { return is<Delete>() && std::get<Delete>(action_).for_the_heir; }
+  bool only_looks() const {
+    return is<Observe, Touch, Salvage>() ||
+           (is<Delete>() && std::get<Delete>(action_).if_due == IfDue::kOnlyLook);
+  }
   bool recovers() const { return is<Observe>() && std::get<Observe>(action_).for_recovery; }
 
   void adopt(wire::SessionView view) {
@@ -67,7 +71,7 @@ class FindLogEnd : public Operation {
   }
 
   void begin() {
-    if (!is<Observe, Touch, Salvage>()) return take_ballot();
+    if (!only_looks()) return take_ballot();
     const auto round = is<Salvage>() ? salvage_round : is<Touch>() ? touch_round : peek_round;
     step_ = round(*slots_, [this](const Tally& tally) {
       const Move next = proposer_.after_peek(tally, majority_of(slots_->extent()));

@@ -30,8 +30,9 @@ void change(wire::Mark& mark, const Action& action, const Tally& promises,
   if (const auto* roll = std::get_if<Roll>(&action)) *mark.mutable_successor() = roll->successor;
   const auto* unused = std::get_if<DeleteIfUnused>(&action);
   const auto* deletion = std::get_if<Delete>(&action);
-  if ((deletion && (!deletion->for_the_heir || is_heir_due(manifest, mark))) ||
-      (unused && !is_spared(*unused, promises))) {
+  const bool is_due = deletion && (!deletion->for_the_heir || is_heir_due(manifest, mark));
+  if (is_due && deletion->if_due == IfDue::kCancel) mark.clear_tenure();
+  if ((is_due && deletion->if_due == IfDue::kClose) || (unused && !is_spared(*unused, promises))) {
     mark.set_deletion(true);
     mark.set_expiry(unused && unused->is_expiry);
   }

@@ -39,12 +39,16 @@ struct Roll {
   wire::Successor successor;
   bool leaves_seal = false;  // It may end with the closed mark instead, for the caller to seal.
 };
+// What becomes of a replacement whose heir is due (R20). Cancelling ends the tenure as a resume
+// does, but the owner stays.
+enum class IfDue : uint8_t { kClose, kCancel, kOnlyLook };
 // Closes the open extent for good and removes the session from etcd. Success is kNotFound. It ends
 // with kLost if a slot has a ballot that cannot be outbid.
 struct Delete {
   // It spares the session unless its heir is due (R20). Either way it ends with the chosen mark,
   // and leaves etcd to the caller.
   bool for_the_heir = false;
+  IfDue if_due = IfDue::kClose;
 };
 // As Delete, but it spares a session that has been written or resumed since `mark`, which is of the
 // view's open extent, or touched within `untouched_for`.
