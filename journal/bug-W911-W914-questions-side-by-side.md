@@ -33,6 +33,6 @@ The callee's number follows from its call (`_numbers.py`). A task's is a hash. A
 - A tool under `gather`, or under a `ToolNode` whose calls are not in the node's input, must ask in the same words in each run.
 - Importing the package wraps two functions of LangGraph. The wheel now also bounds langchain-core and langgraph-prebuilt, whose frames it reads.
 
-**What remains** is [W898](bug-W898-equal-questions-of-unnamed-strands.md): calls with equal contents, on strands without an order.
+**What remains** is [W898](bug-W898-equal-questions-of-unnamed-strands.md): some calls with equal contents, on strands without an order.
 
 **Tests.** `test_callees_of_one_task.py`, of which all but the last two fail without the fix, and the last six of `test_questions_of_one_task.py`.

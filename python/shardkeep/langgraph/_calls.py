@@ -32,7 +32,7 @@ from ._delivery import Courier, TaskRecord
 from ._fixed_values import copy_of
 from ._log import digest
 from ._numbers import Call, Caller
-from ._strands import Strand, Strands, callers_of, digest_of
+from ._strands import Strand, Strands, callers_of, digest_of, digest_of_arguments
 
 _NUMBER_OF_THE_TASK: ContextVar[int] = ContextVar("shardkeep_number_of_the_task")
 
@@ -147,6 +147,8 @@ class _Try:
         self._counts: Counter[object] = Counter()
         self._asked: dict[str, Any] = {}  # The values, by id.
         self._stopped: set[Strand] = set()  # By a question without an answer.
+        self._waiting: set[str] = set()  # The routes of those questions.
+        self._first: dict[str, str] = {}  # By route, the arguments of the first to ask.
 
     def call_subgraph(self) -> int:
         caller, task = sys._getframe(1), self._task
@@ -173,8 +175,9 @@ class _Try:
         caller, task = sys._getframe(1), self._task
         strand, given = task.strands.of(caller), caller.f_locals
         value, adapter = given["value"], given["adapter"]
+        arguments = "" if strand.is_ordered else digest_of_arguments(caller)
         with task.lock:
-            site, ids = self._site_of(strand, value), task.record.answered
+            site, ids = self._site_of(strand, value, arguments), task.record.answered
             has_one = site.id in ids
             answers = task.courier.answers_for(site, value, task.path, has_one=has_one)
             # A node may give a subgraph an answer of its own.
@@ -189,6 +192,7 @@ class _Try:
             if site.id in ids:
                 return ids.index(site.id)
             self._stopped.add(strand)
+            self._waiting.add(site.route)
         task.courier.note_question(site)
         schema = adapter.json_schema() if adapter else given["response_schema"]
         raise GraphInterrupt((Interrupt(value=value, id=site.id, response_schema=schema),))
@@ -212,7 +216,7 @@ class _Try:
         name = digest(step, number, in_all_tries)
         return Call(name, arrival, number if is_plain else None), route
 
-    def _site_of(self, strand: Strand, value: Any) -> Site:
+    def _site_of(self, strand: Strand, value: Any, arguments: str) -> Site:
         path, record, route = self._task.namespace, self._task.record, self._task.route
         has_order = route.is_ordered and strand.is_ordered
         if strand.is_ordered and strand in self._stopped and not record.is_unordered:
@@ -221,6 +225,7 @@ class _Try:
         has_order &= not record.is_unordered
         words = digest_of(value) if record.pinned or not has_order else ""
         steps = route.steps + strand.name + ("" if has_order else f"={words}")
+        steps += self._apart_from_twins(steps, arguments)
         is_langgraphs = route.is_langgraphs and steps == route.steps
         number = self._counts[steps]
         ids = [id_ for id_, it in record.pinned.items() if it == words]
@@ -228,6 +233,13 @@ class _Try:
             ids.append(_interrupt_id(path, number))
         ids.append(_interrupt_id(f"{path}|:{steps}", number))
         return Site(path, number, steps, next(it for it in ids if it not in self._asked))
+
+    def _apart_from_twins(self, steps: str, arguments: str) -> str:
+        """Arguments may differ in each run, so they count only where the value has not sufficed."""
+        first, twins = self._first.setdefault(steps, arguments), self._task.record.twins
+        if steps in self._waiting and arguments != first:
+            twins.setdefault(steps, first)
+        return "" if twins.get(steps, arguments) == arguments else f"{arguments}."
 
 
 def _numbering(call: Callable[..., Any]) -> Callable[..., Any]:

@@ -55,6 +55,8 @@ class TaskRecord:
     # By id, a digest of the value that keeps this id, wherever in the task it is asked.
     pinned: dict[str, str] = dataclasses.field(default_factory=dict)
     is_unordered: bool = False  # Its questions are known only by their values.
+    # By route, where equal questions have waited side by side: the arguments of the first to ask.
+    twins: dict[str, str] = dataclasses.field(default_factory=dict)
 
 
 class Delivery:
@@ -90,7 +92,7 @@ class Delivery:
         answered = [*it.answered, *own[len(it.answered) :]][:answers]
         # The others are those of its subgraphs.
         pinned = {id_: words for id_, words in it.pinned.items() if it.is_unordered or id_ in own}
-        self.tasks[task] = TaskRecord(answered, pinned, it.is_unordered)
+        self.tasks[task] = TaskRecord(answered, pinned, it.is_unordered, it.twins)
         return self.tasks[task]
 
     def fields_of(self, writes: Sequence[tuple[str, Any]], task: str, path: str) -> dict[str, Any]:
@@ -100,6 +102,8 @@ class Delivery:
             fields["answers"] = record.answered.copy()
             if record.is_unordered:
                 fields["pinned"] = record.pinned
+            if record.twins:
+                fields["twins"] = record.twins.copy()
         asked = [it for channel, it in writes if channel == INTERRUPT and self.sites]
         ids = {question.id for it in asked for question in questions_in(it)}
         if not (sites := {id_: self.sites[id_] for id_ in ids if id_ in self.sites}):

@@ -9,6 +9,8 @@ import asyncio
 import dataclasses
 import gc
 import inspect
+import json
+import sys
 import time
 from collections import Counter
 from collections.abc import Iterator, Mapping
@@ -105,6 +107,18 @@ def _tool_calls(node: Any, given: Any) -> list[Any]:
         calls = (node if isinstance(node, ToolNode) else _ANY_TOOL_NODE)._parse_input(given)[0]
         return [it for it in calls if {"name", "args"} <= it.keys()]
     return []
+
+
+def digest_of_arguments(caller: FrameType) -> str:
+    """Those that are plain data, of the user's functions on this strand."""
+    plain = []
+    for frame in callers_of(caller):
+        module, code = frame.f_globals.get("__name__", ""), frame.f_code
+        if not (module.startswith(_LIBRARIES) or module.split(".")[0] in sys.stdlib_module_names):
+            for name in code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]:
+                with suppress(TypeError, ValueError, RuntimeError):
+                    plain.append(json.dumps(frame.f_locals.get(name), sort_keys=True))
+    return digest(plain)
 
 
 def callers_of(frame: FrameType | None) -> Iterator[FrameType]:

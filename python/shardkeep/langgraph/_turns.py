@@ -44,6 +44,8 @@ def note_tasks(delivery: Delivery, questions: Questions) -> None:
         if "pinned" in header:
             record = records[header["task"][1]]
             record.pinned, record.is_unordered = header["pinned"], True
+        if "twins" in header:
+            records[header["task"][1]].twins |= header["twins"]
     for task, record in records.items():
         delivery.tasks.setdefault(task, record)
 

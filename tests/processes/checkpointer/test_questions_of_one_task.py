@@ -292,7 +292,6 @@ def test_the_only_tool_call_may_be_edited_together_with_its_answer(saver, is_asy
     assert got == [("pay less", "yes")]
 
 
-@pytest.mark.known_bug("W898", "assert race.got ==")
 @pytest.mark.parametrize("case", ["equal values", "control"])
 def test_equal_questions_of_a_nodes_own_threads_keep_their_answers(saver, case):
     race = Race(lambda word: word if case == "control" else "sure?")
@@ -302,6 +301,44 @@ def test_equal_questions_of_a_nodes_own_threads_keep_their_answers(saver, case):
     race.order += reversed(WORDS)
     chat.answer("yes")
     assert race.got == {("look", "yes")}
+    race.order += reversed(WORDS)
+    chat.answer("no")
+    assert race.got == {("look", "yes"), ("pay", "no")}
+
+
+@pytest.mark.known_bug("W898", "assert got ==")
+@pytest.mark.parametrize("case", ["equal values", "control"])
+def test_equal_questions_keep_their_answers_if_the_first_has_ended_the_node(saver, case):
+    got, faster = [], ["look"]
+
+    async def ask(word):
+        if word not in faster:
+            await asyncio.Event().wait()
+        got.append((word, interrupt(word if case == "control" else "sure?")))
+        interrupt("the node ends here")
+
+    async def act(_):
+        await asyncio.gather(ask("look"), ask("pay"))
+
+    chat = Chat(saver, act, True)
+    chat.begin()
+    faster[:] = ["pay"]
+    with suppress(shardkeep.Unavailable):
+        chat.answer("yes")
+    assert got == []
+
+
+def test_a_nodes_own_coroutine_may_get_other_arguments_in_each_run(saver):
+    got, requests = [], itertools.count()
+
+    async def ask(word, request):
+        got.append((word, interrupt(word)))
+
+    async def act(_):
+        await asyncio.gather(ask("pay", next(requests)))
+
+    chat = Chat(saver, act, True)
+    assert (chat.begin(), chat.answer("yes"), got) == (["pay"], [], [("pay", "yes")])
 
 
 @NAMED
