@@ -35,4 +35,4 @@ The callee's number follows from its call (`_numbers.py`). A task's is a hash. A
 
 **What remains** is [W898](bug-W898-equal-questions-of-unnamed-strands.md): some calls with equal contents, on strands without an order.
 
-**Tests.** `test_callees_of_one_task.py`, of which all but the last two fail without the fix, and the last six of `test_questions_of_one_task.py`.
+**Tests.** `test_callees_of_one_task.py`, of which all but the last two fail without the fix, and several of `test_questions_of_one_task.py`.

@@ -19,6 +19,9 @@ from types import AsyncGeneratorType, CoroutineType, FrameType
 from typing import Any, NamedTuple
 
 from langchain_core.messages import BaseMessage
+from langchain_core.runnables import RunnableWithFallbacks
+from langchain_core.runnables.base import RunnableBindingBase
+from langgraph._internal._runnable import RunnableSeq
 from langgraph.checkpoint.serde.jsonplus import JsonPlusSerializer
 from langgraph.config import get_config
 from langgraph.prebuilt import ToolNode
@@ -51,8 +54,9 @@ class Strands:
     """Those of one task. Its tool calls are named before it runs, as a tool may change its own."""
 
     def __init__(self, task: Any):
-        node = getattr(task.proc, "steps", [task.proc])[0]
-        self._parts = {id(it) for it in (task, node, getattr(node, "func", None)) if it is not None}
+        node = _unwrapped(task.proc.steps[0] if isinstance(task.proc, RunnableSeq) else task.proc)
+        function = inspect.getattr_static(node, "func", None)  # A runnable may compute attributes.
+        self._parts = {id(it) for it in (task, node, function) if it is not None}
         self._tools: list[tuple[Any, Strand]] = []
         calls, seen = _tool_calls(node, task.input), Counter[str]()
         if len(calls) == 1 and isinstance(node, ToolNode):
@@ -95,6 +99,13 @@ class Strands:
     def _with_id(self, id_: object) -> Strand:
         found = [it for call, it in self._tools if id_ and call.get("id") == id_]
         return found[0] if len(found) == 1 else Strand("")
+
+
+def _unwrapped(node: Any) -> Any:
+    """These wrappers call what they wrap on their own strand."""
+    if isinstance(node, RunnableBindingBase):
+        return _unwrapped(node.bound)
+    return _unwrapped(node.runnable) if isinstance(node, RunnableWithFallbacks) else node
 
 
 def _name_of(*tool_call: object) -> str:

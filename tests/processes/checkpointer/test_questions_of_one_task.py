@@ -475,3 +475,18 @@ def test_one_of_several_tools_may_change_an_argument_in_place(saver, is_wrapped,
     assert chat.begin({"order": {"item": "look"}}, {"order": {"item": "pay"}}) == ["look"]
     assert (chat.answer("to look"), chat.answer("to pay")) == (["pay"], [])
     assert set(got) == {("look", "to look"), ("pay", "to pay")}
+
+
+@ASYNC
+@pytest.mark.parametrize("wrapper", ["fallbacks", "config", "both"])
+def test_a_wrapped_tool_node_is_like_a_bare_one(saver, wrapper, is_async):
+    got, calls = [], [{"name": "act", "args": {"word": "pay less"}, "id": "0"}]
+    node = ToolNode([tool_of(lambda word: got.append((word, interrupt(word))))])
+    if wrapper != "fallbacks":
+        node = node.with_config(tags=["tools"])
+    if wrapper != "config":
+        node = node.with_fallbacks([RunnableLambda(str)], exceptions_to_handle=(KeyError,))
+    chat = Chat(saver, node, is_async)
+    assert chat.begin("pay") == ["pay"]
+    chat.send(Command(resume="yes", update={"messages": [AIMessage("", tool_calls=calls)]}))
+    assert got == [("pay less", "yes")]
