@@ -9,7 +9,7 @@ released. The backend then used the keys of the weights of the start.
 
 **Fix.** It also asks the scheduler whether an update is open, and whether the weights were ever released.
 
-**What it cannot tell.** The debugging call `check_weights` with `reset_tensors` leaves no trace, nor does an update of only a draft model leave one
-on the main model. Both are seen once the backend is attached. To distrust every late backend would end all sharing for those who attach it that way.
+**What it left.** A reset of the weights, and an update of only a draft model, are [W959](bug-W959-sglang-attached-after-a-reset.md).
+To distrust every late backend would end all sharing for those who attach it that way.
 
 **Test.** `test_so_does_one_that_is_attached_within_an_update_or_after_a_release`, which fails without the fix.

@@ -12,7 +12,9 @@ import shardkeep
 import torch
 from sglang.srt.disaggregation.role_switch import _release_prefix_cache_for_role_switch
 from sglang.srt.mem_cache.hicache_storage import PoolHitPolicy, PoolTransfer
+from sglang.srt.model_executor.weight_checker import WeightChecker
 from sglang_parts import OURS, PAGE, after, attach, host_pool, memory_of, tokens_of
+from shardkeep.kvcache import _start
 from shardkeep.sglang import _updates
 
 KEYS = [os.urandom(32).hex() for _ in range(200)]
@@ -166,6 +168,27 @@ def test_so_does_one_that_is_attached_within_an_update_or_after_a_release(weight
     assert watcher.mark == ("" if weights == "untouched" else None)
     watcher._end_flush()
     assert (watcher.mark is None) == (weights == "being_trained")
+
+
+@pytest.mark.parametrize("notes", [{}, {"_weights_invalid_error": None}])
+def test_so_does_one_that_is_attached_after_an_update_of_only_the_draft(notes):
+    self = object.__new__(_updates.scheduler.Scheduler)
+    runners = [("draft", SimpleNamespace(model=SimpleNamespace(**notes)))]
+    draft = SimpleNamespace(weight_update_runners=lambda: runners)
+    self.weight_updater = Mock(_session=None, stashed_model_static_state=None, draft_worker=draft)
+    assert _updates._Weights().are_updated == bool(notes)
+
+
+def test_so_does_one_that_is_attached_after_a_reset(monkeypatch):
+    model, checker = torch.nn.Linear(8, 8).requires_grad_(False), object.__new__(WeightChecker)
+    self = SimpleNamespace(tp_worker=Mock(model_runner=Mock(model=model)))  # noqa: F841
+    checker._get_model, before = lambda: model, model.weight.clone()
+    monkeypatch.setattr(WeightChecker, "_reset_tensors", WeightChecker._reset_tensors)  # To undo.
+    monkeypatch.setattr(f"{WeightChecker.__module__}.assert_weight_cache_inactive", Mock())
+    _start.watch()
+    assert not _updates._Weights().are_updated
+    checker.handle("reset_tensors", role="target")
+    assert not model.weight.equal(before) and _updates._Weights().are_updated
 
 
 @pytest.mark.parametrize(

@@ -24,6 +24,7 @@ from ._settings import values_of_callers
 
 # So many folders above a model may have been swapped whenever they and their own folders changed.
 _NEAR_LEVELS = 2
+NOTE_OF_A_RESET = "_shardkeep_was_reset"
 
 
 class _Before(NamedTuple):
@@ -50,6 +51,22 @@ def watch() -> None:
             return create(self, *more, **options)
 
         arguments.create_model_config = noting
+    _watch_resets()
+
+
+def _watch_resets() -> None:
+    """SGLang can fill its weights with noise before a backend is attached, and keeps no note."""
+    module = sys.modules.get("sglang.srt.model_executor.weight_checker")
+    checker: Any = getattr(module, "WeightChecker", None)
+    if reset := getattr(checker, "_reset_tensors", None):
+
+        @functools.wraps(reset)
+        def noting(self: Any, *more: Any, **options: Any) -> Any:
+            with suppress(AttributeError):  # A release that the backend refuses.
+                setattr(self._get_model(), NOTE_OF_A_RESET, True)
+            return reset(self, *more, **options)
+
+        checker._reset_tensors = noting
 
 
 def note_start(model: object) -> None:

@@ -20,8 +20,10 @@ from sglang.srt.model_executor.model_runner_components.weight_updater import Wei
 
 from ..kvcache._identity import warn_of_an_update
 from ..kvcache._settings import values_of_callers
+from ..kvcache._start import NOTE_OF_A_RESET
 
 _HARMLESS_CHECKS = ("snapshot", "compare", "checksum", "raw_checksum")
+_NOTES = ("_weights_invalid_error", NOTE_OF_A_RESET)
 
 
 class _Weights:
@@ -36,7 +38,7 @@ class _Weights:
             if isinstance(caller, scheduler.Scheduler) and hasattr(caller, "weight_updater")
         ]
         self._is_being_trained = any(manager._session for manager in managers)
-        if self._is_being_trained or any(map(_were_released, managers)) or _were_updated():
+        if self._is_being_trained or any(map(_were_released, managers)) or _were_updated(managers):
             self._note_update()
         self._watch(weight_updater.SchedulerWeightUpdaterManager, "_observe_weight_load")
         self._watch(weight_updater, "_export_static_state")  # Before their memory is released.
@@ -77,11 +79,14 @@ def _were_released(manager: Any) -> bool:
     return getattr(manager, "stashed_model_static_state", True) is not None
 
 
-def _were_updated() -> bool:
-    """Each update that has ended has left a note on the scheduler's model."""
+def _were_updated(managers: list[Any]) -> bool:
+    """Each update that has ended, and each reset, has left a note on the models that it changed."""
     workers = (getattr(caller, "tp_worker", None) for caller in values_of_callers("self"))
-    runners = (getattr(worker, "model_runner", None) for worker in workers)
-    return any(hasattr(getattr(each, "model", None), "_weights_invalid_error") for each in runners)
+    runners = [getattr(worker, "model_runner", None) for worker in workers]
+    for manager in managers:  # A draft model may share layers with the main one.
+        if draft := getattr(manager, "draft_worker", None):
+            runners += [runner for _, runner in draft.weight_update_runners()]
+    return any(hasattr(getattr(it, "model", None), note) for it in runners for note in _NOTES)
 
 
 WEIGHTS = _Weights()
