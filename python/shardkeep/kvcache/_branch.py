@@ -97,14 +97,20 @@ class Branch:
         self._rows, self._outcomes, parts = rows, outcomes, rows.parts
         #: The key at each place, or None where the blocks there are unusable.
         self.keys = [rows.key_of(blocks[at : at + parts]) for at in range(0, len(blocks), parts)]
+        self._last_version = blocks[-1].version if blocks else None
 
     async def has_changed(self, deadline: float) -> bool:
         """Whether another handle has extended, cut or deleted the session."""
+        session = self._session
         try:
-            await self._session.refresh(timeout=seconds_until(deadline))
+            await session.refresh(timeout=seconds_until(deadline))
+            if len(session) and not self.is_owned:  # It may have been refilled to the same length.
+                last = await session.info(len(session) - 1, timeout=seconds_until(deadline))
+                if last.version != self._last_version:
+                    return True
         except (Fenced, Lost, NotFound):
             return True
-        return len(self._session) != len(self.keys) * self._rows.parts
+        return len(session) != len(self.keys) * self._rows.parts
 
     async def load(self, chunks: Sequence[Chunk], lost: set[Key], deadline: float) -> list[Key]:
         """Reads chunks into their rows, and returns the keys of those that came."""

@@ -15,6 +15,8 @@ from .._errors import Invalid, needing_descriptors
 _PART_BYTES = 8 << 20
 _THREADS = 16
 _WEIGHTS = {".safetensors", ".bin", ".pt", ".pth"}
+# A checkpoint has these beside its weights, with the same endings.
+_OF_A_TRAINER = ("training_args", "optimizer", "scheduler", "scaler", "rng_state")
 
 
 @needing_descriptors()
@@ -70,7 +72,7 @@ def _below(folder: Path, above: tuple[Path, ...]) -> Iterator[Path]:
 
 
 def _has_weights(names: Iterable[str]) -> bool:
-    return any(Path(name).suffix in _WEIGHTS for name in names)
+    return any(Path(it).suffix in _WEIGHTS and not it.startswith(_OF_A_TRAINER) for it in names)
 
 
 @needing_descriptors()
