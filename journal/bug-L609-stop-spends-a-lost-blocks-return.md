@@ -28,3 +28,6 @@ forgotten. So they must be started together. Nodes serve whatever `/readyz` says
 
 **Tests.** `BlockThatMayReturn.*` and `Readiness.BlocksThatAreLostForGoodDoNotForbidAStop` fail without the fix. They replace tests that demanded the two reboots which are now refused.
 `test_stops_beside_lost_blocks.py` has the real programs. The original test of `/readyz` waited for a 200, so that one expects the refusal instead.
+
+The two original reproductions that start a node beside the lost block still time out, in their controls too, because their rig waits for a 200.
+Copies that read the refusal instead passed all six cases: it names the block's session, and ends once the silent nodes return or are forgotten.

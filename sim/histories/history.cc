@@ -84,6 +84,7 @@ void History::begin() {
     overwrites_ = false;
     empty_blocks_ = true;  // They stay readable, and so keep repair looking for slots.
   }
+  watch_for_late_trims();
   cluster_.tap_manifests([this](const wire::Manifest& manifest) { on_manifest(manifest); });
   cluster_.etcd().tap([this](const KvTxn& txn) {
     for (const KvWrite& write : txn.writes) {

@@ -102,6 +102,8 @@ class History {
   // Just after a destructive fault. Whatever can still be read must stay so.
   void excuse(Session& session);
   void excuse_the_departed();  // After a member's record has changed.
+  void watch_for_late_trims();
+  void excuse_what_a_trim_takes(Session& session);  // Just before it arrives.
   void check_that_nothing_is_destroyed();
   void judge_error(Session& session, const char* call, const Error& error, Duration began,
                    std::optional<uint32_t> index);
@@ -240,6 +242,7 @@ class History {
   std::map<Host*, Health> health_;
   std::map<std::string, Health> drains_;
   std::map<int, std::pair<std::function<void()>, Pending>> active_;
+  std::map<std::string, Duration> trims_held_since_;  // By their bytes.
   Duration think_ = 50ms, last_change_{}, last_destruction_ = -1s, last_corruption_ = -1h;
   int faults_made_ = 0, texts_made_ = 0, deaths_ = 0, partial_cuts_ = 0, strikes_left_ = 20;
   ptrdiff_t departed_ = 0;

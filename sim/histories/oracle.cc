@@ -68,6 +68,37 @@ void History::excuse_the_departed() {
   }
 }
 
+// A trim that was sent before a destructive fault was right, however long the network holds it.
+void History::watch_for_late_trims() {
+  const auto is_a_trim = [](const Packet& packet) {
+    return packet.request && !packet.reply && packet.request->release().surplus_size() > 0;
+  };
+  cluster_.network().tap_packet_faults([=, this](const Packet& packet) {
+    if (is_a_trim(packet)) trims_held_since_.emplace(packet.request->SerializeAsString(), now());
+  });
+  cluster_.network().tap([=, this](const Packet& packet) {
+    if (!is_a_trim(packet)) return;
+    const auto held = trims_held_since_.extract(packet.request->SerializeAsString());
+    if (!held || held.mapped() >= last_destruction_) return;
+    const ExtentId extent{packet.request->release().slot().extent()};
+    for (Session& session : sessions_) {
+      if (session.manifest && find_extent(*session.manifest, extent))
+        excuse_what_a_trim_takes(session);
+    }
+  });
+}
+
+void History::excuse_what_a_trim_takes(Session& session) {
+  cluster_.world().scheduler().post(0s, [this, &session, before = on_all_nodes(session)] {
+    if (!session.manifest) return;
+    const Holdings after = on_all_nodes(session);
+    for (uint32_t i = 0; i < session.blocks.size(); ++i) {
+      session.blocks[i].excused |=
+          margin_of(before, session, i) == 0 && margin_of(after, session, i) < 0;
+    }
+  });
+}
+
 void History::check_that_nothing_is_destroyed() {
   for (Session& session : sessions_) {
     if (!session.manifest || session.end_excused) continue;

@@ -10,15 +10,5 @@ TEST(EmptyBlock, StaysLost) {
   EXPECT_EQ(histories::run_history(772000420, {}).violation, "");
 }
 
-TEST(UntracedHistory, DestroysNoBlock) {
-  KNOWN_BUG_MAY_PASS("L910", "outlived the last destructive fault");
-  EXPECT_EQ(histories::run_history(990000411, {}).violation, "");
-}
-
-TEST(UntracedHistory, HasNoWriteThatHangs) {
-  KNOWN_BUG_MAY_PASS("L910", "hang: a write");
-  EXPECT_EQ(histories::run_history(990000432, {}).violation, "");
-}
-
 }  // namespace
 }  // namespace shardkeep::sim

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "core/gateway/absent_slots.h"
 #include "core/gateway/tuning.h"
@@ -76,9 +77,8 @@ void NodeSearch::step() {
   if (crowds_a_zone_ && !is_desperate_ && lacks_room_in_other_zones()) crowds_a_zone_ = false;
   if (!code && crowds_a_zone_)
     code = code_for(settings_, std::min(usable, fewest_racks(settings_)));
-  // A roll that cannot wait, or that gains a vote, does with the racks that are up.
   std::vector<wire::Slot> absent;
-  if (!code && crowds_a_zone_ && (constraints_.cannot_wait || usable > votes_left_)) {
+  if (!code && crowds_a_zone_ && does_with_the_racks_that_are_up(usable)) {
     const wire::ClusterSettings narrowest = with_narrowest_code(settings_);
     code = code_for(narrowest, fewest_racks(narrowest));
     if (code && usable < width_of(*code)) {
@@ -125,6 +125,14 @@ void NodeSearch::step() {
   Outcome outcome{.code = *code, .absent = std::move(absent), .probe_timeout = probe_timeout()};
   for (const size_t rack : plan) outcome.nodes.push_back(choice_in(rack).value_or(NodeId{}));
   end(std::move(outcome));
+}
+
+// A roll does so if it cannot wait, if it gains a vote, or if the open extent has too few slots
+// left for its owner's writes (R3). Only the owner's rolls insist on nodes with room.
+bool NodeSearch::does_with_the_racks_that_are_up(int usable_racks) const {
+  if (constraints_.cannot_wait || usable_racks > votes_left_) return true;
+  const wire::Code& open = open_extent(manifest_).code();
+  return !constraints_.even_if_full && std::cmp_less(votes_left_, open.k() + open.tolerance());
 }
 
 std::vector<size_t> NodeSearch::plan_racks(std::span<const Fitness> rack_fitness,

@@ -72,6 +72,7 @@ class NodeSearch : public Operation {
 
   void keep_surviving_holders();
   void step();
+  bool does_with_the_racks_that_are_up(int usable_racks) const;
   std::vector<size_t> plan_racks(std::span<const Fitness> rack_fitness,
                                  const wire::Code& code) const;
   std::optional<double> free_share_of(size_t rack) const;

@@ -18,5 +18,14 @@ TEST(RefusedRecoveries, FenceNoLaterOwner) {
   EXPECT_EQ(histories::run_history(19008458, {}).violation, "");
 }
 
+TEST(LongHistory, HasNoWriteThatHangsOnABareMajority) {
+  EXPECT_EQ(histories::run_history(990000432, {}).violation, "");
+}
+
+// This one tests the checker, and has no scenario.
+TEST(LongHistory, RaisesNoAlarmForATrimThatWasHeldUpAcrossAFault) {
+  EXPECT_EQ(histories::run_history(990000411, {}).violation, "");
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

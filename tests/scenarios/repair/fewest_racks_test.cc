@@ -218,6 +218,41 @@ TEST_F(FewestRacks, ControlLoseNothingInTen) {
   expect_intact("s");
 }
 
+// The open extent keeps its majority, but has fewer slots left than a write needs.
+class BareMajority : public DeadRacks {
+ protected:
+  void stop_racks() {
+    living_ = holders("s");
+    dead_.assign(living_.begin(), living_.begin() + GetParam().dead);
+    living_.erase(living_.begin(), living_.begin() + GetParam().dead);
+    for (Node* node : dead_) node->crash();
+  }
+};
+
+TEST_P(BareMajority, TakesWritesInANarrowerExtent) {
+  start_with();
+  ScriptedSession session = fill("s", 1, 0);
+  stop_racks();
+  append(session, 1);
+  run_for(5min);
+  EXPECT_EQ(open_extent(manifest("s")).position(), 1);
+  for (Node* node : dead_) node->start();
+  expect_the_full_tolerance();
+}
+
+TEST_P(BareMajority, KeepsItsExtentWhileNobodyWrites) {
+  start_with();
+  leave("s", 1, 0);
+  stop_racks();
+  run_for(5min);
+  EXPECT_EQ(open_extent(manifest("s")).position(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Few, BareMajority,
+                         testing::Values(Outage{7, 2, 3}, Outage{9, 3, 4}, Outage{11, 3, 5},
+                                         Outage{14, 3, 6}),
+                         name_of_outage);
+
 using RebootsBesideDeadRacks = DeadRacks;
 
 TEST_P(RebootsBesideDeadRacks, LoseNothing) {
