@@ -31,6 +31,8 @@ class NewExtent : public Operation {
     constraints_.cannot_wait = prepare.cannot_wait() || prepare.has_recovery();
     for (const uint64_t node : prepare.avoid()) constraints_.avoid.insert(NodeId{node});
     for (const uint64_t node : prepare.full()) constraints_.full.insert(NodeId{node});
+    // The notes do not tell what is left of a tenant's shares.
+    if (constraints_.has_a_quota() && !manifest_.extents().empty()) ctx_.notes = nullptr;
     ctx_.runtime.counters.add("gateway.placements");
     start_round();
   }

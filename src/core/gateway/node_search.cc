@@ -182,6 +182,8 @@ bool NodeSearch::could_fill_a_rack(const std::vector<size_t>& plan, const wire::
   // A steward's roll, which brings no new data.
   if (constraints_.even_if_full && constraints_.avoid.empty() && constraints_.full.empty())
     return false;
+  // The tenant's shares are the limit then, and a probe tells only what part of one is left.
+  if (is_roll() && constraints_.has_a_quota() && constraints_.avoid.empty()) return true;
   const double held = static_cast<double>(kUsualExtentBytes) * manifest_.extents_size() / code.k();
   return std::any_of(plan.begin(), plan.begin() + code.k() + code.critical_parity(),
                      [&](auto rack) {

@@ -39,6 +39,7 @@ class NodeSearch : public Operation {
     bool cannot_wait = false;  // The session cannot go on in its open extent.
     std::optional<wire::SlotLimit> slot_limit;
 
+    bool has_a_quota() const { return slot_limit && slot_limit->slots() != UINT64_MAX; }
     void exclude(NodeId node, const wire::Reply& refusal);
   };
   struct Outcome {

@@ -48,6 +48,15 @@ Responder with_own_contacts(const FindAddress& find_address, Responder respond) 
   };
 }
 
+Responder telling_at_most(uint64_t free_bytes, Responder respond) {
+  return [free_bytes, respond = std::move(respond)](const Reply& reply, Bytes payload) {
+    if (reply.free_bytes() <= free_bytes) return respond(reply, std::move(payload));
+    Reply with_less = reply;
+    with_less.set_free_bytes(free_bytes);
+    respond(with_less, std::move(payload));
+  };
+}
+
 Reply at_quota(const std::string& why) {
   Reply reply = reply_of(Reply::FULL, why);
   reply.set_at_quota(true);
@@ -107,6 +116,10 @@ class Guard::GuardedService final : public ConnectionService {
     if (request.has_release() && has_quota()) return release(request, std::move(respond));
     if (has_quota() && !guard_.quotas_.charge(*claims_, request, payload.size())) {
       return blaming_the_quota(std::move(respond))(reply_of(Reply::FULL), {});
+    }
+    if (has_quota() && (request.has_put() || request.has_batch())) {
+      respond =
+          telling_at_most(guard_.quotas_.room_for_a_writer(claims_->tenant), std::move(respond));
     }
     guard_.node_.handle(request, std::move(payload), std::move(respond));
   }
@@ -219,7 +232,12 @@ class Guard::GuardedService final : public ConnectionService {
     if (!quotas.has_room_in_etcd(request.slot_limit())) {
       return refuse(at_quota(quotas.why_no_room_in_etcd(request.slot_limit())), respond);
     }
-    if (request.has_agree()) quotas.charge_slot(request.slot_limit());
+    if (request.has_agree()) {
+      quotas.charge_slot(request.slot_limit());
+    } else {
+      const uint64_t room = quotas.room_for_placement(request.slot_limit().tenant());
+      respond = telling_at_most(room, std::move(respond));
+    }
     guard_.node_.handle(request, {}, std::move(respond));
   }
 

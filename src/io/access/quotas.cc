@@ -16,6 +16,9 @@ constexpr uint64_t kShareBytesPerSlot = 16 * kKiB;
 constexpr uint64_t kFewestSlots = 64;
 
 constexpr uint64_t kSlackBytes = 256 * kKiB;
+// No less of a share is reported as unused. So a tenant that stays at its quota does not roll at
+// each write, and placement takes no node for full that has memory (core/placement/room.h).
+constexpr double kLeastUnusedPart = 1.0 / 8;
 constexpr Duration kShortestCountPeriod = 100ms;
 // A sum is never older, because repair adds bytes unseen.
 constexpr Duration kLongestCountPeriod = 10s;
@@ -84,6 +87,24 @@ void Quotas::credit(const std::string& tenant, HoldingKey key, const std::functi
   account.overdraft -= std::min(account.overdraft, freed);
 }
 
+uint64_t Quotas::room_for_a_writer(const std::string& tenant) {
+  const Account& account = accounts_[tenant];
+  if (account.quota_bytes == 0) return UINT64_MAX;
+  return unused_part_of_share(account) * static_cast<double>(share_of(account.quota_bytes));
+}
+
+// Placement compares nodes by the part of their memory that is free.
+uint64_t Quotas::room_for_placement(const std::string& tenant) {
+  const Account& account = accounts_[tenant];
+  if (account.quota_bytes == 0) return UINT64_MAX;
+  return unused_part_of_share(account) * static_cast<double>(capacity_bytes_);
+}
+
+double Quotas::unused_part_of_share(const Account& account) const {
+  const auto share = static_cast<double>(std::max<uint64_t>(share_of(account.quota_bytes), 1));
+  return std::max(1 - static_cast<double>(account.held_bytes) / share, kLeastUnusedPart);
+}
+
 // New sessions get only half, so that those that exist can still roll.
 wire::SlotLimit Quotas::slot_limit(const Claims& claims, bool for_a_roll) const {
   const uint64_t slots = std::max(share_of(claims.quota_bytes) / kShareBytesPerSlot, kFewestSlots);
@@ -141,7 +162,7 @@ std::string Quotas::why_no_room_in_etcd(const wire::SlotLimit& limit) {
 
 bool Quotas::fits(const Claims& claims, uint64_t bytes, uint64_t slack_bytes) {
   Account& account = accounts_[claims.tenant];
-  if (!std::exchange(account.counts_bytes, true)) account.counted_at = Time::min();
+  if (std::exchange(account.quota_bytes, claims.quota_bytes) == 0) account.counted_at = Time::min();
   uint64_t unlisted_bytes = store_.unlisted().with_prefix(claims.prefix());
   const auto within = [&](uint64_t unseen_bytes = 0) {
     const uint64_t total =
@@ -166,7 +187,7 @@ void Quotas::recount_if_due(const std::string& tenant, bool is_in_the_way) {
   const uint64_t held_before = account.held_bytes;
   account = {.arriving_bytes = account.arriving_bytes,
              .overdraft = account.overdraft,
-             .counts_bytes = account.counts_bytes,
+             .quota_bytes = account.quota_bytes,
              .counted_at = clock_.now()};
   const std::string prefix = Claims{tenant}.prefix();
   const auto& sessions = store_.sessions();
@@ -176,7 +197,7 @@ void Quotas::recount_if_due(const std::string& tenant, bool is_in_the_way) {
     const auto extents = find_extents_(at->first);
     for (const HoldingKey key : at->second) {
       account.etcd_bytes += etcd_charge(extents, key.extent);
-      if (account.counts_bytes) account.held_bytes += charge_for(*store_.find(key));
+      if (account.quota_bytes != 0) account.held_bytes += charge_for(*store_.find(key));
     }
   }
   const uint64_t freed = held_before - std::min(held_before, account.held_bytes);

@@ -25,6 +25,7 @@ class Quotas {
   Quotas(const Clock& clock, const Storage& store, FleetSize fleet_size, FindExtents find_extents)
       : clock_(clock),
         store_(store),
+        capacity_bytes_(store.memory_use().capacity_bytes()),
         fleet_size_(std::move(fleet_size)),
         find_extents_(std::move(find_extents)) {}
 
@@ -42,6 +43,12 @@ class Quotas {
   // Takes off the sum what `free` removes from the holding before it returns. A count is too rare
   // for this: between two of them, overwrites can add up to more than a whole share.
   void credit(const std::string& tenant, HoldingKey key, const std::function<void()>& free);
+
+  // A session leaves nodes before their shares are used up, just as it does before their memory is.
+  // Otherwise those with a share left might be too few for an extent. These are the most free bytes
+  // that a tenant's writer is told of, and that the placement of its extents is told of.
+  uint64_t room_for_a_writer(const std::string& tenant);
+  uint64_t room_for_placement(const std::string& tenant);
 
   // Slots have a limit apart from bytes, so that a session can roll when the share is used up.
   wire::SlotLimit slot_limit(const Claims& claims, bool for_a_roll) const;
@@ -69,16 +76,19 @@ class Quotas {
     uint64_t overdraft = 0;  // Truncations beyond the share, less what has been freed since.
     uint64_t slots = 0;
     uint64_t etcd_bytes = 0;
-    bool counts_bytes = false;  // Counting walks all records, so it is done only under a quota.
+    // That of its latest write here. Counting bytes walks all records, so only a quota causes it.
+    uint64_t quota_bytes = 0;
     Time counted_at = Time::min();
   };
 
   bool fits(const Claims& claims, uint64_t bytes, uint64_t slack_bytes);
+  double unused_part_of_share(const Account& account) const;
   uint64_t share_of(uint64_t quota_bytes) const;
   void recount_if_due(const std::string& tenant, bool is_in_the_way);
 
   const Clock& clock_;
   const Storage& store_;
+  uint64_t capacity_bytes_;
   FleetSize fleet_size_;
   FindExtents find_extents_;
   std::map<std::string, Account> accounts_;  // As many as there are tenants with a signed token.

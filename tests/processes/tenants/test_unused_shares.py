@@ -5,7 +5,6 @@ import shardkeep
 from test_hostile_tenants import MiB, SecureRig
 
 
-@pytest.mark.known_bug("H812", "assert used_share > 0.7")
 @pytest.mark.takes(20)
 def test_a_tenant_can_use_most_of_its_quota_on_twenty_racks():
     with SecureRig(26000, racks=20, memory="64MiB") as rig:
