@@ -16,4 +16,6 @@
 
 The parity needs memory that the cluster does not have. So the upgrade's steps must ask for room first, or for freeing some afterwards.
 
+Each such block gains two fragments. That is a fifth of the memory that it takes with 14 racks, and two fifths with nine.
+
 **Test.** `test_a_full_cluster_gets_ready_after_the_upgrade`, an expected failure.

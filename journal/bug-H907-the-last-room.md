@@ -23,3 +23,10 @@ Neither was kept. The cure would be to move such fragments back.
 **Test.** That test. Its timeout is expected only if each stuck session lacks memory, and has a narrow extent in both racks.
 An independent reading, by a model, found that wider than the bug, since it does not ask who has the short blocks' fragments.
 No report tells that. So the test also demands what follows from it: at least three racks have no room, and every block reads right.
+
+**How steady that test is** (measured, ten at a time on a loaded machine). Of 48 runs, 47 were repaired within 84 s of the racks' return, where the
+test allows 300. The other was stuck for good, and the test knew it for this bug: 11 racks were full, and a narrow extent had a slot in both of the others.
+So had the two that stayed stuck among 400 simulated seeds with outages of 30 to 60 s. Of 400 with shorter outages, none did. `LastRoom.*` has one of those seeds.
+
+A second look found no small cure (reasoned). Trimming keeps the lowest slots whatever room their nodes have, and the sessions that could make room are
+whole, so their stewards do not know of the shortage. Both would have to change, in the code that frees fragments.
