@@ -13,7 +13,8 @@ Nodes that lost the setting `disk` started empty too, as the guide warned. Their
 Such a node now refuses to start while the noted folder has its disk. To take a disk away already meant emptying that folder.
 
 **What failed.** A first version also refused a new path while the old one still had a disk, to catch an old copy. But a start on
-another node's disk notes that path before it is refused, and the way back was then barred.
+another node's disk noted that path before it was refused, and the way back was then barred. The fix itself had that flaw too ([H982](bug-H982-a-refused-disk-was-noted.md)),
+and missed a wrong `dir` ([L983](bug-L983-a-wrong-dir.md)).
 
 **What it cannot tell.** An old copy at the new path is an old disk, as it would be at the old path.
 A node has no note before its first start under this release.

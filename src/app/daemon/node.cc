@@ -131,9 +131,7 @@ class Node {
 
   std::unique_ptr<Disk> open_disk() {
     volumes_.require_no_change(config_);
-    auto disk = or_throw(open_drive(loop_, config_.disk_dir, config_.disk_bytes));
-    or_throw(volumes_.write_note());
-    return disk;
+    return or_throw(open_drive(loop_, config_.disk_dir, config_.disk_bytes));
   }
 
   // This id may have been drawn beneath a mount point, and the real node may need the memory.
@@ -158,6 +156,9 @@ class Node {
     if (!opened && identity_file_.record().is_blank()) give_up_first_start(opened.error());
     auto server = or_throw_about(
         has_disk ? config_.arena + " and " + config_.disk_dir : config_.arena, std::move(opened));
+    // Only now, or the note might name a disk that was refused.
+    if (has_disk) volumes_.require_no_change(config_);
+    or_throw(volumes_.write_note());
     if (has_disk) {
       spdlog::info("the disk in {} has {} MiB, and parts of {} sessions", config_.disk_dir,
                    config_.disk_bytes / kMiB, server->store().sessions().size());
@@ -205,7 +206,10 @@ class Node {
   // The arena is only a cache, and the real node may need its memory.
   [[noreturn]] void give_way_to_the_member() const {
     unlink(config_.arena.c_str());
-    throw FatalError(volumes_.not_mounted(config_.dir));
+    const Error error = volumes_.not_mounted(config_.dir);
+    throw FatalError(
+        error.code,
+        "this name's member has another folder. Either --dir is wrong, or " + error.message);
   }
 
   void announce_when_ready(int checks) {

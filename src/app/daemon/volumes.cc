@@ -226,12 +226,16 @@ void Volumes::require_no_change(const NodeConfig& config) const {
 }
 
 Status Volumes::write_note() const {
+  std::error_code error;
+  if (note_.empty()) {  // An earlier disk has been taken away. A note that stays only refuses more.
+    fs::remove(dir_ / kNote, error);
+    return Ok{};
+  }
   const auto noted = read_small_file(dir_ / kNote);
   const std::string text = fmt::format("{}\n{}", moved_at_ms_, note_);
   if (!noted || *noted != text) {
     if (Status written = replace_file(dir_ / kNote, text, kPrivateIfNew); !written) return written;
   }
-  std::error_code error;
   fs::remove(dir_ / kMoved, error);
   return error ? Status(file_error("remove", dir_ / kMoved, error)) : Ok{};
 }

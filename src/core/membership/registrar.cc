@@ -31,9 +31,12 @@ void keep_addresses_of(const wire::Rumour& last, wire::Member& record) {
   entry.set_taken_at(taken_at);
 }
 
+// A new id in another folder may also be that member's machine, which was given a wrong path.
 bool lacks_the_volume_of(const wire::Member& other, const wire::Member& self) {
-  return self.moved_at_ms() <= other.moved_at_ms() && !other.departed() && other.volume() != 0 &&
-         other.folder() == self.folder() && other.volume() != self.volume();
+  if (self.moved_at_ms() > other.moved_at_ms() || other.departed()) return false;
+  if (other.folder() == self.folder())
+    return other.volume() != 0 && other.volume() != self.volume();
+  return other.folder() != 0 && self.folder() != 0 && other.node() != self.node();
 }
 
 }  // namespace
