@@ -5,7 +5,10 @@ Found by an independent test of the real programs, by a model. Release 0.3.0 doe
 
 **The cause.** The search leaves the new pack at key 6, and only key 4 leads into the branch. [L888's fix](bug-L888-a-hole-filled-beyond-its-end.md) posts only chunks that are behind a hole when they are saved.
 
-**The fix.** None yet, and none was built. A save could look for a pack at each of its keys, or each chunk of a branch could get a signpost. By reasoning, either costs a call to etcd for every chunk that is saved, to spare a rare recomputation.
+**The fix.** None yet. One attempt let a save look for a pack at each of its keys, and the test then passed. But a save of 128 new chunks of 32 KiB took
+128 listings in etcd instead of one, and 105 and 109 ms instead of 21 and 22 (medians of 21 saves, in two runs on nine nodes of one busy machine).
+It also broke `test_chunks_behind_a_hole_are_found_by_the_call_that_saved_them`. Every save would so pay to spare a rare recomputation, and it was dropped.
+A signpost for each chunk of a branch was only reasoned. It costs a write to etcd for each.
 A third way, also only reasoned, is one note for each branch under the head of the pack that it leaves. That adds a kind of stored session, which must be renewed with the
 branch, and a listing to each search that ends at a pack's end. The miss mends itself with the next save, so it was left.
 
