@@ -30,6 +30,7 @@ from langgraph.types import Interrupt, _interrupt_id, _validate_resume
 from ._addressee import Site
 from ._delivery import Courier, TaskRecord
 from ._fixed_values import copy_of
+from ._inputs import digest_of_input
 from ._log import digest
 from ._numbers import Call, Caller
 from ._strands import Strand, Strands, callers_of, digest_of, digest_of_arguments
@@ -201,7 +202,7 @@ class _Try:
         self, counter: Callable[[], int], strand: Strand, contents: object
     ) -> tuple[Call, _Route]:
         task = self._task
-        step = strand.name if strand.is_ordered else f"{strand.name}={digest_of(contents)}."
+        step = strand.name if strand.is_ordered else f"{strand.name}={digest_of_input(contents)}."
         arrival, key = counter(), (counter, step)
         number, in_all_tries = self._counts[key], task.counts[key]
         self._counts[key] += 1

@@ -18,7 +18,6 @@ from contextlib import suppress
 from types import AsyncGeneratorType, CoroutineType, FrameType
 from typing import Any, NamedTuple
 
-from langchain_core.messages import BaseMessage
 from langchain_core.runnables import RunnableWithFallbacks
 from langchain_core.runnables.base import RunnableBindingBase
 from langgraph._internal._runnable import RunnableSeq
@@ -187,7 +186,7 @@ def digest_of(value: object) -> str:
     """It is the same in each process, and once the value has been stored and read."""
     try:
         return digest(_spelt_out(value))
-    except RecursionError:  # A task may be given an object that contains itself.
+    except RecursionError:  # A tool may be given an object that contains itself.
         return digest(type(value).__qualname__)
 
 
@@ -199,8 +198,6 @@ def _spelt_out(value: Any) -> object:
     if isinstance(value, Mapping | set | frozenset):
         items = value.items() if isinstance(value, Mapping) else value
         return tuple(sorted(map(digest_of, items)))
-    if isinstance(value, BaseMessage):  # A graph gives it a random id, in place.
-        return type(value).__qualname__, _spelt_out(dict(value) | {"id": None})
     if isinstance(value, BaseModel):
         return type(value).__qualname__, _spelt_out(dict(value))
     if dataclasses.is_dataclass(value):

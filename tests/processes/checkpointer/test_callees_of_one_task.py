@@ -1,6 +1,7 @@
 """Each call of a subgraph or a task keeps its own state and result, in whatever order it comes."""
 
 import asyncio
+import itertools
 import operator
 import threading
 from collections import Counter
@@ -11,11 +12,14 @@ import pytest
 import shardkeep
 from chats import Chat, tool_of
 from graph_parts import chain
-from langchain_core.messages import AIMessage
+from langchain_core.documents import Document
+from langchain_core.messages import AIMessage, ToolMessage
 from langchain_core.runnables import RunnableLambda
 from langchain_core.runnables.config import ContextThreadPoolExecutor
+from langgraph.config import get_config
 from langgraph.func import task
 from langgraph.prebuilt import ToolNode
+from langgraph.runtime import get_runtime
 from langgraph.types import RetryPolicy, interrupt
 from shardkeep.langgraph import ShardkeepSaver
 from shardkeep.langgraph._answers import Questions
@@ -252,3 +256,80 @@ def test_a_subgraph_on_a_strand_of_its_own_is_where_langgraph_looks_for_it(saver
     chat.begin()
     (waiting,) = chat.graph.get_state(chat.thread, subgraphs=True).tasks
     assert waiting.state.values == {"word": "pay"}
+
+
+class Account:
+    def __init__(self, owner, has_a_lock=False):
+        self.owner, self.calls = owner, 0
+        self.lock = threading.Lock() if has_a_lock else None
+
+
+@pytest.mark.parametrize("given", ["state", "config", "runtime", "client"])
+def test_a_task_on_a_strand_of_its_own_runs_once_whatever_it_carries_along(saver, given):
+    client = Account("look")
+
+    @task
+    def work(_):
+        client.calls += 1
+
+    def node(state):
+        carried = {"state": state, "config": get_config(), "runtime": get_runtime()}
+        with ContextThreadPoolExecutor(1) as pool:
+            pool.submit(lambda: work(carried.get(given, client)).result()).result()
+        interrupt("go on?")
+
+    chat = Chat(saver, node, False)
+    chat.send({"messages": [ToolMessage("", tool_call_id="0", artifact=[Document("a")])]})
+    assert (chat.answer("yes"), client.calls) == ([], 1)
+
+
+def test_tasks_that_are_given_other_peoples_handles_keep_their_results(saver):
+    got, order, owner_of = set(), ["look", "pay"], task(lambda it: it.owner)
+
+    def call(word):
+        got.add((word, owner_of(Account(word, has_a_lock=True)).result()))
+
+    def node(_):
+        with ContextThreadPoolExecutor(1) as pool:
+            list(pool.map(call, order))
+        interrupt("go on?")
+
+    chat = Chat(saver, node, False)
+    chat.begin()
+    order.reverse()
+    assert (chat.answer("yes"), got) == ([], {("look", "look"), ("pay", "pay")})
+
+
+@pytest.mark.known_bug("W963", "assert got ==")
+@pytest.mark.parametrize("case", ["retried", "control"])
+def test_an_answer_approves_the_draft_that_a_retry_has_shown(saver, case):
+    got, numbers, failures = [], itertools.count(), [ConnectionError()] * (case != "control")
+    draft = task(lambda: next(numbers))
+
+    def node(_):
+        number = draft().result()
+        if failures:
+            raise failures.pop()
+        got.append((number, interrupt(number)))
+
+    chat = Chat(saver, node, False, retry_policy=RetryPolicy(initial_interval=0, jitter=False))
+    (shown,) = chat.begin()
+    chat.answer("yes")
+    assert got == [(shown, "yes")]
+
+
+@pytest.mark.known_bug("W964", "assert all")
+@pytest.mark.parametrize("case", ["updated", "control"])
+def test_subgraphs_that_remember_keep_their_callers_after_an_update(saver, case):
+    callers = Callers("remembering", ask=lambda word: f"{word}: {interrupt(word)}")
+    chat = Chat(saver, callers.as_tools(), False, True)
+    callers.order += WORDS
+    chat.begin(*WORDS)
+    if case != "control":
+        chat.graph.update_state(chat.thread, {"messages": []}, "first")
+    callers.order += reversed(WORDS)
+    chat.send(None)
+    callers.order += reversed(WORDS)
+    chat.answer("yes")
+    assert [word for word, _ in callers.got] == ["look"]
+    assert all(result.startswith(word) for word, result in callers.got)
