@@ -38,3 +38,15 @@ A session with an heir can now outlive a rollback more often, so `accept-restore
 be read, and 50 ms beside a lapsed one. A resume in that time cancels a replacement that it used to finish.
 
 **Tests.** `SilentTarget.StaysIf*` and `SilentHeir.*`. `SilentHeir.HoldsUpNoResume` is the first attempt's regression. spec/replacing.pml catches the withdrawal of a due heir when that is planted.
+
+## What a test of that fix found
+
+An independent test of the real programs, by a model, found three losses. The first two came from the fix.
+
+- After a rollback, one stale node's copy of a replaced session was taken for the intact session, and its successor, which had since lost a bulk block, was cancelled.
+- `rm --lost` cancelled an heir whose nodes were only down, and removed the name.
+- A session with an heir did not wait for nodes that had missed `accept-restore`, although a resume on them had cancelled the replacement.
+
+Now only a session whose end is known is spared for the heir's blocks, and only a call that wants the heir gone cancels one that is silent. The exception for heirs in `accept-restore` has gone, so such a
+session may need `--without-newer-nodes` like any other. A session that has yet to be revived from disks has no known end either, so its heir gets only the weaker check (reasoned, not tried).
+The tests are `SilentHeir.OfALostSession*`, `SilentHeir.KeepsTheName*` and `SilentTarget.Awaits*`.

@@ -48,7 +48,7 @@ class EraseCall : public MultiStepCall<wire::SessionView> {
       if (!settled) return end(settled.error());
       step_ = context_.catalog_client.reload(manifest, Freshness::kLogged, on_left);
     };
-    step_ = settle_replacement(context, manifest, on_settled, {.awaits_the_heir = true});
+    step_ = settle_replacement(context, manifest, on_settled);
   }
 };
 
@@ -237,15 +237,14 @@ class Procedure : public Operation {
       return await_newer_nodes(name);
     if (!awaits_recovery(retraced.manifest))
       return replace(name, old.revision(), std::move(retraced.manifest));
-    // A session that has been replaced since lacks parts too.
-    const bool may_wait = !options_.without_newer_nodes && retraced.manifest.heir() == 0;
-    if (retraced.gives_something_up && may_wait) return await_newer_nodes(name);
+    if (retraced.gives_something_up && !options_.without_newer_nodes)
+      return await_newer_nodes(name);
     // The check does not rest on the retracing's reasons, so it catches that one's mistakes too.
-    auto on_counted = [this, name, may_wait, revision = old.revision(),
-                       lacks_a_slot = retraced.lacks_a_slot,
+    auto on_counted = [this, name, revision = old.revision(), lacks_a_slot = retraced.lacks_a_slot,
                        manifest = retraced.manifest](const Result<uint32_t>& missing) mutable {
       if (!missing) return put_off(name, missing.error().message);
-      if (*missing > 0 && lacks_a_slot && may_wait) return await_newer_nodes(name);
+      if (*missing > 0 && lacks_a_slot && !options_.without_newer_nodes)
+        return await_newer_nodes(name);
       manifest.set_blocks_not_found(*missing);
       replace(name, revision, std::move(manifest));
     };

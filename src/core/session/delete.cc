@@ -63,9 +63,11 @@ class DeleteSession : public MultiStepCall<Ok> {
 
   // To delete the replaced session alone would only give its name to the heir (R20).
   void delete_the_heir(const std::string& name) {
-    step_ = look_up_past_replacements(context_, name, Freshness::kLinearizable, [this](auto view) {
+    const auto on_view = [this](auto view) {
       view ? close(*std::move(view)) : conclude(view.error());
-    });
+    };
+    step_ = look_up_past_replacements(context_, name, Freshness::kLinearizable, on_view,
+                                      {.awaits_the_heir = false});
   }
 
   void close(wire::SessionView view) {

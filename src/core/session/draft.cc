@@ -88,9 +88,10 @@ class Publish : public Operation {
     on_sent_();
     if (holder.manifest().heir() == 0) return read_the_tenure(holder);
     if (holder.manifest().heir() == draft_.id()) return inherit(holder);
-    step_ = settle_replacement(context_, holder.manifest(), [this](const Status& settled) {
+    const auto on_settled = [this](const Status& settled) {
       settled ? find_target() : finish(done_, settled);
-    });
+    };
+    step_ = settle_replacement(context_, holder.manifest(), on_settled, {.awaits_the_heir = false});
   }
 
   // A tenure that is too old only makes the replacement lapse, so the latest that is known will do.

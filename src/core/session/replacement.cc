@@ -20,26 +20,36 @@ Error not_replaced_yet(const Error& why) {
           "the session is being replaced, and the old one cannot be deleted yet: " + why.message};
 }
 
+// Without a known end it is not intact. After a rollback of etcd, it may also be a remnant of a
+// session that the heir has long replaced.
+bool is_its_end_known(const wire::Manifest& session, const Spared& spared) {
+  return spared.has_an_end || (awaits_recovery(session) && !session.was_cut_short());
+}
+
 // The heir may have waited for long, so it gets the check that its publisher gave it. Its time to
-// live runs from then. Ends with kLost if it is gone, or will never be whole.
+// live runs from then. Ends with kLost if it is gone, or will never be whole. To replace a session
+// whose end is not known, it only needs an end itself.
 class CheckTheHeir : public Operation {
  public:
-  CheckTheHeir(Context& context, const wire::Manifest& session, std::function<void()> on_progress,
-               Callback<Ok> done)
+  CheckTheHeir(Context& context, const wire::Manifest& session, const Spared& spared,
+               const std::function<void()>& on_progress, Callback<Ok> done)
       : done_(std::move(done)) {
+    const bool must_be_whole = is_its_end_known(session, spared);
     const auto on_heir = [=, this, &context](const Result<wire::SessionView>& heir) {
-      if (!heir) return end(heir);
-      step_ = check_wholeness(context, *heir, on_progress, [this](const auto& now) { end(now); });
+      const auto on_checked = [this](const auto& fit) { end(fit ? Status(Ok{}) : fit.error()); };
+      if (!heir) return end(heir.error());
+      if (must_be_whole && heir->manifest().was_cut_short())
+        return end(Error{ErrorCode::kLost, "its heir was cut short"});
+      step_ = must_be_whole ? check_wholeness(context, *heir, on_progress, on_checked)
+                            : find_log_end(context, *heir, log_end::Touch{}, on_checked);
     };
     step_ =
         context.catalog_client.lookup(name_of_the_heir(session), Freshness::kMaybeStale, on_heir);
   }
 
  private:
-  void end(const Result<wire::SessionView>& heir) {
-    if (heir ? heir->manifest().was_cut_short() : heir.is(ErrorCode::kNotFound))
-      return finish(done_, Error{ErrorCode::kLost, "its heir is gone, or was cut short"});
-    finish(done_, heir ? Status(Ok{}) : heir.error());
+  void end(const Status& fit) {
+    finish(done_, fit.is(ErrorCode::kNotFound) ? Error{ErrorCode::kLost, "its heir is gone"} : fit);
   }
 
   Callback<Ok> done_;
@@ -58,7 +68,7 @@ class SettleReplacement : public Operation {
       view_ = *view;
       if (manifest().heir() == 0) return end(Ok{});
       ask_the_mark(IfDue::kOnlyLook, [this](const Spared& spared) {
-        spared.is_heir_due ? check_the_heir() : decide(IfDue::kCancel);
+        spared.is_heir_due ? check_the_heir(spared) : decide(IfDue::kCancel);
       });
     });
   }
@@ -73,13 +83,15 @@ class SettleReplacement : public Operation {
     });
   }
 
-  void check_the_heir() {
-    const auto on_checked = [this](const Status& whole) {
+  void check_the_heir(const Spared& spared) {
+    const bool waits = how_.awaits_the_heir || !spared.has_an_end;
+    const auto on_checked = [this, waits](const Status& whole) {
       if (whole) return decide(IfDue::kClose);
-      const bool goes = how_.awaits_the_heir ? whole.is(ErrorCode::kLost) : whole.is_loss();
+      const bool goes = waits ? whole.is(ErrorCode::kLost) : whole.is_loss();
       goes ? decide(IfDue::kCancel) : end(not_replaced_yet(whole.error()));
     };
-    step_ = std::make_unique<CheckTheHeir>(context_, manifest(), how_.on_progress, on_checked);
+    step_ =
+        std::make_unique<CheckTheHeir>(context_, manifest(), spared, how_.on_progress, on_checked);
   }
 
   // An heir is withdrawn only once its tenure has ended, so nobody closes the mark for it later.
@@ -134,11 +146,11 @@ class SettleReplacement : public Operation {
 
 class LookUp : public Operation {
  public:
-  LookUp(Context& context, std::string name, Freshness freshness, bool is_for_opening,
+  LookUp(Context& context, std::string name, Freshness freshness, std::optional<Settling> settling,
          Callback<wire::SessionView> done)
       : context_(context),
         name_(std::move(name)),
-        is_for_opening_(is_for_opening),
+        settling_(std::move(settling)),
         done_(std::move(done)) {
     look(freshness);
   }
@@ -151,16 +163,16 @@ class LookUp : public Operation {
   void take(Result<wire::SessionView> view) {
     patience_ = nullptr;
     if (!view || view->manifest().heir() == 0) return end(std::move(view));
-    if (is_for_opening_) return ask_the_mark(*view, IfDue::kOnlyLook);
-    step_ = settle_replacement(context_, view->manifest(), [this](const Status& settled) {
+    if (!settling_) return ask_the_mark(*view, IfDue::kOnlyLook);
+    const auto on_settled = [this](const Status& settled) {
       settled ? look(Freshness::kLinearizable) : end(settled.error());
-    });
+    };
+    step_ = settle_replacement(context_, view->manifest(), on_settled, *settling_);
   }
 
   void ask_the_mark(const wire::SessionView& view, IfDue if_due) {
     const auto on_spared = [=, this](const Spared& spared) {
-      if (spared.is_heir_due && if_due == IfDue::kOnlyLook)
-        return check_the_heir(view, spared.has_an_end);
+      if (spared.is_heir_due && if_due == IfDue::kOnlyLook) return check_the_heir(view, spared);
       step_ = context_.runtime.clock.after(kOpeningWaitsForARenewal, [=, this] { end(view); });
     };
     const ForTheHeir how{.if_due = if_due,
@@ -172,7 +184,8 @@ class LookUp : public Operation {
   }
 
   // Nothing is decided yet, so a session that can be opened need not wait for its heir's nodes.
-  void check_the_heir(const wire::SessionView& view, bool can_be_opened) {
+  void check_the_heir(const wire::SessionView& view, const Spared& spared) {
+    const bool can_be_opened = spared.has_an_end;
     const auto be_patient = [=, this] {
       if (!can_be_opened) return;
       patience_ = context_.runtime.clock.after(kOpeningWaitsForTheHeir, [=, this] { end(view); });
@@ -184,7 +197,8 @@ class LookUp : public Operation {
       end(not_replaced_yet(whole.error()));
     };
     be_patient();
-    step_ = std::make_unique<CheckTheHeir>(context_, view.manifest(), be_patient, on_checked);
+    step_ =
+        std::make_unique<CheckTheHeir>(context_, view.manifest(), spared, be_patient, on_checked);
   }
 
   void await_the_link(uint64_t heir) {
@@ -207,7 +221,7 @@ class LookUp : public Operation {
 
   Context& context_;
   const std::string name_;
-  const bool is_for_opening_;
+  const std::optional<Settling> settling_;  // An opening settles nothing.
   Callback<wire::SessionView> done_;
   Pending patience_;
   Pending step_;
@@ -246,9 +260,11 @@ class Discard : public Operation {
         was_no_heir_at_ = revision;
         return ask();
       }
-      step_ = settle_replacement(context_, holder->manifest(), [this](const Status& settled) {
+      const auto on_settled = [this](const Status& settled) {
         settled ? ask() : finish(done_, settled);
-      });
+      };
+      step_ =
+          settle_replacement(context_, holder->manifest(), on_settled, {.awaits_the_heir = false});
     };
     step_ = context_.catalog_client.lookup(std::string(public_name(request_.publish().session())),
                                            Freshness::kLogged, on_holder);
@@ -267,15 +283,13 @@ class Discard : public Operation {
 }  // namespace
 
 Pending look_up_past_replacements(Context& context, const std::string& name, Freshness freshness,
-                                  Callback<wire::SessionView> done) {
-  return std::make_unique<LookUp>(context, name, freshness, /*is_for_opening=*/false,
-                                  std::move(done));
+                                  Callback<wire::SessionView> done, Settling how) {
+  return std::make_unique<LookUp>(context, name, freshness, std::move(how), std::move(done));
 }
 
 Pending look_up_for_opening(Context& context, const std::string& name, Freshness freshness,
                             Callback<wire::SessionView> done) {
-  return std::make_unique<LookUp>(context, name, freshness, /*is_for_opening=*/true,
-                                  std::move(done));
+  return std::make_unique<LookUp>(context, name, freshness, std::nullopt, std::move(done));
 }
 
 Pending settle_replacement(Context& context, const wire::Manifest& session, Callback<Ok> done,

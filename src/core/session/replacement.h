@@ -7,10 +7,21 @@
 
 namespace shardkeep {
 
+struct Settling {
+  // An heir that cannot be read for now stays, and the result is that error. A caller that wants
+  // the heir gone anyway has it cancelled instead, unless the session's end is lost.
+  bool awaits_the_heir = true;
+  // A publisher of 0.3.0 would delete the session even for an heir that has gone. So while its
+  // draft has been touched within this time, it stays the heir, and the result is kUnavailable.
+  Duration owner_is_gone_after{};
+  std::function<void()> on_progress = [] {};  // See check_wholeness.
+};
+
 // As CatalogClient::lookup, but it first settles the replacement of a session that has an heir.
 [[nodiscard]] Pending look_up_past_replacements(Context& context, const std::string& name,
                                                 Freshness freshness,
-                                                Callback<wire::SessionView> done);
+                                                Callback<wire::SessionView> done,
+                                                Settling how = {});
 
 // The same for a resume or an open, which must depend neither on a write to etcd nor on an heir's
 // nodes. So the result may have an heir that has lapsed or is not known to be whole, or be one that
@@ -18,14 +29,6 @@ namespace shardkeep {
 [[nodiscard]] Pending look_up_for_opening(Context& context, const std::string& name,
                                           Freshness freshness, Callback<wire::SessionView> done);
 
-struct Settling {
-  // An heir that cannot be read for now stays, and the result is that error. Otherwise it goes.
-  bool awaits_the_heir = false;
-  // A publisher of 0.3.0 would delete the session even for an heir that has gone. So while its
-  // draft has been touched within this time, it stays the heir, and the result is kUnavailable.
-  Duration owner_is_gone_after{};
-  std::function<void()> on_progress = [] {};  // See check_wholeness.
-};
 // Deletes the session for its heir, or makes that a draft again if it is no longer whole, or the
 // session has been resumed since.
 [[nodiscard]] Pending settle_replacement(Context& context, const wire::Manifest& session,

@@ -413,7 +413,7 @@ class SilentHeir : public SilentTarget {
     SilentTarget::SetUp();
     ASSERT_TRUE(discard(s, *draft).ok());
     draft = draft_of(s, "bulk", {.critical_first = 0, .critical_last = 0});
-    off = holders_of(s, draft->handle().log().manifest().extents(0));
+    off = heirs = holders_of(s, draft->handle().log().manifest().extents(0));
     off.resize(3);
     publish_in_doubt();
     for (Node* node : off) node->crash();
@@ -425,6 +425,7 @@ class SilentHeir : public SilentTarget {
     s.wait(5min);
   }
 
+  std::vector<Node*> heirs;  // The holders of its first extent.
   std::vector<Node*> off;
 };
 
@@ -488,6 +489,43 @@ TEST_F(SilentHeir, ReplacesNothingAfterARollbackIfItHasLostBlocks) {
 TEST_F(SilentHeir, GetsTheNameAfterARollbackIfItIsWhole) {
   go_through_a_rollback(s, s.etcd().keys().revision());
   EXPECT_EQ(seen(s), "bulk");
+}
+
+TEST_F(SilentHeir, OfALostSessionIsNotRemovedAsLost) {
+  for (size_t slot = off.size(); slot < heirs.size(); ++slot) heirs[slot]->crash();
+  off = heirs;
+  power_cycle(holders);
+  const Future<LostSessions> lost(s.world());
+  const Pending removal =
+      delete_lost_sessions(s.client("b").context(), "", kScriptTimeout, lost.callback(), nullptr);
+  EXPECT_THAT((*lost).removed, testing::IsEmpty());
+  bring_them_back();
+  EXPECT_EQ(seen(s), "bulk");
+}
+
+// The snapshot is from before the replacement took effect, which one node has missed.
+TEST_F(SilentHeir, KeepsTheNameAfterARollbackIfItHasLostBlocksSinceItGotIt) {
+  const Revision snapshot = s.etcd().keys().revision();
+  holders[0]->crash();
+  bring_them_back();
+  ASSERT_TRUE((*s.resume("next")).append("more", kCritical).ok());
+  s.wait(1min);
+  for (Node* node : heirs) node->crash();
+  power_cycle(off);
+  go_through_a_rollback(s, snapshot);
+  EXPECT_THAT((*s.open("reader")).blocks(), testing::Contains("more"));
+}
+
+TEST_F(SilentTarget, AwaitsNodesThatMissARollbackAlthoughItHasAnHeir) {
+  publish_in_doubt();
+  const Revision snapshot = s.etcd().keys().revision();
+  for (Node& node : s.nodes()) node.crash();
+  power_cycle({holders.begin() + 2, holders.end()});
+  s.wait(1min);
+  roll_etcd_back(s, snapshot);
+  start_all_that_are_down(s);
+  s.wait(5s);
+  EXPECT_TRUE((*accept_rollback(s)).lack_parts.contains(kName));
 }
 
 // The heir is on other nodes, so it outlives the old session's end.

@@ -53,8 +53,7 @@ void DraftSweeper::visit(const std::string& session) {
       watch.timer =
           ctx_.runtime.clock.after(kDraftVisitPeriod, [this, session] { visit(session); });
     };
-    const Settling how{.awaits_the_heir = true,
-                       .owner_is_gone_after = kDraftAbandonedAfter,
+    const Settling how{.owner_is_gone_after = kDraftAbandonedAfter,
                        .on_progress = put_off_the_next_visit};
     watch.step = settle_replacement(ctx_.client, manifest, on_outcome, how);
     return;
