@@ -50,3 +50,17 @@ An independent test of the real programs, by a model, found three losses. The fi
 Now only a session whose end is known is spared for the heir's blocks, and only a call that wants the heir gone cancels one that is silent. The exception for heirs in `accept-restore` has gone, so such a
 session may need `--without-newer-nodes` like any other. A session that has yet to be revived from disks has no known end either, so its heir gets only the weaker check (reasoned, not tried).
 The tests are `SilentHeir.OfALostSession*`, `SilentHeir.KeepsTheName*` and `SilentTarget.Awaits*`.
+
+## Why L832 is open
+
+A publisher of 0.3.0 that has got the old session's view reads no heir again, and its mark and its removal are exactly those of a deletion by 0.3.0. So once the heir is withdrawn, nodes cannot stop
+that publisher without refusing such deletions. Until then, they cannot tell which of the two closed the mark. And no silence shows that the publisher is dead. These options are all reasoned, apart from the first.
+
+| Option | Why it lost |
+|---|---|
+| Never withdraw such an heir (the first attempt) | An expiry or an eviction gives the name to a cancelled draft, at any later time |
+| The same, but expiry and eviction withdraw it first | A deletion by 0.3.0 still gives the name to that draft, and so does the session's total loss. That takes only a publisher that was killed, which is far likelier than one that sleeps for a minute within its timeout |
+| The gateway deletes for a publisher of 0.3.0, and shows it no view | It would have to read the tenure itself, so a late request would undo a later resume, as in [L602](bug-L602-a-replacement-undid-a-resume.md) |
+| Refuse replacements by 0.3.0 | Its programs would stop working |
+
+`HeirWithoutATenure.GetsNoNameWhenTheResumedSessionExpiresLater` guards against the first.

@@ -171,6 +171,15 @@ TEST_F(HeirWithoutATenure, UndoesNoResumeThroughAMemberOfEtcdThatIsBehind) {
   EXPECT_EQ(keys_in_etcd(s), 1);
 }
 
+TEST_F(HeirWithoutATenure, GetsNoNameWhenTheResumedSessionExpiresLater) {
+  deliver_the_request();
+  ASSERT_TRUE((*s.resume("next")).set_ttl(3min).ok());
+  stale_copies.clear();
+  no_hints.reset();
+  s.wait(10min);
+  EXPECT_EQ(seen(s), "not_found");
+}
+
 TEST_F(HeirWithoutATenure, UndoesNoResumeWhileEtcdIsFull) {
   stale_copies.clear();
   deliver_the_request();
