@@ -438,6 +438,8 @@ See [safe to stop](safe-to-stop.md).
 - [W873](bug-W873-a-busy-cache-was-called-full.md): a busy cache was called full.
 - [L952](bug-L952-a-wrong-disk-dir.md): a wrong `disk_dir` made every session *lost*.
 - [H957](bug-H957-a-late-volume-kept-a-node-down.md): a node that could not write beneath its late volume stayed down.
+- [H982](bug-H982-a-refused-disk-was-noted.md): a node insisted on a disk that it never had, or no longer had.
+- [L983](bug-L983-a-wrong-dir.md): a wrong `dir` made every session *lost*.
 
 ### Drafts and replacements
 
@@ -452,7 +454,7 @@ See [safe to stop](safe-to-stop.md).
 - [L828](bug-L828-a-waiting-heir-expired.md): a session was deleted for an heir that had expired.
 - [W825, H824 and L827](bug-W825-H824-the-closed-mark-says-who-inherits.md): three steps of a replacement did not go by the mark.
 - [W829](bug-W829-a-failed-set-ttl-took-effect.md): a `set_ttl` that had ended the session failed for sure.
-- [L831 and L832](bug-L831-L832-heirs-that-wait.md): two ways in which a replacement that waits loses a session (open).
+- [L831 and L832](bug-L831-L832-heirs-that-wait.md): two ways in which a replacement that waits loses a session, of which L832 is open.
 
 ### Reads, writes and pipelines
 
@@ -597,6 +599,8 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [W889](bug-W889-questions-side-by-side-in-one-task.md): questions that one task asked side by side swapped their answers.
 - [W911 to W914](bug-W911-W914-questions-side-by-side.md): more ways to do so, and to get another call's result (W960, H961).
 - [W890](bug-W890-a-retry-under-a-later-id.md): a retry asked under the id of a later call.
+- [H962](bug-H962-a-tool-node-with-fallbacks.md): a `ToolNode` with fallbacks could not run.
+- [W963, W964 and H965](bug-W963-H965-what-the-fix-of-W911-missed.md): what the fix of W911 missed or broke.
 
 ### LangGraph: pruning, deleting, copying and expiry
 
@@ -686,6 +690,9 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [W950](bug-W950-subfolders-of-a-model.md): models that differed only in a subfolder shared their KV cache.
 - [W955](bug-W955-sglang-attached-within-an-update.md): SGLang's backend, attached late, could miss a change of the weights.
 - [W956](bug-W956-an-adapter-swapped-under-a-request.md): rolling a LoRA adapter back gave other servers wrong tokens.
+- [W959](bug-W959-sglang-attached-after-a-reset.md): SGLang's backend, attached after a reset of the weights, gave other servers wrong tokens.
+- [W980](bug-W980-a-branch-refilled-to-the-same-length.md): `KvStore` confirmed a chunk whose place another had taken.
+- [W981](bug-W981-a-trainers-state-taken-for-weights.md): a trainer's state was taken for a model's weights.
 
 ### The project's own tests
 
@@ -699,4 +706,4 @@ These led to [one rule for threads](one-rule-for-threads.md).
 - [T904](bug-T904-ports-picked-by-chance.md): a test gave an engine a port that a local cluster had.
 - [checking-rollbacks](checking-rollbacks.md): whether random runs see the bugs of rollbacks.
 - [wear](wear.md): random runs that find L601, L608 and H511.
-- [L910](bug-L910-two-untraced-histories.md): two fresh histories fail (open).
+- [L910](bug-L910-two-untraced-histories.md): a write hung although a narrower extent would fit, and a checker raised a false alarm.
