@@ -27,4 +27,4 @@ blocks as those arenas lack, which is now also checked after destructive faults.
 | 772000420 | An empty block came back after it was called *lost*. Every node had lost its header, but the owner had read that earlier, and compacted the block |
 | 773000130 | A false alarm. The snapshot was taken amid an earlier rollback, which had rightly listed the session |
 
-The second is the open bug W909. An exemption for empty blocks was taken out again, since the promise has none. Such a block is nothing but its header, so any handle that has seen it has all of it, and no reader can know of other handles. To make that verdict final, the owner would have to discard a block that it has.
+The second is [W909](bug-W909-an-empty-block-came-back.md), which was fixed later. An exemption for empty blocks was taken out again, since the promise has none. Such a block is nothing but its header, so any handle that has seen it has all of it, and no reader can know of other handles. To make that verdict final, the owner would have to discard a block that it has.

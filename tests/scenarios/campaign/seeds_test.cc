@@ -14,6 +14,8 @@ TEST(DamagedBlock, IsNotCalledLostIfNodesThatAreUpHaveEnough) {
   EXPECT_EQ(histories::run_history(19004204, {}).violation, "");
 }
 
+TEST(EmptyBlock, StaysLost) { EXPECT_EQ(histories::run_history(772000420, {}).violation, ""); }
+
 TEST(RefusedRecoveries, FenceNoLaterOwner) {
   EXPECT_EQ(histories::run_history(19008458, {}).violation, "");
 }

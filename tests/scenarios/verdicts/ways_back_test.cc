@@ -24,7 +24,7 @@ void drop_first_record(Scenario& s, const wire::Extent& extent, int slot,
 class CompactedBlock : public testing::Test {
  protected:
   void SetUp() override {
-    ASSERT_TRUE(owner.append("kept").ok() && owner.append("passing").ok());
+    ASSERT_TRUE(owner.append(kept).ok() && owner.append("passing").ok());
     first = s.manifest(kName)->extents(0);
     copy = s.hold(requests(Request::kPut) & [](const Packet& packet) {
       return std::ranges::any_of(headers_in(*packet.request), [](const auto& header) {
@@ -57,9 +57,40 @@ class CompactedBlock : public testing::Test {
 
   Scenario s{{.limits = {.extent_records = 32, .sparse_extents = 0}}};
   ScriptedSession owner = s.create("owner");
+  std::string kept = "kept";
   wire::Extent first;
   GatePtr copy;
 };
+
+class CompactedEmptyBlock : public CompactedBlock {
+ protected:
+  CompactedEmptyBlock() { kept.clear(); }
+};
+
+TEST_F(CompactedEmptyBlock, StaysLostAlthoughItsOwnerHasSeenIt) {
+  copy.reset();
+  s.wait(1s);
+  lose_it(true);
+  ASSERT_EQ(read_block(s), "lost");
+  EXPECT_TRUE(owner.read(0).wait().is_loss());
+  fill_the_extent();
+  s.wait(1min);
+  EXPECT_EQ(read_block(s), "lost");
+}
+
+TEST_F(CompactedEmptyBlock, IsReadWhileOneSlotHasIt) {
+  s.wait(1s);
+  for (int slot = 0; slot < first.slots_size(); ++slot) {
+    if (slot != 7) drop_first_record(s, first, slot, /*with_header=*/true);
+  }
+  holders_of(s, first)[0]->crash();
+  EXPECT_EQ(owner.read(0).outcome(), "ok");
+}
+
+TEST_F(CompactedEmptyBlock, IsNotCalledLostWhileItsOwnerMayWriteItAnew) {
+  until_it_is_read();
+  expect_it_to_come_back(true);
+}
 
 TEST_F(CompactedBlock, IsNotCalledLostWhileItsOwnerMayWriteItAnew) {
   until_it_is_read();

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "core/session/read/header_search.h"
 #include "core/session/read/hold.h"
 #include "core/session/read/loss_proof.h"
 
@@ -104,8 +105,7 @@ class Reader::Read : public Fetch, Backlog::Call {
   }
 
   void hold_and_confirm(LogPlace from) {
-    gather_.reset();
-    reload_ = nullptr;
+    stop_fetching();
     version_.reset();
     hold_.emplace(reader_.context_, log_, from);
     confirm([this] {
@@ -127,11 +127,16 @@ class Reader::Read : public Fetch, Backlog::Call {
     return version_ && version_->place == version.place && !fetched_ && !is_short_;
   }
 
+  void stop_fetching() {
+    gather_.reset();
+    search_ = nullptr;
+    reload_ = nullptr;
+  }
+
   void fetch(const Version& version) {
     is_short_ = false;
     fetching_since_ = reader_.context_.runtime.clock.now();
-    gather_.reset();
-    reload_ = nullptr;
+    stop_fetching();
     fetched_.reset();
     is_proven_ = false;
     if (!version_ || version_->place != version.place) {
@@ -139,6 +144,7 @@ class Reader::Read : public Fetch, Backlog::Call {
       lacking_.clear();
     }
     version_ = version;
+    if (version.size == 0) asking_ = WhomToAsk::kFormerHoldersToo;
     sources_ = log_.sources(version.extent, asking_);
     const wire::Extent* extent = find_extent(log_.manifest(), version.extent);
     if (!extent) {
@@ -147,6 +153,8 @@ class Reader::Read : public Fetch, Backlog::Call {
       witnesses_.clear();
     } else if (const Status placed = place(); !placed) {
       fetched_ = placed;
+    } else if (version.size == 0 && !log_.is_frozen()) {
+      start_search(version);
     } else {
       start_gather(*extent, version);
     }
@@ -180,12 +188,25 @@ class Reader::Read : public Fetch, Backlog::Call {
         .on_short = [this] { find_new_holders(); },
         .is_awaited = [this](NodeId node) { return is_awaited(node); }};
     Context& context = reader_.context_;
-    auto on_gathered = [this](Status status) {
-      reload_ = nullptr;
-      fetched_ = std::move(status);
-      if (confirmed_) on_fetched();
-    };
-    gather_.emplace(context.flows.of(request_.priority), std::move(plan), on_gathered);
+    gather_.emplace(context.flows.of(request_.priority), std::move(plan),
+                    std::bind_front(&Read::on_gathered, this));
+  }
+
+  void start_search(const Version& version) {
+    HeaderSearch search{.version = version,
+                        .holders = *sources_,
+                        .likely = log_.likely_holders(version),
+                        .priority = request_.priority,
+                        .is_awaited = std::bind_front(&Read::is_awaited, this),
+                        .on_short = [this] { find_new_holders(); }};
+    search_ = search_for_header(reader_.context_.peers, std::move(search),
+                                std::bind_front(&Read::on_gathered, this));
+  }
+
+  void on_gathered(Status status) {
+    reload_ = nullptr;
+    fetched_ = std::move(status);
+    if (confirmed_) on_fetched();
   }
 
   // Reloads the mark and the holders without waiting for the old holders to time out. The version
@@ -216,6 +237,8 @@ class Reader::Read : public Fetch, Backlog::Call {
         if (!reloaded) return end(reloaded.error());
         if (!is_still_wanted()) return try_again();
         if (*reloaded == Freshness::kMaybeStale) return make_sure_it_is_lost();
+        // Its proof is that for a missing header, which a handle that has seen it never seeks.
+        if (search_) return end_with_loss(lost_for_now("no node that answers has its header"));
         if (is_proven_ || fetched_->is(ErrorCode::kLost) || !has_doubts()) return judge();
         doubt();
       });
@@ -341,8 +364,7 @@ class Reader::Read : public Fetch, Backlog::Call {
   }
 
   void resolve_gaps() {
-    gather_.reset();
-    reload_ = nullptr;
+    stop_fetching();
     version_.reset();
     step_ = reader_.gaps_.join([this](const Result<GapsFilled>& filled) {
       confirm([this, filled, gap = log_.last_gap()] {
@@ -380,8 +402,7 @@ class Reader::Read : public Fetch, Backlog::Call {
 
   void end_with_loss(const Error& loss) {
     if (!log_.is_frozen()) return end(loss);
-    gather_.reset();
-    reload_ = nullptr;
+    stop_fetching();
     step_ = reader_.later_log_.refresh([this, loss](const Status& found) {
       if (!found && !found.is_loss()) return end(found.error());
       end(reader_.later_log_.has_changed(request_.index) ? changed_error(request_.index) : loss);
@@ -390,8 +411,7 @@ class Reader::Read : public Fetch, Backlog::Call {
 
   void end(Result<Block> result) {
     check(!result || (fetched_ && fetched_->ok()), "only a block that was verified is served");
-    gather_.reset();
-    reload_ = nullptr;
+    stop_fetching();
     step_ = nullptr;
     hold_.reset();
     if (!result) wipe();
@@ -426,6 +446,7 @@ class Reader::Read : public Fetch, Backlog::Call {
   Time fetching_since_;
   std::optional<Hold> hold_;
   std::optional<Gather> gather_;
+  Pending search_;  // In its place, for an empty block.
   Pending reload_;
   Pending step_;
 };
