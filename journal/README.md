@@ -179,6 +179,7 @@ When a silent node may be given up. These led to [two errors](two-errors.md) in 
 - [S605](bug-S605-a-false-vouch.md): a tenant's false vouch delays the verdicts of all.
 - [W902](bug-W902-failed-dials-passed-for-dead-nodes.md): a client without descriptors called a healthy session *lost for now*.
 - [W826](bug-W826-a-salvage-passed-over-a-starting-node.md): a salvage passed over a node that was starting.
+- [W909](bug-W909-an-empty-block-came-back.md): an empty block that was called *lost* came back.
 
 ### Recovering or deleting without a majority
 
